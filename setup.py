@@ -19,7 +19,7 @@ HOT = [
     *(f"engines/{name}.py" for name in ("agenda", "load", "lockstep", "simdisk", "site", "station", "traps")),
 ]
 # msgspec builds its classes itself.
-INTERPRETED = {"__init__.py", "mail.py", "timetable.py"}
+INTERPRETED = {"__init__.py", "ledger_messages.py", "mail.py", "timetable.py"}
 
 
 def extensions():

@@ -49,6 +49,7 @@ class EngineFacts(Struct):
     interrupted: bool = False  # stopped by the user before it had drained
     load_stopped: int | None = None  # when `down` stopped the load, which also ends the window
     refusal_notes: dict[str, str] = {}  # for each reason, one refusal in words
+    node_crashes: int = 0  # deaths of node processes that no injected fault caused
 
 
 class RunFolder:

@@ -13,7 +13,7 @@ from swapchain.protocol.half import Half
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import READY, Ledger
-from swapchain.protocol.mail import Letter
+from swapchain.protocol.ledger_messages import Letter
 from swapchain.protocol.ports import Alarm, Applications
 from swapchain.protocol.teller import Teller
 

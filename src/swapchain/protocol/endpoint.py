@@ -23,7 +23,8 @@ from swapchain.protocol.identity import Identities, stamp_of
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import Ledger
-from swapchain.protocol.mail import Confirm, Letter, decode_mail, encode_mail
+from swapchain.protocol.ledger_messages import Letter
+from swapchain.protocol.mail import Blocked, decode_mail, encode_mail
 from swapchain.protocol.messages import Book, post_along
 from swapchain.protocol.node import Node
 from swapchain.protocol.part import Part
@@ -137,12 +138,10 @@ class Endpoint(Node):
                 held, account.held = account.held, {}
                 for request in held.values():
                     self.submit(now, sender, request)
-        elif isinstance(content, Confirm):
-            half = self.parts.get(content.chain)
-            if isinstance(half, Half) and not half.over:
-                half.on_confirm(now, content)
-        else:
+        elif isinstance(content, Blocked):
             self.report_blocked(now, content.path)
+        else:
+            self._steward.on_mail(now, sender, content)
 
     def report_blocked(self, now: int, path: tuple[int, ...]) -> None:
         if self.detours.on_blocked(now, path):

@@ -19,7 +19,7 @@ from typing import Final
 
 from swapchain.formats.entries import Entry, Era
 from swapchain.protocol.kit import Kit
-from swapchain.protocol.mail import Letter, Repair
+from swapchain.protocol.ledger_messages import Letter, Repair
 from swapchain.protocol.ports import NEVER
 from swapchain.protocol.stream import Stream, outlives
 

@@ -61,6 +61,11 @@ class Steward(Owner):
             for half in awaiting:
                 half.on_linked(now)
 
+    def on_mail(self, now: int, sender: int, confirm: Confirm) -> None:
+        half = self.parts.get(confirm.chain)
+        if isinstance(half, Half) and not half.over:
+            half.on_confirm(now, confirm)
+
     # What a half asks
 
     def job(self, half: Half) -> Job | None:
