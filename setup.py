@@ -1,25 +1,57 @@
 """Compiles the modules that every message passes through, from their ordinary Python source, with mypyc.
 
-Without a C compiler, or with SWAPCHAIN_PURE=1, the same source is interpreted.
+Every C file in the package is built too, as the module of its name. If anything fails to compile, or with
+SWAPCHAIN_PURE=1, nothing compiled is installed: the same source is interpreted, and `swapchain --version` says so.
 """
 
 import os
 from pathlib import Path
 
 from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
+from setuptools.errors import BaseError, CCompilerError
 
 PACKAGE = Path("src/swapchain")
+# Patterns under PACKAGE, one a line. `**` takes in sub-packages.
 HOT = [
-    "hardware/*.py",
-    "planning/*.py",
-    "protocol/*.py",
+    "cluster/board.py",
+    "cluster/chores.py",
+    "cluster/clock.py",
+    "cluster/courier.py",
+    "cluster/datagrams.py",
+    "cluster/disk.py",
+    "cluster/loop.py",
+    "cluster/saboteur.py",
+    "cluster/wire.py",
+    "engines/agenda.py",
+    "engines/load.py",
+    "engines/lockstep.py",
+    "engines/simdisk.py",
+    "engines/site.py",
+    "engines/station.py",
+    "engines/traps.py",
+    "hardware/**/*.py",
+    "planning/**/*.py",
+    "protocol/**/*.py",
     "storage/traces.py",
-    *(f"cluster/{n}.py" for n in ("board", "chores", "clock", "courier", "disk", "loop", "saboteur", "wire")),
-    *(f"cluster/{n}.py" for n in ("datagrams",)),
-    *(f"engines/{name}.py" for name in ("agenda", "load", "lockstep", "simdisk", "site", "station", "traps")),
 ]
-# msgspec builds its classes itself.
-INTERPRETED = {"__init__.py", "ledger_messages.py", "mail.py", "timetable.py"}
+# Exceptions to HOT. All but the first hold msgspec's classes, which it builds itself.
+INTERPRETED = [
+    "**/__init__.py",
+    "planning/timetable.py",
+    "protocol/ledger_messages.py",
+    "protocol/mail.py",
+]
+
+
+def matching(patterns):
+    files = set()
+    for pattern in patterns:
+        found = set(PACKAGE.glob(pattern))
+        if not found:
+            raise SystemExit(f"setup.py: {pattern} matches no file in {PACKAGE}")
+        files |= found
+    return files
 
 
 def extensions():
@@ -27,17 +59,29 @@ def extensions():
         return []
     from mypyc.build import mypycify
 
-    files = sorted(
-        str(file) for pattern in HOT for file in PACKAGE.glob(pattern) if file.name not in INTERPRETED
-    )
+    files = sorted(map(str, matching(HOT) - matching(INTERPRETED)))
     modules = mypycify(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
-    modules.append(Extension("swapchain.cluster._udp", [str(PACKAGE / "cluster/_udp.c")]))
-    for module in modules:
-        module.optional = True
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, "-fvisibility=hidden", "-flto=auto"]
     modules[0].extra_link_args = ["-flto=auto"]
+    for file in sorted(PACKAGE.glob("**/*.c")):
+        modules.append(
+            Extension(".".join(file.relative_to(PACKAGE.parent).with_suffix("").parts), [str(file)])
+        )
     return modules
 
 
-setup(ext_modules=extensions())
+class BuildAllOrNothing(build_ext):
+    """mypyc's small modules only load its large one, so they could not be imported without it."""
+
+    def build_extensions(self):
+        try:
+            super().build_extensions()
+        except (BaseError, CCompilerError) as error:
+            self.warn(f"compiling failed, so swapchain will be interpreted: {error}")
+            for module in self.extensions:
+                Path(self.get_ext_fullpath(module.name)).unlink(missing_ok=True)
+            self.extensions = []
+
+
+setup(ext_modules=extensions(), cmdclass={"build_ext": BuildAllOrNothing})

@@ -12,6 +12,7 @@ import typer
 
 from swapchain import __version__
 from swapchain.cli import check, explore, live, networks, plan, report, run, sim, sweep
+from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.errors import BadInput, RunFailed
 
 app = typer.Typer(
@@ -25,14 +26,15 @@ app = typer.Typer(
 
 def _print_version(asked: bool) -> None:
     if asked:
-        typer.echo(f"swapchain {__version__}")
+        build = "compiled" if is_compiled() else f"not compiled, and slow: {HOW_TO_COMPILE}"
+        typer.echo(f"swapchain {__version__} ({build})")
         raise typer.Exit
 
 
 @app.callback()
 def swapchain(
     version: Annotated[
-        bool, typer.Option("--version", help="Show the version and exit.", callback=_print_version)
+        bool, typer.Option("--version", help="Show the version and build.", callback=_print_version)
     ] = False,
 ) -> None:
     """A simulated quantum repeater network whose two ends always agree on when a pair is usable.

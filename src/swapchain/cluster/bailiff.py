@@ -16,6 +16,7 @@ from swapchain.cluster.gossip import Gossip
 from swapchain.cluster.nursery import Child, Nursery
 from swapchain.cluster.orders import Audit, AuditPast, AuditStep, Order
 from swapchain.cluster.premises import Premises
+from swapchain.compiled import is_compiled
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import EngineFacts
@@ -59,6 +60,7 @@ class Bailiff:
             os.kill(self._round.pid, signal.SIGKILL)  # a round that is cut short loses nothing
             self._nursery.reap(self._round)
         folder, file = self._folder, self._folder.path / "host.json"
+        facts.compiled = is_compiled()
         if file.exists():
             before = json.decode(file.read_bytes(), type=EngineFacts)
             facts.messages += before.messages

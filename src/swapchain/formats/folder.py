@@ -50,6 +50,7 @@ class EngineFacts(Struct):
     load_stopped: int | None = None  # when `down` stopped the load, which also ends the window
     refusal_notes: dict[str, str] = {}  # for each reason, one refusal in words
     node_crashes: int = 0  # deaths of node processes that no injected fault caused
+    compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
 
 
 class RunFolder:
