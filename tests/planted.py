@@ -1,15 +1,18 @@
-"""Bugs to plant in a copy of the protocol, so that the auditor and the fault explorer are seen to fail.
+"""Bugs to plant in a copy of the protocol, so that the auditor, the explorer and the tests are seen to fail.
 
 An installed package has its hot modules compiled, so a bug cannot be patched in. It is written into a copy of
 the source instead, and a subprocess runs that copy.
 """
 
 import os
+import re
 import shutil
 import subprocess
 import sys
 from dataclasses import dataclass
 from pathlib import Path
+
+import pytest
 
 import swapchain
 
@@ -105,7 +108,19 @@ BUGS = {
 }  # fmt: skip
 
 
-def plant(planted: Bug, folder: Path) -> dict[str, str]:
+@dataclass(frozen=True)
+class Guard:
+    """A check in the protocol, the edit that removes it, and a test that must fail without it."""
+
+    test: str  # its pytest id, from tests/
+    edits: tuple[tuple[str, str, str], ...]
+
+
+def guard(test, file, snippet, replacement):
+    return Guard(test, ((f"protocol/{file}.py", snippet, replacement),))
+
+
+def plant(planted: Bug | Guard, folder: Path) -> dict[str, str]:
     """Copy the package's source into `folder` with the bug in it. Returns an environment that imports it."""
     package = folder / "swapchain"
     compiled = shutil.ignore_patterns("*.so", "*.pyd", "__pycache__")
@@ -130,3 +145,18 @@ def simulate_with(planted: Bug, folder: Path) -> Path:
     command = [sys.executable, "-c", _SIMULATE, str(folder / "run"), *SHORT, *planted.needs]
     subprocess.run(command, env=plant(planted, folder), check=True, timeout=300)
     return folder / "run"
+
+
+def assert_needed(removed: Guard, folder: Path) -> None:
+    """Run a guard's test on a copy of the source that lacks the guard. One of the test's assertions must fail."""
+    for file, snippet, _ in removed.edits:
+        count = (Path(swapchain.__file__).parent / file).read_text().count(snippet)
+        assert count == 1, f"{file} has {snippet!r} {count} times: name this guard in its new form"
+    test = str(Path(__file__).parent / removed.test)
+    options = ("-qx", "--tb=line", "-p", "no:cacheprovider", f"--basetemp={folder / 'tmp'}")
+    done = subprocess.run(
+        [sys.executable, "-m", "pytest", *options, test],
+        env=plant(removed, folder), capture_output=True, text=True, timeout=600,
+    )  # fmt: skip
+    assert done.returncode == pytest.ExitCode.TESTS_FAILED, done.stdout + done.stderr
+    assert re.search(r": (AssertionError|assert )", done.stdout), f"the edit broke the code:\n{done.stdout}"
