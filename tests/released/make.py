@@ -1,0 +1,109 @@
+"""Makes the archives in `format1/`. Run it with the Python of an installed swapchain 2da377c.
+
+Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
+folder, and what its outside client was told.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tarfile
+import time
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from swapchain.client import Delivered, Opened, connect
+
+HERE = Path(__file__).resolve().parent
+FAULTS = """fault=[{at_ms = 150, do = "kill", nodes = ["r2"], when = "after_swap", for_ms = 10},
+    {at_ms = 280, do = "wipe", nodes = ["west"], for_ms = 10},
+    {at_ms = 350, do = "cut", links = [["r3", "east"]], one_way = true, for_ms = 20},
+    {at_ms = 480, do = "rollback", nodes = ["east"], to_ms = 200, for_ms = 10}]"""
+SWEEP = ["scenario", "--vary", "hardware.fade_ms=30,50", "--out", "sweep", "--seeds"]
+
+
+def swapchain(*arguments):
+    program = Path(sys.executable).with_name("swapchain")
+    return subprocess.run([program, *arguments], stdout=subprocess.PIPE, text=True).stdout
+
+
+def status(folder):
+    return json.loads(swapchain("status", folder, "--json"))
+
+
+def ask_from_outside(folder):
+    """Two requests that are delivered, and one that is cancelled while its pairs are opening."""
+    told = {}
+    with connect(folder, "west", app="old") as site:
+        for key, terms in {"kept": {"pairs": 3}, "measured": {"kind": "measure", "pairs": 5}}.items():
+            request = site.submit("east", key, **terms)
+            pairs = [
+                [e.pair, e.position, e.basis, e.bit] for e in site.follow(request) if type(e) is Delivered
+            ]
+            told[key] = {"terms": terms, "request": request.request, "pairs": pairs}
+        request = site.submit("east", "cancelled", pairs=40)
+        for count, event in enumerate(site.follow(request)):
+            if count == 6 and type(event) in (Opened, Delivered):
+                site.cancel(request)
+    return told
+
+
+def kill_host(folder):
+    group = os.getpgid(status(folder)["nodes"]["west"]["pid"])
+    assert group != os.getpgid(0)
+    os.killpg(group, signal.SIGSTOP)
+    os.killpg(group, signal.SIGKILL)
+    time.sleep(1)
+
+
+def wait_for(path):
+    while not Path(path).exists():
+        time.sleep(1)
+    time.sleep(1)
+
+
+def anonymous(member):
+    return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
+
+
+def store(name, told=None):
+    boot = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
+    for file in Path(name).glob("*"):
+        if file.is_file():  # so that the folder is a stranger to every machine alike
+            file.write_bytes(file.read_bytes().replace(boot, b"0" * len(boot)))
+    with tarfile.open(HERE / "format1" / f"{name}.tar.xz", "w:xz") as archive:
+        archive.add(name, filter=anonymous)
+    if name != "sweep":
+        swapchain("check", name)
+        expected = {"summary": json.loads(Path(name, "summary.json").read_text()), "told": told}
+        (HERE / "format1" / f"{name}.json").write_text(json.dumps(expected) + "\n")
+
+
+def main():
+    shutil.copytree(HERE / "scenario", "scenario")
+    swapchain("sim", "scenario", "--set", FAULTS, "--out", "sim")
+    store("sim")
+    swapchain("sweep", *SWEEP, "2")
+    store("sweep")
+    for name in ("up", "killed"):
+        swapchain("up", "scenario", "--out", name)
+        told = ask_from_outside(name)
+        time.sleep(8)  # until the built-in clients have stopped
+        kill_host(name) if name == "killed" else swapchain("down", name)
+        store(name, told)
+    # By the second round the built-in clients' chains have been audited, and the outside client's still wait.
+    swapchain("up", "scenario", "--out", "checkpoint", "--drop-traces", "--speed", "0.4")
+    wait_for("checkpoint/audit/0")
+    told = ask_from_outside("checkpoint")
+    wait_for("checkpoint/audit/1/ends-packed")
+    swapchain("down", "checkpoint")
+    store("checkpoint", told)
+
+
+if __name__ == "__main__":
+    with TemporaryDirectory() as scratch:
+        os.chdir(scratch)
+        main()

@@ -1,0 +1,111 @@
+"""What swapchain 2da377c stored opens whole. `make.py` made the archives, with that version."""
+
+import csv
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+from cluster.rig import PATIENCE, Rig
+
+from swapchain.client import Delivered, Ended, connect
+
+STORED = Path(__file__).parent / "format1"
+RUNS = ["sim", "up", "killed", "checkpoint"]
+# The rest of a summary tells of the audit itself, or is new.
+SAME = [
+    *("submitted", "refused", "accepted", "delivered", "expired", "failed", "unsettled", "reasons"),
+    *("pairs_delivered", "pairs_confirmed", "pairs_leased", "pairs_one_sided", "uses_before_result"),
+    *("window_ms", "delivered_per_sim_s", "wait_ms", "by_hops", "by_kind", "faults_fired"),
+    *("records_audited", "audited_live_until_ms", "violations"),
+]
+
+
+@pytest.fixture
+def rig(tmp_path):
+    rig = Rig(tmp_path)
+    yield rig
+    rig.dismantle()
+
+
+def unpack(rig, name):
+    with tarfile.open(STORED / f"{name}.tar.xz") as archive:
+        archive.extractall(rig.path, filter="data")
+    return rig.path / name
+
+
+def expected(name):
+    return json.loads((STORED / f"{name}.json").read_text())
+
+
+def exit_status(name):
+    """A killed host's traces are unsealed, so something stays unchecked."""
+    return int(name == "killed")
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_check_gives_the_same_counts(rig, name):
+    folder, before = unpack(rig, name), expected(name)["summary"]
+    rig.do("check", folder, status=exit_status(name))
+    after = rig.summary(folder)
+    assert {key: after[key] for key in SAME} == {key: before[key] for key in SAME}
+    assert after["delivered"] > 20
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_report_is_written(rig, name):
+    folder = unpack(rig, name)
+    rig.do("report", folder, status=exit_status(name))
+    assert "<svg" in (folder / "report.html").read_text()
+
+
+@pytest.mark.parametrize(("name", "pair"), [("sim", "void"), ("up", "confirmed"), ("killed", "measured")])
+def test_explain_draws_a_pair(rig, name, pair):
+    folder = unpack(rig, name)
+    assert f"{expected(name)['summary']['pairs_delivered']} delivered" in rig.do("explain", folder)
+    rig.do("explain", folder, pair, "--out", "pair.svg")
+    assert "<svg" in (rig.path / "pair.svg").read_text()
+
+
+def test_a_sim_folder_can_be_repeated(rig):
+    rig.do("sim", unpack(rig, "sim"), "--out", rig.out)
+    assert rig.summary()["faults_fired"] == 4
+
+
+def history(site, request):
+    events = list(site.follow(request))
+    assert isinstance(events[-1], Ended) and events[-1].outcome == "delivered"
+    return [[e.pair, e.position, e.basis, e.bit] for e in events if isinstance(e, Delivered)]
+
+
+@pytest.mark.parametrize("name", ["up", "killed", "checkpoint"])
+def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, name):
+    folder, before = unpack(rig, name), expected(name)
+    rig.do("up", "--out", folder)
+    with connect(folder, "west", app="old", timeout_s=PATIENCE) as site:
+        for key, told in before["told"].items():
+            request = site.submit("east", key, **told["terms"])
+            assert request.request == told["request"]
+            assert history(site, request) == told["pairs"]
+        assert site.ask("east", "cancelled").reason == "cancelled"
+        ((_, position, _, _),) = history(site, site.submit("east", "new", kind="measure"))
+        assert position > max(pair[1] for told in before["told"].values() for pair in told["pairs"])
+    rig.do("down", folder, status=exit_status(name))
+    after = rig.summary(folder)
+    assert not any(after["violations"].values()), after["findings"]
+    assert (after["delivered"], after["unsettled"]) == (before["summary"]["delivered"] + 1, 0)
+
+
+def test_a_sweep_goes_on_from_its_finished_runs(rig):
+    folder, scenario = unpack(rig, "sweep"), STORED.parent / "scenario"
+    log, rows = (folder / "runs.jsonl").read_text().splitlines(), figures(folder)
+    rig.do("sweep", scenario, "--vary", "hardware.fade_ms=30,50", "--seeds", 3, "--out", folder)
+    now = (folder / "runs.jsonl").read_text().splitlines()
+    assert (now[:4], len(now)) == (log, 6)
+    assert len(rows) == 4 and rows < figures(folder)
+
+
+def figures(folder):
+    with (folder / "results.csv").open() as file:
+        columns = ("hardware.fade_ms", "seed", "delivered", "pairs_delivered")
+        return {tuple(row[column] for column in columns) for row in csv.DictReader(file)}
