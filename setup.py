@@ -14,6 +14,7 @@ from setuptools.errors import BaseError, CCompilerError
 PACKAGE = Path("src/swapchain")
 # Patterns under PACKAGE, one a line. `**` takes in sub-packages.
 HOT = [
+    "engines/timer.py",
     "cluster/board.py",
     "cluster/chores.py",
     "cluster/clock.py",

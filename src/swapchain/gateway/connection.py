@@ -17,7 +17,8 @@ encode: Final = msgspec.json.Encoder().encode
 class Connection:
     def __init__(self, sock: socket.socket, selector: BaseSelector) -> None:
         sock.setblocking(False)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if sock.family != socket.AF_UNIX:
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _KERNEL_BUFFER)
         self.app = ""  # until it has said hello
         self.closed = False

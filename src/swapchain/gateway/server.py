@@ -7,6 +7,7 @@ and leaves the descriptor readable if there is more.
 from hmac import compare_digest
 from pathlib import Path
 from selectors import EVENT_READ, DefaultSelector
+from socket import socket
 from typing import Final
 
 import msgspec
@@ -38,7 +39,9 @@ class _Ref(Struct):
 
 
 class Gateway:
-    def __init__(self, folder: Path, station: Station) -> None:
+    """`listening` is a server socket and its token, for a site that should have no TCP port."""
+
+    def __init__(self, folder: Path, station: Station, listening: tuple[socket, str] | None = None) -> None:
         endpoint, site = station.node, station.site
         assert isinstance(endpoint, Endpoint) and site is not None
         self._endpoint = endpoint
@@ -51,7 +54,7 @@ class Gateway:
         self._pairs = Pairs(endpoint)
         self._keeping: set[int] = set()  # unfinished `keep` requests
         self._connections: list[Connection] = []  # oldest first
-        self._server, self._token = listen(folder, self._names[self._me])
+        self._server, self._token = listening or listen(folder, self._names[self._me])
         self._server.setblocking(False)
         self._selector = DefaultSelector()
         self._selector.register(self._server, EVENT_READ)
