@@ -1,6 +1,5 @@
 """The layout of a run folder."""
 
-import os
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
@@ -11,8 +10,9 @@ from msgspec import Struct
 from swapchain import __version__
 from swapchain.errors import BadInput
 from swapchain.scenario.model import Action, Scenario
+from swapchain.storage.files import append_lines, whole_lines, write_durably
 
-FORMAT = 1
+FORMAT = 2  # a folder that is resumed keeps the format that it was made with
 
 
 class Header(Struct):
@@ -27,7 +27,9 @@ class FaultEvent(Struct):
     """A line of a fault log: a fault took hold of, or let go of, some nodes or directed links."""
 
     time: int  # microseconds
-    fault: int  # its place in the scenario; faults given to a live cluster count on from there
+    # Its place in the scenario. Faults given to a live cluster count on from there.
+    # It is negative for a real crash or stop, which nobody injected.
+    fault: int
     do: Action
     undone: bool
     nodes: tuple[int, ...] = ()
@@ -50,6 +52,8 @@ class EngineFacts(Struct):
     load_stopped: int | None = None  # when `down` stopped the load, which also ends the window
     refusal_notes: dict[str, str] = {}  # for each reason, one refusal in words
     node_crashes: int = 0  # deaths of node processes that no injected fault caused
+    node_errors: list[str] = []  # for each node that failed with an error of its own, the first traceback
+    machines: int = 1
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
 
 
@@ -94,27 +98,18 @@ class RunFolder:
         return self.path / "faults" / f"{host}.jsonl"
 
     def log_faults(self, events: Iterable[FaultEvent], host: int = 0) -> None:
-        with self.fault_log(host).open("a+b") as file:
-            if file.tell() and os.pread(file.fileno(), 1, file.tell() - 1) != b"\n":
-                file.truncate(len(_whole_lines(self.fault_log(host))))
-            file.write(msgspec.json.Encoder().encode_lines(events))
+        append_lines(self.fault_log(host), msgspec.json.Encoder().encode_lines(events))
 
     def faults(self, host: int | None = None) -> list[FaultEvent]:
         decoder = msgspec.json.Decoder(FaultEvent)
         logs = sorted((self.path / "faults").glob(f"{'*' if host is None else host}.jsonl"))
         return sorted(
-            (e for log in logs for e in decoder.decode_lines(_whole_lines(log))), key=lambda e: e.time
+            (e for log in logs for e in decoder.decode_lines(whole_lines(log))), key=lambda e: e.time
         )
 
     def write_facts(self, facts: EngineFacts) -> None:
-        (self.path / "engine.json").write_bytes(msgspec.json.encode(facts))
+        write_durably(self.path / "engine.json", msgspec.json.encode(facts))
 
     def facts(self) -> EngineFacts | None:
         file = self.path / "engine.json"
         return msgspec.json.decode(file.read_bytes(), type=EngineFacts) if file.exists() else None
-
-
-def _whole_lines(log: Path) -> bytes:
-    """A power cut or a full disk can leave the last line unfinished."""
-    text = log.read_bytes()
-    return text[: text.rfind(b"\n") + 1]
