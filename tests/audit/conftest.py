@@ -2,6 +2,8 @@ import shutil
 
 import numpy as np
 import pytest
+from msgspec import json
+from msgspec.structs import replace
 
 from swapchain.audit.rows import RECORD
 from swapchain.engines.sim import simulate
@@ -20,6 +22,12 @@ class Run(RunFolder):
 
     def write(self, name, records):
         records.tofile(self.trace(self.number(name)))
+
+    def set_facts(self, **changes):
+        self.write_facts(replace(self.facts(), **changes))
+
+    def set_header(self, **changes):
+        (self.path / "run.json").write_bytes(json.encode(replace(self.header(), **changes)))
 
 
 @pytest.fixture(scope="session")

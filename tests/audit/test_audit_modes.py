@@ -1,5 +1,6 @@
 """However the work is split, over processes, chunks or the rounds of a live audit, the result is the same."""
 
+import errno
 import shutil
 
 import msgspec
@@ -109,6 +110,16 @@ def test_a_round_that_is_killed_loses_nothing(rough, monkeypatch):
     assert result(rough) == whole
     live.advance(rough, 3_500_000)
     assert result(rough) == whole
+
+
+def test_a_round_that_finds_the_disk_full_gives_its_room_back(run, monkeypatch):
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(live, "pack", full)
+    with pytest.raises(OSError):
+        live.advance(run, 400_000)
+    assert list((run.path / "audit").iterdir()) == []
 
 
 def test_dropped_traces_without_their_checkpoint_are_unchecked(run):

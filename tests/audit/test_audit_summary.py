@@ -3,7 +3,6 @@
 import json
 import time
 
-import msgspec
 import numpy as np
 import pytest
 from typer.testing import CliRunner
@@ -15,6 +14,7 @@ from swapchain.cli.summary import finish
 from swapchain.engines.sim import simulate
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
+from swapchain.formats.folder import FaultEvent
 from swapchain.scenario.load import load_scenario
 
 SITES = ("aspen", "beech", "clover", "dogwood", "elder", "fern")
@@ -88,10 +88,26 @@ def test_check_prints_a_broken_promise_first_and_exits_1(run):
     assert "held no lease" in " ".join(printed.output.split())
 
 
+def test_real_crashes_are_not_counted_as_faults_that_fired(run):
+    run.log_faults([FaultEvent(900_000, -1, "kill", undone, (run.number("n4"),)) for undone in (False, True)])
+    run.set_facts(node_crashes=1, compiled=True)
+    summary = audit(run)
+    assert (summary.faults_fired, summary.node_crashes, summary.compiled, summary.exit_status) == (
+        0,
+        1,
+        True,
+        0,
+    )
+    run.set_facts(node_errors=["ZeroDivisionError"])
+    assert audit(run).exit_status == 3
+
+
 def test_late_messages_and_refusals_are_spelled_out(demo, capsys):
     run = demo("hardware.fade_ms=12")
     facts = run.facts()
-    run.write_facts(msgspec.structs.replace(facts, late_messages=facts.messages // 50))
+    run.set_facts(late_messages=facts.messages // 50)
+    assert audit(run).rates_trusted  # the machine cannot make a message late in `sim`
+    run.set_header(engine="run")
     assert finish(run, None) == 0
     printed = capsys.readouterr().out
     assert "Do not trust the rates" in printed

@@ -14,7 +14,7 @@ from swapchain.audit.findings import Findings
 from swapchain.audit.world import World
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
-from swapchain.storage.files import sync
+from swapchain.storage.files import sync, write_durably
 
 
 def advance(folder: RunFolder, until: int, drop: bool = True, workers: int | None = None) -> Findings:
@@ -33,27 +33,32 @@ def advance(folder: RunFolder, until: int, drop: bool = True, workers: int | Non
             path.mkdir(parents=True)
             workers = workers or default_workers(sum(unread(folder, survey) for survey in checkpoint.surveys))
             this_round = Round(world, checkpoint, path, until)
-            checkpoint.surveys = run_phases(this_round, checkpoint.surveys, checkpoint.tally, workers)
-            checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
+            try:
+                checkpoint.surveys = run_phases(this_round, checkpoint.surveys, checkpoint.tally, workers)
+                checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
+                _pack_and_sync(checkpoint, path)
+            except OSError:  # such as a full disk, which needs the room back
+                rmtree(path, ignore_errors=True)
+                raise
             _save(checkpoint, home, path)
         for survey in checkpoint.surveys if drop else ():
             _drop(folder.trace(survey.node), survey.read)
         return checkpoint.tally.findings
 
 
-def _save(checkpoint: Checkpoint, home: Path, latest: Path) -> None:
+def _pack_and_sync(checkpoint: Checkpoint, latest: Path) -> None:
     """Everything is on the disk before the checkpoint is, and the checkpoint before any trace is dropped."""
     for name, bucket in product(KEPT, range(checkpoint.buckets.ledgers)):
         pack(FileExchange(latest), name, bucket)
     for table in latest.iterdir():
         if not table.name.endswith(("-packed", "-waiting")):
             rmtree(table)
-    draft = home / "checkpoint.new"
-    draft.write_bytes(msgspec.msgpack.encode(checkpoint))
-    for path in (*latest.rglob("*"), latest, draft, home, home.parent):
+    for path in (*latest.rglob("*"), latest, latest.parent, latest.parent.parent):
         sync(path)
-    draft.replace(home / "checkpoint")
-    sync(home)
+
+
+def _save(checkpoint: Checkpoint, home: Path, latest: Path) -> None:
+    write_durably(home / "checkpoint", msgspec.msgpack.encode(checkpoint))
     for table in home.glob("*/*-waiting"):
         if table.parent != latest:
             rmtree(table)

@@ -70,8 +70,6 @@ class Pairs:
             wrong("outcome", f"had been told its outcome at {ms(story.told[side])}")
         elif end.expiry > story.entry.deadline:
             wrong("outcome", f"its lease ran past the deadline of {ms(story.entry.deadline)}")
-        elif end.opened + story.entry.hold > end.expiry:
-            wrong("use", f"less than the hold of {ms(story.entry.hold)} was left of its lease")
         elif story.entry.measure or (story.entry.confirmed and end.grade != e.CONFIRMED):
             wrong("use", f"that does not take a {e.GRADES[end.grade]} pair")
         stayed_up = not survey.gaps and survey.boots[-1] <= end.opened

@@ -130,7 +130,7 @@ class Auditor:
         out["told"].add(told, self.buckets.of_ledgers(told["node"], told["b"]))
 
     def _map_disk(self, survey: Survey, source: str) -> None:
-        if self.world.facts is None and self.world.folder.header().engine == "sim":
+        if self.world.facts is None and self.world.header.engine == "sim":
             survey.disk = False  # a simulated disk is saved in batches, so a killed `sim` leaves it behind
             return
         for copies in read_disk(self.world.folder.disk(survey.node), survey):

@@ -42,6 +42,7 @@ class HopShare(Share):
 class Summary(Struct, kw_only=True):
     scenario: str
     engine: str
+    compiled: bool | None = None
     processes: int
     speed: float
     wall_s: float
@@ -77,6 +78,8 @@ class Summary(Struct, kw_only=True):
     rates_trusted: bool
     interrupted: bool
     faults_fired: int
+    node_crashes: int = 0
+    node_errors: list[str] = []
     records_audited: int
     audited_live_until_ms: float | None = None
     violations: dict[Heading, int]
@@ -85,6 +88,8 @@ class Summary(Struct, kw_only=True):
 
     @property
     def exit_status(self) -> int:
+        if self.node_errors:
+            return 3
         return 1 if any(self.violations.values()) or self.unchecked else 0
 
 
@@ -99,9 +104,12 @@ def write_summary(folder: RunFolder, summary: Summary, started: float | None = N
     elif file.exists():
         earlier = msgspec.json.decode(file.read_bytes())
         summary.wall_s, summary.audit_wall_s = earlier["wall_s"], earlier["audit_wall_s"]
-    draft = file.with_suffix(f".{os.getpid()}")
-    draft.write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")
-    draft.replace(file)
+    draft = file.with_suffix(f".{os.getpid()}")  # a launcher and `down` may both be writing
+    try:
+        draft.write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")
+        draft.replace(file)
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: float) -> Summary:
@@ -117,7 +125,8 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
     findings = tally.findings
     return Summary(
         scenario=world.scenario.name,
-        engine=world.folder.header().engine,
+        engine=world.header.engine,
+        compiled=facts.compiled,
         processes=facts.processes,
         speed=facts.speed,
         wall_s=round(facts.wall_s + audit_wall_s, 3),
@@ -139,9 +148,12 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
         slowest_client_per_sim_s=_percentile(served / seconds, 1),
         messages_per_request=facts.messages / counts["delivered"] if counts["delivered"] else None,
         late_share=late_share,
-        rates_trusted=late_share <= TRUSTED_LATE_SHARE,
+        # Under `sim`, only a pause makes a message late.
+        rates_trusted=world.header.engine == "sim" or late_share <= TRUSTED_LATE_SHARE,
         interrupted=not world.drained,
-        faults_fired=len({event.fault for event in world.faults if not event.undone}),
+        faults_fired=len({event.fault for event in world.faults if event.fault >= 0 and not event.undone}),
+        node_crashes=facts.node_crashes,
+        node_errors=facts.node_errors,
         records_audited=sum(survey.read for survey in surveys),
         violations={heading: findings.counts.get(heading, 0) for heading in HEADINGS},
         findings={

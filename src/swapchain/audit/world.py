@@ -17,6 +17,7 @@ _DEADLY: Final = ("kill", "wipe", "rollback")
 class World:
     def __init__(self, folder: RunFolder) -> None:
         self.folder = folder
+        self.header = folder.header()
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()
@@ -53,7 +54,7 @@ class World:
         stop = micros(scenario.duration_ms)
         if self.facts and not (scenario.demand or scenario.arrivals):
             stop = self.facts.end
-        elif self.facts and (self.facts.interrupted or self.folder.header().engine == "run"):
+        elif self.facts and (self.facts.interrupted or self.header.engine == "run"):
             stop = min(stop, self.facts.end)
         if self.facts and self.facts.load_stopped is not None:
             stop = min(stop, self.facts.load_stopped)

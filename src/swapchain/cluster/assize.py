@@ -57,7 +57,7 @@ def _lead(premises: Premises, party: list[int]) -> Summary:
     started, records = monotonic(), sum(share.records for share in shares)
     workers = min(sum(share.cores for share in shares), max(len(party), records // 150_000))
     buckets = Buckets.for_records(records, workers)
-    facts = _combine([share.facts for share in shares], len(premises.placement))
+    facts = _combine([share.facts for share in shares], len(premises.placement), len(premises.hosts))
     faults = {rank: share.faults for rank, share in zip(party, shares, strict=True)}
     step = Step("map", party, (buckets.chains, buckets.ledgers), facts, faults, b"")
     surveys: list[Survey] = []
@@ -88,10 +88,14 @@ def _ask(premises: Premises, rank: int, request: object, kind: Any) -> Any:
     return answer
 
 
-def _combine(parts: list[EngineFacts], nodes: int) -> EngineFacts:
+def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts:
     return replace(
         max(parts, key=lambda part: part.wall_s),  # the speed is from a machine that was there throughout
         processes=nodes,
+        machines=machines,
+        compiled=all(part.compiled for part in parts),
+        node_crashes=sum(part.node_crashes for part in parts),
+        node_errors=[error for part in parts for error in part.node_errors],
         end=max(part.end for part in parts),
         messages=sum(part.messages for part in parts),
         late_messages=sum(part.late_messages for part in parts),
