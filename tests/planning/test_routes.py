@@ -102,7 +102,7 @@ def test_refusals_say_why():
     assert two_ways({"success": 0}, {"success": 0}).offer(0, 1, KEEP).reason == NO_ROUTE
     refused = two_ways().offer(0, 1, Need(False, 1000, False, 0.99))
     assert refused.reason == LOW_FIDELITY
-    assert f"{refused.nearest.fidelity:.4f}, not 0.9900" in refused.note
+    assert f"{refused.nearest.fidelity:.4f}, and min_fidelity asks for more than 0.9900" in refused.note
 
 
 def test_continental_is_served_at_every_length_and_mostly_confirmed():

@@ -4,8 +4,8 @@ from collections import Counter
 from dataclasses import dataclass
 
 from swapchain.formats.entries import GRADES, REASONS
-from swapchain.planning.planner import Need, Offer, Planner
-from swapchain.scenario.model import Ask, micros
+from swapchain.planning.planner import Offer, Planner, need_of
+from swapchain.scenario.model import Ask
 
 
 @dataclass(frozen=True)
@@ -29,6 +29,6 @@ def streams(planner: Planner) -> list[Stream]:
     arrivals = Counter(arrival.ask for arrival in scenario.arrivals)
     found = []
     for ask in clients + arrivals:
-        offer = planner.offer(ask.src, ask.dst, Need(ask.kind == "measure", micros(ask.hold_ms)))
+        offer = planner.offer(ask.src, ask.dst, need_of(ask))
         found.append(Stream(ask, clients[ask], arrivals[ask], offer))
     return found

@@ -17,7 +17,12 @@ def plan(
         Literal["keep", "measure"] | None,
         typer.Option(help="Of the request from A to B. Default: load.kind.", show_default=False),
     ] = None,
-    min_fidelity: Annotated[float, typer.Option(min=0, max=1, help="Of the request from A to B.")] = 0.0,
+    min_fidelity: Annotated[
+        float | None,
+        typer.Option(
+            min=0, max=1, help="Of the request from A to B. Default: load.min_fidelity.", show_default=False
+        ),
+    ] = None,
 ) -> None:
     """Show the route and timetable from site A to site B or, without them, what the network could deliver."""
     from rich.console import Console
@@ -29,7 +34,7 @@ def plan(
 
     if a is not None and b is None:
         raise BadInput("plan takes two sites or none: swapchain plan SCENARIO [A B]")
-    if a is None and (kind or min_fidelity):
+    if a is None and (kind or min_fidelity is not None):
         raise BadInput("--kind and --min-fidelity describe one request, so they need the sites A and B")
     scenario = load_scenario(source, overrides or ())
     planner, console = Planner(Network(scenario)), Console(highlight=False, markup=False)
@@ -40,7 +45,7 @@ def plan(
     else:
         from swapchain.cli.plan_pair import show_pair
 
-        need = Need(
-            (kind or scenario.load.kind) == "measure", micros(scenario.load.hold_ms), False, min_fidelity
-        )
+        load = scenario.load
+        least = load.min_fidelity if min_fidelity is None else min_fidelity
+        need = Need((kind or load.kind) == "measure", max(micros(load.hold_ms), 1), False, least)
         show_pair(planner, a, b, need, console)

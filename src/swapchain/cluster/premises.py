@@ -19,8 +19,8 @@ from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.folder import RunFolder
 from swapchain.gateway.address import LOOPBACK
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
-from swapchain.scenario.model import Scenario, micros
+from swapchain.planning.planner import Need, Planner, need_of
+from swapchain.scenario.model import Scenario
 
 _BUFFER: Final = 4 << 20  # bytes, or as many as the system allows
 
@@ -125,7 +125,7 @@ def _needs(scenario: Scenario) -> dict[int, list[tuple[int, Need]]]:
     """For each site, the peers and needs that the built-in load will ask it to plan for."""
     needs: dict[int, list[tuple[int, Need]]] = defaultdict(list)
     for ask in dict.fromkeys(row.ask for rows in (scenario.demand, scenario.arrivals) for row in rows):
-        need = Need(ask.kind == "measure", micros(ask.hold_ms))
+        need = need_of(ask)
         needs[ask.src].append((ask.dst, need))
         needs[ask.dst].append((ask.src, need))
     return needs

@@ -26,6 +26,7 @@ class Client:
         self.pairs: int = ask.pairs
         self.patience = micros(ask.deadline_ms)
         self.hold = micros(ask.hold_ms)
+        self.min_fidelity: float = ask.min_fidelity
         self.start = start
         self.stop = stop
 
@@ -108,12 +109,11 @@ class Load(Alarm):
             endpoint.kit.trace.record(
                 records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
             )
-            key, deadline = client.key(), now + client.patience
-            endpoint.submit(
-                now,
-                client.peer,
-                Request(identity, key, identity, client.measure, client.pairs, deadline, client.hold),
-            )
+            request = Request(
+                identity, client.key(), identity, client.measure, client.pairs, now + client.patience,
+                client.hold, False, client.min_fidelity,
+            )  # fmt: skip
+            endpoint.submit(now, client.peer, request)
 
     def on_answer(self, now: int, identity: int, pause: int) -> None:
         """A request has ended or was refused. Its client asks again after the pause or, if that is negative, never."""

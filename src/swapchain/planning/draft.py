@@ -1,9 +1,14 @@
-"""Searches one route's tries and schedules for the timetable that costs the least memory time per pair."""
+"""Searches one route's tries and schedules for the timetable that costs the least memory time for its utility."""
+
+from math import sqrt
+from typing import Final
 
 from swapchain.planning.network import Network, Path
 from swapchain.planning.orders import Order, tilted
 from swapchain.planning.timing import Terms, Timing
 from swapchain.planning.tries import MOST_TRIES, Hop, choose_hops, choose_within
+
+_BISECTIONS: Final = 10
 
 
 class Draft:
@@ -21,15 +26,17 @@ class Draft:
         plain = self.time([Hop(self.network, span, 1, 1) for span in self.spans])
         if not plain.fits:  # more tries take more time
             return plain
-        best = self._fill(plain, 1.0)
+        best = self._fill(plain, 1.0, self.network.storage_loss)
         # Under `auto` each link's choice stands alone, unless poor links would gain from a tilt.
         tiltable = (
             self.terms.confirms[0] != self.terms.confirms[1] and min([h.chance for h in best.hops]) < 0.85
         )
-        if self.aligned and best.fits and not tiltable:
+        if self.aligned and best.fits and not tiltable and best.utility > plain.utility / 2:
             return best
+        if not best.clean:
+            best = self._cleaned(plain)
         for share in (0.5, 0.25, 1 / len(self.spans), 0.0):
-            timing = self._fill(plain, share)
+            timing = self._fill(plain, share, self.network.storage_loss)
             best = timing if timing.beats(best) else best
         return self._descend(best if best.fits else plain)
 
@@ -48,11 +55,23 @@ class Draft:
             best = timing if timing.beats(best) else best
         return best
 
-    def _fill(self, plain: Timing, share: float) -> Timing:
+    def _fill(self, plain: Timing, share: float, storage_loss: float) -> Timing:
         """Let each link's rounds take up to this share of the time that its halves have to spare."""
         network = self.network
         spare = [int(share * (network.lifetime - self.terms.slack - need)) for need in plain.needs]
-        return self.time(choose_hops(network, self.spans, plain.overhead, spare))
+        return self.time(choose_hops(network, self.spans, plain.overhead, spare, storage_loss))
+
+    def _cleaned(self, plain: Timing) -> Timing:
+        """Make rounds dearer until the pair has its fidelity, so that the links that gain least give up theirs."""
+        best = plain
+        low = self.network.storage_loss
+        high = low + 1 / min([hop.period for hop in plain.hops])  # no second round is worth this
+        for _ in range(_BISECTIONS):
+            middle = sqrt(low * high)
+            timing = self._fill(plain, 1.0, middle)
+            best = timing if timing.beats(best) else best
+            low, high = (low, middle) if timing.fits else (middle, high)
+        return best
 
     def _descend(self, best: Timing) -> Timing:
         """Give one link at a time more rounds or fewer, in ever finer steps, while that helps."""
@@ -83,5 +102,5 @@ class Draft:
         rounds = hops[link].rounds + step
         if not 1 <= rounds <= MOST_TRIES:
             return timing
-        hops[link] = choose_within(self.network, self.spans[link], timing.burden, rounds, rounds)
+        hops[link] = choose_within(self.network, self.spans[link], timing.burden, rounds, rounds, 0.0)
         return self.time(hops)

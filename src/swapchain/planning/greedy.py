@@ -53,13 +53,14 @@ class GreedyDraft(Draft):
     def _widened(self, first: Timing, rounds: list[int]) -> Timing:
         """Load several memories at once only where the rounds give fewer tries than a link is worth."""
         spare = [(rounds[i] - 1) * hop.period for i, hop in enumerate(first.hops)]
-        worth = choose_hops(self.network, self.spans, first.overhead, spare)
+        worth = choose_hops(self.network, self.spans, first.overhead, spare, self.network.storage_loss)
         hops: list[Hop] = []
         for i, hop in enumerate(worth):
             width = -(-hop.rounds * hop.width // rounds[i])
             hops.append(Hop(self.network, hop.span, min(rounds[i], MOST_TRIES // width), width))
         timing = Timing(self.network, self.terms, hops, first.schedule)
-        # Few chains need all their rounds, so the latest times would overstate the cost.
+        # Few chains need all their rounds, so the latest times would overstate the cost and the noise.
+        timing.utility = first.utility
         timing.cost = first.cost + sum([hop.cost - first.hops[i].cost for i, hop in enumerate(worth)])
         return timing
 

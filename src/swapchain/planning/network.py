@@ -2,11 +2,16 @@
 
 from math import log
 from statistics import median_low
+from typing import Final
 
 from swapchain.scenario.model import Link, Scenario, micros
 
 Path = tuple[int, ...]
 Avoid = frozenset[tuple[int, int]]  # (a, b): a cannot reach its neighbour b
+
+# A pair's utility is its Werner value to this power. The square is near the concurrence, 2F - 1, of an
+# entangled pair, and unlike the concurrence it multiplies along a route.
+UTILITY_EXPONENT: Final = 2
 
 
 class Span:
@@ -41,6 +46,8 @@ class Network:
 
         self.swap_success = float(hardware.swap_success)
         self.coherence = hardware.coherence_ms * 1000.0
+        # What a microsecond more in one memory takes from the logarithm of a pair's utility.
+        self.storage_loss = UTILITY_EXPONENT / self.coherence
         self.error = micros(hardware.clock_error_ms)
         self.jitter = micros(scenario.channel.jitter_ms)
         self.disk = micros(hardware.disk_ms)

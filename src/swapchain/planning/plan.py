@@ -3,7 +3,7 @@
 from math import prod
 
 from swapchain.formats.entries import MEASURED
-from swapchain.planning.network import Network
+from swapchain.planning.network import UTILITY_EXPONENT, Network
 from swapchain.planning.timetable import Timetable, encode
 from swapchain.planning.timing import Timing
 
@@ -11,15 +11,22 @@ from swapchain.planning.timing import Timing
 class Plan:
     def __init__(self, network: Network, timing: Timing) -> None:
         hops, loads, terms = timing.hops, timing.loads, timing.terms
+        # Storage that the fidelity has to spare is shared out, so that no delay can take a pair below its minimum.
+        spare = int(max(min(timing.spare_storage, 4.0 * len(hops) * network.lifetime), 0.0))
         if terms.grade == MEASURED:
-            expires = timing.opens + network.beat
+            expires, leeway = timing.opens + network.beat, spare // (len(hops) + 1)
         else:
-            expires = min(loads[0], loads[-1]) + network.lifetime - 3 * network.error - 1
+            expires = min(
+                min(loads[0], loads[-1]) + network.lifetime - 3 * network.error - 1,
+                timing.opens + terms.hold + network.error + spare // 4,
+            )
+            tail = max(expires - timing.opens - terms.hold - network.error, 0)
+            leeway = (spare - 2 * tail) // max(len(hops) - 1, 1)
         nodes = (hops[0].span.near, *[hop.span.far for hop in hops])
         self.table = Timetable(
             nodes, tuple([hop.tries() for hop in hops]), tuple(loads), tuple(timing.ready),
             timing.schedule.swaps is not None, timing.gates, terms.grade, timing.opens, terms.hold, expires,
-            timing.werner,
+            timing.werner, leeway,
         )  # fmt: skip
         self.wire: bytes = encode(self.table)
         self.terms = terms
@@ -28,6 +35,8 @@ class Plan:
         self.linked = prod([hop.chance for hop in hops])  # the chance that every link comes up
         self.cost = timing.cost  # memory time of one chain; each node's counts as a share of all its memories
         self.cost_per_pair = self.cost / max(self.chance, 1e-12)
+        self.cost_per_utility = self.cost_per_pair / timing.utility  # what routes are ranked by
+        self.storage_utility: float = timing.decay**UTILITY_EXPONENT  # the share that storage leaves
         self.slack = timing.slack
         self.needed = network.lifetime - timing.slack  # the longest that any half must last
         self.fidelity = timing.fidelity

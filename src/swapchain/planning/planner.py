@@ -9,12 +9,19 @@ from swapchain.planning.greedy import GreedyDraft
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.plan import Plan
+from swapchain.planning.refusals import no_route_note, too_far_note, too_noisy_note
 from swapchain.planning.routes import Router
 from swapchain.planning.timing import Terms, Timing
 from swapchain.planning.tries import Hop
+from swapchain.scenario.model import MIN_FIDELITY, Ask, micros
 
 _MOST_OFFERS: Final = 200_000
-_DEAREST: Final = 1.6  # a further route may cost this many times the best one's memory time
+_DEAREST: Final = (
+    1.6  # a further route may cost this many times the best one's memory time, for the same utility
+)
+_CRAMPED: Final = (
+    0.5  # a plan that loses this much to failed links and to storage may gain from a lower grade
+)
 
 
 class Need(NamedTuple):
@@ -23,7 +30,12 @@ class Need(NamedTuple):
     measure: bool
     hold: int
     confirmed: bool = False
-    min_fidelity: float = 0.0
+    min_fidelity: float = MIN_FIDELITY
+
+
+def need_of(ask: Ask) -> Need:
+    """As the site will put it when a built-in client asks. No hold is shorter than a microsecond."""
+    return Need(ask.kind == "measure", max(micros(ask.hold_ms), 1), False, ask.min_fidelity)
 
 
 class Offer:
@@ -59,25 +71,34 @@ class Planner:
 
     def detour(self, src: int, dst: int, need: Need, avoid: Avoid) -> Offer:
         network, router = self.network, self.router
-        between = f"between {network.names[src]} and {network.names[dst]}"
         paths = router.diverse(src, dst, avoid)
         if not paths:
-            return Offer([], NO_ROUTE, f"there is no route {between}")
+            return Offer([], NO_ROUTE, "every route is broken" if avoid else no_route_note(network, src, dst))
         confirms = (0, 0) if need.measure else router.round_trip(src, dst, avoid)
+        best: list[Plan] = []
         for grade in self._grades(need, confirms):
             terms = Terms(grade, need.hold, confirms, network.margin, need.min_fidelity)
-            if plans := self._cheapest(self._timings(paths, terms)):
-                return Offer(plans)
+            timings = self._timings(paths, terms)
+            plans = self._cheapest(timings)
+            if not best or (plans and _DEAREST * plans[0].cost_per_utility < best[0].cost_per_utility):
+                best = plans
+            if best and best[0].linked * best[0].storage_utility > _CRAMPED:
+                break
+        if best:
+            return Offer(best)
         # The last grade is the easiest. It gets dearer routes, and then does without slack.
         others = [router.tightest(src, dst, terms.confirms, avoid), router.shortest(src, dst, avoid)]
-        if need.min_fidelity:
+        if not all([timing.clean for timing in timings]):
             others.append(router.cleanest(src, dst, avoid))
-        paths += [path for path in dict.fromkeys(others) if path and path not in paths]
-        for slack in (network.margin, 0):
-            timings = self._timings(paths, Terms(terms.grade, need.hold, confirms, slack, need.min_fidelity))
-            if plans := self._cheapest(timings):
-                return Offer(plans)
-        return self._refusal(timings, need, between)
+        others = [path for path in dict.fromkeys(others) if path and path not in paths]
+        timings += self._timings(others, terms)
+        plans = self._cheapest(timings)
+        if not plans and any([timing.slack >= 0 for timing in timings]):
+            timings = self._timings(
+                paths + others, Terms(terms.grade, need.hold, confirms, 0, need.min_fidelity)
+            )
+            plans = self._cheapest(timings)
+        return Offer(plans) if plans else self._refusal(timings)
 
     def draft(self, path: Path, terms: Terms) -> Draft:
         if self.network.greedy:
@@ -98,22 +119,17 @@ class Planner:
 
     def _cheapest(self, timings: list[Timing]) -> list[Plan]:
         plans = [Plan(self.network, timing) for timing in timings if timing.fits]
-        plans.sort(key=lambda plan: plan.cost_per_pair)
-        return [plan for plan in plans if plan.cost_per_pair <= _DEAREST * plans[0].cost_per_pair]
+        plans.sort(key=lambda plan: plan.cost_per_utility)
+        return [plan for plan in plans if plan.cost_per_utility <= _DEAREST * plans[0].cost_per_utility]
 
-    def _refusal(self, timings: list[Timing], need: Need, between: str) -> Offer:
+    def _refusal(self, timings: list[Timing]) -> Offer:
         nearest = timings[0]
         for timing in timings:
             nearest = timing if timing.beats(nearest) else nearest
         plan = Plan(self.network, nearest)
         if plan.slack >= 0:
-            note = f"the best route {between} gives fidelity {plan.fidelity:.4f}, not {need.min_fidelity:.4f}"
-            return Offer([], LOW_FIDELITY, note, plan)
-        note = (
-            f"the best route {between} needs a memory to last {plan.needed / 1000:.1f} ms, "
-            f"and {self.network.lifetime / 1000:.1f} ms are available"
-        )
-        return Offer([], TOO_FAR, note, plan)
+            return Offer([], LOW_FIDELITY, too_noisy_note(self.network, plan), plan)
+        return Offer([], TOO_FAR, too_far_note(self.network, plan), plan)
 
 
 def _find_order(network: Network, name: str) -> Order:

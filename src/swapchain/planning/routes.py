@@ -4,7 +4,7 @@ from math import log
 from typing import Final
 
 from swapchain.planning import search
-from swapchain.planning.network import Avoid, Network, Path, Span
+from swapchain.planning.network import UTILITY_EXPONENT, Avoid, Network, Path, Span
 from swapchain.planning.search import Graph, Tree
 from swapchain.planning.tries import Hop, choose_hop, choose_hops
 
@@ -13,7 +13,7 @@ __all__ = ["Avoid", "Path", "Router", "touches"]
 # Ways of weighing a link.
 _OUT: Final = 0  # a message's delay away from the searching site
 _BACK: Final = 1  # and towards it
-_COST: Final = 2  # what it adds to the memory time per pair
+_COST: Final = 2  # what it adds to the memory time per pair, or takes from the pair's utility
 _NOISE: Final = 3  # what it takes from the fidelity
 _TRIP: Final = 4  # both delays
 
@@ -58,7 +58,7 @@ class Router:
         return [dst for dst in self._network.endpoints if dst != src and tree.reach(dst) >= 0]
 
     def diverse(self, src: int, dst: int, avoid: Avoid) -> list[Path]:
-        """The path that costs the least memory time, then others that share few relays with it."""
+        """The path that costs the least memory time for its utility, then others that share few relays with it."""
         tree = self._tree(src, _COST)
         tolls = _suspects(avoid, tree.reach(dst))
         paths: list[Path] = []
@@ -118,10 +118,12 @@ class Router:
         round_trip = span.out + span.back + 2 * network.jitter
         if metric == _TRIP:
             return round_trip + _PER_HOP
-        if metric == _NOISE:  # a link's delay is spent in store twice: by its own halves, and by the ends'
-            return 2 * round_trip / network.coherence - log(max(span.werner, 1e-9))
-        hop = choose_hop(network, span, self._failure_cost, network.lifetime)
-        risk = -log(max(hop.chance * network.swap_success, 1e-12))
+        # A link's delay is spent in store twice: by its own halves, and by the ends'.
+        noise = 2 * round_trip / network.coherence - log(max(span.werner, 1e-9))
+        if metric == _NOISE:
+            return noise
+        hop = choose_hop(network, span, self._failure_cost, network.lifetime, network.storage_loss)
+        risk = UTILITY_EXPONENT * noise - log(max(hop.chance * network.swap_success, 1e-12))
         weight = (
             hop.cost + round_trip / network.scenario.hardware.endpoint_memories + risk * self._failure_cost
         )
@@ -143,7 +145,7 @@ def _typical_cost(network: Network) -> float:
     spans.sort(key=lambda span: span.out + span.back)
     sample = [spans[len(spans) * i // (_SAMPLE + 1)] for i in range(_SAMPLE)]
     plain = sum(Hop(network, span, 1, 1).cost for span in sample)
-    hops = choose_hops(network, sample, plain / 2, [network.lifetime] * len(sample))
+    hops = choose_hops(network, sample, plain / 2, [network.lifetime] * len(sample), network.storage_loss)
     return plain / 2 + sum(hop.cost for hop in hops)
 
 

@@ -29,7 +29,19 @@ class Timetable(Struct, array_like=True, frozen=True):
     hold: int
     expires: int
     werner: float  # of the links alone, before any storage
+    leeway: (
+        int  # by so much a node may exceed `planned_storage`, and the pair still has the fidelity asked for
+    )
     spares: tuple[tuple[int, ...], tuple[int, ...]] = ((), ())  # a second way from each gate to its end
+
+    def planned_storage(self, place: int) -> int:
+        """The most that a node's halves are stored, added up, if it swaps or measures them on time."""
+        links = range(max(place - 1, 0), min(place + 1, len(self.tries)))
+        stored = sum(self.ready[place] - self.loads[link] for link in links)
+        if len(links) == 1 or self.wait_to_swap:
+            return stored
+        # A relay that swaps as soon as it can keeps one half waiting for the other's last round, never both.
+        return stored - min((self.tries[link].rounds - 1) * self.tries[link].period for link in links)
 
 
 encode = msgpack.Encoder().encode

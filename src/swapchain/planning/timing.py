@@ -1,14 +1,15 @@
 """What follows from one route, its tries and its schedule: when the pair opens, what it costs, whether it fits."""
 
-from math import exp
+from math import exp, inf, log
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
-from swapchain.planning.network import Network
+from swapchain.planning.network import UTILITY_EXPONENT, Network
 from swapchain.planning.orders import Schedule
 from swapchain.planning.tries import Hop
 
 _TURN: Final = 3  # round trips that a failed chain costs its client: the booking, a decline, and the abort
+_NOISIEST: Final = 0.1  # a Werner value. All pairs below it are alike, so that their rate still counts
 
 
 class Terms:
@@ -21,7 +22,8 @@ class Terms:
         self.hold = 0 if grade == MEASURED else hold
         self.confirms = confirms if grade == CONFIRMED else (0, 0)
         self.slack = slack  # of a memory's life, to be left unused
-        self.min_fidelity = min_fidelity
+        self.min_fidelity = min_fidelity  # a pair's must be above it
+        self.min_werner = (4 * min_fidelity - 1) / 3 + 1e-9  # and by more than a rounding error
 
 
 class Timing:
@@ -46,10 +48,11 @@ class Timing:
         self.werner = 1.0  # of the links alone
         self.cost = 0.0  # memory time of one chain; each node's counts as a share of all its memories
         self.needs: list[int] = []  # for each link, the longest that one of its halves must last
-        stored = 0
+        # The most that all halves are stored, added up. See `Timetable.planned_storage` for a relay's share.
+        stored = 0 if terms.grade == MEASURED else 2 * network.error
         for i, hop in enumerate(hops):
             left, right = self.kept(i, i), self.kept(i, i + 1)
-            stored += left + right
+            stored += left + right - (min(hops[i - 1].retrying, hop.retrying) if i and swaps is None else 0)
             self.chance *= hop.chance * (network.swap_success if i else 1.0)
             self.werner *= hop.span.werner
             self.cost += hop.cost + (left - hop.left) / network.memories[hop.span.near]
@@ -57,13 +60,17 @@ class Timing:
             guard = 4 * network.error
             self.needs.append(1 + max(left + guard * self._keeps(i), right + guard * self._keeps(i + 1)))
         self.slack = network.lifetime - max(self.needs)
-        self.fidelity = (1 + 3 * self.werner * exp(-stored / network.coherence)) / 4
-        self.fits = self.slack >= terms.slack and self.fidelity >= terms.min_fidelity
+        self.decay = exp(-stored / network.coherence)
+        self.fidelity = (1 + 3 * self.werner * self.decay) / 4  # the lowest, at the end of the hold
+        self.utility: float = max(self.werner * self.decay, _NOISIEST) ** UTILITY_EXPONENT
+        self.spare_storage = _most_storage(network, self.werner, terms) - stored
+        self.clean = self.spare_storage > 0
+        self.fits = self.slack >= terms.slack and self.clean
         # A chain also takes up a client's time, which counts as much as one of its end's memories would.
         turn = _TURN * sum([hop.forward + hop.backward for hop in hops]) / network.memories[hops[0].span.near]
         self.overhead = self.cost - sum([hop.cost for hop in hops]) + turn  # all but the tries
         self.burden = self.overhead + sum([hop.burden for hop in hops])
-        self.price = self.burden / max(self.chance, 1e-300)  # what the planner minimises
+        self.price = self.burden / max(self.chance * self.utility, 1e-300)  # what the planner minimises
 
     def kept(self, link: int, node: int) -> int:
         """How long a node may have to keep its half of a link."""
@@ -78,7 +85,7 @@ class Timing:
         return times
 
     def beats(self, other: "Timing") -> bool:
-        """Of two that fit, the cheaper per pair wins. Of two that do not, the one that comes nearer."""
+        """Of two that fit, the cheaper for its utility wins. Of two that do not, the one that comes nearer."""
         if self.fits or other.fits:
             return self.fits and (not other.fits or self.price < other.price * (1 - 1e-9))
         if min(self.slack, other.slack) >= self.terms.slack:
@@ -87,6 +94,13 @@ class Timing:
 
     def _keeps(self, node: int) -> bool:
         return self.terms.grade != MEASURED and (node == 0 or node == len(self.hops))
+
+
+def _most_storage(network: Network, werner: float, terms: Terms) -> float:
+    """The storage, over all halves, that would bring a pair from links of this Werner value down to its minimum."""
+    if terms.min_werner <= 0:
+        return inf
+    return network.coherence * log(werner / terms.min_werner) if werner > terms.min_werner else 0.0
 
 
 def _commit(

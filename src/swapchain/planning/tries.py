@@ -1,7 +1,8 @@
 """Chooses how many tries each link of a route gets.
 
-The aim is the least memory time per delivered pair: the least log(cost) - sum of log(chance). More tries on a
-link cost their own memory time, and save a share of the whole chain's.
+The aim is the least memory time for the utility delivered: the least log(cost) - sum of log(chance) - log(utility).
+More tries on a link cost their own memory time, and save a share of the whole chain's. More rounds also keep a half
+waiting, and `storage_loss` is what each microsecond of that adds to the sum.
 """
 
 from math import exp, log
@@ -26,7 +27,8 @@ class Hop:
         self.forward: Final = span.out + network.jitter  # a message's delay, left to right
         self.backward: Final = span.back + network.jitter
         self.period: Final = _period(network, span)
-        last_load = (rounds - 1) * self.period + 2 * network.error
+        self.retrying: Final = (rounds - 1) * self.period  # from the first round's load to the last's
+        last_load = self.retrying + 2 * network.error
         self.left: Final = (
             last_load + self.backward
         )  # from the first load until the left node knows the result
@@ -48,7 +50,9 @@ def link_chance(span: Span, tries: int) -> float:
     return 1.0 - exp(-span.gain * tries)
 
 
-def choose_hops(network: Network, spans: list[Span], fixed_cost: float, longest: list[int]) -> list[Hop]:
+def choose_hops(
+    network: Network, spans: list[Span], fixed_cost: float, longest: list[int], storage_loss: float
+) -> list[Hop]:
     """The best tries for a chain that costs `fixed_cost` besides them. Link i's rounds may add `longest[i]`.
 
     The best tries depend on the chain's cost, which depends on the tries. Each pass can only improve on the last,
@@ -62,9 +66,9 @@ def choose_hops(network: Network, spans: list[Span], fixed_cost: float, longest:
             continue  # the last search passed by here
         last, cost = 0.0, guess * leanest
         while abs(cost - last) > 0.01 * cost:
-            hops = [choose_hop(network, span, cost, longest[i]) for i, span in enumerate(spans)]
+            hops = [choose_hop(network, span, cost, longest[i], storage_loss) for i, span in enumerate(spans)]
             last, cost = cost, _cost(hops, fixed_cost)
-            loss = log(cost) - sum([log(hop.chance) for hop in hops])
+            loss = log(cost) + sum([storage_loss * hop.retrying - log(hop.chance) for hop in hops])
             if loss < least:
                 best, least = hops, loss
         if log(guess * leanest) >= least:
@@ -72,30 +76,33 @@ def choose_hops(network: Network, spans: list[Span], fixed_cost: float, longest:
     return best
 
 
-def choose_hop(network: Network, span: Span, chain_cost: float, longest: int) -> Hop:
+def choose_hop(network: Network, span: Span, chain_cost: float, longest: int, storage_loss: float) -> Hop:
     """The best tries for one link of a chain that costs `chain_cost` in all. Rounds may add `longest`."""
     period = _period(network, span)
     most = 1 + max(min(longest, network.lifetime - period), 0) // period
-    return choose_within(network, span, chain_cost, 1, most)
+    return choose_within(network, span, chain_cost, 1, most, storage_loss)
 
 
-def choose_within(network: Network, span: Span, chain_cost: float, fewest: int, most: int) -> Hop:
+def choose_within(
+    network: Network, span: Span, chain_cost: float, fewest: int, most: int, storage_loss: float
+) -> Hop:
     """The best width, and the best number of rounds within these bounds."""
     near, far = chain_cost * network.memories[span.near], chain_cost * network.memories[span.far]
     margin = network.jitter + 2 * network.error
     first_round = (span.back + margin) / near + (span.out + margin) / far
-    next_round = _period(network, span) * (1 / near + 1 / far)
+    period = _period(network, span)
     rate = span.gain
     best, best_width, best_rounds = 1e300, 1, fewest
     for width in range(1, min(network.widest(span.near), network.widest(span.far), MOST_TRIES // fewest) + 1):
         weight = width * (1 + _waste(network, span, width))
         if weight * first_round >= best:
             break
-        ideal = log(1 + rate * width / (weight * next_round)) / rate  # one more try gains just what it costs
+        next_round = period * (weight * (1 / near + 1 / far) + storage_loss)
+        ideal = log(1 + rate * width / next_round) / rate  # one more try gains just what it costs
         top = min(most, MOST_TRIES // width)
         below = max(min(int(ideal / width), top), fewest)
         for rounds in range(below, min(below + 1, top) + 1):
-            loss = weight * (first_round + (rounds - 1) * next_round) - log(link_chance(span, width * rounds))
+            loss = weight * first_round + (rounds - 1) * next_round - log(link_chance(span, width * rounds))
             if loss < best:
                 best, best_width, best_rounds = loss, width, rounds
     return Hop(network, span, best_rounds, best_width)

@@ -4,7 +4,7 @@ A node's number is its place in `Scenario.nodes`. Times here are simulated milli
 them; everything past this module counts whole microseconds (see `micros`).
 """
 
-from typing import Literal
+from typing import Final, Literal
 
 from msgspec import Struct
 
@@ -13,6 +13,8 @@ Commit = Literal["auto", "confirmed", "leased"]
 SecondRoute = Literal["never", "leased", "always"]
 Action = Literal["kill", "pause", "wipe", "rollback", "partition", "cut", "slow"]
 Moment = Literal["after_swap", "between_commits", "mid_step", "mid_sync", "mid_reconcile"]
+
+MIN_FIDELITY: Final = 0.5  # a Werner pair is entangled only above this
 
 
 def micros(ms: float) -> int:
@@ -53,6 +55,7 @@ class Load(Struct, frozen=True):
     pairs: int = 1
     deadline_ms: float = 10000
     hold_ms: float = 1
+    min_fidelity: float = MIN_FIDELITY
 
 
 class Node(Struct, frozen=True):
@@ -82,6 +85,7 @@ class Ask(Struct, frozen=True):
     pairs: int = 1
     deadline_ms: float = 10000
     hold_ms: float = 1
+    min_fidelity: float = MIN_FIDELITY
 
 
 class Demand(Struct, frozen=True):

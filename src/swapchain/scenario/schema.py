@@ -28,6 +28,7 @@ ASK: dict[str, Rule] = {
     "pairs": Number(1, 60_000, whole=True),
     "deadline_ms": SPAN,
     "hold_ms": TIME,
+    "min_fidelity": Number(0, 1, below=True),
 }
 TOP: dict[str, Rule] = {"name": Text(), "seed": SEED, "duration_ms": SPAN, "warmup_ms": TIME}
 SECTIONS: dict[str, dict[str, Rule]] = {

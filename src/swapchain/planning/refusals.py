@@ -1,0 +1,71 @@
+"""Says in words why the planner has no route for a request."""
+
+from collections import deque
+from collections.abc import Callable
+
+from swapchain.planning.network import Network
+from swapchain.planning.plan import Plan
+
+
+def decimals_to_tell_apart(first: float, second: float, fewest: int) -> int:
+    """How many decimals show that two figures differ, if they do by more than a rounding error."""
+    for decimals in range(fewest, 10):
+        if f"{first:.{decimals}f}" != f"{second:.{decimals}f}":
+            return decimals
+    return fewest
+
+
+def too_far_note(network: Network, nearest: Plan) -> str:
+    needed, available = nearest.needed / 1000, network.lifetime / 1000
+    decimals = decimals_to_tell_apart(needed, available, 1)
+    return (
+        f"{_best_route(network, nearest)} needs a memory to last {needed:.{decimals}f} ms, "
+        f"and {available:.{decimals}f} ms are available"
+    )
+
+
+def too_noisy_note(network: Network, nearest: Plan) -> str:
+    least = nearest.terms.min_fidelity
+    decimals = decimals_to_tell_apart(nearest.fidelity, least, 4)
+    return (
+        f"{_best_route(network, nearest)} gives fidelity {nearest.fidelity:.{decimals}f}, "
+        f"and min_fidelity asks for more than {least:.{decimals}f}"
+    )
+
+
+def no_route_note(network: Network, src: int, dst: int) -> str:
+    """Where links do join the two sites, it names a node that keeps a chain from passing."""
+    note = f"there is no route between {network.names[src]} and {network.names[dst]}"
+    for node in _way_through(network, src, dst, lambda node: not network.is_endpoint[node]):
+        if not network.widest(node):
+            return f"{note}: a relay needs two memories, and {network.names[node]} has one"
+    for node in _way_through(network, src, dst, lambda _: True):
+        if network.is_endpoint[node]:
+            return f"{note}: sites carry no transit, and {network.names[node]} is a site on the way"
+    return note
+
+
+def _best_route(network: Network, plan: Plan) -> str:
+    nodes = plan.table.nodes
+    return f"the best route between {network.names[nodes[0]]} and {network.names[nodes[-1]]}"
+
+
+def _way_through(network: Network, src: int, dst: int, passable: Callable[[int], bool]) -> list[int]:
+    """The inner nodes of a path, or none. It goes through as few nodes as it can that could not be relays."""
+    parents = {dst: dst}
+    frontier = deque([dst])
+    while frontier and src not in parents:
+        node = frontier.popleft()
+        for far in network.spans[node]:
+            if far not in parents and (far == src or passable(far)):
+                parents[far] = node
+                if network.is_endpoint[far] or not network.widest(far):
+                    frontier.append(far)
+                else:
+                    frontier.appendleft(far)
+    way: list[int] = []
+    node = parents.get(src, dst)
+    while node != dst:
+        way.append(node)
+        node = parents[node]
+    return way
