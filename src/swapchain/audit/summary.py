@@ -79,7 +79,7 @@ class Summary(Struct, kw_only=True):
     interrupted: bool
     faults_fired: int
     node_crashes: int = 0
-    node_errors: list[str] = []
+    node_errors: list[str] | None = None
     records_audited: int
     audited_live_until_ms: float | None = None
     violations: dict[Heading, int]
@@ -153,7 +153,7 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
         interrupted=not world.drained,
         faults_fired=len({event.fault for event in world.faults if event.fault >= 0 and not event.undone}),
         node_crashes=facts.node_crashes,
-        node_errors=facts.node_errors,
+        node_errors=facts.node_errors or None,
         records_audited=sum(survey.read for survey in surveys),
         violations={heading: findings.counts.get(heading, 0) for heading in HEADINGS},
         findings={
