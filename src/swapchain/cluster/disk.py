@@ -4,7 +4,6 @@ import os
 import sqlite3
 import traceback
 from collections.abc import Callable
-from contextlib import closing
 from pathlib import Path
 from queue import SimpleQueue
 from threading import Thread
@@ -13,7 +12,9 @@ from typing import Final
 
 from swapchain.engines.station import Disk
 from swapchain.formats.entries import Entry, Frame
-from swapchain.storage.store import Store, fold
+from swapchain.protocol.ports import Outlines
+from swapchain.storage.index import Index
+from swapchain.storage.store import Store
 
 _RETRY: Final = 0.05  # wall seconds
 
@@ -30,6 +31,8 @@ class RealDisk(Disk):
     ) -> None:
         self._path = path
         self._store = Store(path)  # the thread's alone
+        self._reading: Store | None = None  # the node's, from its first read on
+        self._index = Index()
         self._mirror = mirror
         self._patience = patience
         self._allowed = allowed
@@ -54,9 +57,16 @@ class RealDisk(Disk):
     def failing(self) -> bool:
         return self._failing
 
-    def read(self) -> dict[int, tuple[list[Entry], list[Entry]]]:
-        with closing(Store(self._path)) as store:
-            return fold(store.frames())
+    def outlines(self) -> Outlines:
+        return self._index.outlines(self._reader())
+
+    def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
+        return self._index.read(self._reader(), peer, stream, first, end)
+
+    def _reader(self) -> Store:
+        if self._reading is None:
+            self._reading = Store(self._path)
+        return self._reading
 
     def _work(self) -> None:
         try:

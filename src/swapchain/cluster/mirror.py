@@ -78,7 +78,7 @@ class Mirror:
         while True:
             writes = self._store.writes(self._held, BATCH)
             self._held = line.ask(Keep(self._site, self._held, writes), int)
-            if len(writes) < BATCH:
+            if sum(len(frames) for _, frames in writes) < BATCH:
                 return
 
 

@@ -12,9 +12,9 @@ from msgspec import Struct
 
 from swapchain.cluster.line import Line, serve
 from swapchain.errors import BadInput
-from swapchain.storage.store import FORMAT, Write
+from swapchain.storage.store import FORMAT, Write, up_to
 
-BATCH: Final = 500  # writes
+BATCH: Final = 1 << 18  # bytes
 
 
 class Attach(Struct, tag=True):
@@ -90,8 +90,8 @@ class Vault:
         if isinstance(request, Inquire):
             return {site: self._held(site).time for site in request.sites}
         if isinstance(request, Fetch):
-            query = "SELECT time, frames FROM writes WHERE site = ? AND place >= ? ORDER BY place LIMIT ?"
-            return self._db.execute(query, (request.site, request.count, BATCH)).fetchall()
+            query = "SELECT time, frames FROM writes WHERE site = ? AND place >= ? ORDER BY place"
+            return up_to(BATCH, self._db.execute(query, (request.site, request.count)))
         site = request.site
         if isinstance(request, Attach):
             self._speakers[site] = line

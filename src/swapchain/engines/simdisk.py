@@ -6,30 +6,40 @@ from typing import Final
 
 from swapchain.engines.station import Disk
 from swapchain.formats.entries import Entry, Frame
-from swapchain.storage.store import Store, fold
+from swapchain.protocol.ports import Outlines
+from swapchain.storage.index import Index
+from swapchain.storage.store import Store
 
-_SAVE_EVERY: Final = 256  # writes
+_SAVE_EVERY: Final = 2048  # entries
 
 
 class SimDisk(Disk):
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._index = Index()
+        self._unsaved = 0  # entries
         self._under_way: list[tuple[int, list[Frame]]] = []
         self._durable: list[tuple[int, list[Frame]]] = []  # and not in the file yet
 
     def write(self, time: int, frames: list[Frame]) -> None:
         self._under_way = [(time, frames)]
+        for frame in frames:
+            self._unsaved += len(frame.entries)
 
     def done(self) -> bool:
         self._durable += self._under_way
         self._under_way = []
-        if len(self._durable) >= _SAVE_EVERY:
+        if self._unsaved >= _SAVE_EVERY:
             self.save()
         return True
 
-    def read(self) -> dict[int, tuple[list[Entry], list[Entry]]]:
+    def outlines(self) -> Outlines:
         with closing(self._open()) as store:
-            return fold(store.frames())
+            return self._index.outlines(store)
+
+    def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
+        with closing(self._open()) as store:
+            return self._index.read(store, peer, stream, first, end)
 
     def crash(self, write_survives: bool) -> None:
         if write_survives:
@@ -39,6 +49,7 @@ class SimDisk(Disk):
     def roll_back(self, time: int, now: int) -> None:
         with closing(self._open()) as store:
             store.roll_back(time, now)
+        self._index = Index()
 
     def save(self) -> None:
         self._open().close()
@@ -46,5 +57,5 @@ class SimDisk(Disk):
     def _open(self) -> Store:
         store = Store(self._path, durable=False)
         store.extend(self._durable)
-        self._durable = []
+        self._durable, self._unsaved = [], 0
         return store

@@ -19,7 +19,7 @@ from swapchain.protocol.endpoint import Endpoint
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.messages import Message
 from swapchain.protocol.node import Node
-from swapchain.protocol.ports import NEVER, Alarm, Port, World
+from swapchain.protocol.ports import NEVER, Alarm, Outlines, Port, World
 from swapchain.scenario.model import Fault
 
 _CLOCK: Final = 101  # salts for chance
@@ -58,7 +58,11 @@ class Disk:
         """Whether the last write has met an error, such as a full disk, and is being tried again."""
         return False
 
-    def read(self) -> dict[int, tuple[list[Entry], list[Entry]]]:
+    def outlines(self) -> Outlines:
+        raise NotImplementedError
+
+    def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
+        """Entries of writes that are `done`."""
         raise NotImplementedError
 
 
@@ -198,9 +202,13 @@ class Station(World):
             self.trap.before_effect()
         self._write.begin(frames)
 
-    def read(self) -> dict[int, tuple[list[Entry], list[Entry]]]:
+    def outlines(self) -> Outlines:
         assert self._write is not None
-        return self._write.disk.read()
+        return self._write.disk.outlines()
+
+    def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
+        assert self._write is not None
+        return self._write.disk.read(peer, stream, first, end)
 
     def _draw(self) -> int:
         self._count += 1

@@ -15,6 +15,7 @@ from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import READY, Ledger
 from swapchain.protocol.ledger_messages import Letter
 from swapchain.protocol.ports import Alarm, Applications
+from swapchain.protocol.replay import Replay
 from swapchain.protocol.teller import Teller
 
 _KEYS_KEPT: Final = 100_000  # of ended requests, in each ledger
@@ -118,6 +119,7 @@ class Account(Alarm):
     def _take_in(self, now: int, entry: Entry, mine: bool, index: int) -> None:
         if isinstance(entry, Request):
             self._open_job(now, entry, mine, index)
+            self._unstored.append(self.jobs[entry.id])
         elif isinstance(entry, (Opened, Cancel)):
             self.on_report(now, entry)
         elif isinstance(entry, (Delivered, Void, Ended)):
@@ -126,7 +128,6 @@ class Account(Alarm):
     def _open_job(self, now: int, request: Request, mine: bool, index: int) -> None:
         job = Job(self.peer, request, mine, index)
         self.jobs[job.id] = job
-        self._unstored.append(job)
         self.admission.on_request(now)
         self.on_request(now, job)
         if mine:
@@ -179,32 +180,24 @@ class Account(Alarm):
         ledger.trim()
 
     def _replay(self, now: int) -> None:
-        """Rebuild the picture, silently, from all that is agreed. Requests go first: verdicts name them."""
+        """Rebuild the picture, silently, from all that is agreed."""
         ledger = self.ledger
         self._read = ledger.copy.durable
         ledger.own.told, ledger.copy.told = ledger.own.length, self._read
-        sequencer, follower = (
-            (ledger.own, ledger.copy) if ledger.own.number == 0 else (ledger.copy, ledger.own)
-        )
-        for stream in (sequencer, follower):
-            for index, entry in enumerate(stream.between(0, stream.told)):
-                if isinstance(entry, Request):
-                    self._open_job(now, entry, stream is ledger.own, index)
-        judged: set[int] = set()
-        for entry in sequencer.between(0, sequencer.told):
-            if isinstance(entry, (Delivered, Ended)) and entry.request not in self.jobs:
-                self.orphans.add(entry.request)
-            if isinstance(entry, (Delivered, Void, Ended)):
+        replay = Replay(ledger.own, ledger.copy, self.kit.me)
+        for stream, index, entry in replay.entries():
+            if isinstance(entry, Request):
+                self._open_job(now, entry, stream is ledger.own, index)
+            elif isinstance(entry, (Delivered, Ended)):
+                if entry.request not in self.jobs:
+                    self.orphans.add(entry.request)
                 self._verdict(now, entry)
-            if isinstance(entry, (Delivered, Ended)):
                 self.teller.verdict(now, entry, False)
-            if isinstance(entry, (Delivered, Void)):
-                judged.add(entry.chain)
+        self._unstored = list(self.jobs.values())
         for job in self.jobs.values():
             job.told_accepted = True
         self.ready = True
         self.admission.reset(now)
-        reports = [e for e in follower.between(0, follower.told) if isinstance(e, (Opened, Cancel))]
-        self.on_replayed(now, [e for e in reports if isinstance(e, Cancel) or e.chain not in judged])
+        self.on_replayed(now, replay.unanswered())
         self._start_stored(now)
         self.teller.caught_up(now)

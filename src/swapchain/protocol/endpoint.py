@@ -9,7 +9,6 @@ from swapchain.formats.entries import (
     OPEN,
     OVERLOADED,
     UNREACHABLE,
-    Entry,
     Request,
 )
 from swapchain.planning.planner import Planner
@@ -28,7 +27,8 @@ from swapchain.protocol.mail import Blocked, decode_mail, encode_mail
 from swapchain.protocol.messages import Book, post_along
 from swapchain.protocol.node import Node
 from swapchain.protocol.part import Part
-from swapchain.protocol.ports import Applications
+from swapchain.protocol.ports import Applications, Outlines
+from swapchain.protocol.restore import Download
 from swapchain.protocol.row import Row
 from swapchain.protocol.settle import Follower, Sequencer
 from swapchain.protocol.steward import Steward
@@ -51,10 +51,11 @@ class Endpoint(Node):
         self._writer = Writer(kit)
         self._steward = Steward(self)
         self._touched: list[Account] = []
+        self._downloads: set[Download] = set()
         if kit.boot:  # an empty disk names no peers, so every site is asked
-            on_disk = kit.world.read()
+            on_disk = kit.world.outlines()
             for peer in planner.router.reachable(kit.me):
-                self._open_account(peer, on_disk.get(peer, ([], []))).touch()
+                self._open_account(peer, on_disk).touch()
 
     # What applications do
 
@@ -154,12 +155,13 @@ class Endpoint(Node):
             self.kit.world.wake_by(self.booker, now)
 
     def account(self, peer: int) -> Account:
-        return self.accounts.get(peer) or self._open_account(peer, ([], []))
+        return self.accounts.get(peer) or self._open_account(peer, {})
 
-    def _open_account(self, peer: int, on_disk: tuple[list[Entry], list[Entry]]) -> Account:
+    def _open_account(self, peer: int, on_disk: Outlines) -> Account:
         kit = self.kit
         path = self._planner.router.fastest(kit.me, peer)
-        ledger = Ledger(kit, peer, on_disk, kit.network.crossing(path) + kit.network.crossing(path[::-1]))
+        round_trip = kit.network.crossing(path) + kit.network.crossing(path[::-1])
+        ledger = Ledger(kit, peer, on_disk, round_trip, self._downloads)
         if kit.boot:
             kit.trace.record(records.SYNC, ledger.own.length, ledger.copy.length, 0, peer)
         account: Account

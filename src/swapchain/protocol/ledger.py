@@ -7,9 +7,12 @@ acknowledged.
 An end that restarts cannot know that its disk is current, so it reconciles:
 
     ASKING     it does not know what the other end holds of its stream
-    RESTORING  it has cut off any dead branch, and takes back what it lacks of both streams
+    RESTORING  it has cut off any dead branch, and fetches what it lacks of both streams (`restore.py`)
     MARKING    it has appended an `Era`, so that no older disk of its own can pass for this one
     READY      the `Era` is agreed; it may append and answer
+
+Until then the ledger may have one copy only, so neither end lets an answer wait, and a retry waits for just one
+round trip.
 
 Every letter names both ends' start times. One from an earlier life, or to one, is not taken in: otherwise a
 delayed entry could land on a place that a wiped author has filled anew.
@@ -19,8 +22,9 @@ from typing import Final
 
 from swapchain.formats.entries import Entry, Era
 from swapchain.protocol.kit import Kit
-from swapchain.protocol.ledger_messages import Letter, Repair
-from swapchain.protocol.ports import NEVER
+from swapchain.protocol.ledger_messages import Chunk, Fetch, Letter, Outline, Repair
+from swapchain.protocol.ports import NEVER, Outlines
+from swapchain.protocol.restore import Download
 from swapchain.protocol.stream import Stream, outlives
 
 ASKING: Final = 0
@@ -30,19 +34,20 @@ READY: Final = 3
 
 _PER_LETTER: Final = 12  # entries; a letter then fits one datagram
 _WINDOW: Final = 512  # entries on their way at once
+_QUICK_RETRIES: Final = 4  # while reconciling, before silence is taken for more than a lost letter
 _UNKNOWN: Final = -1
 
 
 class Ledger:
     def __init__(
-        self, kit: Kit, peer: int, on_disk: tuple[list[Entry], list[Entry]], round_trip: int
+        self, kit: Kit, peer: int, on_disk: Outlines, round_trip: int, downloads: set[Download]
     ) -> None:
         network = kit.network
         mine = 0 if kit.me < peer else 1
         fresh = kit.boot == 0
         self.peer = peer
-        self.own = Stream(mine, on_disk[mine])
-        self.copy = Stream(1 - mine, on_disk[1 - mine])
+        self.own = Stream(kit.world, peer, mine, on_disk)
+        self.copy = Stream(kit.world, peer, 1 - mine, on_disk)
         self.stage = READY if fresh else ASKING
         self.acknowledged = 0 if fresh else _UNKNOWN
         self.waiting_since = NEVER  # for an answer to what was sent
@@ -50,23 +55,24 @@ class Ledger:
         self._kit = kit
         self._peer_boot = 0
         self._peer_stage = READY if fresh else ASKING
-        self._peer_own = 0 if fresh else _UNKNOWN
-        self._needed = NEVER  # of the peer's stream, to catch up: its least length in a letter to this life
+        self._all_downloads = downloads  # the endpoint's
+        self._downloads: list[Download] = []  # by stream, once the peer has said what it holds
+        self._to_answer: list[Fetch] = []  # the peer's, last first
         self._letters = 0  # sent
         self._latest = 0  # the highest number among the peer's letters
         self._sent = 0
-        self._restored = 0
         self._urgent_until = 0  # the peer should acknowledge our entries before this one at once
         self._hurry_until = 0  # and we, the peer's
         self._reported = self.copy.durable
-        self._again = False
+        self._retries = 0  # since the last answer
         self._complaint = False
 
         # An acknowledgement waits a while for a letter to ride on; a retry waits for that and the way there and back.
         writing = network.disk + network.commit_gap
         self._linger = round_trip * 3 // 2 + 3 * writing + network.grace
         self.patience = self._linger + round_trip + writing + 2 * network.grace
-        self._backoff = self.patience
+        self._least_trip = round_trip
+        self._round_trip = round_trip  # or the latest fetch's, if that took longer
         self._reply_at = NEVER if fresh else 0
         self._retry_at = NEVER
 
@@ -90,13 +96,15 @@ class Ledger:
         return min(self._reply_at, self._retry_at)
 
     def trim(self) -> None:
-        """Drop from memory what has been told, unless the peer may still need it."""
-        if self._peer_stage == READY:
-            self.own.trim(min(self.own.told, self.acknowledged))
-            self.copy.trim(self.copy.told)
+        """Drop from memory what has been told."""
+        self.own.trim(self.own.told)
+        self.copy.trim(self.copy.told)
 
     def on_stored(self, now: int, own: int, copy: int) -> None:
         self.own.durable, self.copy.durable = own, copy
+        if self.stage == RESTORING:
+            self.own.trim(own)
+            self.copy.trim(copy)
         if copy > self._reported:
             self._reply_at = min(
                 self._reply_at, now if self._reported < self._hurry_until else now + self._linger
@@ -113,13 +121,10 @@ class Ledger:
             self._reply_at = now if news else self._reply_at
             return
         self._peer_stage = max(self._peer_stage, letter.stage)
-        if letter.stage != ASKING:
-            self._peer_own = max(self._peer_own, letter.own)
-            self._needed = min(self._needed, letter.own)
         if letter.entries:
             self.copy.accept(letter.first, letter.entries)
-        if self.stage < MARKING:
-            self._reconcile(now, letter)
+        if letter.repair is not None:
+            self._reconcile(now, letter.stage, letter.repair)
         if self.stage != ASKING and letter.stage != ASKING and letter.copy > self.acknowledged:
             self.acknowledged = letter.copy
             self._answered(now)
@@ -139,76 +144,113 @@ class Ledger:
     def next_letter(self, now: int, backlog: int, free_ride: bool = False) -> Letter | None:
         """A letter that is due. With a `free_ride`, also an acknowledgement that could have waited."""
         if now >= self._retry_at:
-            self._sent, self._again, self._reply_at, self._retry_at = 0, True, now, NEVER
-            self._backoff = min(2 * self._backoff, max(self.patience, 4 * self._kit.network.beat))
+            self._sent, self._reply_at, self._retry_at = 0, now, NEVER
+            self._retries += 1
         first = max(self._sent, self.acknowledged)
-        window = _PER_LETTER if self._again else _WINDOW
+        window = _PER_LETTER if self._retries and not self.reconciling() else _WINDOW
         end = min(first + _PER_LETTER, self.acknowledged + window, self.own.durable)
-        if self.acknowledged == _UNKNOWN:
-            end = first
-        repair = self._repair() if self._peer_stage < MARKING else None
         due = now >= self._reply_at or (free_ride and self._reply_at != NEVER)
-        if end <= first and not due and (repair is None or not repair.entries):
+        repair: Repair | None = None
+        if self.reconciling():
+            if free_ride:  # a booking may be declined, or take a slower route
+                return None
+            fetching = self._peer_stage < MARKING and self.own.durable - self.acknowledged > _WINDOW
+            if self.acknowledged == _UNKNOWN or fetching:
+                end = first
+            if min(self.stage, self._peer_stage) < MARKING:
+                repair = self._repair(now)
+                due = due or bool(repair.fetches) or repair.chunk is not None
+        if end <= first and not due:
             return None
-        self._recall(self.own, first if first < end else NEVER)
         self._sent = max(first, end)
         self._reported, self._reply_at = self.copy.durable, NEVER
         if self._expecting():
-            self._retry_at = min(self._retry_at, now + self._backoff)
+            self._retry_at = min(self._retry_at, now + self._timeout())
             self.waiting_since = min(self.waiting_since, now)
         urgent = first < self._urgent_until or self.reconciling()
         again, self._complaint = self._retrying() or self._complaint, False
         self._letters += 1
         return Letter(
-            self._kit.boot, self._peer_boot, self._letters, self.stage, self.own.length, self.copy.durable, first,
+            self._kit.boot, self._peer_boot, self._letters, self.stage, self.copy.durable, first,
             self.own.between(first, end), repair, urgent, again, backlog,
         )  # fmt: skip
 
     def _expecting(self) -> bool:
         return self._sent > self.acknowledged or self.reconciling()
 
+    def _timeout(self) -> int:
+        """How long to wait for an answer. It doubles with each retry, up to a limit."""
+        network = self._kit.network
+        wait, doublings = self.patience, self._retries
+        if self.reconciling():  # the peer may have to finish one write and do another
+            wait, doublings = self._fetch_timeout() + 2 * network.disk, max(doublings - _QUICK_RETRIES, 0)
+        return min(wait << min(doublings, 16), max(wait, self.patience, 4 * network.beat))
+
+    def _fetch_timeout(self) -> int:
+        return self._round_trip + self._kit.network.grace
+
     def _answered(self, now: int) -> None:
-        self._backoff, self._again = self.patience, False
+        self._retries = 0
         expecting = self._expecting()
-        self._retry_at = now + self.patience if expecting else NEVER
+        self._retry_at = now + self._timeout() if expecting else NEVER
         self.waiting_since = now if expecting else NEVER
+        for download in self._downloads:
+            if (fetch := download.oldest()) is not None:
+                self._retry_at = min(self._retry_at, max(now, fetch.asked + self._fetch_timeout()))
 
     def _fence(self, boot: int) -> None:
         """The peer has restarted: forget all that its last life said of itself."""
         self._peer_boot, self._peer_stage = boot, ASKING
-        self.acknowledged = self._peer_own = _UNKNOWN
-        self._sent = self._restored = self._latest = 0
-        self._needed = NEVER
-        self._backoff, self._again = self.patience, False
-        self.own.forget_early()
+        self.acknowledged = _UNKNOWN
+        self._sent = self._latest = self._retries = 0
+        self._to_answer.clear()
+        self._close_downloads()
         self.copy.forget_early()
 
-    def _reconcile(self, now: int, letter: Letter) -> None:
-        repair = letter.repair
-        if repair is None:
-            return
-        before = self.own.length
-        if self.stage == ASKING:
-            # Where a stream and its copy have parted, an end that has already aligned is right. If neither
-            # has, the copy is, unless it is plainly from an old disk.
-            aligned = letter.stage != ASKING
-            if aligned or not outlives(self.own.length, self.own.eras, repair.eras):
-                self.own.align(repair.length, repair.eras)
-            if aligned or outlives(letter.own, repair.own_eras, self.copy.eras):
-                self.copy.align(letter.own, repair.own_eras)
+    def _close_downloads(self) -> None:
+        for download in self._downloads:
+            download.close()
+        self._downloads = []
+
+    def _reconcile(self, now: int, peer_stage: int, repair: Repair) -> None:
+        if self.stage == ASKING and repair.outlines is not None:
+            self._align(peer_stage != ASKING, repair.outlines[0], repair.outlines[1])
             self.stage, self._reply_at = RESTORING, now
-        self.own.accept(repair.first, repair.entries)
-        if self.own.length > before:
-            self._reply_at = now
-        if self.own.length >= repair.length and letter.stage != ASKING and self.copy.length >= self._needed:
-            self.own.forget_early()
+            self._answered(now)
+        if self.stage == RESTORING and peer_stage != ASKING:
+            self._restore(now, repair)
+        if repair.fetches:
+            self._to_answer = repair.fetches[::-1] + self._to_answer
+            self._answered(now)
+
+    def _align(self, peer_aligned: bool, peers_own: Outline, peers_copy: Outline) -> None:
+        """Where a stream and its copy have parted, an end that has already aligned is right.
+
+        If neither has, the copy is, unless it is plainly from an old disk.
+        """
+        if peer_aligned or not outlives(self.own.outline(), peers_copy):
+            self.own.align(peers_copy)
+        if peer_aligned or outlives(peers_own, self.copy.outline()):
+            self.copy.align(peers_own)
+
+    def _restore(self, now: int, repair: Repair) -> None:
+        if not self._downloads:
+            # Any letter to this life covers all that was agreed with an earlier one, so the targets never move.
+            own = Download(self.own, repair.copy, self._all_downloads)
+            copy = Download(self.copy, repair.own, self._all_downloads)
+            self._downloads = [own, copy] if self.own.number == 0 else [copy, own]
+        chunk = repair.chunk
+        if chunk is not None:
+            self._round_trip = max(self._least_trip, now - chunk.fetch.asked)
+            self._downloads[chunk.fetch.stream].on_chunk(chunk)
+            self._answered(now)
+        if all(download.complete() for download in self._downloads):
+            self._close_downloads()
             self.append(Era(self._kit.boot), True)
-            self.stage = MARKING
+            self.stage, self._retry_at = MARKING, now + self._timeout()
 
     def _plan_reply(self, now: int, letter: Letter, news: bool) -> None:
         self.unheard = letter.again
-        if letter.again and news:
-            self._restored = 0
         if self._retry_at != NEVER and not self._expecting():
             self._answered(now)
         end: int = letter.first + len(letter.entries)
@@ -219,20 +261,18 @@ class Ledger:
             self._reply_at = now  # if both ends are retrying, each one's retries answer the other's
 
     def _retrying(self) -> bool:
-        return self._again and self._expecting()
+        return self._retries > 0 and self._expecting()
 
-    def _repair(self) -> Repair:
-        first = max(self._restored, self._peer_own)
-        end = (
-            first
-            if self._peer_own == _UNKNOWN
-            else min(first + _PER_LETTER, self._peer_own + _WINDOW, self.copy.length)
-        )
-        self._recall(self.copy, first if first < end else NEVER)
-        self._restored = max(first, end)
-        copy = self.copy
-        return Repair(copy.length, copy.eras.copy(), first, copy.between(first, end), self.own.eras.copy())
-
-    def _recall(self, stream: Stream, needed_from: int) -> None:
-        if needed_from < stream.base:
-            stream.recall(self._kit.world.read()[self.peer][stream.number])
+    def _repair(self, now: int) -> Repair:
+        own, copy = self.own, self.copy
+        outlines = (own.outline(), copy.outline()) if self._peer_stage == ASKING else None
+        fetches: list[Fetch] = []
+        for download in self._downloads:
+            fetches += download.fetches(now, self._fetch_timeout())
+        chunk: Chunk | None = None
+        if self._to_answer:
+            fetch = self._to_answer.pop()
+            chunk = Chunk(
+                fetch, (own if fetch.stream == own.number else copy).between(fetch.first, fetch.end)
+            )
+        return Repair(own.durable, copy.length, outlines, fetches, chunk)

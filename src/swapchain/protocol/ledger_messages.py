@@ -5,14 +5,35 @@ from msgspec import Struct
 from swapchain.formats.entries import Entry
 
 
-class Repair(Struct, array_like=True, gc=False):
-    """For an end that has restarted: what the sender holds of that end's stream."""
+class Outline(Struct, array_like=True, gc=False):
+    """Enough of a stream to find where another version of it forks."""
 
     length: int
     eras: dict[int, int]  # the place of each `Era` entry, and its boot time
+
+
+class Fetch(Struct, array_like=True, gc=False):
+    """A restoring end asks for the entries of a stream from `first` until before `end`."""
+
+    stream: int
     first: int
+    end: int
+    asked: int  # when, on its clock
+
+
+class Chunk(Struct, array_like=True, gc=False):
+    fetch: Fetch
     entries: list[Entry]
-    own_eras: dict[int, int]  # of the sender's own stream, against which that end checks its copy
+
+
+class Repair(Struct, array_like=True, gc=False):
+    """Part of each letter for as long as either end may lack entries."""
+
+    own: int  # how much of the sender's stream is on its disk
+    copy: int  # how much it holds of the receiver's
+    outlines: tuple[Outline, Outline] | None  # of the same two streams, for a receiver that is `ASKING`
+    fetches: list[Fetch]
+    chunk: Chunk | None
 
 
 class Letter(Struct, array_like=True, gc=False, tag=0):
@@ -22,7 +43,6 @@ class Letter(Struct, array_like=True, gc=False, tag=0):
     to_boot: int  # the receiver's, as far as the sender knows
     number: int  # counts the sender's letters, so that a duplicate is not answered again
     stage: int  # how far the sender has reconciled
-    own: int  # the length of the sender's stream
     copy: int  # how much of the receiver's stream is on the sender's disk
     first: int
     entries: list[Entry]  # of the sender's stream, and on its disk

@@ -10,6 +10,9 @@ from swapchain.protocol.messages import Message
 
 NEVER: Final = 1 << 61
 
+# By peer and stream: its length, and the place and boot time of each `Era`.
+Outlines = dict[tuple[int, int], tuple[int, dict[int, int]]]
+
 
 class Alarm:
     """Something with a next deadline. Only the `World` sets its fields."""
@@ -48,8 +51,12 @@ class World:
         """Start a durable write. The engine calls `Endpoint.stored` when it is done, and until then gets no other."""
         raise NotImplementedError
 
-    def read(self) -> dict[int, tuple[list[Entry], list[Entry]]]:
-        """The two streams of each ledger on the disk."""
+    def outlines(self) -> Outlines:
+        """What the disk holds. A stream that is left out is empty."""
+        raise NotImplementedError
+
+    def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
+        """The entries of one stream from `first` until before `end`, which must all be durable."""
         raise NotImplementedError
 
     def wake_by(self, alarm: Alarm, at: int) -> None:

@@ -18,6 +18,8 @@ class Writer(Alarm):
     def add(self, account: Account) -> None:
         if account.ledger.own.unwritten() or account.ledger.copy.unwritten():
             self._waiting[account.peer] = account
+            if account.ledger.reconciling():  # it may have one copy only, so it waits for no group
+                self._next_write = 0
 
     def ring(self, now: int) -> None:
         """The endpoint flushes after every event, and this was one."""
@@ -31,7 +33,7 @@ class Writer(Alarm):
         frames: list[Frame] = []
         for account in self._waiting.values():
             own, copy = account.ledger.own, account.ledger.copy
-            frames.extend([stream.frame(account.peer) for stream in (own, copy) if stream.unwritten()])
+            frames.extend([stream.frame() for stream in (own, copy) if stream.unwritten()])
             self._in_flight.append((account, own.length, copy.length))
         self._waiting.clear()
         self._next_write = now + self._kit.network.commit_gap

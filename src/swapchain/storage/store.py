@@ -3,7 +3,7 @@
 import os
 import sqlite3
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -14,8 +14,18 @@ from swapchain.storage.files import sync
 
 FORMAT = 1
 
+
+class _PackedFrame(msgspec.Struct, array_like=True, gc=False):
+    peer: int
+    stream: int
+    first: int
+    entries: msgspec.Raw
+
+
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[Frame]).decode
+_decode_packed = msgspec.msgpack.Decoder(list[_PackedFrame]).decode
+_decode_entries = msgspec.msgpack.Decoder(list[Entry]).decode
 
 Write = tuple[int, bytes]  # its time, and its frames as they are stored
 Streams = tuple[list[Entry], list[Entry]]
@@ -27,6 +37,16 @@ def fold(frames: Iterable[Frame]) -> dict[int, Streams]:
     for frame in frames:
         ledgers.setdefault(frame.peer, ([], []))[frame.stream][frame.first :] = frame.entries
     return ledgers
+
+
+def up_to(size: int, rows: sqlite3.Cursor) -> list[Write]:
+    """A query's first writes, until they add up to `size` bytes. A write of restored entries can be megabytes."""
+    writes: list[Write] = []
+    with closing(rows):
+        while size > 0 and (write := rows.fetchone()):
+            writes.append(write)
+            size -= len(write[1])
+    return writes
 
 
 class Store:
@@ -73,18 +93,34 @@ class Store:
                 self.append(time, frames)
 
     def frames(self) -> Iterator[Frame]:
-        for (blob,) in self._db.execute("SELECT frames FROM writes ORDER BY rowid"):
-            yield from _decode(blob)
+        for _, frames in self.frames_after(0):
+            yield from frames
+
+    def frames_after(self, count: int) -> Iterator[tuple[int, list[Frame]]]:
+        """The number and the frames of each write after the first so many."""
+        query = "SELECT rowid, frames FROM writes WHERE rowid > ? ORDER BY rowid"
+        for number, blob in self._db.execute(query, (count,)):
+            yield number, _decode(blob)
+
+    def entries(self, peer: int, stream: int, first_write: int, last_write: int) -> list[Entry]:
+        """All that these writes hold of one stream. Other streams' entries are not decoded."""
+        query = "SELECT frames FROM writes WHERE rowid BETWEEN ? AND ? ORDER BY rowid"
+        entries: list[Entry] = []
+        for (blob,) in self._db.execute(query, (first_write, last_write)):
+            for frame in _decode_packed(blob):
+                if frame.peer == peer and frame.stream == stream:
+                    entries += _decode_entries(frame.entries)
+        return entries
 
     def last(self) -> tuple[int, int]:
         """The number of writes, and the time of the last."""
         query = "SELECT rowid, time FROM writes ORDER BY rowid DESC LIMIT 1"
         return self._db.execute(query).fetchone() or (0, -1)
 
-    def writes(self, after: int, most: int) -> list[Write]:
-        """For a mirror: the writes that follow the first so many."""
-        query = "SELECT time, frames FROM writes WHERE rowid > ? ORDER BY rowid LIMIT ?"
-        return self._db.execute(query, (after, most)).fetchall()
+    def writes(self, after: int, size: int) -> list[Write]:
+        """For a mirror: the writes that follow the first so many, until they add up to `size` bytes."""
+        query = "SELECT time, frames FROM writes WHERE rowid > ? ORDER BY rowid"
+        return up_to(size, self._db.execute(query, (after,)))
 
     def overwrite(self, after: int, writes: list[Write]) -> None:
         """Keep the first so many writes, and put these in place of the rest, all or none."""

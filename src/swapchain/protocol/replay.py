@@ -1,0 +1,80 @@
+"""Goes through a whole ledger after a restart, holding only what was unsettled at each point of it."""
+
+from collections.abc import Iterator
+from typing import Final
+
+from swapchain.formats.entries import ID_NODES, Cancel, Delivered, Ended, Entry, Opened, Request, Void
+from swapchain.protocol.stream import Stream
+
+_MOST_UNREPORTED: Final = 100_000  # forgetting one only risks voiding it twice
+
+
+class Replay:
+    """Merges what has been told of the two streams, so that a request comes before its verdicts.
+
+    The follower's stream is read only as far as the sequencer must have read it to write its next verdict.
+    """
+
+    def __init__(self, own: Stream, copy: Stream, me: int) -> None:
+        self._sequencer, self._follower = (own, copy) if own.number == 0 else (copy, own)
+        self._follower_node = max(me, own.peer)
+        self._owed: dict[int, int] = {}  # the pairs that each open request lacks
+        self._newest = 0  # of the follower's requests
+        self._reports: dict[int, Opened | Cancel] = {}  # with no verdict, by chain or by request
+        self._unreported: dict[int, None] = {}  # void chains, whose report may yet follow
+
+    def entries(self) -> Iterator[tuple[Stream, int, Entry]]:
+        """Each entry, with its stream and its place there."""
+        sequencer, follower = self._sequencer, self._follower
+        reports, read = follower.scan(follower.told), 0
+        for index, entry in enumerate(sequencer.scan(sequencer.told)):
+            while read < follower.told and self._waits(entry):
+                yield follower, read, self._note(next(reports))
+                read += 1
+            yield sequencer, index, self._note(entry)
+        for index, entry in enumerate(reports, read):
+            yield follower, index, self._note(entry)
+
+    def unanswered(self) -> list[Opened | Cancel]:
+        """Each `Opened` with no verdict, and a `Cancel` of each open request that has one, as far as has been read."""
+        return list(self._reports.values())
+
+    def _waits(self, entry: Entry) -> bool:
+        """Whether this entry of the sequencer's answers one of the follower's that has not been read."""
+        if isinstance(entry, Delivered):
+            return entry.chain not in self._reports
+        if isinstance(entry, (Void, Ended)) and entry.request % ID_NODES == self._follower_node:
+            # A pair may be void after its request has ended.
+            return (
+                entry.request > self._newest if isinstance(entry, Void) else entry.request not in self._owed
+            )
+        return False
+
+    def _note(self, entry: Entry) -> Entry:
+        if isinstance(entry, Request):
+            self._owed[entry.id] = entry.pairs
+            if entry.id % ID_NODES == self._follower_node:
+                self._newest = max(self._newest, entry.id)
+        elif isinstance(entry, Opened):
+            if entry.chain in self._unreported:
+                del self._unreported[entry.chain]
+            else:
+                self._reports[entry.chain] = entry
+        elif isinstance(entry, Delivered):
+            self._reports.pop(entry.chain, None)
+            self._owed[entry.request] = self._owed.get(entry.request, 1) - 1
+            if not self._owed[entry.request]:
+                self._end(entry.request)
+        elif isinstance(entry, Void) and self._reports.pop(entry.chain, None) is None:
+            self._unreported[entry.chain] = None
+            if len(self._unreported) > 2 * _MOST_UNREPORTED:
+                self._unreported = dict.fromkeys(list(self._unreported)[-_MOST_UNREPORTED:])
+        elif isinstance(entry, Cancel) and entry.request in self._owed:
+            self._reports.setdefault(entry.request, entry)
+        elif isinstance(entry, Ended):
+            self._end(entry.request)
+        return entry
+
+    def _end(self, request: int) -> None:
+        self._owed.pop(request, None)
+        self._reports.pop(request, None)
