@@ -15,6 +15,7 @@ _SAVE_EVERY: Final = 2048  # entries
 
 class SimDisk(Disk):
     def __init__(self, path: Path) -> None:
+        self.full = False  # while it is, no write becomes durable
         self._path = path
         self._index = Index()
         self._unsaved = 0  # entries
@@ -26,7 +27,12 @@ class SimDisk(Disk):
         for frame in frames:
             self._unsaved += len(frame.entries)
 
+    def failing(self) -> bool:
+        return self.full
+
     def done(self) -> bool:
+        if self.full:
+            return False
         self._durable += self._under_way
         self._under_way = []
         if self._unsaved >= _SAVE_EVERY:
