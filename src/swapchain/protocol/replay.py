@@ -43,7 +43,7 @@ class Replay:
         """Whether this entry of the sequencer's answers one of the follower's that has not been read."""
         if isinstance(entry, Delivered):
             return entry.chain not in self._reports
-        if isinstance(entry, (Void, Ended)) and entry.request % ID_NODES == self._follower_node:
+        if isinstance(entry, (Void, Cancel, Ended)) and entry.request % ID_NODES == self._follower_node:
             # A pair may be void after its request has ended.
             return (
                 entry.request > self._newest if isinstance(entry, Void) else entry.request not in self._owed
