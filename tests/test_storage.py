@@ -4,13 +4,16 @@ import os
 import shutil
 import sqlite3
 from contextlib import closing
+from itertools import count
+from random import Random
 
 import pytest
 
 from swapchain.audit.ledgers import read_disk
 from swapchain.audit.traces import Survey
-from swapchain.formats.entries import Era, Frame
+from swapchain.formats.entries import Era, Frame, Void
 from swapchain.formats.folder import FaultEvent, RunFolder
+from swapchain.storage.index import Index
 from swapchain.storage.store import Store
 
 FRAMES = [Frame(1, 0, 0, [Era(7)])]
@@ -52,6 +55,43 @@ def test_a_disk_in_a_read_only_folder_is_read_without_making_files(crashed, monk
     with closing(Store(crashed)) as store:
         assert list(store.frames()) == FRAMES
         assert list(crashed.parent.iterdir()) == [crashed]
+
+
+def test_a_read_only_store_leaves_the_log_and_the_file_alone(crashed):
+    files = [crashed, crashed.with_name("0.db-wal")]
+    before = [file.read_bytes() for file in files]
+    with closing(Store(crashed, read_only=True)) as store:
+        assert list(store.frames()) == FRAMES
+    assert [file.read_bytes() for file in files] == before
+
+
+def test_a_read_only_store_takes_a_file_with_no_table_for_an_empty_disk(tmp_path):
+    (path := tmp_path / "0.db").touch()
+    with closing(Store(path, read_only=True)) as store:
+        assert list(store.frames()) == []
+    assert (list(tmp_path.iterdir()), path.read_bytes()) == ([path], b"")
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_index_gives_any_part_of_a_stream_through_cuts(tmp_path, seed):
+    chance, index, boots = Random(seed), Index(), count(1)
+    streams = {(peer, number): [] for peer in (1, 2) for number in (0, 1)}
+    with closing(Store(tmp_path / "0.db", durable=False)) as store:
+        for time in range(150):
+            frames = []
+            for key in chance.sample(list(streams), 2):
+                first = len(streams[key]) if chance.random() < 0.9 else chance.randint(0, len(streams[key]))
+                entries = [Void(next(boots), 0) for _ in range(chance.choice([0, 1, 30, 400, 1500]))]
+                entries += [Era(next(boots))] * chance.randint(0, 1)
+                frames.append(Frame(*key, first, entries))
+                streams[key][first:] = entries
+            store.append(time, frames)
+            first, end = sorted(chance.randint(0, len(streams[key])) for _ in "ab")
+            assert index.read(store, *key, first, end) == streams[key][first:end]
+        assert index.outlines(store) == {
+            key: (len(entries), {at: e.boot for at, e in enumerate(entries) if isinstance(e, Era)})
+            for key, entries in streams.items()
+        }
 
 
 def test_a_fault_log_goes_on_after_an_unfinished_line(tmp_path):

@@ -6,6 +6,7 @@ from swapchain.formats import records
 from swapchain.formats.entries import (
     CANCELLED,
     DISK_FULL,
+    NO_ROUTE,
     OPEN,
     OVERLOADED,
     UNREACHABLE,
@@ -62,7 +63,8 @@ class Endpoint(Node):
     def submit(self, now: int, peer: int, request: Request) -> None:
         """The applications are told `refused` or `accepted`. A key that is known gets its first request's answers."""
         flow = self.booker.flow(peer, request)
-        if flow.offer.reason:
+        # One that an earlier life took may be in the ledger, even if this life's planner would not serve it.
+        if flow.offer.reason and (flow.offer.reason == NO_ROUTE or not self._resent(request)):
             self.applications.refused(now, peer, request, flow.offer.reason, 0, flow.offer.note)
             return
         account = self.account(peer)
@@ -172,10 +174,13 @@ class Endpoint(Node):
         self.accounts[peer] = account
         return account
 
+    def _resent(self, request: Request) -> bool:
+        return request.serial != 0 and stamp_of(request.id) < self.first_stamp
+
     def _hold(self, now: int, account: Account, request: Request) -> None:
         """Wait for the ledger to be reconciled. A request that it may already have can never be refused."""
         key = request.key, request.serial
-        new = request.serial != 0 and stamp_of(request.id) >= self.first_stamp and key not in account.held
+        new = request.serial != 0 and not self._resent(request) and key not in account.held
         if new and len(account.held) >= _MOST_HELD:
             retry = 2 * self.kit.network.beat
             self.applications.refused(now, account.peer, request, UNREACHABLE, retry, _SILENT)
@@ -183,6 +188,9 @@ class Endpoint(Node):
             account.held.setdefault(key, request)
 
     def _refuse(self, now: int, account: Account, flow: Flow, request: Request) -> bool:
+        if flow.offer.reason:
+            self.applications.refused(now, account.peer, request, flow.offer.reason, 0, flow.offer.note)
+            return True
         beat, lanes = self.kit.network.beat, flow.lanes(self.detours.avoid)
         if self.disk_full:
             reason, retry, note = DISK_FULL, 20 * beat, "this site's disk takes no more writes"

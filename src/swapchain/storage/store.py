@@ -52,19 +52,20 @@ def up_to(size: int, rows: sqlite3.Cursor) -> list[Write]:
 class Store:
     """One connection to a disk, for one thread at a time. Opening a missing file gives an empty disk.
 
-    Only `sim`'s own disks may do without `durable`. Even a reader moves the log into the file as it closes.
+    Only `sim`'s own disks may do without `durable`. The last connection moves the log into the file as it closes,
+    unless it is `read_only`.
     """
 
-    def __init__(self, path: Path, durable: bool = True) -> None:
+    def __init__(self, path: Path, durable: bool = True, read_only: bool = False) -> None:
         self._path = path
         log = path.with_name(f"{path.name}-wal")
-        if durable:
+        if durable and not read_only:
             # A writer that was killed before its sync leaves a commit that can be read, but is not on the disk.
             with suppress(FileNotFoundError):
                 sync(log)
         # To read a file in WAL mode, SQLite makes files beside it, unless it is told that nothing can change.
-        frozen = not os.access(path.parent, os.W_OK) and not log.exists()
-        address = f"{path.absolute().as_uri()}?immutable={int(frozen)}"
+        frozen = (read_only or not os.access(path.parent, os.W_OK)) and not log.exists()
+        address = f"{path.absolute().as_uri()}?immutable={int(frozen)}&mode={'ro' if read_only else 'rwc'}"
         self._db = sqlite3.connect(address, uri=True, isolation_level=None, check_same_thread=False)
         found = self._db.execute("PRAGMA user_version").fetchone()[0]
         if found > FORMAT:
@@ -73,6 +74,9 @@ class Store:
             )
         self._db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
         if not found:
+            if read_only:  # its writer has not made the table yet
+                self._db.close()
+                self._db = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
             self._db.executescript(
                 f"""PRAGMA journal_mode = WAL;
                 BEGIN;
