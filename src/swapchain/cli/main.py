@@ -6,14 +6,16 @@ A command's module imports what is heavy inside the command, so that `--help` st
 import os
 import sys
 import traceback
-from typing import Annotated, NoReturn
+from contextlib import suppress
+from typing import Annotated
 
 import typer
 
 from swapchain import __version__
 from swapchain.cli import check, explore, live, networks, plan, report, run, sim, sweep
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
-from swapchain.errors import BadInput, RunFailed
+from swapchain.errors import BadInput
+from swapchain.failures import explain
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -62,19 +64,16 @@ app.add_typer(networks.generate, name="generate")
 app.command("import")(networks.import_network)
 
 
-def _fail(error: Exception, status: int) -> NoReturn:
-    typer.echo(f"swapchain: {error}", err=True)
-    sys.exit(status)
-
-
 def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing NumPy spins a thread on every core
     try:
         app(prog_name="swapchain")
-    except BadInput as error:
-        _fail(error, 2)
-    except (RunFailed, OSError) as error:
-        _fail(error, 3)
-    except Exception:
-        traceback.print_exc()
-        sys.exit(3)  # Python's own status for a crash, 1, would read as a broken promise
+    except Exception as error:
+        words = explain(error)
+        with suppress(OSError):  # standard error may be a file on the disk that is full
+            if words is None:
+                traceback.print_exc()
+            else:
+                typer.echo(f"swapchain: {words}", err=True)
+        # Python's own status for a crash, 1, would read as a broken promise.
+        sys.exit(2 if isinstance(error, BadInput) else 3)

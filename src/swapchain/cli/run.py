@@ -1,5 +1,6 @@
 """`swapchain run`, `up` and `host`: the commands that start real processes."""
 
+from contextlib import suppress
 from pathlib import Path
 from time import monotonic
 from typing import TYPE_CHECKING, Annotated, NoReturn
@@ -16,7 +17,7 @@ from swapchain.cli.cluster_options import (
     read_speed,
 )
 from swapchain.cli.options import OutOption, ScenarioArgument, SetOption, out_folder
-from swapchain.errors import BadInput
+from swapchain.errors import BadInput, RunFailed
 
 if TYPE_CHECKING:
     from swapchain.cluster.brief import Machine, Terms
@@ -131,7 +132,7 @@ def host(
     source: ScenarioArgument = None,
     rank: Annotated[
         int | None,
-        typer.Option(metavar="N", help="This machine's line, from 0. Default: Slurm's or MPI's rank."),
+        typer.Option(metavar="N", help="This machine's line, from 0. Default: MPI's or else Slurm's rank."),
     ] = None,
     overrides: SetOption = None,
     speed: UpSpeedOption = None,
@@ -166,19 +167,31 @@ def host(
 
 def conclude(path: Path, text: bytes, started: float | None, quietly: bool = False) -> NoReturn:
     """Save and show the summary that the hosts arrived at, and exit with its status."""
-    from msgspec import json
+    from msgspec import ValidationError, json
     from rich.console import Console
 
     from swapchain.audit.summary import Summary, write_summary
     from swapchain.cli.summary import show
+    from swapchain.cluster.brief import Failed
     from swapchain.formats.folder import RunFolder
 
-    summary = json.decode(text, type=Summary)
-    write_summary(RunFolder(path), summary, monotonic() - summary.wall_s if started is None else started)
+    with suppress(ValidationError):
+        raise RunFailed(json.decode(text, type=Failed).words)
+    folder, summary, unsaved = RunFolder(path), json.decode(text, type=Summary), None
+    try:
+        write_summary(folder, summary, monotonic() - summary.wall_s if started is None else started)
+    except OSError as error:  # each host has saved it in its own folder, from its reserve
+        unsaved = None if (path / "summary.json").exists() else error
     if not quietly:
         console = Console(highlight=False, markup=False)
         show(summary, console)
-        console.print(f"Every figure is in {path / 'summary.json'}", style="dim", soft_wrap=True)
+        if summary.interrupted and (facts := folder.facts()) and facts.disk_full:
+            words = f"The disk is full, so they could not end. Make room, and `swapchain up --out {path}` ends them."
+            console.print(words, style="bold yellow", soft_wrap=True)
+        if unsaved is None:
+            console.print(f"Every figure is in {path / 'summary.json'}", style="dim", soft_wrap=True)
+    if unsaved is not None:
+        raise unsaved
     raise typer.Exit(summary.exit_status)
 
 

@@ -7,7 +7,6 @@ Either may close at any time: the run does not depend on its launcher.
 import os
 import signal
 import sys
-import traceback
 from contextlib import suppress
 from pathlib import Path
 from threading import Thread
@@ -17,7 +16,9 @@ from msgspec import json
 from swapchain import __version__
 from swapchain.cluster.brief import Brief, Failed, Listening, News
 from swapchain.cluster.host import Host
-from swapchain.errors import BadInput, RunFailed
+from swapchain.errors import BadInput
+from swapchain.failures import describe
+from swapchain.storage.space import log
 
 
 class _Ward:
@@ -33,10 +34,7 @@ class _Ward:
             Thread(target=self._await_interrupt, daemon=True).start()
             self._host.run()
         except Exception as error:
-            words = (
-                str(error) if isinstance(error, BadInput | RunFailed | OSError) else traceback.format_exc()
-            )
-            self._announce(Failed(words, isinstance(error, BadInput)))
+            self._announce(Failed(describe(error), isinstance(error, BadInput)))
             return 1
         return 0
 
@@ -47,13 +45,14 @@ class _Ward:
     def _announce(self, news: News) -> None:
         with suppress(OSError):
             if isinstance(news, Listening):
-                log = Path(self._brief.folder) / "host.log"
-                os.dup2(os.open(log, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644), 2)
+                file = Path(self._brief.folder) / "host.log"
+                os.dup2(os.open(file, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644), 2)
                 self._logging = True
             elif isinstance(news, Failed) and self._logging:
-                os.write(2, f"{news.words}\n".encode())
+                log(news.words)
         with suppress(OSError), open(1, "wb", closefd=False) as out:
-            out.write(json.format(json.encode(news), indent=-1) + b"\n")
+            # A login's greeting may have left its last line unfinished.
+            out.write(b"\n" + json.format(json.encode(news), indent=-1) + b"\n")
 
 
 signal.signal(signal.SIGHUP, signal.SIG_IGN)

@@ -10,6 +10,7 @@ from typing import Final
 from msgspec import json
 
 from swapchain.cluster import board
+from swapchain.cluster.brief import Failed
 from swapchain.cluster.brood import Brood
 from swapchain.cluster.control import Collect, Outcome, Rows, Share, Step, Verdict
 from swapchain.cluster.gossip import Gossip
@@ -19,9 +20,11 @@ from swapchain.cluster.premises import Premises
 from swapchain.compiled import is_compiled
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
+from swapchain.failures import describe
 from swapchain.formats.folder import EngineFacts
 from swapchain.formats.records import SIZE
 from swapchain.storage.files import write_durably
+from swapchain.storage.space import announced_full, drop_reserve, log
 
 SCRATCH: Final = ".audit"
 _GONE: Final = 10.0  # wall seconds of silence, after which a machine is left out of the audit
@@ -40,13 +43,27 @@ class Bailiff:
         self._summary = b""
         self._judged = Event()
         self._round: Child | None = None
+        self._round_failure = ""
         self._next_round = monotonic() + _ROUND_EVERY
 
     def audit_the_past(self, brood: Brood) -> None:
-        """With `drop_traces`: start another round of the live audit, if the last is done."""
+        """With `drop_traces`: start another round of the live audit, if the last is done.
+
+        A round that fails, as on a full disk, loses nothing, and the next one takes in its records.
+        """
+        try:
+            self._advance_round(brood)
+        except (RunFailed, OSError) as error:
+            self._next_round = monotonic() + _ROUND_EVERY
+            if (words := describe(error)) != self._round_failure:
+                self._round_failure = words
+                log(f"Traces are kept until the live audit succeeds again: {words}")
+
+    def _advance_round(self, brood: Brood) -> None:
         if self._round is not None and self._round.channel.has_word():
-            self._finish(self._round)
-            self._round, self._next_round = None, monotonic() + _ROUND_EVERY
+            ended, self._round = self._round, None
+            self._finish(ended)
+            self._next_round, self._round_failure = monotonic() + _ROUND_EVERY, ""
         if self._premises.brief.terms.drop_traces and self._round is None and monotonic() > self._next_round:
             reported = min((self._premises.slot(node)[board.REPORTED] for node in brood.alive), default=0)
             if reported:  # the margin is for a node that restarts meanwhile
@@ -60,7 +77,7 @@ class Bailiff:
             os.kill(self._round.pid, signal.SIGKILL)  # a round that is cut short loses nothing
             self._nursery.reap(self._round)
         folder, file = self._folder, self._folder.path / "host.json"
-        facts.compiled = is_compiled()
+        facts.compiled, facts.disk_full = is_compiled(), announced_full()
         if file.exists():
             before = json.decode(file.read_bytes(), type=EngineFacts)
             facts.messages += before.messages
@@ -74,7 +91,10 @@ class Bailiff:
         self._handed_in.set()
 
     def verdict(self) -> bytes:
-        """The summary. The first machine that is left leads the audit, and starts again if another drops out."""
+        """The summary's JSON, or that of `Failed` if there can be none.
+
+        The first machine that is left leads the audit, and starts again if another drops out.
+        """
         while not self._judged.is_set():
             party = sorted(self._gossip.present(_GONE))
             if party[0] != self._premises.brief.rank:
@@ -82,10 +102,10 @@ class Bailiff:
                 continue
             try:
                 self._record(self._call(Audit(party, self._started)))
-            except RunFailed:
+            except (RunFailed, OSError) as error:
                 sleep(_GONE + 1 if len(party) > 1 else 0)
                 if sorted(self._gossip.present(_GONE)) == party:
-                    raise
+                    self._give_up(error)
         return self._summary
 
     def await_verdict(self) -> bytes:
@@ -108,9 +128,20 @@ class Bailiff:
             return Outcome(b"", str(error))
 
     def _record(self, summary: bytes) -> None:
-        write_durably(self._folder.path / "summary.json", summary)
         rmtree(self._folder.path / SCRATCH, ignore_errors=True)
+        write_durably(self._folder.path / "summary.json", summary)
+        drop_reserve()
         self._summary = summary
+        self._judged.set()
+
+    def _give_up(self, error: Exception) -> None:
+        rmtree(self._folder.path / SCRATCH, ignore_errors=True)
+        words = (
+            f"{describe(error)}\nThe nodes have stopped, and their traces and ledgers are kept. "
+            f"Once that is put right, `swapchain check {self._folder.path}` audits them."
+        )
+        log(words)
+        self._summary = json.encode(Failed(words, bad_input=False))
         self._judged.set()
 
     def _call(self, order: Order) -> bytes:

@@ -1,5 +1,7 @@
 """Starts a run's hosts, here or through ssh, and follows them. The run goes on if this process dies."""
 
+import os
+import re
 import shlex
 import subprocess
 import sys
@@ -32,7 +34,14 @@ class Launcher:
     def __init__(self, brief: Brief, ssh: str, started: float) -> None:
         self._brief = brief
         self._path = Path(brief.folder)
-        self._ssh = [*shlex.split(ssh), "-T", "-o", "BatchMode=yes", "-o", "ServerAliveInterval=10"]
+        self._ssh = [
+            *map(os.path.expanduser, shlex.split(ssh)),
+            "-T",
+            "-o",
+            "BatchMode=yes",
+            "-o",
+            "ServerAliveInterval=10",
+        ]
         self._started = started
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         self._news: SimpleQueue[tuple[int, News | str]] = SimpleQueue()  # or its last words
@@ -81,7 +90,7 @@ class Launcher:
         if brief.machines:
             machine = brief.machines[rank]
             brief.folder += f"/host-{rank}"
-            words = shlex.join([machine.python or sys.executable, *_HOST])
+            words = f"{_quote_path(machine.python or sys.executable)} {shlex.join(_HOST)}"
             command = [*self._ssh, "--", machine.ssh or machine.address, f"exec {words}"]
         # In its own session, so that Ctrl-C and a closed terminal reach only the launcher.
         process = self._processes[rank] = subprocess.Popen(
@@ -107,7 +116,8 @@ class Launcher:
             try:
                 self._news.put((rank, json.decode(line, type=News)))
             except DecodeError:
-                others.append(line.decode(errors="replace").rstrip())
+                if line.strip():
+                    others.append(line.decode(errors="replace").rstrip())
         self._news.put((rank, "\n".join(others) or f"its host ended with status {process.wait()}"))
 
     def _follow(self, done: Callable[[], bool], progress: Callable[[list[Status]], None]) -> None:
@@ -151,3 +161,11 @@ class Launcher:
         for process in self._processes.values():
             with suppress(subprocess.TimeoutExpired):
                 process.wait(max(deadline - monotonic(), 0))
+
+
+def _quote_path(path: str) -> str:
+    """For the other machine's shell, which is left to expand a leading `~`, `~USER` or `$HOME`."""
+    home = re.match(r"~[\w.-]*/|\$HOME/|\$\{HOME\}/", path)
+    if home is None:
+        return shlex.quote(path)
+    return (home[0] if path.startswith("~") else "~/") + shlex.quote(path[home.end() :])

@@ -11,7 +11,8 @@ from swapchain.cluster.datagrams import Address
 from swapchain.errors import BadInput, RunFailed
 
 DEFAULT_PORT: Final = 7400
-_RANKS: Final = ("SLURM_PROCID", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK")
+# MPI's come first: what `mpirun` starts inside a Slurm job inherits the job script's SLURM_PROCID.
+_RANKS: Final = ("OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "MV2_COMM_WORLD_RANK", "SLURM_PROCID")
 _FORM: Final = "write ADDRESS[:PORT] [cores=N] [ssh=DESTINATION] [python=PATH]"
 
 

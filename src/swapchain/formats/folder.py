@@ -54,6 +54,7 @@ class EngineFacts(Struct):
     node_crashes: int = 0  # deaths of node processes that no injected fault caused
     node_errors: list[str] = []  # for each node that failed with an error of its own, the first traceback
     machines: int = 1
+    disk_full: bool = False  # when the nodes were stopped
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
 
 

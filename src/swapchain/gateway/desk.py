@@ -16,6 +16,7 @@ from swapchain.gateway.wire import MOST_OPEN, MOST_WAITING, Ask, Cancel, Refusal
 from swapchain.protocol.endpoint import Endpoint
 from swapchain.protocol.identity import stamp_of
 from swapchain.scenario.model import micros
+from swapchain.storage.space import announced_full
 
 _HOLDS: Final = (5000, 2000, 1000)  # a request that names no hold gets the longest of these that fits
 _RECONCILING: Final = ""  # in place of a key: waits for the whole ledger
@@ -25,16 +26,27 @@ class Desk:
     def __init__(self, endpoint: Endpoint, history: History) -> None:
         kit = endpoint.kit
         self.peers = {kit.network.names[node]: node for node in kit.network.endpoints if node != kit.me}
+        self.stalled = (
+            False  # the node waits for room in the middle of an event, so the endpoint must be left alone
+        )
         self._endpoint = endpoint
         self._history = history
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
         self._waiting: dict[tuple[int, str], list[tuple[Reader, Submit | Ask]]] = {}
         self._open: dict[str, set[int]] = {}  # by application: the unfinished requests that it submitted here
         self._cancelled: set[int] = set()
+        self._unrecalled = set(
+            self.peers.values() if kit.boot else ()
+        )  # whose ledgers the history still lacks
 
     def reconciled(self, peer: str) -> bool:
         account = self._endpoint.accounts.get(self.peers[peer])
-        return account is None or account.ready
+        return account is None or (account.ready and not (self.stalled and account.peer in self._unrecalled))
+
+    def disk_full(self) -> Refusal:
+        return Refusal(
+            "disk_full", "the run folder's disk is full", 20 * self._endpoint.kit.network.beat / 1000
+        )
 
     def number(self, peer: str) -> int:
         if peer not in self.peers:
@@ -77,6 +89,7 @@ class Desk:
             del self._open[app]
 
     def on_reconciled(self, peer: int) -> None:
+        self._unrecalled.discard(peer)
         self._release(self._waiting.pop((peer, _RECONCILING), []))
 
     def forget(self, reader: Reader) -> None:
@@ -85,6 +98,8 @@ class Desk:
 
     def _submit(self, now: int, peer: int, key: str, reader: Reader, command: Submit) -> None:
         endpoint, app = self._endpoint, reader.connection.app
+        if self.stalled or announced_full():
+            raise self.disk_full()
         if len(self._open.get(app, ())) >= MOST_OPEN:
             message = f"an application may have {MOST_OPEN} unfinished requests at a site"
             raise Refusal("too_many_requests", message, endpoint.kit.network.beat / 1000)

@@ -44,8 +44,8 @@ def describe(request: entries.Request, peer: str, me: int) -> tuple[Topic, Statu
 
 
 class Feed:
-    def __init__(self) -> None:
-        self.history = History()
+    def __init__(self, history: History) -> None:
+        self.history = history
         self.readers: dict[Connection, Reader] = {}
 
     def accepted(self, topic: Topic, status: Status) -> None:

@@ -12,6 +12,7 @@ from swapchain.engines.site import Site
 from swapchain.formats.entries import DELIVERED, Delivered, Ended, Entry, Request, Void
 from swapchain.gateway.feed import Feed
 from swapchain.protocol.account import Account
+from swapchain.storage.space import extend
 
 
 class Bookmarks:
@@ -19,7 +20,7 @@ class Bookmarks:
 
     def __init__(self, path: Path, nodes: int) -> None:
         self._file = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
-        os.posix_fallocate(self._file, 0, 8 * nodes)  # so that no bookmark meets a full disk
+        extend(self._file, 8 * nodes)  # so that no bookmark meets a full disk
 
     def get(self, peer: int) -> int:
         return int.from_bytes(os.pread(self._file, 8, 8 * peer))

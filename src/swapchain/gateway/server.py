@@ -21,12 +21,15 @@ from swapchain.gateway.address import listen
 from swapchain.gateway.connection import Connection
 from swapchain.gateway.desk import Desk
 from swapchain.gateway.feed import Feed, describe
+from swapchain.gateway.history import History
 from swapchain.gateway.pairs import Pairs
 from swapchain.gateway.reader import Reader
 from swapchain.gateway.recall import Bookmarks, recall
-from swapchain.gateway.wire import AnyCommand, Hello, Measure, Refusal, Teleport, Welcome
+from swapchain.gateway.wire import AnyCommand, Cancel, Hello, Measure, Refusal, Teleport, Welcome
 from swapchain.protocol.endpoint import Endpoint
 from swapchain.protocol.ports import Pair
+from swapchain.storage.space import when_there_is_room
+from swapchain.storage.traces import MappedTrace
 
 _PER_TURN: Final = 16  # commands of one client
 _MALFORMED: Final = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
@@ -48,17 +51,22 @@ class Gateway:
         self._site = site
         self._me = endpoint.kit.me
         self._names = endpoint.kit.network.names
-        self._feed = Feed()
-        self._bookmarks = Bookmarks(RunFolder(folder).trace(self._me).with_suffix(".told"), len(self._names))
+        trace = RunFolder(folder).trace(self._me)
+        self._feed = Feed(when_there_is_room(lambda: History(trace.with_suffix(".history"))))
+        self._bookmarks = when_there_is_room(lambda: Bookmarks(trace.with_suffix(".told"), len(self._names)))
         self._desk = Desk(endpoint, self._feed.history)
         self._pairs = Pairs(endpoint)
         self._keeping: set[int] = set()  # unfinished `keep` requests
         self._connections: list[Connection] = []  # oldest first
-        self._server, self._token = listening or listen(folder, self._names[self._me])
+        self._server, self._token = listening or when_there_is_room(
+            lambda: listen(folder, self._names[self._me])
+        )
         self._server.setblocking(False)
         self._selector = DefaultSelector()
         self._selector.register(self._server, EVENT_READ)
         site.listener = self
+        if isinstance(station.trace, MappedTrace):
+            station.trace.while_waiting = self._serve_stalled
 
     def fileno(self) -> int:
         return self._selector.fileno()
@@ -80,6 +88,12 @@ class Gateway:
                     connection.receive()
                 connection.flush()
         self._sweep()
+
+    def _serve_stalled(self) -> None:
+        """The node waits for room in the middle of an event. Answer what needs nothing of the endpoint."""
+        self._desk.stalled = True
+        self.serve(self._endpoint.kit.trace.now)
+        self._desk.stalled = False
 
     def close(self) -> None:
         for connection in self._connections:
@@ -180,6 +194,8 @@ class Gateway:
 
     def _carry_out(self, now: int, reader: Reader, command: AnyCommand) -> None:
         connection = reader.connection
+        if self._desk.stalled and isinstance(command, Measure | Teleport | Cancel):
+            raise self._desk.disk_full()
         if isinstance(command, Measure):
             connection.send(self._pairs.measure(now, connection.app, command))
         elif isinstance(command, Teleport):

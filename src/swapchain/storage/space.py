@@ -8,24 +8,28 @@ import errno
 import mmap
 import os
 import sqlite3
+import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from time import sleep
+from tempfile import TemporaryFile
 from typing import Final, TypeVar
 
-RESERVE_FILE: Final = "reserve"
 _RESERVE: Final = 2 << 20  # bytes
+_ENOUGH: Final = 512 << 10  # with less than this free besides the reserve, a disk counts as full
 _FIRST_PART: Final = 16 << 10
 _RETRY: Final = 0.05  # wall seconds
-_NO_ROOM: Final = (errno.ENOSPC, errno.EDQUOT)
+_NO_ROOM: Final = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _SQLITE_NO_ROOM: Final = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
 
 _T = TypeVar("_T")
 
 # Both belong to a host, and the processes that it forks inherit them.
 _reserve: Path | None = None
-_full: Final = mmap.mmap(-1, 1)
+_flags: Final = mmap.mmap(-1, 2)
+_FULL: Final = 0  # set by the host
+_WAITING: Final = 1  # set by any node that waits for room, and cleared by the host
 
 
 def is_no_room(error: BaseException) -> bool:
@@ -34,20 +38,19 @@ def is_no_room(error: BaseException) -> bool:
     return getattr(error, "sqlite_errorcode", None) in _SQLITE_NO_ROOM
 
 
-def allocate(file: int, size: int) -> bool:
-    """Make the file at least this long, with blocks of its own. Returns whether there was room."""
+def extend(file: int, size: int) -> None:
+    """Make the file at least this long, with blocks of its own. Some file systems want room even to do nothing."""
     length = os.fstat(file).st_size
-    try:
-        if length < size:
-            os.posix_fallocate(file, length, size - length)
-    except OSError as error:
-        if not is_no_room(error):
-            raise
-        return False
-    return True
+    if length < size:
+        os.posix_fallocate(file, length, size - length)
 
 
-def when_there_is_room(write: Callable[[], _T]) -> _T:
+def allocate(file: int, size: int) -> bool:
+    """`extend`, if there is room for that."""
+    return _succeeds(lambda: extend(file, size))
+
+
+def when_there_is_room(write: Callable[[], _T], meanwhile: Callable[[], None] = lambda: None) -> _T:
     """For a node: try the write until it succeeds."""
     while True:
         try:
@@ -55,21 +58,33 @@ def when_there_is_room(write: Callable[[], _T]) -> _T:
         except (OSError, sqlite3.Error) as error:
             if not is_no_room(error):
                 raise
-        sleep(_RETRY)
+        _flags[_WAITING] = True
+        meanwhile()
+        time.sleep(_RETRY)
 
 
 def keep_reserve(folder: Path) -> None:
     """From now on, `with_reserve` draws on this folder's reserve, in this process and in its later children."""
     global _reserve
-    _reserve = folder / RESERVE_FILE
-    _reserve.touch()
+    _reserve = folder / "reserve"
 
 
-def refill_reserve() -> bool:
-    """Returns whether the reserve is whole."""
-    assert _reserve is not None
-    with _reserve.open("ab") as file:
-        return allocate(file.fileno(), _RESERVE)
+def drop_reserve() -> None:
+    if _reserve is not None:
+        _reserve.unlink(missing_ok=True)
+
+
+def has_room(folder: Path) -> bool:
+    """For a host: refill the reserve, and try to allocate more. Unlike `statvfs`, that also notices a quota."""
+
+    def probe() -> None:
+        assert _reserve is not None
+        with _reserve.open("ab") as reserve, TemporaryFile(dir=folder) as spare:
+            extend(reserve.fileno(), _RESERVE)
+            extend(spare.fileno(), _ENOUGH)
+
+    waiting, _flags[_WAITING] = _flags[_WAITING], False
+    return _succeeds(probe) and not waiting
 
 
 def with_reserve(write: Callable[[], _T]) -> _T:
@@ -84,18 +99,36 @@ def with_reserve(write: Callable[[], _T]) -> _T:
         part *= 2
 
 
+def log(words: str) -> None:
+    """Write a line to standard error, which for a host is `host.log`. It never fails."""
+    rest = f"{time.strftime('%F %T')} {words}\n".encode(errors="backslashreplace")
+    with suppress(OSError):
+        while rest:
+            rest = rest[with_reserve(partial(os.write, 2, rest)) :]
+
+
+def announce_full(full: bool) -> None:
+    """For a host: tell its nodes what it has found."""
+    _flags[_FULL] = full
+
+
+def announced_full() -> bool:
+    return bool(_flags[_FULL])
+
+
+def _succeeds(write: Callable[[], None]) -> bool:
+    try:
+        write()
+    except OSError as error:
+        if not is_no_room(error):
+            raise
+        return False
+    return True
+
+
 def _free(part: int) -> bool:
     with suppress(OSError):
         if _reserve is not None and (size := _reserve.stat().st_size):
             os.truncate(_reserve, max(size - part, 0))
             return True
     return False
-
-
-def announce_full(full: bool) -> None:
-    """For a host: tell its nodes what it has found."""
-    _full[0] = full
-
-
-def announced_full() -> bool:
-    return bool(_full[0])

@@ -1,18 +1,19 @@
 """Trace files: buffered for `sim`, and memory-mapped for `run`, where a record must survive SIGKILL."""
 
-import errno
 import mmap
 import os
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from time import sleep
 from typing import Final
 
 from swapchain.formats.records import RECORD, SEAL, SIZE
 from swapchain.hardware.trace import Trace
+from swapchain.storage.space import allocate, extend, when_there_is_room, with_reserve
 
 _BUFFER: Final = 1 << 14
 _WINDOW: Final = 1 << 16
-_RESERVE: Final = 1 << 18
+_SPARE: Final = 1 << 18
 
 
 class BufferedTrace(Trace):
@@ -31,13 +32,15 @@ class BufferedTrace(Trace):
 class MappedTrace(Trace):
     """Continues the file after its last whole record.
 
-    On a full disk, a `patient` trace has some room in reserve, for its node to say so, and then waits for more.
+    No node may act without a record, so on a full disk it waits for room, and calls `while_waiting` now and then.
+    A trace `with_spare_room` first has some thousands of records to go.
     """
 
-    def __init__(self, path: Path, patient: bool = False) -> None:
+    def __init__(self, path: Path, with_spare_room: bool = False) -> None:
         super().__init__()
-        self._patient = patient
-        self._file = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
+        self.while_waiting: Callable[[], None] = lambda: None
+        self._with_spare_room = with_spare_room
+        self._file: int = when_there_is_room(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
         length = _length(self._file)
         self._offset = length - length % _WINDOW - _WINDOW
         self.turn_page()
@@ -45,31 +48,22 @@ class MappedTrace(Trace):
 
     def turn_page(self) -> None:
         self._offset += _WINDOW
-        # With its blocks allocated, a full disk is an error here and never a SIGBUS at a later record.
-        if not self._patient:
-            os.posix_fallocate(self._file, self._offset, _WINDOW)
-        elif not self._allocate(_RESERVE):
-            while not self._allocate(_WINDOW):
-                sleep(0.1)
+        if self._with_spare_room:
+            allocate(self._file, self._offset + _SPARE)
+        # With its blocks allocated, a full disk shows here and never as a SIGBUS at a later record.
+        # One record more leaves room for the seal.
+        when_there_is_room(partial(extend, self._file, self._offset + _WINDOW + SIZE), self.while_waiting)
         self.page = mmap.mmap(self._file, _WINDOW, offset=self._offset)
         self.used, self.size = 0, _WINDOW
-
-    def _allocate(self, size: int) -> bool:
-        try:
-            os.posix_fallocate(self._file, self._offset, size)
-        except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
-                raise
-            return False
-        return True
 
 
 def seal(path: Path, time: int, lost: bool = False) -> None:
     """Mark the trace of a stopped node as complete or, with `lost`, as perhaps lacking its last records."""
-    file = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
+    file = with_reserve(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
     try:
         length = _length(file)
-        os.pwrite(file, RECORD.pack(time, 0, 0, 0, 0, 0, int(lost), SEAL), length)
+        with_reserve(partial(extend, file, length + SIZE))
+        with_reserve(partial(os.pwrite, file, RECORD.pack(time, 0, 0, 0, 0, 0, int(lost), SEAL), length))
         os.ftruncate(file, length + SIZE)
     finally:
         os.close(file)
