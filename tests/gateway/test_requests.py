@@ -34,7 +34,7 @@ def test_a_key_sent_again_gives_its_first_request(lab):
 
 @pytest.mark.parametrize(
     "change",
-    [{"pairs": 2}, {"kind": "measure"}, {"deadline_ms": 999}, {"hold_ms": 3}, {"min_fidelity": 0.5}],
+    [{"pairs": 2}, {"kind": "measure"}, {"deadline_ms": 999}, {"hold_ms": 3}, {"min_fidelity": 0.6}],
     ids=lambda change: next(iter(change)),
 )
 def test_a_key_with_other_terms_is_refused(lab, change):
@@ -43,6 +43,20 @@ def test_a_key_with_other_terms_is_refused(lab, change):
     answer = client.call("submit", peer="beech", key="k", **change)
     assert answer["reason"] == "key_conflict"
     assert next(iter(change)) in answer["message"]
+
+
+def test_pairs_that_are_not_entangled_are_given_only_to_a_client_that_asks_for_any(make_lab):
+    client = make_lab("hardware.link_fidelity=0.9", scenario="skew12").connect("west")
+    terms = {"peer": "east", "key": "k", "kind": "measure"}
+    assert client.call("submit", **terms)["reason"] == "low_fidelity"
+    first = client.call("submit", **terms, min_fidelity=0)
+    assert client.nth("delivered")["fidelity"] < 0.5
+    assert client.call("submit", **terms)["request"] == first["request"]
+
+
+def test_the_scenario_sets_the_fidelity_of_a_request_that_names_none(make_lab):
+    client = make_lab("load.min_fidelity=0.7").connect("aspen")
+    assert client.call("submit", peer="beech", key="k")["min_fidelity"] == 0.7
 
 
 def test_a_key_is_scoped_to_its_application_site_and_peer(lab):

@@ -11,6 +11,7 @@ from rich.text import Text
 from swapchain.audit.check import audit
 from swapchain.audit.findings import Heading
 from swapchain.audit.summary import TRUSTED_LATE_SHARE, Summary, write_summary
+from swapchain.compiled import HOW_TO_COMPILE
 from swapchain.formats.folder import RunFolder
 
 _PROMISES: Final[dict[Heading, str]] = {
@@ -22,6 +23,7 @@ _PROMISES: Final[dict[Heading, str]] = {
     "physics": "Every act and claim agrees with ground truth",
 }
 _UNCHECKED_SHOWN: Final = 10
+_ERRORS_SHOWN: Final = 3
 
 
 def finish(folder: RunFolder, started: float | None) -> int:
@@ -53,9 +55,20 @@ def show(summary: Summary, console: Console) -> None:
         console.print(Text.assemble((f"Refused as {reason}: ", "yellow"), note), soft_wrap=True)
     if summary.audited_live_until_ms is not None:
         console.print(f"Traces up to {summary.audited_live_until_ms:,.0f} ms were audited during the run.")
+    errors = summary.node_errors or []
+    for words in errors[:_ERRORS_SHOWN]:
+        console.print(words, style="red", soft_wrap=True)
+    if len(errors) > _ERRORS_SHOWN:
+        console.print(f"... and {len(errors) - _ERRORS_SHOWN:,} more nodes' errors, in summary.json")
+    if summary.compiled is False:
+        console.print(
+            f"This run was not compiled, and so slow. To mend that, {HOW_TO_COMPILE}.",
+            style="yellow",
+            soft_wrap=True,
+        )
     if summary.interrupted:
         console.print("The run was stopped before it had drained; open requests count as unsettled.")
-    if not summary.rates_trusted:
+    if not summary.rates_trusted and summary.delivered_per_sim_s is not None:
         console.print(
             f"Do not trust the rates and waits: {summary.late_share:.1%} of messages were handled late (the "
             f"limit is {TRUSTED_LATE_SHARE:.0%}), so they describe this machine and not the network. "
@@ -105,9 +118,12 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
     yield "Pairs", _counts(delivered=s.pairs_delivered, **grades)
     if s.pairs_one_sided:
         yield "One-sided", f"{s.pairs_one_sided:,} pairs opened at one end only, and do not count"
-    rates = f"{s.delivered_per_wall_s:,.0f} delivered per wall second"
-    yield "Rate", f"{rates}, {s.delivered_per_sim_s:,.0f} per simulated second"
-    yield "Speed", f"{s.speed:.3g} times real time, with {s.late_share:.2%} of messages late"
+    if s.delivered_per_sim_s is None or s.delivered_per_wall_s is None:
+        yield "Rate", "none: the run ended before its warm-up did, so the measuring window never began"
+    else:
+        rates = f"{s.delivered_per_wall_s:,.0f} delivered per wall second"
+        yield "Rate", f"{rates}, {s.delivered_per_sim_s:,.0f} per simulated second"
+        yield "Speed", f"{s.speed:.3g} times real time, with {s.late_share:.2%} of messages late"
     if s.wait_ms.max is not None:
         yield "Wait", f"p50 {s.wait_ms.p50:,.0f} ms, p99 {s.wait_ms.p99:,.0f} ms, max {s.wait_ms.max:,.0f} ms"
     if s.slowest_client_per_sim_s is not None:
@@ -115,7 +131,10 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
         yield "Clients", f"{s.starved_clients:,} starved; {slowest}"
     if s.faults_fired:
         yield "Faults", f"{s.faults_fired} fired; at most {s.peak_stranded_endpoints} endpoints stranded"
+    if s.node_crashes:
+        yield "Crashes", f"{s.node_crashes:,} death{'s' * (s.node_crashes > 1)} of nodes that no fault caused"
     cost = f"{s.processes:,} process{'es' * (s.processes != 1)}, {s.peak_memory_mb:,.0f} MB"
+    cost += {True: ", compiled", False: ", interpreted", None: ""}[s.compiled]
     yield "Cost", f"{cost}, {s.wall_s:.1f} s of which the audit took {s.audit_wall_s:.1f} s"
 
 

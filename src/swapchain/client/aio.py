@@ -24,7 +24,7 @@ class Terms(TypedDict, total=False):
     deadline_ms: float  # 60,000
     hold_ms: float  # keep: how long each pair must stay usable; by default 5, or less if the route needs it
     confirmed: bool  # keep: take no `leased` pairs
-    min_fidelity: float
+    min_fidelity: float  # every pair's fidelity is above this; by default the scenario's, which is 0.5
     bases: str  # measure: each site draws one of these for each pair; "XYZ"
 
 

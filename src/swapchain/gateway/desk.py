@@ -108,9 +108,12 @@ class Desk:
             return
         self._wait(peer, key, reader, command)
         identity, measure = endpoint.identities.take(now), command.kind == "measure"
+        least = command.min_fidelity
+        if least is None:
+            least = endpoint.kit.network.scenario.load.min_fidelity
         request = Request(
             identity, key, 0, measure, command.pairs, stamp_of(identity) + micros(command.deadline_ms),
-            micros(command.hold_ms or 0), command.confirmed, command.min_fidelity, command.bases,
+            micros(command.hold_ms or 0), command.confirmed, least, command.bases,
         )  # fmt: skip
         if command.hold_ms is None and not measure:
             request.hold = self._longest_hold(peer, request)
@@ -152,8 +155,11 @@ class Desk:
 
 
 def _differences(command: Submit, first: Status) -> list[str]:
-    terms = ("kind", "pairs", "confirmed", "min_fidelity", "bases")
-    times = ("deadline_ms",) if command.hold_ms is None else ("deadline_ms", "hold_ms")
-    return [term for term in terms if getattr(command, term) != getattr(first, term)] + [
-        term for term in times if micros(getattr(command, term)) != micros(getattr(first, term))
+    """A term that is left for the site to choose matches whatever it chose."""
+    terms = ("kind", "pairs", "confirmed", "min_fidelity", "bases", "deadline_ms", "hold_ms")
+    given = ((term, getattr(command, term), getattr(first, term)) for term in terms)
+    return [
+        term
+        for term, now, then in given
+        if now is not None and (micros(now) != micros(then) if term.endswith("_ms") else now != then)
     ]

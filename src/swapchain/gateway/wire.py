@@ -51,7 +51,7 @@ class Submit(Command):
     deadline_ms: Duration = 60_000
     hold_ms: Duration | None = None
     confirmed: bool = False
-    min_fidelity: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    min_fidelity: Annotated[float, Meta(ge=0, le=1)] | None = None
     bases: Annotated[str, Meta(pattern=r"^[XYZ]{1,3}\Z")] = "XYZ"
 
 
