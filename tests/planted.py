@@ -89,7 +89,7 @@ BUGS = {
     "swap a faded half": Bug(
         "physics", "swapped memory",
         (
-            ("protocol/swap.py", "if not (behind.fresh(now) and ahead.fresh(now)):", "if False:"),
+            ("protocol/swap.py", "if faded or self._stored > self.row.most_stored or", "if"),
             ("protocol/swap.py", "self.start + self.row.swap", "self.start + self.row.swap + 60_000"),
         ),
     ),

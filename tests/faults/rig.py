@@ -58,7 +58,7 @@ class Run:
         return trace if kind is None else trace[trace["kind"] == kind]
 
 
-def audited(scenario, path):
+def audited(scenario, path, simulate=simulate):
     """Runs a scenario, which must keep every promise and settle every request."""
     folder = simulate(scenario, path / f"run-{len(list(path.iterdir()))}")
     run = Run(folder, audit_tables(folder, workers=1))

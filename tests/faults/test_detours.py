@@ -31,7 +31,7 @@ def test_a_site_with_no_route_left_refuses_with_a_reason_until_it_heals(tmp_path
 @pytest.mark.parametrize(("second_route", "one_sided"), [("never", 1), ("leased", 0), ("always", 0)])
 def test_a_second_commit_saves_a_leased_pair_from_a_dying_relay(tmp_path, second_route, one_sided):
     settings = (*SURE, "protocol.commit=leased", f"protocol.second_route={second_route}")
-    kill = 'at_ms = 0, do = "kill", nodes = ["r1"], when = "between_commits", for_ms = 5'
+    kill = 'at_ms = 0, do = "kill", nodes = ["r1"], when = "between_commits", for_ms = 60'
     summary = audited(network(LADDER, *settings, requests=one(), faults=[kill]), tmp_path).summary
     assert (summary.faults_fired, summary.delivered, summary.pairs_one_sided) == (1, 1, one_sided)
 
@@ -62,3 +62,41 @@ def test_a_confirm_follows_its_chain_when_no_disjoint_route_exists(tmp_path):
     links = ["a r0 1", *(link.replace("a ", "r0 ") for link in LOPSIDED)]
     summary = audited(network(links, *SURE, requests=one(), faults=[kill]), tmp_path).summary
     assert (summary.pairs_confirmed, summary.pairs_one_sided) == (1, 0)
+
+
+def test_a_query_saves_a_pair_when_the_relay_is_back_in_time(tmp_path):
+    settings = (*SURE, "protocol.commit=leased", "protocol.second_route=never")
+    kill = 'at_ms = 0, do = "kill", nodes = ["r1"], when = "between_commits", for_ms = 5'
+    summary = audited(network(LADDER, *settings, requests=one(), faults=[kill]), tmp_path).summary
+    assert (summary.faults_fired, summary.pairs_delivered, summary.pairs_one_sided) == (1, 1, 0)
+
+
+# The chain takes the first row. A second commit goes from r2 to each end by r4 and r6 or, failing those, by r5 and r7.
+SPARES = ["a r1 1", "r1 r2 1", "r2 r3 1", "r3 b 1"]
+SPARES += [
+    "a r4 5 1",
+    "r4 r2 5 1.5",
+    "a r5 5 1",
+    "r5 r2 5 2",
+    "b r6 5 1",
+    "r6 r2 5 1.5",
+    "b r7 5 1",
+    "r7 r2 5 2",
+]
+
+
+@pytest.mark.parametrize(("on_chain", "second", "third"), [("r1", "r4", "r5"), ("r3", "r6", "r7")])
+@pytest.mark.parametrize("heals", [False, True])
+def test_second_routes_are_planned_again_when_a_relay_dies_or_returns(
+    tmp_path, on_chain, second, third, heals
+):
+    """Nothing else crosses the relay that dies. The lease of 12 ms leaves no time for a query."""
+    faults = [
+        f'at_ms = 100, do = "kill", nodes = ["{second}"], for_ms = {300 if heals else 1500}',
+        f'at_ms = 1000, do = "kill", nodes = ["{on_chain}"], when = "between_commits", for_ms = 60',
+    ]
+    if heals:  # the third route dies too late to be noticed
+        faults.append(f'at_ms = 1000, do = "kill", nodes = ["{third}"], for_ms = 100')
+    settings = (*SURE, "protocol.commit=leased", "hardware.fade_ms=12", "duration_ms=1100")
+    summary = audited(network(SPARES, *settings, clients=[(Ask(A, B), 1)], faults=faults), tmp_path).summary
+    assert (summary.faults_fired, summary.pairs_one_sided) == (len(faults), 0)

@@ -81,7 +81,7 @@ class Opened(Struct, array_like=True, gc=False, tag=2):
 
 
 class Cancel(Struct, array_like=True, gc=False, tag=3):
-    """The follower asks the sequencer to fail a request."""
+    """An end wants a request to fail. The sequencer ends it once its pairs have their verdicts."""
 
     request: int
     reason: int
@@ -104,7 +104,7 @@ class Delivered(Struct, array_like=True, gc=False, tag=4):
 
 
 class Void(Struct, array_like=True, gc=False, tag=5):
-    """A pair that opened at some end does not count."""
+    """A pair that opened at some end, or may have, does not count."""
 
     chain: int
     request: int

@@ -8,7 +8,7 @@ first served, with a head start for routes that take long, so that all of a busy
 from heapq import heappop, heappush
 from typing import Final
 
-from swapchain.formats.entries import OPEN, Request
+from swapchain.formats.entries import Request
 from swapchain.hardware.chance import mix_wide
 from swapchain.planning.planner import Need, Planner
 from swapchain.protocol.detours import Detours
@@ -57,9 +57,9 @@ class Booker(Alarm):
         super().__init__()
         self.peer_backlogs: dict[int, int] = {}  # as their letters give them
         self.window = Window(kit.network.memories[kit.me]) if kit.network.greedy else None
+        self.detours = detours
         self._kit = kit
         self._planner = planner
-        self._detours = detours
         self._identities = identities
         self._flows: dict[tuple[int, bool, int, bool, float], Flow] = {}
         self._queue: list[tuple[int, int, Booking]] = []
@@ -84,12 +84,19 @@ class Booker(Alarm):
 
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
-        while job.outcome == OPEN and job.chains < min(job.pairs - job.delivered, _MOST_CHAINS):
+        while job.wants_pairs() and job.chains < min(job.pairs - job.delivered, _MOST_CHAINS):
             flow = self.flow(job.peer, job.request)
             if not flow.offer.plans:
                 return
             job.chains += 1
             self.enqueue(Booking(job, flow, now))
+
+    def adopt(self, now: int, job: Job) -> Booking:
+        """A booking for a chain that an earlier life of this end booked, and that still awaits its verdict."""
+        booking = Booking(job, self.flow(job.peer, job.request), now)
+        booking.first_booked = now
+        job.chains += 1
+        return booking
 
     def enqueue(self, booking: Booking) -> None:
         self._count += 1
@@ -120,7 +127,7 @@ class Booker(Alarm):
             self._stranded.clear()
         while self._queue and now >= self._resume:
             booking = self._queue[0][2]
-            lane = booking.flow.choose(now, self._detours.avoid) if booking.job.outcome == OPEN else None
+            lane = booking.flow.choose(now, self.detours.avoid) if booking.job.wants_pairs() else None
             if lane is not None and not self._place(now, booking, lane):
                 break
             heappop(self._queue)
@@ -129,7 +136,7 @@ class Booker(Alarm):
                 self._waited += (now - booking.queued - self._waited) // 8
             if lane is not None and booking.start + lane.row.takes + lane.row.hold < self._last_call(booking):
                 return booking
-            if booking.job.outcome == OPEN:
+            if booking.job.wants_pairs():
                 self._strand(now, booking)
         if self._queue:
             self._kit.world.wake_by(self, self._resume)

@@ -8,10 +8,18 @@ from collections.abc import Callable
 
 from swapchain.planning.routes import Avoid, Path, Router
 from swapchain.protocol.kit import Kit
+from swapchain.protocol.mail import Blocked, Mail, encode_mail
 from swapchain.protocol.messages import Post, post_along
 from swapchain.protocol.ports import Alarm
 from swapchain.protocol.row import Row
 from swapchain.protocol.spares import second_route
+
+
+def report_blocked(kit: Kit, path: Path) -> None:
+    """Tell the endpoint at the head of a path that its last link, which is this relay's, is down."""
+    if kit.network.is_endpoint[path[0]]:
+        back = path[-2::-1]
+        kit.ports[back[1]].send(post_along(back, encode_mail(Blocked(path)), place=1))
 
 
 class Detours(Alarm):
@@ -24,6 +32,7 @@ class Detours(Alarm):
         self._blocks: dict[tuple[int, int], tuple[int, Path]] = {}  # when each lapses, and the way to it
         self._paths: dict[int, Path] = {}
         self._confirm_ways: dict[int, list[tuple[Path, int]]] = {}
+        self._ways_back: dict[int, int] = {}
         self._twice: bool = kit.network.scenario.protocol.second_route == "always"
         self._interval = 2 * kit.network.beat
 
@@ -34,6 +43,17 @@ class Detours(Alarm):
             me, router = self._kit.me, self._router
             path = self._paths[peer] = router.fastest(me, peer, self.avoid) or router.fastest(me, peer)
         return path
+
+    def send(self, now: int, peer: int, mail: Mail) -> None:
+        """Send mail that only a loss or a fault calls for, so each node on the way also checks its next link."""
+        self._send(now, post_along(self.path(peer), encode_mail(mail), doubt=True))
+
+    def way_back(self, peer: int) -> int:
+        """The delay of the quickest message from a peer."""
+        delay = self._ways_back.get(peer)
+        if delay is None:
+            delay = self._ways_back[peer] = self._router.round_trip(self._kit.me, peer, self.avoid)[1]
+        return delay
 
     def confirm_paths(self, peer: int, row: Row, time_left: int) -> list[Path]:
         """The quickest path, and a second: a disjoint one or else the chain's own, which has just worked.
@@ -81,3 +101,4 @@ class Detours(Alarm):
         self.avoid = frozenset(self._blocks)
         self._paths.clear()
         self._confirm_ways.clear()
+        self._ways_back.clear()

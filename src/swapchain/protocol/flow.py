@@ -7,9 +7,9 @@ from swapchain.formats.entries import CONFIRMED
 from swapchain.planning import timetable
 from swapchain.planning.plan import Plan
 from swapchain.planning.planner import Need, Planner
-from swapchain.planning.routes import Avoid, Router, touches
+from swapchain.planning.routes import Avoid, Path, Router, touches
 from swapchain.protocol.kit import Kit
-from swapchain.protocol.row import Row
+from swapchain.protocol.row import Row, spare_loop
 from swapchain.protocol.spares import with_spares
 
 _LEARNING: Final = 0.3  # one decline may be bad luck, so a lane believes only this much of its hint
@@ -23,17 +23,29 @@ class Lane:
         self.plan = plan
         self._network = kit.network
         self._router = router
-        self._wire = plan.wire if kit.network.scenario.protocol.second_route == "never" else b""
+        self._wire = plan.wire
+        self._spares_wanted: bool = kit.network.scenario.protocol.second_route != "never"
+        self._spares: tuple[Path, Path] = ((), ())
+        self._avoided: Avoid = frozenset()  # when they were found
+        self._avoid: Avoid | None = None  # when they were last checked
         self.row = Row(kit, plan.table)
         self._memory = 6.0 * kit.network.beat
         self._crowding = 0.0
         self._noted = 0
 
     def wire(self, avoid: Avoid) -> bytes:
-        """The timetable to send. Its second routes are found when the lane is first used."""
-        if not self._wire:
-            self._wire = timetable.encode(with_spares(self._network, self._router, self.plan.table, avoid))
+        """The timetable to send. Its second routes are found on first use, and again when they are out of date."""
+        if avoid is not self._avoid and self._spares_wanted:
+            if self._avoid is None or self._outdated(avoid):
+                table = with_spares(self._network, self._router, self.plan.table, avoid)
+                self._wire, self._spares, self._avoided = timetable.encode(table), table.spares, avoid
+                self.row.spare_loop = spare_loop(table, False)
+            self._avoid = avoid
         return self._wire
+
+    def _outdated(self, avoid: Avoid) -> bool:
+        """Whether a second route is broken, or a link that the second routes had to avoid works again."""
+        return not avoid >= self._avoided or any([touches(spare, avoid) for spare in self._spares])
 
     def crowding(self, now: int) -> int:
         """How much further ahead than the soonest possible a booking should start."""
@@ -70,11 +82,11 @@ class Flow:
         return self._lanes
 
     def choose(self, now: int, avoid: Avoid) -> Lane | None:
-        """The lane that promises a pair soonest, counting what its memory time costs others."""
+        """The lane that promises a pair soonest, counting what its memory time costs others, and its fidelity."""
         best: Lane | None = None
         least = 0.0
         for lane in self.lanes(avoid):
-            price = lane.crowding(now) + lane.plan.cost_per_pair * _PRICE
+            price = lane.crowding(now) + lane.plan.cost_per_utility * _PRICE
             if best is None or price < least:
                 best, least = lane, price
         return best

@@ -2,21 +2,28 @@
 
     booked --herald--> heralded --request on disk--> leased --commit [and confirm]--> open --use--> over
 
-Before it has leased, an end may abort. After that, only an abort from elsewhere, its own application or the
-lease's expiry frees the half. The far end leases only for a request that it has on disk, so a commit also
-proves that the request is accepted.
+Before it has leased, an end may abort, and that is where cancels, deadlines and outcomes act. A sent lease decides:
+the pair opens if the end hears enough before the window closes, and only an abort from elsewhere, its own
+application or the lease's expiry frees the half. The far end leases only for a request that it has on disk, so a
+commit also proves that the request is accepted.
+
+An end whose commit or confirm is overdue queries the other end for as long as an answer could be in time. An end
+that has the commit answers until the lease expires, even if it has used the pair.
 """
 
 from math import exp
+from typing import Final
 
 from swapchain.formats import records
-from swapchain.formats.entries import BASES, CONFIRMED, MEASURED, OPEN
+from swapchain.formats.entries import BASES, CONFIRMED, MEASURED
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.mail import Confirm
 from swapchain.protocol.messages import Abort, Lease
 from swapchain.protocol.part import Part
 from swapchain.protocol.row import Row
+
+_QUERIES: Final = 16  # about so many fit in what is left of a window
 
 
 class Owner:
@@ -37,6 +44,14 @@ class Owner:
         """Send a confirm, unless it could not arrive in time."""
         raise NotImplementedError
 
+    def query(self, now: int, half: "Half") -> bool:
+        """Send a query, unless its answer could not arrive in time."""
+        raise NotImplementedError
+
+    def probe(self, now: int, path: tuple[int, ...]) -> None:
+        """Have each node on a path check its next link."""
+        raise NotImplementedError
+
     def on_open(self, now: int, half: "Half", job: Job) -> None:
         raise NotImplementedError
 
@@ -52,15 +67,16 @@ class Half(Part):
         super().__init__(kit, row, chain, start, expiry, owner.parts)
         self.request = request
         self.peer = row.nodes[0] if row.place else row.nodes[-1]
-        # No use from then on. A measured half has no memory to outlast, so clock error does not matter to it.
-        self.closes = expiry - (0 if row.grade == MEASURED else kit.network.error)
+        self.closes = expiry - row.closes_early  # no use from then on
+        self.job: Job | None = None  # known once the half is leased
         self.opened = False
+        self.aborted = False
         self.correction = -1
         self.fidelity = 0.0
         self.basis = 0
         self.bit = 0
         self._owner = owner
-        self._job: Job | None = None
+        self._overdue = 0  # from then on, a commit or confirm that has not come is probably lost
         self._confirmed = False
         self._confirming = False  # our own confirm can be in time; if not, the pair would open only here
         # Storage time for the fidelity. A kept half counts as minus its load time; opening adds the present.
@@ -73,13 +89,14 @@ class Half(Part):
         # A lease that leaves late may use half of the slack, so that the commit still reaches both ends in time.
         row = self.row
         latest = self.start + row.ready + max(self.closes - self.start - row.opens - row.hold, 0) // 2
-        job = self._job = self._owner.job(self)
-        if now > latest or not self.ahead.fresh(now):
+        job = self._owner.job(self)
+        stale = row.grade == MEASURED and now - self.ahead.loaded > row.most_stored
+        if now > latest or stale or self.too_late(now) or not self.ahead.fresh(now):
             self.fail(now, records.TOO_LATE)
         elif job is None:
             self._owner.await_job(self)
             self.kit.world.wake(self, latest + 1)
-        elif job.outcome != OPEN:
+        elif not job.wants_pairs():
             self.fail(now, records.UNWANTED)
         else:
             self._lease(now, job)
@@ -91,11 +108,16 @@ class Half(Part):
             self._commit(now, lease.correction, lease.stored + self._own_stored)
 
     def on_confirm(self, now: int, confirm: Confirm) -> None:
-        if self.contributed:
-            self._confirmed = True
+        self._confirmed = self.contributed
+        if self.contributed and not self.over:
             self._commit(now, confirm.correction, confirm.stored)
 
+    def on_query(self, now: int) -> None:
+        if self.correction >= 0 and self._confirming == (self.row.grade == CONFIRMED):
+            self._owner.confirm(now, self, Confirm(self.chain, self.correction, self._stored))
+
     def on_abort(self, now: int, sender: int, abort: Abort) -> None:
+        self.aborted = True
         super().on_abort(now, sender, abort)
         self._owner.on_miss(now, self, abort.cause, abort.hint)
 
@@ -103,15 +125,25 @@ class Half(Part):
         if not self.contributed:
             self.fail(now, records.UNWANTED)
         elif now < self.expiry + self.kit.network.error:
-            self._keep()
             self._open(now)
+            if not self.over:
+                self._wait(now)
         else:
             self.finish(now)
             if not self.opened:
                 self._owner.on_miss(now, self, records.TOO_LATE, 0)
 
+    def finish(self, now: int) -> None:
+        super().finish(now)
+        if now >= self.expiry and self.row.spare_loop and self.opened and not self._confirmed:
+            self._owner.probe(now, self.row.spare_loop)  # the second commit never came
+
     def usable(self, now: int) -> bool:
         return self.opened and not self.over and now < self.closes
+
+    def may_be_open_at_peer(self) -> bool:
+        """Whether the other end's application may have seen a pair that has not opened here."""
+        return self._confirming if self.row.grade == CONFIRMED else self.row.grade != MEASURED
 
     def consume(self, now: int) -> int:
         """The application uses the pair. Returns the memory, for the bank to measure."""
@@ -129,37 +161,49 @@ class Half(Part):
             self._own_stored = now - side.loaded
         else:
             self._own_stored = self.start - side.loaded
-        self.contributed = True
+        self.contributed, self.job = True, job
+        job.leases += 1
         kit.trace.record(
             records.LEASE, self.chain, self.expiry, memory, self.peer, side.attempt, self.row.grade
         )
         side.leg.port.send(Lease(self.chain, side.attempt, 0, self._own_stored))
-        self._keep()
+        opens = self.start + self.row.opens
+        self._overdue = opens + kit.network.margin
+        if kit.network.greedy:  # its timetable gives only the very latest time
+            self._overdue = min(self._overdue, now + 2 * self.row.to_open + kit.network.grace)
+        kit.world.wake(self, min(self._overdue if self.row.eager else opens, self.expiry + kit.network.error))
         if side.lease is not None:
             self.on_lease(now, side.leg.port.neighbour, side.lease)
 
-    def _keep(self) -> None:
-        self.kit.world.wake(self, self.expiry + self.kit.network.error)
+    def _wait(self, now: int) -> None:
+        """Keep the half until the lease expires, and meanwhile query the other end if something is overdue."""
+        network = self.kit.network
+        wake = self.expiry + network.error
+        if not self._heard_enough():
+            if now < self._overdue:
+                wake = min(wake, self._overdue)
+            elif self._owner.query(now, self):
+                gap = min(now - self.start, (self.closes - self._overdue) // _QUERIES)
+                wake = min(wake, now + max(gap, network.margin))
+        self.kit.world.wake(self, wake)
 
     def _commit(self, now: int, correction: int, stored: int) -> None:
         if self.correction < 0:
             self.correction, self._stored = correction, stored
+            self.filed_until = self.expiry  # to answer queries
             self.kit.trace.record(records.COMMIT, self.chain, 0, 0, 0, 0, correction)
             if self.row.grade == CONFIRMED:
                 self._confirming = self._owner.confirm(now, self, Confirm(self.chain, correction, stored))
         if self.row.eager or now >= self.start + self.row.opens:
             self._open(now)
-        elif self._heard_enough():
-            self.kit.world.wake_by(self, self.start + self.row.opens)
 
     def _heard_enough(self) -> bool:
         confirmed = self.row.grade == CONFIRMED
         return self.correction >= 0 and (self._confirmed or not confirmed) and self._confirming == confirmed
 
     def _open(self, now: int) -> None:
-        row, job, network = self.row, self._job, self.kit.network
-        in_time = now + row.hold <= self.closes and now < self.closes
-        if self.opened or not self._heard_enough() or not in_time or job is None or job.outcome != OPEN:
+        row, job, network = self.row, self.job, self.kit.network
+        if self.opened or not self._heard_enough() or now >= self.closes or job is None:
             return
         stored = self._stored
         if row.grade == MEASURED:

@@ -5,6 +5,7 @@ from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
 from swapchain.protocol.bank import Bank
 from swapchain.protocol.calendar import Calendar
+from swapchain.protocol.identity import LOAN
 from swapchain.protocol.ports import World
 from swapchain.protocol.watch import Watch
 
@@ -25,6 +26,8 @@ class Kit:
         self.calendar = Calendar(network.memories[me], self.slot)
         self.ports = {other: world.port(other) for other in network.spans[me]}
         self.watches = {other: Watch(world, network, me, other) for other in network.spans[me]}
+        # An identity with an earlier stamp may have been known to, or made by, an earlier life of this node.
+        self.first_stamp = boot + LOAN + 2 * network.error + 1 if boot else 1
         # Every lease that an earlier life gave is over by then, and every half that it left has faded.
         hardware = network.scenario.hardware
         longest = round((hardware.fade_ms + hardware.fade_spread_ms) * 1000)

@@ -4,9 +4,9 @@ from typing import Final
 
 from swapchain.formats import records
 from swapchain.planning import timetable
-from swapchain.protocol.identity import LOAN, stamp_of
+from swapchain.protocol.detours import report_blocked
+from swapchain.protocol.identity import stamp_of
 from swapchain.protocol.kit import Kit
-from swapchain.protocol.mail import Blocked, encode_mail
 from swapchain.protocol.messages import (
     Abort,
     Book,
@@ -31,8 +31,7 @@ class Node:
         self.parts: dict[int, Part] = {}
         self._tidy_at = 0
         self._rows: dict[bytes, Row] = {}
-        # A chain planned before this life began may have had an answer from the last one.
-        self.first_stamp = kit.boot + LOAN + 2 * kit.network.error + 1 if kit.boot else 1
+        self.first_stamp = kit.first_stamp
         for watch in kit.watches.values():
             watch.on_down = self._on_down
 
@@ -79,11 +78,11 @@ class Node:
         return row
 
     def tidy(self, now: int) -> None:
-        """Now and then, drop the parts that ended before they began, or whose last message never came."""
+        """Now and then, drop the parts that were kept on file, or whose last message never came."""
         if now >= self._tidy_at:
             self._tidy_at = now + 4 * self.kit.network.beat
             for part in [part for part in self.parts.values() if part.idle()]:
-                if now > max(part.expiry, part.start + part.row.first_load):
+                if now > max(part.expiry, part.filed_until):
                     part.finish(now)
 
     def forward(self, now: int, post: Post) -> None:
@@ -98,15 +97,13 @@ class Node:
         port.send(post.passed_on())
 
     def report_blocked(self, now: int, path: tuple[int, ...]) -> None:
-        """Tell the endpoint at the head of a path that its last link, which is this node's, is down."""
-        if self.kit.network.is_endpoint[path[0]]:
-            back = path[-2::-1]
-            self.kit.ports[back[1]].send(post_along(back, encode_mail(Blocked(path)), place=1))
+        """The last link of a path, which is this node's, is down."""
+        report_blocked(self.kit, path)
 
     def _on_down(self, now: int, neighbour: int) -> None:
         """Give up the chains that are booked over a dead link, and tell the ends on this side of it at once."""
         paths = self.kit.watches[neighbour].askers.copy()
-        for part in list(self.parts.values()):
+        for part in [part for part in self.parts.values() if not part.over]:
             nodes, place = part.row.nodes, part.row.place
             if neighbour == part.row.previous:
                 paths[nodes[-1]] = nodes[place - 1 :][::-1]
@@ -119,7 +116,7 @@ class Node:
                 part.fail(now, records.UNWANTED)
 
     def _on_book(self, now: int, book: Book) -> None:
-        """A booking that may be a repeat gets no answer: this node may have contributed to its chain."""
+        """A booking that may be a repeat gets no answer: this life or the last may have contributed to its chain."""
         row = self.row(book.table)
         chain: int = book.chain
         new = (

@@ -16,6 +16,8 @@ class Part(Chain):
         super().__init__(kit, chain, start)
         self.row = row
         self.expiry = expiry
+        # A repeated booking must not start the chain again, and none can once the first load is past.
+        self.filed_until = start + row.first_load
         self.contributed = False  # its lease or swap result has left, so it may no longer abort
         self.over = False
         self.behind = Side(row.behind)
@@ -32,6 +34,10 @@ class Part(Chain):
     def side(self, neighbour: int) -> Side:
         return self.behind if self.row.previous == neighbour else self.ahead
 
+    def too_late(self, now: int) -> bool:
+        """Whether a lease or a swap at this time might reach only one end before a deadline closes the window."""
+        return self.row.notice > 0 and now + self.row.notice > self.expiry
+
     def fail(self, now: int, cause: int, knows: int = -1) -> None:
         if not self.contributed and not self.over:
             self.kit.trace.record(records.ABORT, self.chain, 0, 0, 0, cause)
@@ -47,16 +53,12 @@ class Part(Chain):
         self.finish(now)
 
     def finish(self, now: int) -> None:
-        """Free whatever is still held.
-
-        A repeated booking must not start the chain again. Once its first load is past, no booking can; until
-        then the part stays on file.
-        """
+        """Free whatever is still held. The part stays among the node's until `filed_until`."""
         self.over = True
         self.kit.world.cancel(self)
         self.behind.drop()
         self.ahead.drop()
-        if now >= self.start + self.row.first_load:
+        if now >= self.filed_until:
             del self._parts[self.chain]
 
     def idle(self) -> bool:

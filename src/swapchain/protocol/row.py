@@ -1,6 +1,7 @@
 """One node's row of a timetable, unpacked once and used for every chain on that route."""
 
 from swapchain.formats.entries import MEASURED
+from swapchain.planning.network import Network
 from swapchain.planning.timetable import Timetable
 from swapchain.protocol.calendar import Claims
 from swapchain.protocol.kit import Kit
@@ -25,7 +26,9 @@ class Leg:
         self.timeout = self.herald + network.grace
         self.lifetime = network.lifetime
         self.gate: bool = place == table.gates[0 if link < place else 1]
-        self.spare: tuple[int, ...] = table.spares[0 if link < place else 1] if self.gate else ()
+        # The route of a second commit is written from the planner on, so that the planner hears of a dead link on it.
+        spare = table.spares[0 if link < place else 1] if self.gate else ()
+        self.spare: tuple[int, ...] = table.nodes[:place] + spare if spare else ()
 
 
 class Row:
@@ -45,6 +48,7 @@ class Row:
         # At an end: the route as it leads to the other end, and a message's delay along it.
         self.onward: tuple[int, ...] = table.nodes[::-1] if self.last else table.nodes
         self.crossing = kit.network.crossing(self.onward) if len(legs) == 1 else 0
+        self.spare_loop = spare_loop(table, self.last) if len(legs) == 1 else ()
         self.ready: int = table.ready[place]
         self.grade: int = table.grade
         self.opens: int = table.opens
@@ -54,6 +58,13 @@ class Row:
         self.hold: int = table.hold
         self.expires: int = table.expires
         self.werner: float = table.werner
+        # Halves that were stored for longer, added up, could leave the pair below the fidelity that was asked for.
+        self.most_stored: int = table.planned_storage(place) + table.leeway
+        # How long before the expiry the window closes. A measured half has no memory to outlast.
+        self.closes_early: int = 0 if table.grade == MEASURED else kit.network.error
+        # A deadline can end a greedy lease before the timetable does. The node must act `notice` before the expiry.
+        self.to_open = _time_to_open(kit.network, table, place) if kit.network.greedy else 0
+        self.notice = self.to_open + max(self.hold, 1) + self.closes_early if kit.network.greedy else 0
 
         done = self.opens + self.hold if len(legs) == 1 and self.grade != MEASURED else self.ready
         spares = [
@@ -61,3 +72,22 @@ class Row:
         ]
         stays = [] if kit.network.greedy else [(leg.load, done, 1) for leg in legs] + spares
         self.claims = Claims(kit.slot, stays)
+
+
+def spare_loop(table: Timetable, last: bool) -> tuple[int, ...]:
+    """From an end out to its gate, and back by the second route of its commit. Empty if there is none."""
+    spare = table.spares[1 if last else 0]
+    if not spare:
+        return ()
+    return (table.nodes[: table.gates[1] : -1] if last else table.nodes[: table.gates[0]]) + spare
+
+
+def _time_to_open(network: Network, table: Timetable, place: int) -> int:
+    """How long after a node's lease or swap the pair can open at both ends, if no other node is later."""
+    nodes, longest = table.nodes, 0
+    for gate in table.gates:
+        paths = [nodes[i : gate + 1] if i <= gate else nodes[gate : i + 1][::-1] for i in range(len(nodes))]
+        delays = [network.crossing(path) for path in paths]
+        leases_meet: int = max([table.ready[i] + delay for i, delay in enumerate(delays)])
+        longest = max(longest, delays[place] + table.opens - leases_meet)
+    return longest

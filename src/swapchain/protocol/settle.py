@@ -1,12 +1,27 @@
-"""Settling: the follower reports what opened at its end, and the sequencer alone writes the verdicts."""
+"""Settling: the follower reports what opened at its end, and the sequencer alone writes the verdicts.
+
+Every pair that an application saw gets its verdict before its request ends. No pair opens without the sequencer's
+lease, so the sequencer stops leasing for a request that is cancelled or past its deadline, and ends it when each
+lease that it has sent is accounted for:
+
+    aborted                        no pair, and no verdict
+    opened here and reported       delivered
+    opened at one end only         void
+    opened at neither              no verdict
+
+Silence never shows that a pair did not open at the follower. When a report is overdue, the sequencer polls the
+follower for a watermark, which does.
+"""
 
 from swapchain.formats.entries import EXPIRED, FAILED, OPEN, Cancel, Delivered, Ended, Opened, Void
 from swapchain.protocol.account import Account
 from swapchain.protocol.booker import Booker
 from swapchain.protocol.half import Half
+from swapchain.protocol.identity import stamp_of
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import Ledger
+from swapchain.protocol.mail import Poll, Watermark
 from swapchain.protocol.part import Part
 from swapchain.protocol.ports import NEVER, Applications
 
@@ -16,7 +31,24 @@ class Follower(Account):
         self.append(now, Opened(half.chain, job.id, half.basis, half.bit))
 
     def fail(self, now: int, job: Job, reason: int) -> None:
-        self.append(now, Cancel(job.id, reason))
+        if not job.closing:
+            self.append(now, Cancel(job.id, reason))
+
+    def on_report(self, now: int, entry: Opened | Cancel) -> None:
+        if isinstance(entry, Cancel) and entry.request in self.jobs:
+            self.jobs[entry.request].closing = True
+
+    def on_replayed(self, now: int, unanswered: list[Opened | Cancel]) -> None:
+        """A reported pair may yet be delivered, so no other chain may be booked in its place."""
+        for entry in unanswered:
+            self.on_report(now, entry)
+            job = self.jobs.get(entry.request)
+            if isinstance(entry, Opened) and job is not None and job.request.planner == self.kit.me:
+                self.bookings[entry.chain] = self._booker.adopt(now, job)
+
+    def on_poll(self, now: int) -> None:
+        if self.ready:
+            self._booker.detours.send(now, self.peer, Watermark(now, self.ledger.own.length))
 
 
 class Sequencer(Account):
@@ -28,98 +60,163 @@ class Sequencer(Account):
     ) -> None:  # fmt: skip
         super().__init__(kit, ledger, booker, applications, due)
         self._parts = parts
-        self._opened: dict[int, Half] = {}  # here, and not reported yet
+        self._unreported: dict[int, Half] = {}  # opened or expired here, and not reported yet
         self._reported: dict[int, Opened] = {}  # by the follower, and still leased here
-        self._given_up: dict[int, None] = {}  # void for want of a report, which may yet come
+        self._watermark: Watermark | None = None  # the latest, until the entries that it counts have come
+        self._complete_until = 0  # every pair that opened at the follower before then has been reported
         self._review_at = NEVER
+        self._next_poll = 0
 
     def next_deadline(self) -> int:
         return min(self.ledger.next_deadline(), self._review_at)
 
     def settled(self) -> bool:
-        return super().settled() and not self._opened and not self._reported
+        return super().settled() and not self._unreported and not self._reported
 
     def ring(self, now: int) -> None:
         self.touch()
-        if now < self._review_at:
-            return
-        self._review_at = NEVER
-        for half in list(self._opened.values()):
-            if self._is_due(now, self._report_by(half)):
-                self._give_up(now, half)
-        for job in list(self.jobs.values()):
-            if job.outcome == OPEN and self._is_due(now, job.deadline + self.kit.network.error):
-                self._end(now, job, EXPIRED, 0)
+        if now >= self._review_at:
+            self._review(now)
 
     def on_request(self, now: int, job: Job) -> None:
         self._review_at = min(self._review_at, job.deadline + self.kit.network.error)
 
     def on_open(self, now: int, half: Half, job: Job) -> None:
-        report = self._reported.pop(half.chain, None)
-        if report is not None:
-            self._judge(now, half, report)
-        else:
-            self._opened[half.chain] = half
-            if self._report_by(half) < self._review_at:
-                self._review_at = self._report_by(half)
-                self.touch()
+        self._on_decided(now, half)
 
     def on_miss(self, now: int, half: Half) -> None:
         super().on_miss(now, half)
-        if self._reported.pop(half.chain, None) is not None:
-            self.append(now, Void(half.chain, half.request), True)
+        if half.job is not None and half.aborted:
+            self._release(now, half.job)
+        elif half.job is not None:
+            self._on_decided(now, half)
 
     def on_report(self, now: int, entry: Opened | Cancel) -> None:
         if isinstance(entry, Cancel):
             job = self.jobs.get(entry.request)
             if job is not None:
-                self.fail(now, job, entry.reason)
+                self._close(now, job, entry.reason)
             return
         chain: int = entry.chain
-        half, part = self._opened.pop(chain, None), self._parts.get(chain)
+        half, part = self._unreported.pop(chain, None), self._parts.get(chain)
         if half is not None:
             self._judge(now, half, entry)
-        elif chain in self._given_up:
-            del self._given_up[chain]
-        elif part is not None and not part.over:
+        elif isinstance(part, Half) and part.contributed and not part.over:
             self._reported[chain] = entry
-        else:
+        else:  # this end has restarted, and cannot know whether the pair opened here
             self.append(now, Void(chain, entry.request), True)
 
     def on_replayed(self, now: int, unanswered: list[Opened | Cancel]) -> None:
         for entry in unanswered:
             self.on_report(now, entry)
 
+    def on_watermark(self, now: int, watermark: Watermark) -> None:
+        self._apply_watermark()
+        self._watermark = watermark
+        self._review(now)
+
     def fail(self, now: int, job: Job, reason: int) -> None:
-        if job.outcome == OPEN:
-            self._end(now, job, FAILED, reason)
+        """If the request cannot end at once, the ledger remembers the cancel and tells the follower of it."""
+        if job.wants_pairs():
+            self._close(now, job, reason)
+            if job.outcome == OPEN:
+                self.append(now, Cancel(job.id, reason))
 
-    def _judge(self, now: int, half: Half, report: Opened) -> None:
-        job = self.jobs.get(half.request)
-        if job is None or job.outcome != OPEN:
+    def _on_decided(self, now: int, half: Half) -> None:
+        """A leased half has opened here, or has expired."""
+        report = self._reported.pop(half.chain, None)
+        if report is not None:
+            self._judge(now, half, report)
+        else:
+            self._unreported[half.chain] = half
+            self._review_by(self._report_due(half))
+
+    def _judge(self, now: int, half: Half, report: Opened | None) -> None:
+        """Without a report, it is certain that none will come."""
+        job = half.job
+        assert job is not None
+        if report is not None and half.opened and job.outcome == OPEN:
+            if job.leases > 1 and job.delivered + 1 == job.pairs:
+                self._judge_replaced(now, job)
+            bases, bits = (half.basis, report.basis), (half.bit, report.bit)
+            pair = Delivered(half.chain, job.id, half.row.grade, half.correction, half.fidelity, bases, bits)
+            self.append(now, pair, job.mine or job.request.serial == 0)
+        elif report is not None or half.opened or self._report_may_be_lost(half):
             self.append(now, Void(half.chain, half.request), True)
+        self._release(now, job)
+
+    def _judge_replaced(self, now: int, job: Job) -> None:
+        """A request's last pair ends it, so its other pairs get their verdicts first.
+
+        It never has more chains than it is owed pairs. Any other chain was therefore over before one of the
+        delivered ones was booked, and a report of it would have come before that one's.
+        """
+        for half in [half for half in self._unreported.values() if half.job is job]:
+            self._judge(now, self._unreported.pop(half.chain), None)
+
+    def _report_may_be_lost(self, half: Half) -> bool:
+        """Whether the follower may have opened the pair, and crashed before its report was on disk."""
+        restarted: int = max(self.ledger.copy.eras.values(), default=-NEVER)
+        return half.may_be_open_at_peer() and restarted + self.kit.network.error >= half.start
+
+    def _release(self, now: int, job: Job) -> None:
+        job.leases -= 1
+        if job.closing:
+            self._end_if_settled(now, job)
+
+    def _close(self, now: int, job: Job, cancel_reason: int) -> None:
+        if job.wants_pairs():
+            job.closing, job.cancel_reason = True, cancel_reason
+            self._end_if_settled(now, job)
+
+    def _end_if_settled(self, now: int, job: Job) -> None:
+        if job.outcome != OPEN or job.leases:
             return
-        bases, bits = (half.basis, report.basis), (half.bit, report.bit)
-        pair = Delivered(half.chain, job.id, half.row.grade, half.correction, half.fidelity, bases, bits)
-        self.append(now, pair, job.mine or job.request.serial == 0)
+        if self._complete_until < self._old_leases_over(job):
+            self._review_by(max(self._old_leases_over(job), self._next_poll))
+        else:
+            self.append(now, Ended(job.id, FAILED if job.cancel_reason else EXPIRED, job.cancel_reason), True)
 
-    def _end(self, now: int, job: Job, outcome: int, reason: int) -> None:
-        for half in [half for half in self._opened.values() if half.request == job.id]:
-            self._give_up(now, half)
-        self.append(now, Ended(job.id, outcome, reason), True)
+    def _old_leases_over(self, job: Job) -> int:
+        """When the last lease that an earlier life of this end may have sent for a request is over."""
+        return min(self.kit.usable_from, job.deadline) if stamp_of(job.id) < self.kit.first_stamp else 0
 
-    def _give_up(self, now: int, half: Half) -> None:
-        del self._opened[half.chain]
-        self._given_up[half.chain] = None
-        if len(self._given_up) > 1024:  # forgetting one only risks voiding it twice
-            del self._given_up[next(iter(self._given_up))]
-        self.append(now, Void(half.chain, half.request), True)
+    def _review(self, now: int) -> None:
+        """Act on the deadlines that have passed and on the latest watermark, and poll if that is not enough."""
+        self._review_at = poll_at = NEVER
+        self._apply_watermark()
+        for half in list(self._unreported.values()):
+            if half.closes <= self._complete_until:
+                self._judge(now, self._unreported.pop(half.chain), None)
+            else:
+                poll_at = min(poll_at, self._report_due(half))
+        for job in list(self.jobs.values()):
+            if job.closing:
+                self._end_if_settled(now, job)
+            elif job.outcome == OPEN and self._is_due(now, job.deadline + self.kit.network.error):
+                self._close(now, job, 0)
+            if job.closing and job.outcome == OPEN and self._complete_until < self._old_leases_over(job):
+                poll_at = min(poll_at, self._old_leases_over(job))
+        if self._is_due(now, max(poll_at, self._next_poll)):
+            self._booker.detours.send(now, self.peer, Poll())
+            self._next_poll = now + self.ledger.patience
+            self._review_by(self._next_poll)
 
-    def _report_by(self, half: Half) -> int:
+    def _apply_watermark(self) -> None:
+        watermark = self._watermark
+        if watermark is not None and self.ready and self._read >= watermark.length:
+            self._complete_until, self._watermark = max(self._complete_until, watermark.time), None
+
+    def _report_due(self, half: Half) -> int:
         """Time enough for the follower's report to be lost once and sent again."""
         return half.expiry + 2 * self.ledger.patience
 
     def _is_due(self, now: int, deadline: int) -> bool:
         if now < deadline:
-            self._review_at = min(self._review_at, deadline)
+            self._review_by(deadline)
         return now >= deadline
+
+    def _review_by(self, time: int) -> None:
+        if time < self._review_at:
+            self._review_at = time
+            self.touch()

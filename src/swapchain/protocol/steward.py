@@ -7,14 +7,15 @@ from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.protocol.booker import Booking
 from swapchain.protocol.half import Half, Owner
 from swapchain.protocol.job import Job
-from swapchain.protocol.mail import Confirm, encode_mail
+from swapchain.protocol.mail import Confirm, Poll, Query, Watermark, encode_mail
 from swapchain.protocol.messages import Book, post_along
 from swapchain.protocol.ports import Pair
+from swapchain.protocol.settle import Follower, Sequencer
 
 if TYPE_CHECKING:
     from swapchain.protocol.endpoint import Endpoint
 
-# How far a lease may run past its hold. A lost commit is noticed only at the expiry, and memories may last seconds.
+# How far a window may run past its hold. A lost lease or abort keeps a half until then, and memories may last seconds.
 _LONGEST_TAIL: Final = 100_000
 
 
@@ -30,7 +31,8 @@ class Steward(Owner):
         kit, job, lane = endpoint.kit, booking.job, booking.lane
         assert lane is not None
         account, row = endpoint.accounts[job.peer], lane.row
-        lasts = min(row.expires, row.opens + row.hold + max(_LONGEST_TAIL, kit.network.beat))
+        tail = max(_LONGEST_TAIL, kit.network.beat) + row.closes_early
+        lasts = min(row.expires, row.opens + row.hold + tail)
         expiry = min(booking.start + lasts, job.deadline - 2 * kit.network.error)
         half = Half(kit, row, endpoint.identities.take(now), booking.start, expiry, job.id, self)
         endpoint.tidy(now)
@@ -61,10 +63,21 @@ class Steward(Owner):
             for half in awaiting:
                 half.on_linked(now)
 
-    def on_mail(self, now: int, sender: int, confirm: Confirm) -> None:
-        half = self.parts.get(confirm.chain)
-        if isinstance(half, Half) and not half.over:
-            half.on_confirm(now, confirm)
+    def on_mail(self, now: int, sender: int, mail: Confirm | Query | Poll | Watermark) -> None:
+        if isinstance(mail, Confirm):
+            half = self.parts.get(mail.chain)
+            if isinstance(half, Half):
+                half.on_confirm(now, mail)
+        elif isinstance(mail, Query):
+            half = self.parts.get(mail.chain)
+            if isinstance(half, Half):
+                half.on_query(now)
+        else:
+            account = self._endpoint.account(sender)
+            if isinstance(account, Follower):
+                account.on_poll(now)
+            elif isinstance(account, Sequencer) and isinstance(mail, Watermark):
+                account.on_watermark(now, mail)
 
     # What a half asks
 
@@ -76,8 +89,21 @@ class Steward(Owner):
         self._awaiting.append(half)
 
     def confirm(self, now: int, half: Half, confirm: Confirm) -> bool:
-        endpoint, mail = self._endpoint, encode_mail(confirm)
-        paths = endpoint.detours.confirm_paths(half.peer, half.row, half.closes - half.row.hold - now)
+        # A timetable leaves the hold to spare even where the two clocks differ most.
+        return self._send(now, half, encode_mail(confirm), min(2 * half.kit.network.error + 1, half.row.hold))
+
+    def query(self, now: int, half: Half) -> bool:
+        return self._send(
+            now, half, encode_mail(Query(half.chain)), self._endpoint.detours.way_back(half.peer)
+        )
+
+    def probe(self, now: int, path: tuple[int, ...]) -> None:
+        self._endpoint.forward(now, post_along(path, b"", doubt=True))
+
+    def _send(self, now: int, half: Half, mail: bytes, spare: int) -> bool:
+        """Send mail to the other end by the paths that bring it there `spare` before the window closes."""
+        endpoint = self._endpoint
+        paths = endpoint.detours.confirm_paths(half.peer, half.row, half.closes - spare - now)
         for path in paths:
             endpoint.forward(now, post_along(path, mail))
         return bool(paths)

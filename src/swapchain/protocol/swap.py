@@ -1,6 +1,7 @@
 """A relay's part in a chain: swap once both halves are heralded, then add the result to each passing lease."""
 
 from swapchain.formats import records
+from swapchain.protocol.detours import report_blocked
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.mail import Confirm, encode_mail
 from swapchain.protocol.messages import Lease, post_along
@@ -32,11 +33,12 @@ class Swap(Part):
 
     def ring(self, now: int) -> None:
         behind, ahead = self.behind, self.ahead
-        if not (behind.fresh(now) and ahead.fresh(now)):
+        self._stored = 2 * now - behind.loaded - ahead.loaded
+        faded = not (behind.fresh(now) and ahead.fresh(now))
+        if faded or self._stored > self.row.most_stored or self.too_late(now):
             self.fail(now, records.TOO_LATE)
             return
         self._outcome = self.kit.bank.swap(behind.take(), ahead.take(), self.chain)
-        self._stored = 2 * now - behind.loaded - ahead.loaded
         if self._outcome < 0:
             self.fail(now, records.SWAP_FAILED)
         else:
@@ -72,9 +74,11 @@ class Swap(Part):
             whole = Confirm(
                 self.chain, result.correction ^ onward.lease.correction, result.stored + onward.lease.stored
             )
-            self.kit.ports[onward.leg.spare[1]].send(
-                post_along(onward.leg.spare, encode_mail(whole), place=1)
-            )
+            path, place = onward.leg.spare, self.row.place + 1
+            port = self.kit.ports[path[place]]
+            if port.down:
+                report_blocked(self.kit, path[: place + 1])
+            port.send(post_along(path, encode_mail(whole), place=place))
         return True
 
 
