@@ -75,3 +75,5 @@ people type. Lengths are never taken from `pos` or `weight`: in the TopoHub coll
 for some networks and in plane coordinates for others. All 347 of its real networks import. Ten of them, from
 SNDlib, had links too slow to join any two sites, and at first got no demand at all; they now get demand, so that
 a run says why nothing is delivered.
+
+What graph files taught us later is in [importing-graphs.md](importing-graphs.md).

@@ -128,9 +128,10 @@ def test_gml_with_repeated_labels_parallel_edges_and_a_loop(tmp_path):
         ("a.gml", "graph [ node [", "cannot be read as GML"),
         ("a.json", "[]", "cannot be read as node-link JSON"),
         ("a.json", '{"nodes": []}', "lacks the key 'edges'"),
-        ("a.json", '{"nodes": [{"id": 1}], "links": [{"source": 1, "target": 2}]}', "names the node 2"),
+        ("a.json", '{"nodes": [{"id": 1}], "links": [{"source": 1, "target": 2}]}', "unknown node '2'"),
         ("a.json", '{"nodes": [{"id": 1}, {"id": 1}], "links": []}', "the same id"),
-        ("a.dot", "", "must end in"),
+        ("a.dat", "1 2", "import reads only GraphML"),
+        ("a.gml", "\n", "is empty"),
     ],
 )
 def test_a_bad_file_is_named(tmp_path, name, text, cause):

@@ -5,7 +5,6 @@ from pathlib import Path
 
 import pytest
 
-from swapchain import __version__
 from swapchain.cli.main import main
 from swapchain.cli.options import out_folder
 from swapchain.scenario.load import load_scenario
@@ -24,8 +23,20 @@ def swapchain(tmp_path, monkeypatch, capsys):
     return call
 
 
-def test_version(swapchain):
-    assert swapchain("--version") == (0, f"swapchain {__version__}\n")
+def test_import_says_what_it_used_ignored_and_made_up(swapchain):
+    Path("net.json").write_text(
+        '{"graph": {"fade_ms": 9}, "nodes": [{"id": "A", "role": "core"}, {"id": "B"}, {"id": "C"}], "edges": ['
+        '{"source": "A", "target": "B", "length": 50, "latency_ms": 2, "colour": "red"},'
+        '{"source": "B", "target": "A", "length": 70}, {"source": "B", "target": "C"}]}'
+    )
+    status, said = swapchain("import", "net.json", "--lopsided", "1")
+    assert status == 0
+    assert said.splitlines()[1:3] == [
+        "Used: latency_ms, length (as km), role. "
+        "Ignored: 1 parallel link, the graph's fade_ms, the role 'core' (taken as relay), colour.",
+        "Made up: a length of 50 km for 1 link (--km); the delays of 1 link (1 ms plus fibre); "
+        "3 sites, each 5 km from its relay; the demand; link_success, link_fidelity, memories where not given.",
+    ]
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import csv
 import shlex
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -102,7 +103,14 @@ def import_network(
         str | None,
         typer.Option(help="The attribute with links' lengths, if not km, dist, distance or length."),
     ] = None,
-    unit: Annotated[str, typer.Option(help="The unit of the lengths: km, m or mi.")] = "km",
+    unit: Annotated[str, typer.Option(help="The unit of lengths that state none: km, m or mi.")] = "km",
+    delay_unit: Annotated[
+        str | None, typer.Option(help="The unit of delays that state none: ms, us, ns, ps or s. Default: ms.")
+    ] = None,
+    positions: Annotated[
+        str | None,
+        typer.Option(help="The unit of pos, or of x and y: degrees, km or m. Default: they are only drawn."),
+    ] = None,
     km: Annotated[
         float | None, typer.Option(help="The length of links for which the file gives none.")
     ] = None,
@@ -116,13 +124,13 @@ def import_network(
 
     graph = read_graph(source)
     choices = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
+    reading = {"length": length, "unit": unit, "delay_unit": delay_unit, "positions": positions, "km": km}
+    account: list[str] = []
     try:
-        scenario = _convert(
-            graph, choices | {"sites": _sites(sites), "length": length, "unit": unit, "km": km}
-        )
+        scenario = _convert(graph, choices | reading | {"sites": _sites(sites), "log": account.append})
     except BadInput as error:
         raise BadInput(f"{source}: {error}") from None
-    _write(scenario, out, overrides)
+    _write(scenario, out, overrides, account)
 
 
 def _sites(text: str | None) -> Any:
@@ -139,7 +147,9 @@ def _convert(graph: Any, choices: dict[str, Any]) -> "Scenario":
     return from_networkx(graph, **choices)
 
 
-def _write(scenario: "Scenario", out: Path | None, overrides: list[str] | None) -> None:
+def _write(
+    scenario: "Scenario", out: Path | None, overrides: list[str] | None, account: Sequence[str] = ()
+) -> None:
     from msgspec.structs import replace
 
     from swapchain.scenario.load import with_overrides
@@ -154,7 +164,11 @@ def _write(scenario: "Scenario", out: Path | None, overrides: list[str] | None) 
     typer.echo(
         f"Wrote {out}: {len(scenario.nodes) - len(sites):,} relays, {len(sites):,} sites, "
         f"{len(scenario.links):,} links of {min(delays):g} to {max(delays):g} ms, "
-        f"{sum(row.clients for row in scenario.demand):,} clients.\n"
+        f"{sum(row.clients for row in scenario.demand):,} clients."
+    )
+    for lines in account:
+        typer.echo(lines)
+    typer.echo(
         f"Sites: {', '.join(sites[:12])}{', ...' if len(sites) > 12 else ''}\n"
         f"Try: swapchain sim {shlex.quote(str(out))}"
     )

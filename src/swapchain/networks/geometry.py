@@ -1,51 +1,52 @@
-"""Where a graph's nodes are, and how long its links are, in kilometres."""
+"""Where a graph's nodes are, and how far apart, in kilometres."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping
 from statistics import fmean, median
-from typing import Any
 
-from swapchain.errors import BadInput
-from swapchain.scenario.numerals import read_number
-from swapchain.scenario.rules import Number, Unfit, shown
+import networkx as nx
+import numpy as np
+
+from swapchain.networks.attributes import DEGREES, KM, Attributes, Quantity, checked
+from swapchain.scenario.rules import Choice, Number
 from swapchain.scenario.schema import PLACE
 
 EARTH_KM = 6371.0
 LENGTH = Number(0, 40_000)  # once round the Earth; more than that is in another unit
-LENGTH_KEYS = ("km", "length_km", "distance_km", "dist", "distance", "length")
-UNIT_KM = {"km": 1.0, "m": 0.001, "mi": 1.609344}
+_FLAT = tuple(Quantity([axis, f"pos_{axis}"], PLACE, KM, unit_needed=True) for axis in "xy")
+_GLOBE = (
+    Quantity(["longitude", "lon", "long", "lng"], PLACE, DEGREES),
+    Quantity(["latitude", "lat"], PLACE, DEGREES),
+)
+_SKETCH = tuple(Quantity([axis, f"pos_{axis}"], PLACE) for axis in "xy")
 
 Point = tuple[float, float]
-Attributes = Mapping[str, Any]
-
-
-def number(place: str, attributes: Attributes, keys: tuple[str, ...], rule: Number) -> float | None:
-    """The first of these attributes that is there. Graph files often hold their numbers as text."""
-    for key in keys:
-        value = attributes.get(key)
-        if value is None or value == "":
-            continue
-        try:
-            value = value.item() if hasattr(value, "item") else value  # NumPy's scalars
-            return rule.check(read_number(value.strip(), ".") if isinstance(value, str) else value)
-        except Unfit as cause:
-            raise BadInput(f"{place}: {key}: {cause}") from None
-    return None
+Ends = tuple[str, str]
 
 
 def great_circle_km(a: Point, b: Point) -> float:
     (lon_a, lat_a), (lon_b, lat_b) = map(math.radians, a), map(math.radians, b)
     across = math.cos(lat_a) * math.cos(lat_b) * math.sin((lon_b - lon_a) / 2) ** 2
-    return 2 * EARTH_KM * math.asin(min(math.sqrt(math.sin((lat_b - lat_a) / 2) ** 2 + across), 1))
+    return 2 * EARTH_KM * math.asin(math.sqrt(min(max(math.sin((lat_b - lat_a) / 2) ** 2 + across, 0), 1)))
 
 
 class Geometry:
-    """Positions in km or in degrees give lengths. Those with no stated unit only serve for drawing."""
+    """Positions in km (`flat`) or in degrees (`globe`) give lengths. A `sketch` has no unit, and is only drawn."""
 
-    def __init__(self, nodes: Mapping[str, Attributes]) -> None:
-        self.flat = _points(nodes, ("x_km",), ("y_km",))
-        self.globe = _points(nodes, ("longitude", "lon", "long", "lng"), ("latitude", "lat"), Number(-90, 90))
-        self.sketch = _points({name: _unpacked(each) for name, each in nodes.items()}, ("x",), ("y",))
+    def __init__(self, nodes: Mapping[str, Attributes], sketch_unit: str | None) -> None:
+        self.flat, self.globe = _points(nodes, _FLAT), _points(nodes, _GLOBE)
+        self.sketch = {} if self.flat or self.globe else _sketch(nodes)
+        if sketch_unit is not None:
+            unit = Choice(("degrees", "km", "m")).at("positions", sketch_unit)
+            if unit == "degrees":
+                self.globe |= self.sketch
+            else:
+                self.flat |= {name: (x * KM[unit], y * KM[unit]) for name, (x, y) in self.sketch.items()}
+            self.sketch = {}
+        # A node whose "degrees" are none. Then nobody's are, or else that one is a mistake.
+        self.off_globe = next((name for name, at in self.globe.items() if not _on_globe(at)), None)
+        if self.off_globe is not None:
+            self.sketch, self.globe = self.globe, {}
 
     def distance_km(self, a: str, b: str) -> float | None:
         if a in self.flat and b in self.flat:
@@ -54,49 +55,102 @@ class Geometry:
             return great_circle_km(self.globe[a], self.globe[b])
         return None
 
-    def drawing(self, lengths: Mapping[tuple[str, str], float]) -> dict[str, Point]:
-        """Positions on a flat map whose scale agrees with the links' lengths."""
-        if self.flat or self.globe or not self.sketch:
-            return self.flat or _projected(self.globe)
-        spans = [
-            (self.sketch[a], self.sketch[b], km)
-            for (a, b), km in lengths.items()
-            if a in self.sketch and b in self.sketch and self.sketch[a] != self.sketch[b]
+    def sketch_may_be_degrees(self) -> bool:
+        """Pixels and grids are whole numbers, and layout programs draw within a square of side 2."""
+        values = [value for point in self.sketch.values() for value in point]
+        drawn = all(value == int(value) for value in values) or all(abs(value) <= 1 for value in values)
+        return not drawn and all(map(_on_globe, self.sketch.values()))
+
+    def are_misread_sketch(self, lengths: Mapping[Ends, float]) -> bool:
+        """Whether these lengths come from taking a drawing for degrees, as TopoHub does with part of SNDlib."""
+        spans = self._sketched(lengths)
+        alike = all(math.isclose(great_circle_km(a, b), km, rel_tol=0.01) for a, b, km in spans)
+        return bool(spans) and alike and not self.sketch_may_be_degrees()
+
+    def place_the_rest(self, links: Iterable[Ends]) -> int:
+        """Puts each node with no position at the mean of its neighbours. Returns how many it placed."""
+        points, graph = self.flat or self.globe, nx.Graph(list(links))
+        parts = (part for part in nx.connected_components(graph) if not part.isdisjoint(points))
+        rest = sorted(name for part in parts for name in part if name not in points)
+        if not rest:
+            return 0
+        from scipy.sparse.linalg import splu
+
+        placed = [name for name in points if name in graph]
+        known = np.array([points[name] for name in placed])
+        laplacian = nx.laplacian_matrix(graph.subgraph(rest + placed), rest + placed).astype(float)[
+            : len(rest)
         ]
-        if not spans:
+        pull = -laplacian[:, len(rest) :] @ (known if self.flat else _to_vectors(known))
+        found = splu(laplacian[:, : len(rest)].tocsc()).solve(pull)
+        points.update(
+            zip(rest, map(tuple, (found if self.flat else _to_degrees(found)).tolist()), strict=True)
+        )
+        return len(rest)
+
+    def drawing(self, lengths: Mapping[Ends, float]) -> dict[str, Point]:
+        """Positions on a flat map whose scale agrees with the links' lengths."""
+        if self.flat or self.globe:
+            return self.flat or _projected(self.globe)
+        if not (spans := self._sketched(lengths)):
             return {}
-        degrees = all(abs(x) <= 360 and abs(y) <= 90 for x, y in self.sketch.values())
-        if degrees and 0.5 < median(great_circle_km(a, b) / (km or 1) for a, b, km in spans) < 1.1:
+        if (
+            self.sketch_may_be_degrees()
+            and 0.5 < median(great_circle_km(a, b) / km for a, b, km in spans) < 1.1
+        ):
             return _projected(self.sketch)
         scale = median(km / math.dist(a, b) for a, b, km in spans)
         return {name: (x * scale, y * scale) for name, (x, y) in self.sketch.items()}
 
-
-def _unpacked(attributes: Attributes) -> Attributes:
-    """`pos` as NetworkX has it, or `graphics` as GML does, as plain x and y."""
-    position: Any = attributes.get("pos", attributes.get("graphics"))
-    if isinstance(position, Mapping):
-        return position
-    if isinstance(position, str):
-        position = position.strip("()[]!").split(",")
-    return dict(zip("xy", position, strict=False)) if hasattr(position, "__iter__") else attributes
+    def _sketched(self, lengths: Mapping[Ends, float]) -> list[tuple[Point, Point, float]]:
+        return [
+            (self.sketch[a], self.sketch[b], km)
+            for (a, b), km in lengths.items()
+            if km and a in self.sketch and b in self.sketch and self.sketch[a] != self.sketch[b]
+        ]
 
 
-def _points(
-    nodes: Mapping[str, Attributes], xs: tuple[str, ...], ys: tuple[str, ...], y_rule: Number = PLACE
-) -> dict[str, Point]:
+def _on_globe(point: Point) -> bool:
+    return -180 <= point[0] <= 360 and abs(point[1]) <= 90
+
+
+def _points(nodes: Mapping[str, Attributes], axes: Collection[Quantity]) -> dict[str, Point]:
     points = {}
     for name, attributes in nodes.items():
-        place = f"node {shown(name)}"
-        x, y = number(place, attributes, xs, PLACE), number(place, attributes, ys, y_rule)
+        x, y = map(attributes.number, axes)
         if x is not None and y is not None:
             points[name] = (x, y)
     return points
 
 
+def _sketch(nodes: Mapping[str, Attributes]) -> dict[str, Point]:
+    """From x and y, from `pos` as NetworkX has it, or from `graphics` as GML does."""
+    points = _points(nodes, _SKETCH)
+    for name, attributes in nodes.items():
+        position = attributes.value("pos", "position", "graphics")
+        if isinstance(position, Mapping):
+            position = [position[axis] for axis in "xy" if axis in position]
+        elif isinstance(position, str):
+            position = position.strip("()[]!").replace(",", " ").split()
+        if isinstance(position, Collection) and len(position) in (2, 3):
+            x, y, *_ = (checked(f"{attributes.place}: its position", value, PLACE) for value in position)
+            points[name] = (x, y)
+    return points
+
+
+def _to_vectors(degrees: np.ndarray) -> np.ndarray:
+    """Unit vectors have a mean on both sides of the date line, and longitudes do not."""
+    lon, lat = np.radians(degrees).T
+    return np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
+
+
+def _to_degrees(vectors: np.ndarray) -> np.ndarray:
+    x, y, z = vectors.T
+    degrees: np.ndarray = np.degrees(np.column_stack([np.arctan2(y, x), np.arctan2(z, np.hypot(x, y))]))
+    return degrees
+
+
 def _projected(degrees: Mapping[str, Point]) -> dict[str, Point]:
-    if not degrees:
-        return {}
     west, south = min(x for x, _ in degrees.values()), min(y for _, y in degrees.values())
     north_km = math.radians(EARTH_KM)
     east_km = north_km * math.cos(math.radians(fmean(y for _, y in degrees.values())))

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from random import Random
 from typing import Any
 
@@ -11,18 +11,20 @@ import networkx as nx
 from msgspec.structs import replace
 
 from swapchain.errors import BadInput
+from swapchain.networks.attributes import Attributes, Quantity
 from swapchain.networks.demand import uneven_demand
-from swapchain.networks.geometry import number
-from swapchain.networks.topology import Span, Topology
+from swapchain.networks.provenance import counted
+from swapchain.networks.spans import FIBRE_MS_PER_KM, Span
+from swapchain.networks.topology import Topology, is_junction
 from swapchain.scenario.load import with_overrides
 from swapchain.scenario.model import Hardware, Link, Node, Scenario
-from swapchain.scenario.rules import NodeName, Number
-from swapchain.scenario.schema import FIDELITY, LAYOUTS, MEMORIES, SEED, SPAN, SUCCESS
+from swapchain.scenario.rules import NodeName, Number, shown
+from swapchain.scenario.schema import LAYOUTS, MEMORIES, SEED, SPAN
 
-FIBRE_MS_PER_KM = 0.005
 ACCESS_KM = 5.0  # from a site to the relay in its town
 USUAL_SITES = 10
 CLIENTS_PER_SITE = 4
+_MEMORIES = Quantity(["memories", "num_memories", "n_memories", "memory_count"], MEMORIES)
 
 Sites = int | str | Iterable[Hashable] | None
 
@@ -37,8 +39,11 @@ def from_networkx(
     hop_ms: float = 1,
     length: str | None = None,
     unit: str = "km",
+    delay_unit: str | None = None,
+    positions: str | None = None,
     km: float | None = None,
     seed: int = 1,
+    log: Callable[[str], object] | None = None,
 ) -> Scenario:
     """Makes a scenario, with closed-loop demand, from a graph of any NetworkX class.
 
@@ -50,15 +55,19 @@ def from_networkx(
         lopsided: One direction of each link, drawn at random, is slower by a factor of up to this.
         hop_ms: Each link's delay on top of its time in fibre.
         length: The edge attribute that holds lengths, if not `km`, `dist`, `distance` or `length`.
-        unit: That of the lengths: "km", "m" or "mi".
+        unit: That of lengths that state none: "km", "m" or "mi".
+        delay_unit: That of delays that state none: "ms", "us", "ns", "ps" or "s".
+        positions: The unit of `pos`, or of `x` and `y`: "degrees", "km" or "m". Without it they are only drawn.
         km: The length of links that have none, and whose ends have no position.
+        log: Gets two lines that say what was used, ignored and made up; `print` will do.
     """
     rng = Random(SEED.at("seed", seed))
-    topology = Topology(graph, length, unit, km)
+    topology = Topology(graph, length, unit, delay_unit, positions, km)
     if not topology.spans:
         raise BadInput("the network has no links")
     builder = _Builder(topology, Number(1, 1000).at("lopsided", lopsided), SPAN.at("hop_ms", hop_ms), rng)
-    for host in _hosts(topology, sites):
+    hosts = _hosts(topology, sites)
+    for host in hosts:
         builder.attach_site(host)
     nodes, links = tuple(builder.nodes.values()), tuple(builder.links)
     if clients is None:
@@ -71,28 +80,55 @@ def from_networkx(
         duration_ms=3000,
         warmup_ms=500,
         demand=uneven_demand(nodes, links, LAYOUTS["demand"].rules["clients"].at("clients", clients), rng),
+        pinned=tuple((column, tuple(rows)) for column, rows in builder.given.items()),
     )
+    if log:
+        log("\n".join(_account(builder, len(hosts))))
     return with_overrides(scenario)
 
 
-def _is_endpoint(topology: Topology, name: str) -> bool:
-    return str(topology.nodes[name].get("role")).strip().casefold() == "endpoint"
+def _account(builder: _Builder, added_sites: int) -> list[str]:
+    topology = builder.topology
+    provenance, spans = topology.provenance, topology.spans.values()
+    roles = sorted({_role(node) for node in topology.nodes.values()} - {"endpoint", "relay"})
+    provenance.dropped += [f"the role {shown(role)} (taken as relay)" for role in roles[:3]]
+    if untimed := sum(not span.timed for span in spans):
+        which = "every link" if untimed == len(spans) else counted(untimed, "link")
+        skew = f", one way up to {builder.lopsided:g} times that" * (builder.lopsided > 1)
+        provenance.made_up.append(f"the delays of {which} ({builder.hop_ms:g} ms plus fibre{skew})")
+    if added_sites:
+        provenance.made_up.append(f"{counted(added_sites, 'site')}, each {ACCESS_KM:g} km from its relay")
+    defaults = [
+        column.partition(".")[2]
+        for column, rows in builder.given.items()
+        if len(rows) < len(topology.nodes if column.startswith("nodes") else spans)
+    ]
+    provenance.made_up += ["the demand", *([f"{', '.join(defaults)} where not given"] if defaults else [])]
+    return provenance.lines()
+
+
+def _role(node: Attributes) -> str:
+    return str(node.value("role") or "relay").strip().casefold()
 
 
 def _hosts(topology: Topology, sites: Sites) -> list[str]:
     """The relays that get a site."""
-    relays = [name for name in topology.nodes if not _is_endpoint(topology, name)]
-    own = len(topology.nodes) - len(relays)
+    nodes = topology.nodes
+    relays = [name for name in nodes if _role(nodes[name]) != "endpoint"]
+    own = len(nodes) - len(relays)
     degree = Counter(name for ends in topology.spans for name in ends)
+    places = [name for name in relays if not is_junction(nodes[name])]
     if sites is None:
-        sites = 0 if own else min(USUAL_SITES, len(relays))
+        sites = 0 if own else min(USUAL_SITES, sum(degree[name] > 0 for name in places))
     if isinstance(sites, int):
-        count = Number(0, len(relays), whole=True).at("sites", sites)
-        hosts = sorted(relays, key=lambda name: -degree[name])[:count]
+        count = Number(0, len(places), whole=True).at("sites", sites)
+        # The Topology Zoo marks the other networks that this one connects to with Internal 0.
+        foreign = {name for name in places if str(nodes[name].value("internal")) == "0"}
+        hosts = sorted(places, key=lambda name: (not degree[name], name in foreign, -degree[name]))[:count]
     elif sites in ("all", "leaves"):
-        hosts = [name for name in relays if sites == "all" or degree[name] == 1]
+        hosts = [name for name in places if sites == "all" or degree[name] == 1]
     else:
-        names, rule = list(topology.nodes), NodeName(topology.nodes)
+        names, rule = list(nodes), NodeName(nodes)
         asked = [sites] if isinstance(sites, str) else sites
         chosen = {names[rule.at("sites", topology.names.get(site, site))] for site in asked}
         hosts = [name for name in relays if name in chosen]
@@ -106,10 +142,20 @@ class _Builder:
         self.topology, self.lopsided, self.hop_ms, self.rng = topology, lopsided, hop_ms, rng
         self.hardware = Hardware()
         self.numbers = {name: at for at, name in enumerate(topology.nodes)}
-        self.nodes = {at: self._node(name) for name, at in self.numbers.items()}
+        memories = [node.number(_MEMORIES) for node in topology.nodes.values()]
+        self.nodes = {at: self._node(name, memories[at]) for name, at in self.numbers.items()}
         self.links = [
             self._link(self.numbers[a], self.numbers[b], span) for (a, b), span in topology.spans.items()
         ]
+        columns = {
+            "links.link_success": [span.success for span in topology.spans.values()],
+            "links.link_fidelity": [span.fidelity for span in topology.spans.values()],
+            "nodes.memories": memories,
+        }
+        # The rows with a value of the graph's own, which stays put when its default is overridden.
+        self.given = {
+            name: [row for row, value in enumerate(cells) if value] for name, cells in columns.items()
+        }
 
     def attach_site(self, name: str) -> None:
         """Endpoints carry no transit, so the node stays a relay, and its site is a new node beside it."""
@@ -121,25 +167,22 @@ class _Builder:
         self.nodes[at] = replace(relay, name=renamed)
         north = None if relay.y_km is None else round(relay.y_km + ACCESS_KM, 1)
         self.nodes[site] = Node(name, True, self.hardware.endpoint_memories, relay.x_km, north)
-        self.links.append(self._link(at, site, Span(ACCESS_KM, {})))
+        self.links.append(self._link(at, site, Span(ACCESS_KM)))
 
-    def _node(self, name: str) -> Node:
-        endpoint = _is_endpoint(self.topology, name)
+    def _node(self, name: str, memories: float | None) -> Node:
+        endpoint = _role(self.topology.nodes[name]) == "endpoint"
         usual = self.hardware.endpoint_memories if endpoint else self.hardware.relay_memories
-        memories = number(f"node {name!r}", self.topology.nodes[name], ("memories",), MEMORIES)
         place = (round(km, 1) for km in self.topology.places.get(name, ()))
         return Node(name, endpoint, int(memories or usual), *place)
 
     def _link(self, a: int, b: int, span: Span) -> Link:
-        place = f"link {self.nodes[a].name!r} to {self.nodes[b].name!r}"
-        success = number(place, span.attributes, ("link_success",), SUCCESS) or self.hardware.link_success
-        fidelity = number(place, span.attributes, ("link_fidelity",), FIDELITY) or self.hardware.link_fidelity
-        there, back = self._delays(span)
-        return Link(a, b, there, back, success, fidelity, None if span.km is None else round(span.km, 1))
+        success = span.success or self.hardware.link_success
+        fidelity = span.fidelity or self.hardware.link_fidelity
+        return Link(a, b, *self._delays(span), success, fidelity, span.km and float(f"{span.km:.5g}"))
 
     def _delays(self, span: Span) -> tuple[float, float]:
-        if given := span.there_ms or span.back_ms:
-            return span.there_ms or given, span.back_ms or given
+        if given := [delay for delay in (span.there_ms, span.back_ms) if delay is not None]:
+            return given[0], given[-1]
         quick = self.hop_ms + FIBRE_MS_PER_KM * (span.km or 0)
         slow = quick * self.lopsided ** (self.rng.random() ** 3)  # mostly mild, now and then near the limit
         quick, slow = (float(f"{delay:.3g}") for delay in (quick, slow))

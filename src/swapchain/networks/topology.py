@@ -1,32 +1,26 @@
-"""A NetworkX graph with its habits ironed out: one name for each node, one span for each pair."""
+"""A NetworkX graph in one regular form: a name for each node, and a span with a length for each linked pair."""
 
 from __future__ import annotations
 
 import re
 from collections import Counter
 from collections.abc import Hashable, Mapping
-from dataclasses import dataclass
+from statistics import median
 from typing import Any
 
 import networkx as nx
 
 from swapchain.errors import BadInput
-from swapchain.networks.geometry import LENGTH, LENGTH_KEYS, UNIT_KM, Attributes, Geometry, number
-from swapchain.scenario.rules import FORMULA_OR_COMMENT, Choice, Number, suggest, tidy
-from swapchain.scenario.schema import MAX_LINKS, MAX_NODES, SPAN
+from swapchain.networks.attributes import Attributes, fold
+from swapchain.networks.geometry import LENGTH, Ends, Geometry
+from swapchain.networks.provenance import Provenance, counted
+from swapchain.networks.spans import Span, SpanReader
+from swapchain.scenario.rules import FORMULA_OR_COMMENT, shown, suggest, tidy
+from swapchain.scenario.schema import MAX_LINKS, MAX_NODES, SECTIONS
 
 USUAL_KM = 100.0
-ANY_LENGTH = Number(0, 10**12)
-
-
-@dataclass
-class Span:
-    """A link between two names, in their sorted order. Delays are None where the graph gives none."""
-
-    km: float | None
-    attributes: Attributes
-    there_ms: float | None = None
-    back_ms: float | None = None
+_MAY_BE_LENGTH = re.compile("weight|cost|metric|len|dist|km")
+_SAME_PLACE_KM = 0.001
 
 
 def check_size(nodes: int, links: int) -> None:
@@ -35,67 +29,127 @@ def check_size(nodes: int, links: int) -> None:
             raise BadInput(f"the network has {count:,} {things}, and the limit is {limit:,}")
 
 
+def is_junction(node: Attributes) -> bool:
+    """The Topology Zoo's "hyperedge" nodes stand for a fork in a cable, not for a place."""
+    return str(node.value("hyperedge")).casefold() in ("1", "true")
+
+
 class Topology:
-    """Everything is sorted by name, so the order of a file's nodes and edges has no effect."""
+    """Everything is sorted by name, so the order of a file's nodes and edges has no effect.
 
-    def __init__(self, graph: nx.Graph[Any], length: str | None, unit: str, km: float | None) -> None:
+    A graph from a file is always directed, so that it keeps which end of an edge came first. Its own
+    `directed` attribute says whether the file meant that.
+    """
+
+    def __init__(
+        self,
+        graph: nx.Graph[Any],
+        length: str | None,
+        unit: str,
+        delay_unit: str | None,
+        positions: str | None,
+        km: float | None,
+    ) -> None:
         check_size(graph.number_of_nodes(), graph.number_of_edges())
-        attributes = {node: _folded(data) for node, data in graph.nodes(data=True)}
-        self.names = _names(attributes)
-        self.nodes = dict(sorted((self.names[node], each) for node, each in attributes.items()))
-        self._geometry = Geometry(self.nodes)
-        edges = [
-            (self.names[a], self.names[b], _folded(data)) for a, b, data in graph.edges(data=True) if a != b
-        ]
-        self._given = sorted({key for _, _, data in edges for key in data})
-        if length is not None and length.casefold() not in self._given:
-            raise BadInput(f"length: no link has the attribute {length!r}{suggest(length, self._given)}")
-        self._keys = LENGTH_KEYS if length is None else (length.casefold(),)
-        self._unit_km = UNIT_KM[Choice(UNIT_KM).at("unit", unit)]
-        # A bare graph has no lengths that could be missed or misread, so its links are all alike.
-        bare = not (self._given or self._geometry.flat or self._geometry.globe or self._geometry.sketch)
-        self._fallback_km = LENGTH.at("km", km) if km is not None else USUAL_KM if bare else None
-        self.spans: dict[tuple[str, str], Span] = {}
-        for a, b, data in edges:
-            self._add(a, b, data, graph.is_directed())
-        self.spans = dict(sorted(self.spans.items()))
+        self.provenance = Provenance()
+        nodes = {node: Attributes("", data, self.provenance) for node, data in graph.nodes(data=True)}
+        self.names = _names(nodes)
+        self.nodes = {self.names[node]: nodes[node] for node in sorted(nodes, key=self.names.__getitem__)}
+        for name, attributes in self.nodes.items():
+            attributes.place = f"node {shown(name)}"
+        self._geometry = Geometry(self.nodes, positions)
+        self._unread: dict[Ends, list[str]] = {}  # attributes that may hold a link's length
+        self.spans = self._read_spans(graph, length, SpanReader(length, unit, delay_unit))
+        self._fill_lengths(None if km is None else LENGTH.at("km", km))
         self.places = self._geometry.drawing({ends: span.km or USUAL_KM for ends, span in self.spans.items()})
+        settings = {fold(key) for section in ("hardware", "channel") for key in SECTIONS[section]}
+        self.provenance.dropped += [
+            f"the graph's {name}"
+            for name, value in graph.graph.items()
+            if fold(str(name)) in settings or (name == "demands" and value)
+        ]
 
-    def _add(self, a: str, b: str, attributes: Attributes, directed: bool) -> None:
-        """Of several edges between two nodes, the shortest length and each way's least delay are kept."""
-        place = f"link {a!r} to {b!r}"
-        delay = number(place, attributes, ("delay_ms",), SPAN)
-        km = self._length(place, a, b, attributes)
-        if km is None and delay is None:
-            others = f"name its attribute with --length (there are {', '.join(self._given)}), or " * bool(
-                self._given
-            )
+    def _read_spans(self, graph: nx.Graph[Any], length: str | None, reader: SpanReader) -> dict[Ends, Span]:
+        directed = graph.is_directed() and bool(graph.graph.get("directed", True))
+        spans: dict[Ends, Span] = {}
+        kept, given = set[Ends](), set[str]()
+        for source, target, data in graph.edges(data=True):
+            a, b = self.names[source], self.names[target]
+            if a == b:
+                continue
+            ends = min(a, b), max(a, b)
+            edge = Attributes(f"link {a!r} to {b!r}", data, self.provenance)
+            span = reader.read(edge, self._geometry.distance_km(a, b), a < b, directed, graph.is_directed())
+            spans[ends] = spans[ends].merged(span) if ends in spans else span
+            kept.add((a, b) if directed else ends)
+            given.update(edge.names.values())
+            if span.km is None and (
+                names := [n for key, n in edge.names.items() if _MAY_BE_LENGTH.search(key)]
+            ):
+                self._unread[ends] = names
+        if length is not None and not reader.length_names:
+            raise BadInput(f"length: no link has the attribute {length!r}{suggest(length, sorted(given))}")
+        loops = nx.number_of_selfloops(graph)
+        surplus = (loops, "loop"), (graph.number_of_edges() - loops - len(kept), "parallel link")
+        self.provenance.dropped += [counted(count, thing) for count, thing in surplus if count]
+        if length is None and self._geometry.are_misread_sketch({e: s.km or 0 for e, s in spans.items()}):
+            why = "it was worked out as if the positions were degrees, which they cannot be"
+            self.provenance.rejected |= dict.fromkeys(sorted(reader.length_names), why)
+            for span in spans.values():
+                span.km = None
+        return dict(sorted(spans.items()))
+
+    def _fill_lengths(self, km: float | None) -> None:
+        """From positions where there are any. A link with a delay of its own needs no length."""
+        self._measure(list(self.spans), 0)
+        missing = [ends for ends, span in self.spans.items() if span.km is None and not span.timed]
+        if km is None and missing:
+            self._refuse_to_guess(missing)
+        known = [span.km for span in self.spans.values() if span.km]
+        made_up = self.provenance.made_up
+        if placed := self._geometry.place_the_rest(self.spans):
+            measured = self._measure(missing, _SAME_PLACE_KM) if km is None else 0
+            lengths = f", and so the length of {counted(measured, 'link')}" * bool(measured)
+            made_up.append(f"the position of {counted(placed, 'node')}, among their neighbours{lengths}")
+        rest = [
+            span for span in self.spans.values() if span.km is None and (km is not None or not span.timed)
+        ]
+        usual = km if km is not None else float(f"{median(known):.3g}") if known else USUAL_KM
+        for span in rest:
+            span.km = usual
+        if rest:
+            which = "every link" if len(rest) == len(self.spans) else counted(len(rest), "link")
+            made_up.append(f"a length of {usual:,g} km for {which} (--km)")
+
+    def _measure(self, links: list[Ends], least_km: float) -> int:
+        """Gives those that lack a length the distance between their ends. Returns how many got one."""
+        distances = {ends: self._geometry.distance_km(*ends) for ends in links if self.spans[ends].km is None}
+        found = {ends: km for ends, km in distances.items() if km is not None and km >= least_km}
+        for ends, km in found.items():
+            self.spans[ends].km = km
+        return len(found)
+
+    def _refuse_to_guess(self, missing: list[Ends]) -> None:
+        """No length is made up while the graph may hold the real one."""
+        otherwise = "or give such links a length with --km"
+        for a, b in missing:
+            if names := self._unread.get((a, b)):
+                raise BadInput(
+                    f"link {a!r} to {b!r}: has no length; name its attribute with --length "
+                    f"(there are {', '.join(names)}), {otherwise}"
+                )
+        place = "link {!r} to {!r}: has no length".format(*missing[0])
+        if (name := self._geometry.off_globe) is not None:
+            x, y = self._geometry.sketch[name]
             raise BadInput(
-                f"{place}: has no length, nor have both its ends a longitude and a latitude; "
-                f"{others}give such links a length with --km"
+                f"{place}, and the longitude {x:g} and latitude {y:g} of node {name!r} cannot be degrees; "
+                f"correct them, {otherwise}"
             )
-        span = self.spans.setdefault((min(a, b), max(a, b)), Span(km, attributes))
-        if km is not None and (span.km is None or km < span.km):
-            span.km, span.attributes = km, {**span.attributes, **attributes}
-        else:
-            span.attributes = {**attributes, **span.attributes}
-        if delay is not None and (a < b or not directed):
-            span.there_ms = min(delay, span.there_ms or delay)
-        if delay is not None and (a > b or not directed):
-            span.back_ms = min(delay, span.back_ms or delay)
-
-    def _length(self, place: str, a: str, b: str, attributes: Attributes) -> float | None:
-        given, direct = number(place, attributes, self._keys, ANY_LENGTH), self._geometry.distance_km(a, b)
-        if given is None:
-            return self._fallback_km if direct is None else direct
-        km = given * self._unit_km
-        if km > LENGTH.high or (direct is not None and direct > 1 and km > 500 * direct):
-            raise BadInput(f"{place}: cannot be {km:,.0f} km long; if lengths are in metres, add --unit m")
-        return km
-
-
-def _folded(attributes: Mapping[Any, Any]) -> dict[str, Any]:
-    return {str(key).strip().casefold(): value for key, value in attributes.items()}
+        if self._geometry.sketch_may_be_degrees():
+            raise BadInput(
+                f"{place}, and its ends' positions have no unit; add --positions degrees if they are "
+                f"longitude and latitude, or --positions km, {otherwise}"
+            )
 
 
 def _plain(value: object) -> str:
@@ -105,9 +159,16 @@ def _plain(value: object) -> str:
     return f"_{text}" if not text or text[0] in FORMULA_OR_COMMENT else text
 
 
+def _label(node: Hashable, attributes: Attributes) -> str:
+    label = attributes.value("label", "name")
+    if is_junction(attributes) and label in (None, "None"):
+        return "junction"
+    return _plain(node if label is None else label)
+
+
 def _names(nodes: Mapping[Hashable, Attributes]) -> dict[Hashable, str]:
     """Each node's label, or else its key. Nodes that share a label are numbered."""
-    wanted = {node: _plain(each.get("label") or each.get("name") or node) for node, each in nodes.items()}
+    wanted = {node: _label(node, each) for node, each in nodes.items()}
     counts, taken = Counter(wanted.values()), set(wanted.values())
     last = Counter[str]()
     for node in sorted((node for node in nodes if counts[wanted[node]] > 1), key=str):

@@ -1,0 +1,115 @@
+"""A node's or an edge's attributes, found however their names are spelled, and read in their units."""
+
+import re
+from collections.abc import Iterable, Mapping
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+from swapchain.errors import BadInput
+from swapchain.networks.provenance import Provenance
+from swapchain.scenario.numerals import read_number
+from swapchain.scenario.rules import Number, Unfit, tidy
+
+
+def _units(sizes: Mapping[str, float]) -> dict[str, float]:
+    return {word: size for words, size in sizes.items() for word in words.split()}
+
+
+KM = _units(
+    {"km kilometres kilometers": 1, "m metres meters": 1e-3, "mi mile miles": 1.609344},
+)
+MS = _units(
+    {
+        "ms msec millis milliseconds": 1,
+        "us usec micros microseconds": 1e-3,
+        "ns nsec nanoseconds": 1e-6,
+        "ps picoseconds": 1e-9,
+        "s sec secs seconds": 1e3,
+    }
+)
+DEGREES = _units({"deg degrees": 1})
+SHARE = _units({"pct percent": 0.01})
+
+
+@lru_cache(maxsize=4096)
+def fold(name: str) -> str:
+    """`Length (km)`, `lengthKm` and `length_km` are one name."""
+    return re.sub(r"[\W_]", "", name.casefold().replace("\u03bc", "u").replace("%", "percent"))
+
+
+class Quantity:
+    """The names under which graphs hold one quantity. A name that ends in a unit comes before a bare one."""
+
+    def __init__(
+        self,
+        stems: Iterable[str],
+        rule: Number,
+        units: Mapping[str, float] | None = None,
+        unit_needed: bool = False,
+    ) -> None:
+        self.rule, self.units = rule, units or {}
+        stems = [fold(stem) for stem in stems]
+        named = [(stem + unit, unit) for stem in stems for unit in self.units if len(stem + unit) > 1]
+        bare = [(stem, "") for stem in stems if stem and not unit_needed]
+        self.names = {name: (rank, unit) for rank, (name, unit) in enumerate([*named, *bare])}
+
+
+class Reading(NamedTuple):
+    value: float
+    name: str  # as the graph spells it
+    has_unit: bool  # in its name or in its text
+
+
+class Attributes:
+    """Whatever is read is noted as used. The rest stays noted as ignored."""
+
+    def __init__(self, place: str, values: Mapping[Any, Any], provenance: Provenance) -> None:
+        self.place, self._provenance = place, provenance
+        self._values = {str(name): value for name, value in values.items() if not _is_empty(value)}
+        self.names = {fold(name): name for name in sorted(self._values)}
+        provenance.seen.update(self._values)
+
+    def value(self, *names: str) -> Any:
+        """The first of these that is there, or None."""
+        name = next((self.names[each] for each in names if each in self.names), None)
+        if name is None:
+            return None
+        self._provenance.used.setdefault(name, "")
+        return self._values[name]
+
+    def number(self, quantity: Quantity) -> float | None:
+        reading = self.read(quantity)
+        return None if reading is None else reading.value
+
+    def read(self, quantity: Quantity, bare_unit: str | None = None) -> Reading | None:
+        """`bare_unit` applies where the graph states none."""
+        found = min(self.names.keys() & quantity.names.keys(), key=quantity.names.__getitem__, default=None)
+        if found is None:
+            return None
+        name, unit, value = self.names[found], quantity.names[found][1], self.value(found)
+        if isinstance(value, str) and (parts := re.fullmatch(r"(.*\d)\s*(\D+)", value.strip())):
+            value, unit = (parts[1], fold(parts[2])) if fold(parts[2]) in quantity.units else (value, unit)
+        if bare_unit and not unit:
+            self._provenance.used[name] = f" (as {bare_unit})"
+        size = quantity.units.get(unit or bare_unit or "", 1)
+        return Reading(checked(f"{self.place}: {name}", value, quantity.rule, size), name, bool(unit))
+
+
+def checked(place: str, value: Any, rule: Number, size: float = 1) -> float:
+    """Graph files often hold their numbers as text, and graphs made in Python as NumPy's scalars."""
+    try:
+        if isinstance(value, str):
+            value = read_number(tidy(value), ".")
+        elif getattr(value, "shape", None) == ():
+            value = value.item()
+        if size != 1:
+            value = float(f"{Number(-1e300, 1e300).check(value) * size:.12g}")
+        return rule.check(value)
+    except Unfit as cause:
+        raise BadInput(f"{place}: {cause}") from None
+
+
+def _is_empty(value: object) -> bool:
+    if isinstance(value, str):
+        return value.strip() in ("", "nan", "NaN")
+    return value is None or (isinstance(value, float) and value != value)
