@@ -9,6 +9,7 @@ from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASO
 from swapchain.planning.network import Network
 from swapchain.planning.plan import Plan
 from swapchain.planning.planner import Need, Offer, Planner
+from swapchain.planning.refusals import decimals_to_tell_apart
 from swapchain.planning.timing import Timing
 from swapchain.scenario.model import micros
 from swapchain.scenario.rules import suggest, tidy
@@ -75,11 +76,12 @@ def _why(planner: Planner, src: int, dst: int, need: Need, offer: Offer) -> str:
         return f"It cannot be confirmed as well: for that, {confirmed.note}."
     if planner.network.scenario.protocol.commit == "leased":
         return "A confirm would fit, but protocol.commit is leased."
-    return "A confirm would fit only on a dearer route, or with no slack. A request may insist on it."
+    return "A confirm would cost a dearer route, the slack, tries or fidelity. A request may insist on it."
 
 
 def _ms(time: float) -> str:
-    return f"{time / 1000:,.1f}"
+    """A time under a tenth of a millisecond is shown in full, so that it does not read as none."""
+    return f"{time / 1000:,.{3 if 0 < abs(time) < 100 else 1}f}"
 
 
 def _facts(network: Network, offer: Offer, plan: Plan) -> Table:
@@ -100,13 +102,16 @@ def _facts(network: Network, offer: Offer, plan: Plan) -> Table:
         facts.add_row(
             "Chance", f"{plan.chance:.3g} a chain: {plan.linked:.3g} for the links, {swaps:.3g} for the swaps"
         )
+    decimals = decimals_to_tell_apart(plan.fidelity, plan.terms.min_fidelity, 3)
     facts.add_row(
-        "Fidelity", f"{plan.fidelity:.3f}; the links alone would give {(1 + 3 * plan.table.werner) / 4:.3f}"
+        "Fidelity",
+        f"{plan.fidelity:.{decimals}f}; the links alone would give {(1 + 3 * plan.table.werner) / 4:.{decimals}f}",
     )
     for other in offer.plans[1:]:
         dearer = other.cost_per_pair / plan.cost_per_pair - 1
         route = " - ".join(network.names[node] for node in other.table.nodes)
-        facts.add_row("Or", f"{route} ({dearer:.0%} more memory time)")
+        cost = f"{abs(dearer):.0%} {'less' if dearer < 0 else 'more'} memory time"
+        facts.add_row("Or", f"{route} ({cost}, fidelity {other.fidelity:.3f})")
     return facts
 
 
@@ -139,7 +144,7 @@ def _budget(network: Network, plan: Plan, timing: Timing) -> Table:
     ):
         doubt = 6 * network.error + fade - network.lifetime
         spent = [ready - load, commit - ready, heard - commit, plan.table.hold, doubt]
-        ends.append([*spent, fade - sum(spent)])
+        ends.append([*spent, fade - sum(spent) - 1])  # a half is given up just before it fades
     table = columns(f"Where the {fade / 1000:g} ms go", network.names[nodes[0]], network.names[nodes[-1]])
     for title, *times in zip(titles, *ends, strict=True):
         table.add_row(title, *map(_ms, times))

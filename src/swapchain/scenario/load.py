@@ -9,6 +9,7 @@ import msgspec
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.model import Scenario
+from swapchain.scenario.notes import note_rounding
 from swapchain.scenario.resolve import resolve
 from swapchain.scenario.rules import suggest
 from swapchain.scenario.source import Source
@@ -33,7 +34,10 @@ def load_scenario(source: str | Path | None = None, overrides: Sequence[str] = (
         scenario = RunFolder(path.parent).scenario()
     except msgspec.DecodeError as error:
         raise BadInput(f"{path.parent}: is a damaged run folder: {error}") from None
-    return with_overrides(scenario, overrides) if overrides else scenario
+    if overrides:
+        return with_overrides(scenario, overrides)
+    note_rounding(scenario)
+    return scenario
 
 
 def with_overrides(scenario: Scenario, overrides: Sequence[str] = ()) -> Scenario:
@@ -54,10 +58,12 @@ def _finish(source: Source, overrides: Sequence[str]) -> Scenario:
     collecting = gc.isenabled()
     gc.disable()
     try:
-        return resolve(source)
+        scenario = resolve(source)
     finally:
         if collecting:
             gc.enable()
+    note_rounding(scenario)
+    return scenario
 
 
 def _find(path: Path) -> Path:

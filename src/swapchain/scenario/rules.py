@@ -35,14 +35,19 @@ def shown(value: object) -> str:
     return text if len(text) <= 60 else f"{text[:57]}..."
 
 
-def suggest(word: str, known: Collection[str]) -> str:
-    """The end of a message about an unknown word: the nearest known one, or else all if they are few."""
+def nearest(word: str, known: Collection[str]) -> str | None:
+    """The known word that this one may be a misspelling or a part of."""
     folded = {name.casefold(): name for name in known}
     word = word.casefold()[:LONGEST_NAME]
     near = difflib.get_close_matches(word, folded, n=1, cutoff=0.7)
     near = near or [name for name in folded if len(word) > 2 and word in name]
-    if near:
-        return f"; did you mean {folded[near[0]]!r}?"
+    return folded[near[0]] if near else None
+
+
+def suggest(word: str, known: Collection[str]) -> str:
+    """The end of a message about an unknown word: the nearest known one, or else all if they are few."""
+    if near := nearest(word, known):
+        return f"; did you mean {near!r}?"
     return f"; choose from {', '.join(known)}" if 0 < len(known) <= 12 else ""
 
 

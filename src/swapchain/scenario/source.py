@@ -3,6 +3,7 @@
 import os
 import re
 import tomllib
+import unicodedata
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -24,12 +25,16 @@ class Source:
 
     @classmethod
     def read(cls, path: Path) -> "Source":
+        text = read_text(path)
         try:
-            document = tomllib.loads(read_text(path))
+            document = tomllib.loads(text)
         except (ValueError, RecursionError) as error:
-            raise BadInput(f"{path}: is not a scenario in TOML: {error}") from None
+            raise BadInput(
+                f"{path}: is not a scenario in TOML: {error}{_odd_character(text, str(error))}"
+            ) from None
         name = Path(os.path.abspath(path)).parent.name if path.name == "scenario.toml" else path.stem
-        return cls(str(path), {"name": name} | flatten(str(path), document), folder=path.parent)
+        keys = flatten(str(path), document)
+        return cls(str(path), keys | {"name": keys.get("name") or name}, folder=path.parent)
 
     def table(self, name: str) -> Table:
         layout = LAYOUTS[name]
@@ -73,6 +78,15 @@ class Source:
         if len(found) > 1:
             raise BadInput(f"--set: {key}: could be {' or '.join(sorted(map(str, found)))}; give a full path")
         return str(found.pop()) if found else name
+
+
+def _odd_character(text: str, error: str) -> str:
+    """Names the character that the parser stopped at, if it only looks like a space, a quote or a minus."""
+    if place := re.search(r"at line (\d+), column (\d+)", error):
+        letter = text.split("\n")[int(place[1]) - 1][int(place[2]) - 1 :][:1]
+        if not letter.isascii() and not letter.isalnum():
+            return f"; there stands a {unicodedata.name(letter, repr(letter)).lower()}, so type it again"
+    return ""
 
 
 def _value(key: str, word: str) -> object:

@@ -5,18 +5,19 @@ import io
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import islice
+from itertools import islice, product
 from pathlib import Path
 from typing import Any
 
 from swapchain.errors import BadInput
+from swapchain.scenario.headings import heading, match_columns, unmarked
+from swapchain.scenario.notes import note
 from swapchain.scenario.numerals import decimal_marks, read_number
-from swapchain.scenario.rules import Number, Rule, Unfit, shown, suggest, tidy
+from swapchain.scenario.rules import Number, Rule, Unfit, shown, tidy
 from swapchain.scenario.schema import MAX_FILE_BYTES, Layout
 
 DELIMITERS = ",;\t|"
 HEADER_WITHIN = 100  # lines
-REMARKS = re.compile(r"#.*|(note|comment|remark)s?|description")  # headings of columns that are skipped
 
 Row = tuple[int, list[str]]  # a line number, and its cells
 
@@ -43,18 +44,27 @@ class Table:
         known = {}
         for cell in dict.fromkeys(cells):  # columns repeat themselves, so each spelling is read once
             try:
-                known[cell] = _value(tidy(cell), rule, column in self.layout.required, self.decimal)
+                known[cell] = _value(cell, column, rule, column in self.layout.required, self.decimal)
             except Unfit as cause:
                 raise BadInput(f"{self.place(cells.index(cell))}: {column}: {cause}") from None
         return [known[cell] for cell in cells]
 
 
-def _value(text: str, rule: Rule, required: bool, decimal: str | None) -> Any:
+def _value(cell: str, column: str, rule: Rule, required: bool, decimal: str | None) -> Any:
+    text = tidy(cell)
     if not text:
         if required:
             raise Unfit("is empty, and has no default")
         return None
-    return rule.check(read_number(text, decimal, rule.high == 1) if isinstance(rule, Number) else text)
+    if not isinstance(rule, Number):
+        return rule.check(text)
+    return rule.check(read_number(_bare(text, column), decimal, rule.high == 1))
+
+
+def _bare(cell: str, column: str) -> str:
+    """A number without the unit that its column has anyway: `1.5 ms` under `hold_ms` is `1.5`."""
+    unit = column.rpartition("_")[2]
+    return (cell.strip().removesuffix(unit) if unit in ("ms", "km") else cell).strip() or cell
 
 
 def read_bytes(path: Path) -> bytes:
@@ -85,7 +95,7 @@ def read_table(path: Path, layout: Layout) -> Table:
     delimiter, top = _find_header(label, text, layout)
     _check_title(label, text, delimiter, top, layout)
     (_, header), *rows = _rows(label, text, delimiter, top)
-    places = _columns(f"{label}:{top + 1}", header, layout)
+    places = match_columns(f"{label}:{top + 1}", header, layout)
     rows = [row for row in rows if row[1] != header]  # files joined end to end repeat their header
     _square(label, rows, header)
     columns = {column: [cells[at] for _, cells in rows] for column, at in places.items()}
@@ -97,11 +107,6 @@ def check_size(label: str, rows: int, layout: Layout) -> None:
         raise BadInput(f"{label}: has more rows than the limit of {layout.max_rows:,}")
 
 
-def _heading(cell: str) -> str:
-    """`Delay AB (ms)` is `delay_ab_ms`."""
-    return "_".join(re.findall(r"\w+|#", tidy(cell).casefold()))
-
-
 def _first_lines(text: str, count: int) -> list[str]:
     return [line[:10_000] for line in text.split("\n", count)[:count]]
 
@@ -111,15 +116,18 @@ def _split(line: str, delimiter: str) -> list[str]:
 
 
 def _find_header(label: str, text: str, layout: Layout) -> tuple[str, int]:
-    """The delimiter and the line, from 0, that together name the most columns."""
+    """The delimiter and the line, from 0, that together name the most columns.
+
+    A header may start with #, as NumPy writes it, but a plain one under it is preferred.
+    """
     known, best, found = layout.rules.keys(), 0, None
-    for number, line in enumerate(_first_lines(text, HEADER_WITHIN)):
-        for delimiter in DELIMITERS:
-            named = known & map(_heading, _split(line, delimiter))
-            if len(named) > best:
-                best, found = len(named), (delimiter, number)
-            if named >= layout.required.keys():
-                return delimiter, number
+    lines = _first_lines(text, HEADER_WITHIN)
+    for name_of, (number, line), delimiter in product((heading, unmarked), enumerate(lines), DELIMITERS):
+        named = known & map(name_of, _split(line, delimiter))
+        if len(named) > best:
+            best, found = len(named), (delimiter, number)
+        if named >= layout.required.keys():
+            return delimiter, number
     if found is None:
         raise BadInput(f"{label}:1: has no header row; it needs one such as {','.join(layout.required)}")
     return found
@@ -129,10 +137,10 @@ def _check_title(label: str, text: str, delimiter: str, top: int, layout: Layout
     """What stands above the header is skipped, unless it is data: sorting a sheet can move the header."""
     *title, header = (_split(line, delimiter) for line in _first_lines(text, top + 1))
     for line, cells in enumerate(title, 1):
-        row = dict(zip(map(_heading, header), cells, strict=False))
+        row = dict(zip(map(unmarked, header), cells, strict=False))
         try:
             for column, rule in layout.required.items():
-                _value(tidy(row.get(column, "")), rule, True, ".")
+                _value(row.get(column, ""), column, rule, True, ".")
         except Unfit:
             continue
         if not cells[0].startswith("#"):
@@ -162,24 +170,13 @@ def _is_comment(cells: list[str]) -> bool:
     return cells[0].startswith("# ") or (len(cells) == 1 and cells[0].startswith("#"))
 
 
-def _columns(place: str, header: list[str], layout: Layout) -> dict[str, int]:
-    places: dict[str, int] = {}
-    for at, column in enumerate(map(_heading, header)):
-        if column in places:
-            raise BadInput(f"{place}: has the column {column!r} twice")
-        if column in layout.rules:
-            places[column] = at
-        elif column and not REMARKS.fullmatch(column):
-            hint = f"{suggest(column, layout.rules)} (to skip a column, start its heading with #)"
-            raise BadInput(f"{place}: unknown column {shown(header[at])}{hint}")
-    if missing := [column for column in layout.required if column not in places]:
-        raise BadInput(f"{place}: has no column {missing[0]!r}; it needs {','.join(layout.required)}")
-    return places
-
-
 def _square(label: str, rows: list[Row], header: list[str]) -> None:
     """Pads short rows, and refuses a value under no heading, save in front, where row numbers go."""
-    named = [at for at, cell in enumerate(header) if cell.strip()]
+    named = [at for at, cell in enumerate(header) if tidy(cell)]
+    for at in range(named[0]):
+        front = [cells[at].strip() for _, cells in rows if at < len(cells) and cells[at].strip()]
+        if len(set(front)) < len(front) or not all(map(str.isdigit, front)):
+            note(f"{label}: column {at + 1} has no heading, and is skipped")
     gaps = [at for at in range(named[0], named[-1]) if at not in named]
     width = named[-1] + 1
     for line, cells in rows:
@@ -195,8 +192,8 @@ def _square(label: str, rows: list[Row], header: list[str]) -> None:
 
 def _decimal(columns: Mapping[str, Sequence[str]], layout: Layout, delimiter: str) -> str | None:
     """The file's decimal mark, if its numbers or its delimiter leave no doubt."""
-    numeric = [cells for column, cells in columns.items() if isinstance(layout.rules[column], Number)]
-    marks = decimal_marks([cell.strip() for cells in numeric for cell in cells])
+    numeric = [column for column in columns if isinstance(layout.rules[column], Number)]
+    marks = decimal_marks([_bare(cell, column) for column in numeric for cell in set(columns[column])])
     if not marks and delimiter == ",":
         return "."
     return marks.pop() if len(marks) == 1 else None

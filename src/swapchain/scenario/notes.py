@@ -1,0 +1,50 @@
+"""Tells the user where a valid scenario will not be taken quite as it is written."""
+
+import logging
+from collections.abc import Sequence
+from functools import cache
+from operator import attrgetter
+from typing import Final
+
+from msgspec import Struct
+
+from swapchain.scenario.model import Scenario, micros
+
+_TOLERANCE: Final = 0.01  # a time may change by this share without a note
+_EXACT: Final = ("coherence_ms",)  # never rounded
+
+
+@cache
+def note(text: str) -> None:
+    """A warning of the logger `swapchain`, given once: a sweep reads the same scenario for each of its points."""
+    logging.getLogger("swapchain").warning("swapchain: note: %s", text)
+
+
+def note_rounding(scenario: Scenario) -> None:
+    """Name each key and column with a time that whole microseconds change noticeably."""
+    groups: list[tuple[str, Sequence[Struct]]] = [
+        ("", [scenario]),
+        ("hardware.", [scenario.hardware]),
+        ("channel.", [scenario.channel]),
+        ("links: ", scenario.links),
+        ("demand: ", scenario.demand),
+        ("demand: ", [row.ask for row in scenario.demand]),
+        ("trace: ", scenario.arrivals),
+        ("trace: ", [row.ask for row in scenario.arrivals]),
+        ("fault: ", scenario.faults),
+    ]
+    for place, rows in groups:
+        for key in rows[0].__struct_fields__ if rows else ():
+            if key.endswith("_ms") and key not in _EXACT:
+                _note_times(place + key, set(map(attrgetter(key), rows)))
+
+
+def _note_times(place: str, times: set[float | None]) -> None:
+    changed = [time for time in times if time and abs(micros(time) / 1000 - time) > _TOLERANCE * time]
+    if changed:
+        least, others = min(changed), len(changed) - 1
+        more = f", and {others:,} other value{'s are' if others > 1 else ' is'} rounded too" if others else ""
+        note(
+            f"{place}: {least:g} is rounded to {micros(least) / 1000:g}{more}, "
+            "because simulated time counts whole microseconds"
+        )
