@@ -1,6 +1,6 @@
 """The faults that a node carries out on itself, at their exact times: those on its links, and those with a `when`."""
 
-from swapchain.engines.faults import Holds, on_links, span_of
+from swapchain.engines.faults import Holds, arm, fired_in, on_links, span_of
 from swapchain.engines.station import Station
 from swapchain.protocol.ports import NEVER, Alarm
 from swapchain.scenario.model import Fault
@@ -9,10 +9,13 @@ from swapchain.scenario.model import Fault
 class Saboteur(Alarm):
     def __init__(self, station: Station) -> None:
         super().__init__()
-        self.armed = -1  # the fault that waits for its moment
         self._station = station
         self._faults: dict[int, Fault] = {}
-        self._met: set[int] = set()
+
+    @property
+    def armed(self) -> int:
+        """After `Died`, the fault whose moment it was."""
+        return fired_in(self._station)
 
     def plan(self, faults: dict[int, Fault]) -> None:
         self._faults = faults
@@ -21,6 +24,7 @@ class Saboteur(Alarm):
     def ring(self, now: int) -> None:
         station, time = self._station, self._station.now
         holds, upcoming = Holds(station.node.kit.network), NEVER
+        waiting: dict[int, Fault] = {}
         for number, fault in self._faults.items():
             start, end = span_of(fault)
             if time < start:
@@ -28,12 +32,9 @@ class Saboteur(Alarm):
             elif on_links(fault) and time < end:
                 holds.change(time, number, fault, False)
                 upcoming = min(upcoming, end)
-            elif not on_links(fault) and number not in self._met:
-                self._met.add(number)
-                self.armed = number
-                station.arm(fault)
-        if self.armed >= 0 and self.armed not in self._faults:  # healed before its moment came
-            self.armed, station.trap, station.trace.observer = -1, None, None
+            elif not on_links(fault):
+                waiting[number] = fault
+        arm(station, waiting)
         for neighbour in station.wires:
             mute, deaf, slowed = holds.link(station.me, neighbour)
             station.set_link(neighbour, mute, deaf, slowed)

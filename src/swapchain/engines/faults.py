@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Sequence
 from heapq import heappop, heappush
 
+from swapchain.engines.station import Station
+from swapchain.engines.traps import Trap, Traps
 from swapchain.formats.folder import FaultEvent
 from swapchain.planning.network import Network
 from swapchain.protocol.ports import NEVER
@@ -92,7 +94,28 @@ class Drain:
     def over(self, now: int, healing: bool, settled: bool) -> bool:
         if healing:
             self._last_change = now
-        return not healing and (settled or now > self._last_change + self._allowance)
+        return not healing and (settled or now > self.deadline())
+
+    def deadline(self) -> int:
+        return self._last_change + self._allowance
+
+
+def arm(station: Station, faults: dict[int, Fault]) -> None:
+    """From now on these `when` faults wait in the station. Those that already did keep their counts."""
+    before = station.trap.waiting if isinstance(station.trap, Traps) else {}
+    waiting: dict[int, Trap] = {}
+    for number, fault in sorted(faults.items()):
+        if number not in before:
+            station.arm(fault)
+        assert station.trap is not None
+        waiting[number] = before.get(number, station.trap)
+    station.trap = station.trace.observer = Traps(waiting) if waiting else None
+
+
+def fired_in(station: Station) -> int:
+    """The fault for which the station has raised `Died`."""
+    assert isinstance(station.trap, Traps)
+    return station.trap.asked
 
 
 def on_links(fault: Fault) -> bool:

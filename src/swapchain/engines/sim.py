@@ -1,12 +1,24 @@
 """The `sim` engine: one process, exact time, and the same traces for the same seed."""
 
+import fcntl
 import gc
 import resource
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from swapchain.engines.faults import KILLS, Drain, Holds, Schedule, asking_ends, disk_kept_until
+from swapchain.compiled import is_compiled
+from swapchain.engines.faults import (
+    KILLS,
+    Drain,
+    Holds,
+    Schedule,
+    arm,
+    asking_ends,
+    disk_kept_until,
+    fired_in,
+)
 from swapchain.engines.load import Load, clients_by_site
 from swapchain.engines.lockstep import LocalStation, Lockstep
 from swapchain.engines.simdisk import SimDisk
@@ -14,7 +26,8 @@ from swapchain.engines.site import Site
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.scenario.model import Scenario, micros
+from swapchain.protocol.ports import NEVER
+from swapchain.scenario.model import Fault, Scenario, micros
 from swapchain.storage.traces import BufferedTrace, seal
 
 Progress = Callable[[int, int], None]  # the time in microseconds, and requests delivered so far
@@ -36,7 +49,7 @@ class Simulation:
         self._scenario = scenario = network.scenario
         self._folder = folder
         self._now = 0
-        self._facts = EngineFacts(processes=1, speed=0.0, end=0)
+        self._facts = EngineFacts(processes=1, speed=0.0, end=0, compiled=is_compiled())
         self._delivered = 0  # by lives that are over
         self._lockstep = Lockstep(planner)
         self._holds = Holds(network)
@@ -44,13 +57,19 @@ class Simulation:
         self._notes = {site: memoryview(bytearray(8 * len(c))).cast("q") for site, c in self._clients.items()}
         self._disks = {site: SimDisk(folder.disk(site)) for site in network.endpoints}
         self._traces = [BufferedTrace(folder.trace(node)) for node in range(len(scenario.nodes))]
-        self._armed: dict[int, int] = {}  # node: the fault that waits for its moment, in any of its lives
+        # For each node, the faults that wait for their moments, in any of its lives.
+        self._armed: dict[int, dict[int, Fault]] = defaultdict(dict)
         self._events: list[FaultEvent] = []
         self._schedule = Schedule(scenario.faults)
         for node in range(len(scenario.nodes)):
             self._boot(node, 0)
 
     def run(self, progress: Progress | None) -> None:
+        with (self._folder.path / "scenario.json").open("rb+") as lock:  # which tells `check` that it is live
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            self._run(progress)
+
+    def _run(self, progress: Progress | None) -> None:
         scenario, facts = self._scenario, self._facts
         facts.startup_wall_s = time.monotonic() - self._began
         gc.disable()  # the protocol breaks its own cycles, and the collector would walk every node's tables
@@ -71,17 +90,20 @@ class Simulation:
         drain = Drain(self._network, self._now)
         while True:
             settled = all(station.settled() for station in self._lockstep.stations if station is not None)
-            if drain.over(self._now, self._schedule.healing(), settled):
+            healing = self._schedule.healing()
+            if drain.over(self._now, healing, settled):
                 return
-            self._run_until(self._now + self._network.beat, progress)
+            self._run_until(self._step(self._network.beat, NEVER if healing else drain.deadline()), progress)
 
     def _run_until(self, end: int, progress: Progress | None) -> None:
         while self._now < end:
             while self._schedule.next_time() <= self._now:
                 self._apply(*self._schedule.pop()[1:])
-            until = self._before_next_fault(min(end, self._now + 2 * self._network.beat))
+            until = self._before_next_fault(min(end, self._step(2 * self._network.beat, end)))
             while (died := self._lockstep.run(until)) >= 0:
-                self._fire(self._armed.pop(died), (died,), self._station(died).now)
+                number = fired_in(self._station(died))
+                del self._armed[died][number]
+                self._fire(number, (died,), self._station(died).now)
                 until = self._before_next_fault(until)  # which may be this node's restart
             self._now = until
             if progress:
@@ -89,6 +111,16 @@ class Simulation:
                 progress(
                     until, self._delivered + sum(s.site.delivered_requests for s in sites if s and s.site)
                 )
+
+    def _step(self, length: int, limit: int) -> int:
+        """The end of the next step of this length or, if nothing is due in it, of all such steps in a row."""
+        due, lockstep = self._before_next_fault(limit), self._lockstep
+        for node, station in enumerate(lockstep.stations):
+            if station is not None and not lockstep.paused[node]:
+                due = min(due, station.next_due())
+                if due < self._now + 2 * length:
+                    break
+        return self._now + max((due - self._now) // length, 1) * length
 
     def _before_next_fault(self, time: int) -> int:
         return min(time, self._schedule.next_time())
@@ -101,9 +133,9 @@ class Simulation:
             self._fire(number, nodes, self._now)
         else:
             for node in nodes:
-                self._armed[node] = number
+                self._armed[node][number] = fault
                 if self._lockstep.stations[node] is not None:
-                    self._station(node).arm(fault)
+                    arm(self._station(node), self._armed[node])
 
     def _fire(self, number: int, nodes: tuple[int, ...], at: int) -> None:
         fault = self._scenario.faults[number]
@@ -151,8 +183,7 @@ class Simulation:
         if node in self._disks:
             load = Load(self._clients[node], self._notes[node], station.skew)
             station.make_endpoint(self._disks[node], Site(node, trace, load))
-        if node in self._armed:
-            station.arm(self._scenario.faults[self._armed[node]])
+        arm(station, self._armed[node])
         self._lockstep.wake(node, station.next_due())
 
     def _kill(self, node: int) -> None:

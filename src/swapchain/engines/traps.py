@@ -42,6 +42,37 @@ class Trap(Observer):
             raise Died
 
 
+class Traps(Trap):
+    """All that wait in one life of a node, by their faults' numbers. Each sees every moment."""
+
+    def __init__(self, waiting: dict[int, Trap]) -> None:
+        super().__init__(0)
+        self.waiting = waiting
+        self.asked = -1  # after `Died`, the fault that fired
+
+    def before_effect(self) -> None:
+        for number, trap in self.waiting.items():
+            self.asked = number
+            trap.before_effect()
+
+    def lets_out(self, message: Message) -> bool:
+        out = True
+        for number, trap in self.waiting.items():
+            self.asked = number
+            out = trap.lets_out(message) and out
+        return out
+
+    def before_sync(self) -> None:
+        for number, trap in self.waiting.items():
+            self.asked = number
+            trap.before_sync()
+
+    def after_step(self) -> None:
+        for number, trap in self.waiting.items():
+            self.asked = number
+            trap.after_step()
+
+
 class AfterSwap(Trap):
     """Holds back every swap result until enough swaps are done."""
 

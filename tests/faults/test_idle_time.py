@@ -1,0 +1,32 @@
+"""`sim` goes straight to the next event, however distant."""
+
+import pytest
+from faults.rig import SURE, line, network, one
+
+from swapchain.audit.check import audit
+from swapchain.engines.sim import simulate
+
+HOURS = 3 * 3_600_000
+
+
+@pytest.mark.parametrize(
+    ("requests", "faults"),
+    [
+        (one(HOURS), []),
+        (one(), [f'at_ms = 100, do = "kill", nodes = ["r1"], for_ms = {HOURS}']),
+        (
+            one(deadline_ms=HOURS),
+            [
+                'at_ms = 3, do = "pause", nodes = ["a", "r1", "b"]',
+                f'at_ms = 4, do = "pause", nodes = ["a"], for_ms = {HOURS}',
+            ],
+        ),
+    ],
+    ids=["request", "restart", "all paused"],
+)
+def test_idle_hours_take_a_few_steps(tmp_path, requests, faults):
+    steps = []
+    scenario = network(line(1), *SURE, requests=requests, faults=faults)
+    summary = audit(simulate(scenario, tmp_path / "out", lambda time, delivered: steps.append(time)))
+    assert steps[-1] >= HOURS * 1000 and len(steps) < 100
+    assert summary.findings == {}
