@@ -84,6 +84,13 @@ class Rig:
                     found.append(int(pid))
         return found
 
+    def children_of(self, parent):
+        found = []
+        for pid in self.processes():
+            with suppress(OSError):
+                found += [pid] * (parent_of(pid) == parent)
+        return found
+
     def signal_all(self, number, **environment):
         for pid in self.processes(**environment):
             with suppress(ProcessLookupError):
@@ -108,6 +115,12 @@ class Rig:
 
 def parent_of(pid):
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
+def open_files(pid):
+    with suppress(OSError):  # it may close one, or exit, at any moment
+        return [link.readlink() for link in Path(f"/proc/{pid}/fd").iterdir()]
+    return []
 
 
 def state_of(pid):

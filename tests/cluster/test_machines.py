@@ -7,9 +7,13 @@ import signal
 import socket
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, until
+from cluster.rig import FOREVER, assert_clean, open_files, until
 
 from swapchain.client import Delivered, connect
+from swapchain.cluster.control import Inject
+from swapchain.cluster.remote import Remote
+from swapchain.formats.folder import RunFolder
+from swapchain.scenario.model import Fault
 
 
 class Fleet:
@@ -86,8 +90,7 @@ def test_a_paused_machine_costs_only_time(rig, fleet):
 @pytest.mark.parametrize("comes_back", ["empty", "old"])
 def test_a_ledger_with_both_ends_on_one_machine_outlives_it(rig, fleet, comes_back):
     nodes = fleet.up()["nodes"]
-    sites = [name for name, node in nodes.items() if node["endpoint"]]
-    a, b = next((a, b) for a in sites for b in sites if a < b and nodes[a]["machine"] == nodes[b]["machine"])
+    a, b = two_sites_on_one_machine(nodes)
     rank, old = nodes[a]["machine"], rig.path / "old"
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
     shutil.copytree(fleet.folder(rank), old)
@@ -150,3 +153,93 @@ def test_stray_datagrams_harm_nobody(rig, fleet):
     rig.deliver(20, fleet.folder(0))
     rig.do("down", fleet.folder(0))
     assert_clean(rig.summary(fleet.folder(0)))
+
+
+def two_sites_on_one_machine(nodes):
+    sites = [name for name, node in nodes.items() if node["endpoint"]]
+    return next((a, b) for a in sites for b in sites if a < b and nodes[a]["machine"] == nodes[b]["machine"])
+
+
+def deliver_five(folder, site, peer, key):
+    with connect(folder, site) as client:
+        request = client.submit(peer, key=key, kind="measure", pairs=5)
+        return [event.pair for event in client.follow(request) if isinstance(event, Delivered)]
+
+
+@pytest.mark.parametrize("comes_back", ["empty", "old"])
+def test_a_machine_that_has_lost_its_fault_log_wipes_nothing_again(rig, fleet, comes_back):
+    nodes = fleet.up()["nodes"]
+    a, b = two_sites_on_one_machine(nodes)
+    rank, old = nodes[a]["machine"], rig.path / "old"
+    folder = fleet.folder(rank)
+    told = deliver_five(folder, a, b, "precious")
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    shutil.copytree(folder, old)
+    rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
+
+    def disk_faults():
+        return [event for event in RunFolder(folder).faults() if event.do in ("wipe", "rollback")]
+
+    faults = [("wipe", a), ("rollback", b, "--to-ms", "0"), ("wipe", a, "--when", "mid_step")]
+    for count, fault in enumerate(faults, 1):
+        rig.do("fault", folder, *fault, "--for-ms", "5")
+        until(lambda count=count: len(disk_faults()) == 2 * count, "the fault is over")
+        assert len(deliver_five(folder, a, b, f"after {count}")) == 5
+        with connect(folder, fault[1]) as site:  # it has the whole ledger again
+            request = site.ask(b if fault[1] == a else a, "precious", incoming=fault[1] == b)
+            assert [event.pair for event in site.follow(request) if isinstance(event, Delivered)] == told
+    rig.do("fault", folder, "wipe", b)
+    until(lambda: len(disk_faults()) == 7, "the last fault holds its site")
+
+    rig.kill_all(SLURM_PROCID=str(rank))
+    shutil.rmtree(folder)
+    if comes_back == "old":
+        old.rename(folder)
+    assert fleet.up(rank)["nodes"][b]["state"] == "down"
+    rig.do("fault", folder, "heal")
+    with connect(folder, b) as site:
+        request = site.accept(a, "precious")
+        assert [event.pair for event in site.follow(request) if isinstance(event, Delivered)] == told
+    rig.do("down", fleet.folder(0), status=1)
+    assert disk_faults() == []
+    assert not any(rig.summary(folder)["violations"].values()), rig.summary(folder)["findings"]
+
+
+def test_two_faults_given_at_once_to_two_hosts_both_fire(rig, fleet):
+    nodes = fleet.up()["nodes"]
+    names, remote = (
+        [node.name for node in RunFolder(fleet.folder(0)).scenario().nodes],
+        Remote(fleet.folder(0)),
+    )
+    victims = [next(name for name in nodes if nodes[name]["machine"] == rank) for rank in (1, 0)]
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="1")  # so that neither hears of the other's first
+    remote.ask(0, Inject(Fault(0, "kill", (names.index(victims[0]),))), int)
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="0")
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="2")
+    rig.signal_all(signal.SIGCONT, SLURM_PROCID="1")
+    remote.ask(1, Inject(Fault(0, "kill", (names.index(victims[1]),))), int, None)
+    rig.signal_all(signal.SIGCONT)
+    rig.wait_for(
+        lambda s: [s["nodes"].get(n, {}).get("state") for n in victims] == ["down"] * 2,
+        "both die",
+        fleet.folder(2),
+    )
+
+
+def test_a_mirror_server_that_is_killed_comes_back(rig):
+    """With two machines, each has no other mirror."""
+    fleet = Fleet(rig, 2)
+    nodes = fleet.up()["nodes"]
+    a, b = two_sites_on_one_machine(nodes)
+    other = 1 - nodes[a]["machine"]
+
+    def mirror_servers():
+        file = fleet.folder(other) / "mirrors.db"
+        return [pid for pid in rig.processes() if file in open_files(pid)]
+
+    for number in (signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP):
+        os.kill(until(mirror_servers, "the mirror server runs")[0], number)
+        assert len(deliver_five(fleet.folder(1 - other), a, b, secrets.token_hex(4))) == 5
+    rig.do("down", fleet.folder(0))
+    assert_clean(rig.summary(fleet.folder(0)))
+    rig.expect_no_processes()

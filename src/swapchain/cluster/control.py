@@ -1,5 +1,6 @@
 """The fixed requests that a host answers on its control port. None of them names a program or a path."""
 
+from hashlib import sha256
 from typing import Literal
 
 from msgspec import Struct
@@ -38,6 +39,10 @@ class FaultBook(Struct, tag=True):
 
     faults: dict[int, Fault] = {}
     healed: int = -1  # every fault that had begun by then is over
+
+    def digest(self) -> bytes:
+        """Equal for two hosts that know the same set of faults."""
+        return sha256(repr((sorted(self.faults), self.healed)).encode()).digest()[:8]
 
 
 class Inject(Struct, tag=True):

@@ -34,7 +34,7 @@ class Standing(Struct, array_like=True):
     settled_since: int = NEVER
     reported: int = 0
     healing: bool = False
-    faults: tuple[int, int] = (0, -1)  # how many it knows, and when all were last healed
+    faults: bytes = b""  # the digest of the live faults that it knows
 
 
 class Beat(Struct, array_like=True):

@@ -23,15 +23,18 @@ from swapchain.cluster.injector import Injector
 from swapchain.cluster.life import work
 from swapchain.cluster.meeting import align, gather, identity, mend
 from swapchain.cluster.mirror import restore
+from swapchain.cluster.mirror_supervisor import MirrorSupervisor
 from swapchain.cluster.nursery import Nursery
-from swapchain.cluster.orders import Go, KeepMirrors
+from swapchain.cluster.orders import Go
 from swapchain.cluster.premises import Premises
 from swapchain.cluster.reception import Reception
+from swapchain.cluster.space_watch import SpaceWatch
 from swapchain.cluster.timekeeper import Timekeeper
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import EngineFacts
 from swapchain.protocol.ports import NEVER
 from swapchain.scenario.model import micros
+from swapchain.storage.space import with_reserve
 from swapchain.storage.store import Store
 from swapchain.storage.traces import seal
 
@@ -47,13 +50,15 @@ class Host:
         self._brief = brief
         self._announce = announce
         self._premises = premises = Premises(occupy(brief), brief)
+        self._space = SpaceWatch(premises.folder.path, brief.terms.stay_up)
         scenario = brief.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
         self._time = time = Timekeeper(premises.folder.path, [micros(scenario.warmup_ms), window_ends])
         self._nursery = Nursery(partial(work, premises))
         premises.close_ports()
         self._lock = RLock()  # for the brood, the injector and the conductor
-        self._brood = Brood(premises, self._nursery)
+        self._brood = Brood(premises, self._nursery, time.now)
+        self._mirrors = MirrorSupervisor(self._nursery)
         self._injector = Injector(premises, self._brood, time)
         self._gossip = Gossip(
             brief.rank, premises.hosts, premises.key_for("beats"), identity(brief, premises.placement), time
@@ -89,7 +94,7 @@ class Host:
             self._announce(Finished(Raw(summary)))
         finally:
             with self._lock:
-                self._brood.abandon()
+                self._injector.active = False
                 self._nursery.close()
 
     def _open(self) -> None:
@@ -97,13 +102,13 @@ class Host:
         port = premises.hosts[brief.rank][1]
         listener = premises.bind(socket.SOCK_STREAM, port)
         if len(premises.hosts) > 1:
-            self._vault = self._nursery.spawn(KeepMirrors())  # it ends when its channel is dropped
-            self._vault.answer("keeping mirrors")
+            self._mirrors.start()
             self._gossip.start(premises.bind(socket.SOCK_DGRAM, port))
         machines = brief.machines or (Machine(*listener.getsockname()),)
         write_directory(
             premises.folder.path, Directory(machines, brief.terms, brief.rank, not brief.machines), brief.key
         )
+        self._space.start(self._gossip.standing)
         self._reception.open(listener)
         self._announce(Listening())
 
@@ -116,9 +121,13 @@ class Host:
         if not fresh:
             disks = {site: premises.folder.disk(site) for site in premises.clients}
             try:
+                for rank in self._gossip.peers:
+                    self._reception.swap_faults(rank, 30)
                 restored = restore(disks, premises.vaults(), premises.key_for("mirrors"))
             except OSError as error:
-                raise RunFailed(f"could not ask every other machine for its mirrors: {error}") from None
+                raise RunFailed(
+                    f"could not ask every other machine for its faults and mirrors: {error}"
+                ) from None
             mend(premises, self._time, unused or restored)
         return fresh
 
@@ -126,9 +135,13 @@ class Host:
         brood, gossip, time = self._brood, self._gossip, self._time
         with self._lock:
             self._injector.start_nodes(fresh)
-            self._reception.takes_faults = True
-        while brood.booting and not gossip.standing.interrupted:
+        starting = set(brood.booting)
+        while starting and not gossip.standing.interrupted:
             self._attend(_TICK)
+            starting &= brood.booting & brood.present
+        errors = self._injector.real.errors
+        if errors and len(errors) == len(self._premises.places):
+            raise RunFailed(f"no node could start; {next(iter(errors.values()))}")
         self._conductor.take_stock(healing=False)
         gossip.standing.phase = "ready"
         gossip.hurry()
@@ -148,12 +161,10 @@ class Host:
 
     def _attend(self, seconds: float) -> None:
         """Wait that long at most, and see to the nodes' reports and to the faults that are due."""
-        fault_due = self._time.wall_at(self._injector.schedule.next_time()) - monotonic()
-        self._brood.wait(max(min(seconds, fault_due), 0.0005))
+        self._brood.wait(max(min(seconds, self._injector.seconds_until_due()), 0.0005))
+        self._space.check(self._gossip.standing)
         with self._lock:
-            for node, report in self._brood.listen():
-                self._injector.on_death(node, report)
-            self._injector.apply_due()
+            self._injector.attend()
 
     def _watch(self) -> None:
         standing, next_tick = self._gossip.standing, monotonic() + _TICK
@@ -162,7 +173,7 @@ class Host:
             self._attend(min(next_tick - monotonic(), 0.02))
             if monotonic() >= next_tick:
                 with self._lock:
-                    self._conductor.take_stock(self._injector.schedule.healing())
+                    self._conductor.take_stock(self._injector.healing())
                     if self._conductor.tick():
                         return
                     self._bailiff.audit_the_past(self._brood)
@@ -179,17 +190,20 @@ class Host:
         self._gossip.standing.phase, self._gossip.on_beat = "auditing", lambda beat: None
         self._gossip.hurry()
         with self._lock:
-            self._reception.takes_faults = False
-            for node in brood.alive:  # weighing takes a while
-                brood.pause(node)
+            self._injector.active = False
+            brood.pause(list(brood.alive))  # weighing takes a while
             facts.end = self._time.stop()
             facts.peak_memory_mb = max(facts.peak_memory_mb, brood.memory_mb())
             brood.kill(list(brood.alive))
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda node: seal(folder.trace(node), facts.end), self._premises.places))
-            list(pool.map(lambda site: Store(folder.disk(site)).close(), self._premises.clients))
+            disks = map(folder.disk, self._premises.clients)
+            list(pool.map(lambda disk: with_reserve(partial(Store, disk)).close(), disks))
         usage = resource.getrusage(resource.RUSAGE_SELF)
         facts.speed, facts.refusal_notes = self._time.measured_speed(), brood.refusal_notes
+        real = self._injector.real
+        facts.node_crashes = real.crashes
+        facts.node_errors = [*real.errors.values(), *filter(None, [self._mirrors.error])]
         facts.load_stopped = self._conductor.load_stopped
         facts.messages, facts.late_messages = brood.total(board.MESSAGES), brood.total(board.LATE)
         facts.cpu_s = self._nursery.cpu_s + usage.ru_utime + usage.ru_stime

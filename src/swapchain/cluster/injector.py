@@ -1,18 +1,28 @@
-"""Carries out faults on this machine's nodes with real signals, and logs them."""
+"""Carries out faults on this machine's nodes with real signals, and logs them.
+
+No fault is carried out twice. It is logged before a disk is touched, and one that is in the log is not planned
+again. Among several machines a folder may have been deleted or replaced by an old copy, so there the log is not
+trusted for faults that began before this host did: see `_without_lasting_harm`.
+"""
 
 from contextlib import closing
+from time import monotonic
 
 from msgspec import json
+from msgspec.structs import replace
 
-from swapchain.cluster.brood import Brood
+from swapchain.cluster.brood import Brood, Crash
 from swapchain.cluster.control import FaultBook
-from swapchain.cluster.orders import Dying, Faults, Gone
+from swapchain.cluster.crashes import RealFaults
+from swapchain.cluster.fault_log import FaultLog
+from swapchain.cluster.orders import Faults
 from swapchain.cluster.premises import Premises
 from swapchain.cluster.timekeeper import Timekeeper
 from swapchain.engines.faults import Holds, Schedule, disk_kept_until, on_links, span_of
+from swapchain.errors import RunFailed
 from swapchain.formats.folder import FaultEvent
 from swapchain.scenario.model import Fault, micros
-from swapchain.storage.files import sync, write_durably
+from swapchain.storage.files import write_durably
 from swapchain.storage.store import Store
 
 _LINKS = -1  # stands for the nodes of a fault on links, which takes hold and lets go as a whole
@@ -21,7 +31,13 @@ _LINKS = -1  # stands for the nodes of a fault on links, which takes hold and le
 class Injector:
     def __init__(self, premises: Premises, brood: Brood, time: Timekeeper) -> None:
         network = premises.planner.network
-        self.book = FaultBook()
+        self._file = premises.folder.path / "faults" / "live.json"
+        self.book = (
+            json.decode(self._file.read_bytes(), type=FaultBook) if self._file.exists() else FaultBook()
+        )
+        self.log = FaultLog(premises.folder, premises.brief.rank)
+        self.real = RealFaults(premises, time, self.log)
+        self.active = False  # between the start of the nodes and their end
         self.faults: dict[int, Fault] = {}
         self.schedule = Schedule(())
         self._premises = premises
@@ -32,38 +48,56 @@ class Injector:
         self._fired: set[tuple[int, int]] = set()
         # For each node, the faults that it carries out itself.
         self._errands: dict[int, dict[int, Fault]] = {node: {} for node in premises.places}
-        self._file = premises.folder.path / "faults" / "live.json"
-        self._fresh = False
-        self._started = False
+        self._began = -1  # when this host started its nodes, unless that was the run's very first start
+        self._healed = -1
 
     def start_nodes(self, fresh: bool) -> None:
         """Faults that held nodes when this folder was last used go on holding them, for as long as they would have."""
         premises = self._premises
-        book = json.decode(self._file.read_bytes(), type=FaultBook) if self._file.exists() else FaultBook()
-        self.faults = dict(enumerate(premises.brief.scenario.faults)) | book.faults
-        self.book = FaultBook(book.faults)
-        self._recall(premises.folder.faults(premises.brief.rank))
-        for number in self.faults:
-            self._plan(number, self._time.now())
-        self._heal(book.healed)
-        self.apply_due()
-        self._started, self._fresh = True, fresh
+        self._began = -1 if fresh else self._time.now()
+        self.faults = dict(enumerate(premises.brief.scenario.faults)) | self.book.faults
+        self.real.end_earlier()
+        self._recall(self.log.earlier)
+        self._take_up(list(self.faults))
+        self.active = True
         for node in sorted(premises.places, key=lambda node: node not in premises.clients):
-            self._enforce(node)  # endpoints first: they have routes to plan
-        self._fresh = False
+            if self._may_run(node):  # endpoints first: they have routes to plan
+                self._brood.start(node, self._errands[node], fresh)
 
     def merge(self, book: FaultBook) -> None:
-        """Take in the live faults that are new to this host."""
-        new = {number: fault for number, fault in book.faults.items() if number not in self.faults}
+        """Take in the live faults that are new to this host. They are on its disk before any takes hold."""
+        new = {number: fault for number, fault in book.faults.items() if number not in self.book.faults}
         if not new and book.healed <= self.book.healed:
             return
-        self.faults |= new
-        self.book.faults |= new
-        now = self._time.now()
-        self._tell({node for number in new for node in self._plan(number, now)})
-        self._heal(book.healed)
-        self.apply_due()
-        write_durably(self._file, json.encode(self.book))
+        merged = FaultBook(self.book.faults | new, max(book.healed, self.book.healed))
+        write_durably(self._file, json.encode(merged))
+        self.book = merged
+        if self.active:
+            if merged.healed > self._healed:
+                self._brood.continue_stopped()
+            self.faults |= new
+            self._take_up(list(new))
+
+    def healing(self) -> bool:
+        return self.schedule.healing() or self.real.healing()
+
+    def seconds_until_due(self) -> float:
+        return min(self._time.wall_at(self.schedule.next_time()), self.real.next_restart()) - monotonic()
+
+    def attend(self) -> None:
+        """See to what has happened to the nodes, and to all that is due."""
+        for node, report in self._brood.listen():
+            if isinstance(report, Crash):
+                self.real.crashed(node, *report)
+            elif self._errands[node].pop(report.fault, None):
+                self._change(report.fault, False, (node,), report.time)
+            else:  # the fault was healed just too late
+                self._enforce(node)
+        self.real.note_stops(self._brood.stopped)
+        self._apply_due()
+        for node in self.real.take_due():
+            self._enforce(node)
+        self.log.flush()
 
     def in_force(self) -> dict[int, Fault]:
         now = self._time.now()
@@ -71,16 +105,15 @@ class Injector:
         numbers = {n for n, _ in self._held} | {n for n in waiting if span_of(self.faults[n])[0] <= now}
         return {number: self.faults[number] for number in sorted(numbers)}
 
-    def apply_due(self) -> None:
+    def _take_up(self, numbers: list[int]) -> None:
+        self._tell({node for number in numbers for node in self._plan(number)})
+        self._heal(self.book.healed)
+        self._apply_due()
+
+    def _apply_due(self) -> None:
         while self.schedule.next_time() <= self._time.now():
             time, number, undo, nodes = self.schedule.pop()
             self._change(number, undo, nodes, time if nodes == (_LINKS,) else None)
-
-    def on_death(self, node: int, report: Dying) -> None:
-        if self._errands[node].pop(report.fault, None):
-            self._change(report.fault, False, (node,), report.time)
-        else:  # the fault was healed just too late
-            self._enforce(node)
 
     def _recall(self, events: list[FaultEvent]) -> None:
         lasting: dict[tuple[int, int], int] = {}
@@ -95,16 +128,20 @@ class Injector:
             self._hold(time, number, False, (node,))
             self.schedule.fired(time, number, self.faults[number], (node,))
 
-    def _plan(self, number: int, now: int) -> set[int]:
+    def _plan(self, number: int) -> set[int]:
         """Schedule what is still to come of a fault. Returns the nodes that have a new errand."""
         fault = self.faults[number]
         start, end = span_of(fault)
         targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._errands]
         nodes = tuple(node for node in targets if (number, node) not in self._fired)
-        missed = end <= now and not self._started  # it came and went while this host was down
         if start <= self.book.healed:
             return set()
-        if nodes and fault.when is None and not missed:
+        if start <= self._began and len(self._premises.hosts) > 1 and not on_links(fault):
+            if fault.when:
+                return set()
+            if nodes and end > self._began:
+                self.faults[number] = _without_lasting_harm(fault, self._began)
+        if nodes and fault.when is None and end > self._began:  # or it came and went while this host was down
             self.schedule.add(start, number, False, nodes)
         if on_links(fault):
             runners = {node for link in self._holds.links_of(fault) for node in link} & self._errands.keys()
@@ -115,9 +152,9 @@ class Injector:
         return runners
 
     def _heal(self, time: int) -> None:
-        if time <= self.book.healed:
+        if time <= self._healed:
             return
-        self.book.healed = time
+        self._healed = time
         over = {number for number, fault in self.faults.items() if micros(fault.at_ms) <= time}
         self.schedule.forget(over)
         runners = {node for node, errands in self._errands.items() if over & errands.keys()}
@@ -144,30 +181,37 @@ class Injector:
             brood.kill([node for node in nodes if self._holds.dead(node) and node in brood.alive])
             for node in nodes:
                 self._enforce(node)
-                for neighbour in (
-                    () if undo else premises.planner.network.spans[node].keys() & brood.alive.keys()
-                ):
-                    brood.tell(neighbour, Gone(node))
         if not undo:
             if time is None:  # stamped once it has taken hold, so that no act of a dead node comes later
                 event.time = self._time.now()
             self.schedule.fired(event.time, number, fault, nodes)
-        premises.folder.log_faults([event], premises.brief.rank)
-        kept = disk_kept_until(fault)
-        if kept is not None and not undo and (sites := premises.clients.keys() & nodes):
-            log = premises.folder.fault_log(premises.brief.rank)
-            sync(log)  # the auditor must learn of it
-            sync(log.parent)
-            for site in sites:
+        kept = None if undo else disk_kept_until(fault)
+        if not self.log.append(event, durably=kept is not None or fault.when is not None):
+            # A fault that is not in the log could be carried out again, so the disk is left alone.
+            event.do = event.do if kept is None else "kill"
+        elif kept is not None:
+            for site in premises.clients.keys() & nodes:
                 with closing(Store(premises.folder.disk(site))) as store:
                     store.roll_back(kept, event.time)
 
+    def _may_run(self, node: int) -> bool:
+        return not (self._holds.paused(node) or self._holds.dead(node) or node in self.real.down)
+
     def _enforce(self, node: int) -> None:
-        brood, paused = self._brood, self._holds.paused(node)
+        brood = self._brood
         if node not in brood.alive:
-            if self._started and not paused and not self._holds.dead(node):
-                brood.start(node, self._errands[node], self._fresh)
-        elif paused and node not in brood.paused:
-            brood.pause(node)
-        elif not paused and node in brood.paused:
-            brood.resume(node, self._time.now())
+            if self.active and self._may_run(node):
+                try:
+                    brood.start(node, self._errands[node], False)
+                except (RunFailed, OSError) as error:
+                    self.real.crashed(node, f"could not be restarted: {error}", True)
+        elif self._holds.paused(node):
+            brood.pause([node])
+        else:
+            brood.resume(node)
+
+
+def _without_lasting_harm(fault: Fault, now: int) -> Fault:
+    """What is left of a fault that may have been carried out already: it holds its nodes until its time is up."""
+    left_ms = None if fault.for_ms is None else (span_of(fault)[1] - now) / 1000
+    return replace(fault, do="pause" if fault.do == "pause" else "kill", for_ms=left_ms)

@@ -1,24 +1,35 @@
-"""The process that forks a host's children. It has no threads, and never changes, so every child starts warm."""
+"""The fork server, which forks a host's children. It has no threads, and never changes, so every child starts warm.
+
+A second one stands by. If the first dies, the host inherits its children and the second takes over.
+"""
 
 import ctypes
+import fcntl
 import gc
 import os
+import select
 import signal
 import socket
 import struct
 import sys
 import traceback
+from array import array
 from collections.abc import Callable
 from contextlib import suppress
 from threading import Lock
 from typing import Final, NoReturn
 
 from swapchain.cluster.orders import Channel, Crashed, Done, Order
-from swapchain.errors import BadInput, RunFailed
+from swapchain.errors import RunFailed
+from swapchain.failures import describe
+from swapchain.storage.space import is_no_room
 
-_PR_SET_PDEATHSIG: Final = 1
 _PR_SET_TIMERSLACK: Final = 29
-_NUMBERS: Final = struct.Struct("qd")
+_PR_SET_CHILD_SUBREAPER: Final = 36
+_FORK_WORKER, _FORK_SERVER, _REAP, _LIST_CHANGES = range(4)
+_REQUEST: Final = struct.Struct("qq")  # one of those, and a process
+_ANSWER: Final = struct.Struct("qd")  # a new process or an exit code, and CPU seconds
+_MOST_CHANGES: Final = 1024  # in one answer
 _prctl = ctypes.CDLL(None).prctl
 
 
@@ -37,51 +48,170 @@ class Child:
         return report.result
 
 
+class _Server:
+    def __init__(self, pid: int, line: socket.socket) -> None:
+        self.pid = pid
+        self.line = line
+        self._poll = select.poll()
+        self._poll.register(line, select.POLLIN)
+
+    def dead(self) -> bool:
+        return bool(self._poll.poll(0))
+
+    def ask(self, what: int, pid: int = 0, files: tuple[int, ...] = ()) -> bytes:
+        socket.send_fds(self.line, [_REQUEST.pack(what, pid)], files)
+        while not self._poll.poll(10):
+            os.kill(self.pid, signal.SIGCONT)  # in case somebody has stopped it
+        if not (answer := self.line.recv(8 * (_MOST_CHANGES + 1))):
+            raise ConnectionResetError
+        return answer
+
+
 class Nursery:
     """Make it in the main thread, before any other. A child calls `work`, whose channel then has its first order."""
 
     def __init__(self, work: Callable[[Channel], None]) -> None:
         self.cpu_s = 0.0  # of the children that have been reaped
         self._lock = Lock()
-        self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if our parent ignores it, no child could be reaped
+        self._kill_pipes: dict[int, int] = {}  # by process, for all that are not yet reaped
+        self._forked: set[int] = set()  # by the present server, which must reap them; the host reaps the rest
+        self._unreported: set[int] = set()
+        self._signals, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        _prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+        _hear_children(wake)
         gc.freeze()  # or the collector would copy every page into every child
-        self.pid = _fork()
-        if not self.pid:
-            self._line.close()
+        (line, theirs), pipe = socket.socketpair(type=socket.SOCK_SEQPACKET), os.pipe()
+        if not (pid := os.fork()):
+            line.close()
+            os.close(pipe[1])
             _serve(theirs, work)
         theirs.close()
+        self._tie(pid, pipe)
+        self._server: _Server | None = _Server(pid, line)
+        self._standby: _Server | None = None
+        self._keep_standby()
+
+    def pids(self) -> list[int]:
+        """Of the fork servers and all children."""
+        return list(self._kill_pipes)
+
+    def fileno(self) -> int:
+        """Readable when `changes` may have something to tell."""
+        return self._signals
 
     def spawn(self, order: Order) -> Child:
-        ours, theirs = socket.socketpair()
-        with theirs:
-            pid, _ = self._ask(0, [theirs.fileno()])
-        if pid < 0:
-            raise RunFailed(f"cannot start another process: {os.strerror(-pid)}")
-        child = Child(pid, Channel(ours.detach()))
-        child.channel.send(order)
+        with self._lock:
+            pid, line = self._fork(_FORK_WORKER)
+        child = Child(pid, Channel(line.detach()))
+        with suppress(ConnectionError):  # it is dead already, as its channel will show
+            child.channel.send(order)
         return child
 
     def reap(self, child: Child) -> int:
         """Wait for a child to end, and return its exit code. Until then its number is no other process's."""
-        code, cpu_s = self._ask(child.pid, [])
+        with self._lock:
+            code = self._reap(child.pid)
         child.channel.close()
+        return code
+
+    def changes(self) -> set[int]:
+        """The children that may have been stopped or continued since the last call. Replaces a dead fork server."""
+        with self._lock:
+            with suppress(BlockingIOError):
+                os.read(self._signals, 1 << 16)
+            pids: set[int] = set()
+            try:
+                while self._server and (more := array("q", self._server.ask(_LIST_CHANGES))[1:]):
+                    pids.update(more)
+            except ConnectionError:
+                self._fail_over()
+            while ours := _changed_children():
+                pids.update(ours)
+            pids, self._unreported = pids | self._unreported, set()
+            self._keep_standby()
+            return pids & self._kill_pipes.keys()
+
+    def close(self) -> None:
+        """Kill all that is left."""
+        with self._lock:
+            for pid in self._kill_pipes:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+            servers, self._server, self._standby = (self._server, self._standby), None, None
+            self._forked.clear()
+            for server in filter(None, servers):
+                self._drop(server)
+            for pid in self.pids():
+                self._reap(pid)
+
+    def _fork(self, what: int) -> tuple[int, socket.socket]:
+        while self._server is not None:
+            kind = socket.SOCK_SEQPACKET if what == _FORK_SERVER else socket.SOCK_STREAM
+            (line, theirs), pipe = socket.socketpair(type=kind), os.pipe()
+            try:
+                pid, _ = _ANSWER.unpack(self._server.ask(what, files=(theirs.fileno(), pipe[0])))
+            except ConnectionError:
+                pid = 0
+            theirs.close()
+            if pid > 0:
+                self._tie(pid, pipe)
+                self._forked.add(pid)
+                return pid, line
+            for file in (line.detach(), *pipe):
+                os.close(file)
+            if pid < 0:
+                raise RunFailed(describe(OSError(-pid, os.strerror(-pid))))
+            self._fail_over()
+        raise RunFailed("cannot start another process: the fork server and its standby have both died")
+
+    def _tie(self, pid: int, pipe: tuple[int, int]) -> None:
+        """The process holds the pipe's reading end, and only the host the other.
+
+        When that closes, the kernel sends SIGKILL, which works on a stopped process and whoever its parent is.
+        """
+        reading, self._kill_pipes[pid] = pipe
+        fcntl.fcntl(reading, fcntl.F_SETSIG, signal.SIGKILL)
+        with suppress(ProcessLookupError):
+            fcntl.fcntl(reading, fcntl.F_SETOWN, pid)
+        fcntl.fcntl(reading, fcntl.F_SETFL, os.O_ASYNC)
+        os.close(reading)
+
+    def _reap(self, pid: int) -> int:
+        code, cpu_s = -signal.SIGKILL.value, 0.0
+        if self._server is not None and pid in self._forked:
+            try:
+                code, cpu_s = _ANSWER.unpack(self._server.ask(_REAP, pid))
+            except ConnectionError:
+                self._fail_over()
+        if pid in self._kill_pipes and pid not in self._forked:
+            with suppress(ChildProcessError):  # a server reaped it, and died before it could answer
+                code, cpu_s = _wait_for(pid)
+        self._forked.discard(pid)
+        if pid in self._kill_pipes:
+            os.close(self._kill_pipes.pop(pid))
         self.cpu_s += cpu_s
         return code
 
-    def close(self) -> None:
-        """Any child that is left dies with it."""
-        os.kill(self.pid, signal.SIGKILL)
-        os.waitpid(self.pid, 0)
-        self._line.close()
+    def _fail_over(self) -> None:
+        """The server has died. Once it is reaped, its children are the host's."""
+        assert self._server is not None
+        self._drop(self._server)
+        self._server, self._standby = self._standby, None
+        self._unreported |= self._forked  # it may have taken news of them with it
+        self._forked = set()
+        os.kill(os.getpid(), signal.SIGCHLD)  # so that `changes` is called
 
-    def _ask(self, pid: int, files: list[int]) -> tuple[int, float]:
-        with self._lock:
-            socket.send_fds(self._line, [_NUMBERS.pack(pid, 0)], files)
-            answer = self._line.recv(_NUMBERS.size)
-        if not answer:
-            raise RunFailed("the process that starts the nodes has died")
-        return _NUMBERS.unpack(answer)
+    def _keep_standby(self) -> None:
+        if self._standby is not None and self._standby.dead():
+            standby, self._standby = self._standby, None
+            self._drop(standby)
+        if self._standby is None:
+            with suppress(RunFailed):  # tried again at the next change
+                self._standby = _Server(*self._fork(_FORK_SERVER))
+
+    def _drop(self, server: _Server) -> None:
+        self._reap(server.pid)
+        server.line.close()
 
 
 def relax_timers(seconds: float) -> None:
@@ -89,15 +219,26 @@ def relax_timers(seconds: float) -> None:
     _prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(int(seconds * 1e9)))
 
 
-def _fork() -> int:
-    """The child is killed when its parent dies, even if it is stopped at the time."""
-    parent = os.getpid()
-    pid = os.fork()
-    if not pid:
-        _prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-        if os.getppid() != parent:
-            os._exit(1)
-    return pid
+def _hear_children(pipe: int) -> None:
+    """Each SIGCHLD writes a byte to the pipe, in the host and in the fork servers, which inherit this."""
+    signal.signal(signal.SIGCHLD, lambda *_: None)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD])
+    signal.siginterrupt(signal.SIGCHLD, False)
+    signal.set_wakeup_fd(pipe, warn_on_full_buffer=False)
+
+
+def _changed_children() -> list[int]:
+    pids: list[int] = []
+    with suppress(ChildProcessError):
+        flags = os.WSTOPPED | os.WCONTINUED | os.WNOHANG
+        while len(pids) < _MOST_CHANGES and (change := os.waitid(os.P_ALL, 0, flags)):
+            pids.append(change.si_pid)
+    return pids
+
+
+def _wait_for(pid: int) -> tuple[int, float]:
+    _, status, usage = os.wait4(pid, 0)
+    return os.waitstatus_to_exitcode(status), usage.ru_utime + usage.ru_stime
 
 
 def _serve(line: socket.socket, work: Callable[[Channel], None]) -> NoReturn:
@@ -106,25 +247,35 @@ def _serve(line: socket.socket, work: Callable[[Channel], None]) -> NoReturn:
             signal.signal(number, signal.SIG_IGN)
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         while True:
-            request, files, _, _ = socket.recv_fds(line, _NUMBERS.size, 1)
-            if files:
-                line.send(_NUMBERS.pack(_start(line, files[0], work), 0))
-            else:
-                _, status, usage = os.wait4(_NUMBERS.unpack(request)[0], 0)
-                line.send(_NUMBERS.pack(os.waitstatus_to_exitcode(status), usage.ru_utime + usage.ru_stime))
+            request, files, _, _ = socket.recv_fds(line, _REQUEST.size, 2)
+            what, pid = _REQUEST.unpack(request)
+            if what == _LIST_CHANGES:
+                line.send(array("q", [0, *_changed_children()]))  # an empty answer would read as a death
+            elif what == _REAP:
+                line.send(_ANSWER.pack(*_wait_for(pid)))
+            elif pid := _try_fork():
+                for file in files:
+                    os.close(file)
+                line.send(_ANSWER.pack(pid, 0))
+            else:  # the child, which keeps its kill pipe open
+                line.close()
+                if what == _FORK_WORKER:
+                    _work(files[0], work)
+                line = socket.socket(fileno=files[0])
     finally:
         os._exit(1)
 
 
-def _start(line: socket.socket, file: int, work: Callable[[Channel], None]) -> int:
+def _try_fork() -> int:
     try:
-        pid = _fork()
+        return os.fork()
     except OSError as error:
-        pid = -(error.errno or 1)
-    if pid:
-        os.close(file)
-        return pid
-    line.close()
+        return -(error.errno or 1)
+
+
+def _work(file: int, work: Callable[[Channel], None]) -> NoReturn:
+    signal.set_wakeup_fd(-1)
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     os.dup2(file, 0)  # a number low enough for `select`
     os.close(file)
     channel, code = Channel(0), 1
@@ -132,9 +283,9 @@ def _start(line: socket.socket, file: int, work: Callable[[Channel], None]) -> i
         work(channel)
         code = 0
     except Exception as error:
-        plain = isinstance(error, BadInput | RunFailed)
+        odd = isinstance(error, OSError) and not is_no_room(error)  # it takes a traceback to see why
         with suppress(OSError):
-            channel.send(Crashed(str(error) if plain else traceback.format_exc()))
+            channel.send(Crashed(traceback.format_exc() if odd else describe(error)))
     finally:
         sys.stderr.flush()
         os._exit(code)

@@ -28,7 +28,6 @@ class Reception:
         self, premises: Premises, lock: RLock, brood: Brood, injector: Injector, conductor: Conductor,
         gossip: Gossip, time: Timekeeper, bailiff: Bailiff,
     ) -> None:  # fmt: skip
-        self.takes_faults = False
         self._premises = premises
         self._lock = lock
         self._brood = brood
@@ -42,7 +41,12 @@ class Reception:
     def open(self, listener: socket.socket) -> None:
         serve(listener, self._premises.brief.key, self._talk)
         if self._gossip.peers:
-            Thread(target=self._swap_faults, daemon=True).start()
+            Thread(target=self._keep_faults_in_step, daemon=True).start()
+
+    def swap_faults(self, rank: int, timeout: float) -> None:
+        """Afterwards that host and this one both know the live faults that either did."""
+        address, key = self._premises.hosts[rank], self._premises.brief.key
+        self._change_faults(ask(address, key, self._injector.book, FaultBook, timeout))
 
     def see_out(self) -> None:
         deadline = monotonic() + 5
@@ -92,12 +96,12 @@ class Reception:
     def _change_faults(self, request: FaultBook | Inject | Heal) -> FaultBook | int | None:
         injector, hosts, rank = self._injector, len(self._premises.hosts), self._premises.brief.rank
         with self._lock:
-            if not self.takes_faults:
+            if not injector.active and not isinstance(request, FaultBook):
                 raise ConnectionRefusedError
             answer: FaultBook | int | None = None
             if isinstance(request, FaultBook):
                 injector.merge(request)
-                answer = FaultBook(dict(injector.book.faults), injector.book.healed)
+                answer = injector.book
             elif isinstance(request, Heal):
                 injector.merge(FaultBook({}, self._soon()))
             else:
@@ -105,22 +109,20 @@ class Reception:
                 answer += (rank - answer) % hosts  # so that two hosts never give out the same number
                 start = max(self._soon(), injector.book.healed + 1)
                 injector.merge(FaultBook({answer: replace(request.fault, at_ms=start / 1000)}))
-            self._gossip.standing.faults = len(injector.book.faults), injector.book.healed
+            self._gossip.standing.faults = injector.book.digest()
         self._gossip.hurry()
         return answer
 
     def _soon(self) -> int:
         return self._time.now() + int(_NOTICE * self._time.tempo.speed * 1e6 * bool(self._gossip.peers))
 
-    def _swap_faults(self) -> None:
-        """Fetch the live faults from any host that knows more of them."""
+    def _keep_faults_in_step(self) -> None:
+        mine = self._gossip.standing
+        with self._lock:
+            mine.faults = self._injector.book.digest()
         while True:
             sleep(0.03)
-            book = self._injector.book
-            self._gossip.standing.faults = len(book.faults), book.healed
             for rank, standing in self._gossip.present().items():
-                count, healed = standing.faults
-                if self.takes_faults and (count > len(book.faults) or healed > book.healed):
+                if self._injector.active and standing.faults != mine.faults:
                     with suppress(OSError):
-                        address, key = self._premises.hosts[rank], self._premises.brief.key
-                        self._change_faults(ask(address, key, FaultBook(), FaultBook, 2))
+                        self.swap_faults(rank, 2)

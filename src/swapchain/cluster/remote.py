@@ -31,7 +31,9 @@ class Remote:
         for rank in self.answering():
             with suppress(OSError):
                 return self.ask(rank, request, kind, timeout)
-        raise RunFailed(f"{self.path}: no host could do that: the cluster is starting or stopping")
+        raise RunFailed(
+            f"{self.path}: no host could do that: the cluster is starting or stopping{self._log()}"
+        )
 
     def answering(self, in_detail: bool = False) -> dict[int, Status]:
         if statuses := self.look(in_detail):
@@ -66,8 +68,11 @@ class Remote:
         return self._glanced
 
     def _why_silent(self) -> str:
-        log = self.path / "host.log"
-        words = log.read_text().strip() if log.exists() else ""
         if (self.path / "summary.json").exists():
             return "the cluster is down, and its audit is in summary.json"
-        return "no host of the cluster answers" + (f"; host.log says:\n{words}" if words else "")
+        return f"no host of the cluster answers{self._log()}"
+
+    def _log(self) -> str:
+        log = self.path / "host.log"
+        words = log.read_text().strip() if log.exists() else ""
+        return f"; host.log says:\n{words}" if words else ""

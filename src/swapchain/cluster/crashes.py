@@ -1,0 +1,92 @@
+"""Faults that nobody injected: a node's process dies or is stopped. They are logged, and the dead are restarted."""
+
+from math import inf
+from time import monotonic
+from typing import Final
+
+from swapchain.cluster.fault_log import FaultLog
+from swapchain.cluster.premises import Premises
+from swapchain.cluster.timekeeper import Timekeeper
+from swapchain.formats.folder import FaultEvent
+from swapchain.scenario.model import Action
+from swapchain.storage import space
+
+_FIRST_DELAY: Final = 0.01  # wall seconds
+_LONGEST_DELAY: Final = 5.0
+_STABLE_AFTER: Final = 10.0  # a process that has lived so long starts from the first delay again
+_DRAIN_WAITS_FOR: Final = 1.0  # the longest delay, which takes seven crashes in a row to exceed
+
+
+class BackOff:
+    """When to restart one process. The delay doubles while it keeps dying."""
+
+    def __init__(self) -> None:
+        self.delay = 0.0
+        self.until = -inf  # on the monotonic clock
+
+    def died(self) -> None:
+        now = monotonic()
+        self.delay = _FIRST_DELAY if now > self.until + _STABLE_AFTER else min(2 * self.delay, _LONGEST_DELAY)
+        self.until = now + self.delay
+
+
+class RealFaults:
+    def __init__(self, premises: Premises, time: Timekeeper, log: FaultLog) -> None:
+        self.errors: dict[int, str] = {}  # for each node, its first traceback
+        self.down: dict[int, FaultEvent] = {}  # the nodes that wait for a restart
+        self._stopped: dict[int, FaultEvent] = {}
+        self._back_offs = {node: BackOff() for node in premises.places}
+        self._names = premises.planner.network.names
+        self._time = time
+        self._log = log
+        self._earlier = [event for event in log.earlier if event.fault < 0]
+        self.crashes = sum(event.do == "kill" and not event.undone for event in self._earlier)
+        self._hosts = len(premises.hosts)  # each counts down in steps of this, so no two use one number
+        self._number = min((e.fault for e in self._earlier), default=self._hosts - 1 - premises.brief.rank)
+
+    def end_earlier(self) -> None:
+        """Those from the folder's last use ended with its processes."""
+        undone = {event.fault for event in self._earlier if event.undone}
+        for event in self._earlier:
+            if event.fault not in undone:
+                self._end(event)
+
+    def crashed(self, node: int, cause: str, is_error: bool) -> None:
+        self.crashes += 1
+        self.down[node] = self._begin("kill", node)
+        self._back_offs[node].died()
+        if node not in self.errors:
+            words = f"node {self._names[node]} {cause}"
+            space.log(words)
+            if is_error:
+                self.errors[node] = words
+
+    def note_stops(self, stopped: set[int]) -> None:
+        """These are the nodes that an outside signal has stopped."""
+        for node in stopped - self._stopped.keys():
+            self._stopped[node] = self._begin("pause", node)
+        for node in self._stopped.keys() - stopped:
+            self._end(self._stopped.pop(node))
+
+    def next_restart(self) -> float:
+        return min((self._back_offs[node].until for node in self.down), default=inf)
+
+    def take_due(self) -> list[int]:
+        """The nodes whose delay is over."""
+        due = [node for node in self.down if self._back_offs[node].until <= monotonic()]
+        for node in due:
+            self._end(self.down.pop(node))
+        return due
+
+    def healing(self) -> bool:
+        """Whether a node is about to be restarted that has not yet shown that it cannot run."""
+        return any(self._back_offs[node].delay < _DRAIN_WAITS_FOR for node in self.down)
+
+    def _begin(self, do: Action, node: int) -> FaultEvent:
+        self._number -= self._hosts
+        event = FaultEvent(self._time.now(), self._number, do, False, (node,))
+        self._log.append(event)
+        return event
+
+    def _end(self, began: FaultEvent) -> None:
+        self._log.append(FaultEvent(self._time.now(), began.fault, began.do, True, began.nodes))
