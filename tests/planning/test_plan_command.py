@@ -48,6 +48,19 @@ def test_it_says(command, words):
     assert words in plan(command)
 
 
+def test_a_miss_by_a_hair_is_not_printed_as_two_equal_figures():
+    words = plan("skew12 west east --set hardware.fade_ms=47.8")
+    assert "needs a memory to last 46.801 ms, and 46.800 ms are available" in words
+    assert "Spare -0.001" in words
+    nearly = plan("skew12 west east --min-fidelity 0.99")
+    best = re.search(r"gives fidelity ([\d.]+)", nearly)[1]
+    for asked in (f"{float(best) + step * 1e-5:.5f}" for step in range(-5, 6)):
+        if figures := re.search(
+            r"fidelity ([\d.]+), .* than (\d\.\d+)", plan(f"skew12 west east --min-fidelity {asked}")
+        ):
+            assert float(figures[1]) < float(figures[2]) == float(asked)
+
+
 def test_each_end_accounts_for_the_whole_life_of_its_memory():
     budget = plan("skew12 west east").partition("Where the 50 ms go")[2]
     times = [float(time) for time in re.findall(r"-?\d+\.\d", budget)]

@@ -105,6 +105,20 @@ def test_refusals_say_why():
     assert f"{refused.nearest.fidelity:.4f}, and min_fidelity asks for more than 0.9900" in refused.note
 
 
+@pytest.mark.parametrize(
+    ("middle", "ends", "cause"),
+    [
+        (Node("m", True, 32), (0, 1), ": sites carry no transit, and m is a site on the way"),
+        (Node("m", False, 1), (0, 1), ": a relay needs two memories, and m has one"),
+        (Node("m", False, 16), (0,), ""),
+    ],
+)
+def test_no_route_names_its_cause(middle, ends, cause):
+    nodes = (Node("a", True, 32), Node("b", True, 32), middle)
+    planner = Planner(Network(Scenario(nodes, tuple(Link(end, 2, 1, 1, 0.9, 0.99) for end in ends))))
+    assert planner.offer(0, 1, KEEP).note == f"there is no route between a and b{cause}"
+
+
 def test_continental_is_served_at_every_length_and_mostly_confirmed():
     scenario = load_scenario("continental")
     planner = Planner(Network(scenario))
