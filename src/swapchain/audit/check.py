@@ -61,12 +61,14 @@ def _audit(folder: RunFolder, workers: int | None, keep_rows: bool) -> Tables:
         if workers == 1 and records <= _IN_MEMORY and not earlier.rounds:
             auditor = Auditor(world, Exchange(), buckets)
         else:
-            path = Path(stack.enter_context(_scratch(folder)))
+            path = Path(stack.enter_context(_scratch(world)))
             auditor = (
                 Round(world, earlier, path) if earlier.rounds else Auditor(world, FileExchange(path), buckets)
             )
         auditor.keep_rows = keep_rows
         surveys = run_phases(auditor, surveys, tally, workers)
+    if world.live and World(folder).disk_faults != world.disk_faults:
+        return _audit(folder, workers, keep_rows)  # a disk changed under the reader
     summary = summarise(world, surveys, tally, monotonic() - started)
     summary.audited_live_until_ms = earlier.until / 1000 if earlier.rounds else None
     requests = np.frombuffer(b"".join(tally.requests), REQUEST)
@@ -79,9 +81,10 @@ def _audit(folder: RunFolder, workers: int | None, keep_rows: bool) -> Tables:
     )
 
 
-def _scratch(folder: RunFolder) -> TemporaryDirectory[str]:
+def _scratch(world: World) -> TemporaryDirectory[str]:
     """Beside the traces if that is allowed: the rows are about as large, and /tmp may be held in memory."""
-    return TemporaryDirectory(prefix=".audit-", dir=folder.path if os.access(folder.path, os.W_OK) else None)
+    allowed = os.access(world.folder.path, os.W_OK) and not world.live
+    return TemporaryDirectory(prefix=".audit-", dir=world.folder.path if allowed else None)
 
 
 def unread(folder: RunFolder, survey: Survey) -> int:

@@ -11,6 +11,7 @@ from typing import Final
 import msgspec
 from msgspec import Struct
 
+from swapchain.audit.disturbances import drain_trouble
 from swapchain.audit.findings import Findings, Heading
 from swapchain.audit.rows import NEVER
 from swapchain.audit.traces import Survey
@@ -44,7 +45,7 @@ def read_disk(path: Path, survey: Survey) -> Iterator[list[Copy]]:
     if not survey.disk:
         return
     try:
-        with closing(Store(path)) as store:
+        with closing(Store(path, read_only=True)) as store:
             frames = store.frames()
             while batch := list(islice(frames, _BATCH)):
                 yield _by_peer(survey.node, batch)
@@ -92,6 +93,13 @@ class Ledger:
         a, b = (self.world.name(node) for node in self.nodes)
         self._findings.add(heading, time, f"ledger of {a} and {b}: {words}")
 
+    def report_unfinished(self, heading: Heading, time: int, words: str) -> None:
+        """Something that more time could have put right. It is a violation only if the drain had its chance."""
+        if trouble := drain_trouble(self.world):
+            self._findings.skip(f"what was still unfinished when the drain gave up, because {trouble}")
+        else:
+            self.report(heading, time, words)
+
     def skip(self, what: str, count: int = 1) -> None:
         a, b = (self.world.name(node) for node in self.nodes)
         self._findings.skip(f"ledger of {a} and {b}: {what}", count)
@@ -126,7 +134,8 @@ class Ledger:
         # An entry may have reached a disk during a gap in its trace, unless it was written after the gap.
         for end, survey in enumerate(self.surveys):
             mine, theirs = stored[end], stored[1 - end]
-            intact = survey.disk and not self.world.disk_losses(survey.node)
+            # A live disk may have been written since it was read.
+            intact = survey.disk and not self.world.live and not self.world.disk_losses(survey.node)
             holds = len(self._disks[end][stream]) if intact else size
             for start, stop in survey.gaps:
                 for i in range(min(holds, size)):
@@ -185,10 +194,12 @@ class Ledger:
         if ours == theirs:
             return
         place = next((i for i, (a, b) in enumerate(zip(ours, theirs, strict=False)) if a != b), None)
+        # One copy may merely be behind, or hold a branch that reconciling would have cut off.
+        curable = place is None or any(self.world.disk_losses(node) for node in self.nodes)
         place = min(len(ours), len(theirs)) if place is None else place
         one, other = (entries[place] if place < len(entries) else "nothing" for entries in (ours, theirs))
         reordered = len(ours) == len(theirs) and all(entry in theirs for entry in ours[place:])
-        self.report(
+        (self.report_unfinished if curable else self.report)(
             "order" if reordered else "outcome",
             self.surveys[0].last_time,
             f"the two disks differ at entry {place} of stream {stream}: {one} against {other}",

@@ -58,9 +58,12 @@ class Pairs:
     def _check_open(self, end: End, side: int, must_void: bool) -> None:
         story, survey = self._stories.requests.get(end.request), self._ledger.surveys[side]
 
-        def wrong(heading: Heading, but: str) -> None:
+        def words(but: str) -> str:
             what = f"{self._ledger.world.name(end.node)} opened pair {end.chain} at {ms(end.opened)}"
-            self._ledger.report(heading, end.opened, f"{what} for request {end.request}, but {but}")
+            return f"{what} for request {end.request}, but {but}"
+
+        def wrong(heading: Heading, but: str) -> None:
+            self._ledger.report(heading, end.opened, words(but))
 
         if story and story.submitted <= self._ledger.lost_at:
             return
@@ -74,7 +77,9 @@ class Pairs:
             wrong("use", f"that does not take a {e.GRADES[end.grade]} pair")
         stayed_up = not survey.gaps and survey.boots[-1] <= end.opened
         if must_void and stayed_up and end.chain not in self._tellings.voided[side]:
-            wrong("outcome", "was told neither that it was delivered nor that it was void")
+            but = "was told neither that it was delivered nor that it was void"
+            _, agreed = self._stories.voided.get(end.chain, (0, NEVER))
+            self._tellings.report_untold("outcome", side, agreed, words(but))
 
     def _check_delivered(self, placed: Placed, end: End, side: int) -> None:
         entry = placed.entry

@@ -105,7 +105,8 @@ class Auditor:
             out["halves"].add(halves, self.buckets.of_chains(halves["chain"]))
 
         last = np.zeros(0, RECORD)
-        for first, chunk in read_chunks(self.world.folder.trace(survey.node), survey.read, self.until):
+        until = min(self.until, NEVER - 1) if self.world.live else self.until
+        for first, chunk in read_chunks(self.world.folder.trace(survey.node), survey.read, until):
             if first > survey.read:
                 follow(last, NEVER)
                 survey.note_hole(int(chunk["time"][0]))
@@ -182,8 +183,9 @@ class Auditor:
             requests.append(rows[0].tobytes())
             pairs.append(rows[1].tobytes())
         all_requests, all_pairs = b"".join(requests), b"".join(pairs)
-        tally.count_requests(np.frombuffer(all_requests, REQUEST), self.world.window)
-        tally.count_pairs(np.frombuffer(all_pairs, PAIR), self.world.window)
+        window = self.world.window(surveys)
+        tally.count_requests(np.frombuffer(all_requests, REQUEST), window)
+        tally.count_pairs(np.frombuffer(all_pairs, PAIR), window)
         if self.keep_rows:
             tally.requests, tally.pairs = [all_requests], [all_pairs]
         return tally

@@ -15,6 +15,7 @@ from swapchain.audit.tally import WAIT, Tally
 from swapchain.audit.traces import Survey
 from swapchain.audit.world import World
 from swapchain.formats.folder import EngineFacts, RunFolder
+from swapchain.scenario.model import micros
 
 TRUSTED_LATE_SHARE: Final = 0.01
 _COUNTS: Final = (
@@ -114,13 +115,13 @@ def write_summary(folder: RunFolder, summary: Summary, started: float | None = N
 
 def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: float) -> Summary:
     facts = world.facts or EngineFacts(processes=0, speed=0, end=0)
-    start, stop = world.window
+    start, stop = window = world.window(surveys)
     seconds = max(stop - start, 1) / 1e6
     counts: dict[str, Any] = {name: int(tally.sums.get(name, 0)) for name in _COUNTS}
     waits = np.frombuffer(b"".join(tally.waits), WAIT)
     by_hops, by_kind = _shares(tally, waits)
     rate = sum(share.delivered for share in by_kind.values()) / seconds
-    served = _served(world, tally)
+    served = _served(world, surveys, tally, window)
     late_share = facts.late_messages / max(facts.messages, 1)
     findings = tally.findings
     return Summary(
@@ -146,7 +147,9 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
         by_kind=by_kind,
         starved_clients=int(np.count_nonzero(served == 0)),
         slowest_client_per_sim_s=_percentile(served / seconds, 1),
-        messages_per_request=facts.messages / counts["delivered"] if counts["delivered"] else None,
+        messages_per_request=facts.messages / counts["delivered"]
+        if counts["delivered"] and world.facts
+        else None,
         late_share=late_share,
         # Under `sim`, only a pause makes a message late.
         rates_trusted=world.header.engine == "sim" or late_share <= TRUSTED_LATE_SHARE,
@@ -159,7 +162,9 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
         findings={
             h: [words for _, words in findings.examples[h]] for h in HEADINGS if h in findings.examples
         },
-        unchecked=_gaps(world, surveys) + [f"{what} ({n})" for what, n in sorted(findings.unchecked.items())],
+        unchecked=_unfinished(world, counts["unsettled"])
+        + ([] if world.live else _gaps(world, surveys))
+        + [f"{what} ({n})" for what, n in sorted(findings.unchecked.items())],
     )
 
 
@@ -192,11 +197,18 @@ def _shares(tally: Tally, waits: Rows) -> tuple[dict[str, HopShare], dict[str, S
     return by_hops, by_kind
 
 
-def _served(world: World, tally: Tally) -> Rows:
-    """Deliveries in the window for each closed-loop client that asked in it and was not refused for good."""
-    start, stop = (time / 1000 for time in world.window)
+def _served(world: World, surveys: list[Survey], tally: Tally, window: tuple[int, int]) -> Rows:
+    """Deliveries in the window for each closed-loop client that asked in it and was not refused for good.
+
+    Only its own site's trace names a client, so a gap in that leaves it out.
+    """
+    start, stop = window
     demand = world.scenario.demand
-    asking = [row.start_ms < stop and (row.stop_ms is None or row.stop_ms > start) for row in demand]
+    asking = [
+        max(micros(row.start_ms), start) < min(NEVER if row.stop_ms is None else micros(row.stop_ms), stop)
+        and not any(since < stop and start < until for since, until in surveys[row.ask.src].gaps)
+        for row in demand
+    ]
     clients = np.flatnonzero(np.repeat(asking, [row.clients for row in demand])).tolist() if demand else []
     return np.array([tally.clients.get(client, 0) for client in clients if client not in tally.turned_away])
 
@@ -213,10 +225,18 @@ def _peak(spans: list[tuple[int, int, int]]) -> int:
     return peak
 
 
+def _unfinished(world: World, unsettled: int) -> list[str]:
+    if world.live:
+        return ["whether every request ends, and each node's latest acts: the run is still going"]
+    if world.facts is None:
+        return ["whether every request ended: the run has no engine.json, so it never finished"]
+    if world.facts.interrupted and unsettled:
+        return [f"how the requests that were open when the run was stopped would have ended ({unsettled})"]
+    return []
+
+
 def _gaps(world: World, surveys: list[Survey]) -> list[str]:
     lines = []
-    if world.facts is None:
-        lines.append("whether every request ended: the run has no engine.json, so it never finished")
     for survey in surveys:
         name = world.name(survey.node)
         subject = f"{name}'s memories" + (

@@ -1,6 +1,7 @@
 """Holds what the two ends' applications were told against their ledger: the last three promises."""
 
 from collections import Counter
+from functools import cached_property
 
 from swapchain.audit.findings import Heading, ms
 from swapchain.audit.ledgers import KIND, LIFE, NODE, TIME, Act
@@ -150,7 +151,9 @@ class Tellings:
                 self._check_answered(story)
             elif story.settled == NEVER:
                 words = f"request {story.id}, accepted at {ms(story.accepted)}, has no outcome on both disks"
-                ledger.report("outcome" if story.accepted < NEVER else "dropped", story.accepted, words)
+                ledger.report_unfinished(
+                    "outcome" if story.accepted < NEVER else "dropped", story.accepted, words
+                )
             else:
                 self._check_told(story)
         self._check_handed()
@@ -164,7 +167,22 @@ class Tellings:
                 story = self._requests.get(placed.entry.request)
                 if story and self._listening(story, end) and since < story.submitted < NEVER:
                     who = ledger.world.name(survey.node)
-                    ledger.report("order", placed.agreed, f"{who} was never told of delivered pair {chain}")
+                    self.report_untold(
+                        "order", end, placed.agreed, f"{who} was never told of delivered pair {chain}"
+                    )
+
+    def report_untold(self, heading: Heading, end: int, agreed: int, words: str) -> None:
+        """An end hears the sequencer's entries in order, so once it has heard a later one, no more time would help."""
+        ledger = self._ledger
+        (ledger.report if agreed < self._heard_until[end] else ledger.report_unfinished)(
+            heading, agreed, words
+        )
+
+    @cached_property
+    def _heard_until(self) -> list[int]:
+        """For each end, when the last outcome that it was told was agreed."""
+        ended = [story for story in self._requests.values() if story.settled < NEVER]
+        return [max((s.settled for s in ended if s.told[end] < NEVER), default=-NEVER) for end in (0, 1)]
 
     def _lost(self, story: Story) -> bool:
         return min(story.submitted, story.accepted, *story.told) <= self._ledger.lost_at
@@ -185,7 +203,7 @@ class Tellings:
                 return  # the client's connection broke, so it was not left waiting
         who = self._ledger.world.name(survey.node)
         words = f"{who} neither refused nor entered request {story.id}, submitted at {ms(story.submitted)}"
-        self._ledger.report("dropped", story.submitted, words)
+        self._ledger.report_unfinished("dropped", story.submitted, words)
 
     def _check_told(self, story: Story) -> None:
         for end, survey in enumerate(self._ledger.surveys):
@@ -194,7 +212,7 @@ class Tellings:
                 what = "accepted" if outcome else _outcome(story.outcome, story.reason)
                 who = self._ledger.world.name(survey.node)
                 words = f"{who} was never told that request {story.id} was {what}"
-                self._ledger.report("outcome", story.settled, words)
+                self.report_untold("outcome", end, story.settled, words)
 
 
 def _outcome(outcome: int, reason: int) -> str:

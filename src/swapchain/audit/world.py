@@ -1,5 +1,6 @@
 """What the auditor knows apart from traces and disks: the network, the faults and how the run ended."""
 
+import fcntl
 from functools import cached_property
 from typing import Final
 
@@ -7,11 +8,22 @@ import numpy as np
 import rustworkx
 
 from swapchain.audit.rows import NEVER, Rows, find
+from swapchain.audit.traces import Survey
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import FaultEvent, RunFolder
 from swapchain.scenario.model import micros
 
 _DEADLY: Final = ("kill", "wipe", "rollback")
+
+
+def in_use(folder: RunFolder) -> bool:
+    """Whether an engine is still running in the folder. It holds a lock on scenario.json for that long."""
+    with (folder.path / "scenario.json").open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
 
 
 class World:
@@ -21,11 +33,13 @@ class World:
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()
+        self.disk_faults = [e for e in self.faults if e.do in ("wipe", "rollback") and not e.undone]
         self.names = [node.name for node in scenario.nodes]
         self.endpoint = np.array([node.endpoint for node in scenario.nodes])
         self.clock_error = micros(scenario.hardware.clock_error_ms)
         self.fade = micros(scenario.hardware.fade_ms + scenario.hardware.fade_spread_ms)
         self.coherence = scenario.hardware.coherence_ms * 1000
+        self.live = self.facts is None and in_use(folder)
         self.drained = self.facts is not None and not self.facts.interrupted
 
         # Link i has two sides: 2i at its node `a`, and 2i + 1 at its node `b`.
@@ -47,18 +61,21 @@ class World:
         places = find(self._side_keys, nodes.astype(np.int64) * ID_NODES + peers)
         return np.where(places >= 0, self._sides[places], -1)
 
-    @cached_property
-    def window(self) -> tuple[int, int]:
-        """From the end of the warm-up until the built-in clients stop asking, or else the run stops."""
-        scenario = self.scenario
-        stop = micros(scenario.duration_ms)
-        if self.facts and not (scenario.demand or scenario.arrivals):
-            stop = self.facts.end
-        elif self.facts and (self.facts.interrupted or self.header.engine == "run"):
-            stop = min(stop, self.facts.end)
-        if self.facts and self.facts.load_stopped is not None:
-            stop = min(stop, self.facts.load_stopped)
-        return micros(scenario.warmup_ms), stop
+    def window(self, surveys: list[Survey]) -> tuple[int, int]:
+        """From the end of the warm-up until the built-in clients stop asking, or else the run stops.
+
+        It is empty if the run stopped during its warm-up.
+        """
+        scenario, facts = self.scenario, self.facts
+        start, stop = micros(scenario.warmup_ms), micros(scenario.duration_ms)
+        end = facts.end if facts else max(survey.last_time for survey in surveys)
+        if not (scenario.demand or scenario.arrivals):
+            stop = end
+        elif not self.drained or self.header.engine == "run":
+            stop = min(stop, end)
+        if facts and facts.load_stopped is not None:
+            stop = min(stop, facts.load_stopped)
+        return start, max(start, stop)
 
     @cached_property
     def senders(self) -> list[list[tuple[int, int]]]:
@@ -74,24 +91,25 @@ class World:
         return [(n, e.time) for e in self.faults if e.do in _DEADLY and not e.undone for n in e.nodes]
 
     def disk_losses(self, node: int) -> list[int]:
-        return [
-            e.time for e in self.faults if e.do in ("wipe", "rollback") and not e.undone and node in e.nodes
-        ]
+        return [e.time for e in self.disk_faults if node in e.nodes]
 
     @cached_property
-    def _lasting(self) -> list[FaultEvent]:
+    def lasting(self) -> list[FaultEvent]:
+        """The faults that were never undone."""
         undone = {(e.fault, node) for e in self.faults if e.undone for node in e.nodes or (NEVER,)}
         return [
             e
             for e in self.faults
-            if not e.undone
-            and e.do != "slow"
-            and any((e.fault, n) not in undone for n in e.nodes or (NEVER,))
+            if not e.undone and any((e.fault, n) not in undone for n in e.nodes or (NEVER,))
         ]
+
+    @cached_property
+    def _blocking(self) -> list[FaultEvent]:
+        return [event for event in self.lasting if event.do != "slow"]
 
     def separated(self, a: int, b: int, vanished: frozenset[int]) -> bool:
         """Did the run end with no working route between these endpoints? `vanished` nodes count as dead."""
-        if not self._lasting and not vanished:
+        if not self._blocking and not vanished:
             return False
         if vanished not in self._parts:
             self._parts[vanished] = self._working_parts(vanished)
@@ -100,9 +118,9 @@ class World:
 
     def _working_parts(self, vanished: frozenset[int]) -> list[set[int]]:
         """For each node, the connected groups of relays, or the direct links, that it can still talk to."""
-        dead = vanished.union(*(e.nodes for e in self._lasting if e.do in (*_DEADLY, "pause")))
-        cut = {frozenset(link) for e in self._lasting for link in e.links}
-        sides = [set(e.nodes) for e in self._lasting if e.do == "partition" and e.nodes]
+        dead = vanished.union(*(e.nodes for e in self._blocking if e.do in (*_DEADLY, "pause")))
+        cut = {frozenset(link) for e in self._blocking for link in e.links}
+        sides = [set(e.nodes) for e in self._blocking if e.do == "partition" and e.nodes]
         working = [
             (link.a, link.b)
             for link in self.scenario.links
