@@ -13,8 +13,8 @@ import polars as pl
 import pytest
 
 import swapchain
-from swapchain.sweep import collect
-from swapchain.sweep.grid import parse_axes
+from swapchain.sweep import collect, grid
+from swapchain.sweep.axes import parse_axes
 
 SHORT = ["duration_ms=300", "warmup_ms=100"]
 SWEEP = ["sweep", "--set", SHORT[0], "--set", SHORT[1], "--jobs", "2", "--out", "out"]
@@ -157,13 +157,19 @@ def test_a_broken_promise_sets_the_status_and_says_how_to_see_it(command):
 
 
 def test_intervals_are_students_and_are_what_is_plotted():
-    rates = [1.0, 2.0, 3.0, 7.0, None, None]
+    rates = [11.0, 12.0, 13.0, 7.0, None, None]
     table = pl.DataFrame({"k": [1, 1, 1, 2, 2, 2], "seed": [1, 2, 3] * 2, "rate": rates})
     reach = 4.3027 / 3**0.5  # from a table of Student's t, for 2 degrees of freedom
     three, one = swapchain.intervals(table, "rate").rows()
-    assert three == pytest.approx((1, 3, 2, 2 - reach, 2 + reach), abs=1e-3) and one == (2, 1, 7, None, None)
+    assert three == pytest.approx((1, 3, 12, 12 - reach, 12 + reach), abs=1e-3) and one == (
+        2,
+        1,
+        7,
+        None,
+        None,
+    )
     (bars,) = swapchain.plot_sweep(table, ["rate"]).axes[0].collections
-    assert bars.get_segments()[0][:, 1] == pytest.approx([2 - reach, 2 + reach], abs=1e-3)
+    assert bars.get_segments()[0][:, 1] == pytest.approx([12 - reach, 12 + reach], abs=1e-3)
     with pytest.raises(swapchain.BadInput, match="did you mean 'rate'"):
         swapchain.intervals(table, "rates")
 
@@ -181,3 +187,66 @@ def test_a_filtered_table_keeps_each_point_over_its_own_label():
     axes = swapchain.plot_sweep(pl.DataFrame(rows, ["line", "x", "seed", "v"], orient="row"), ["v"]).axes[0]
     assert [label.get_text() for label in axes.get_xticklabels()] == ["a", "b"]
     assert [round(x) for x in axes.containers[1][0].get_xdata()] == [1]
+
+
+def test_an_interval_stays_within_its_figures_range():
+    columns = {"wait_ms.p99": [1.0, 90.0], "fidelity": [0.7, 0.99], "change": [-1.0, 9.0]}
+    table = pl.DataFrame({"seed": [1, 2], **columns})
+    wait, fidelity, change = (swapchain.intervals(table, name).row(0, named=True) for name in columns)
+    assert (wait["low"], fidelity["high"]) == (0, 1) and wait["high"] > 500 and change["low"] < -50
+    (bars,) = swapchain.plot_sweep(table, ["wait_ms.p99"]).axes[0].collections
+    assert bars.get_segments()[0][:, 1] == pytest.approx([0, wait["high"]])
+
+
+def test_the_table_and_the_plot_show_the_share_served(command, tmp_path):
+    Path("nodes.csv").write_text("name,role\na,endpoint\nb,endpoint\nfar,endpoint\nr,relay\n")
+    Path("links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms\na,r,1,1\nb,r,1,1\nfar,r,9,9\n")
+    Path("demand.csv").write_text("src,dst,clients\na,b,1\na,far,2\n")
+    Path("trace.csv").write_text("at_ms,src,dst\n150,b,far\n")
+    Path("scenario.toml").write_text(
+        '[network]\nnodes="nodes.csv"\nlinks="links.csv"\n[load]\ndemand="demand.csv"\ntrace="trace.csv"\n'
+    )
+    status, said = command(*SWEEP, tmp_path, "--vary", "hardware.fade_ms=10,80", "--plot", "fidelity")
+    table = pl.read_csv("out/results.csv")
+    assert status == 0 and table["served_share"].to_list() == [0.25] * 5 + [1] * 5
+    assert "served_share" in said and "Hollow points" in Path("out/plot.svg").read_text()
+    share, *_, fidelity = swapchain.plot_sweep(table).axes
+    assert share.containers[0][0].get_ydata().tolist() == [0.25, 1]
+    assert [list(line.get_xdata()) for line in fidelity.lines if line.get_mfc() == "white"] == [[10]]
+
+
+def test_a_million_settings_are_not_loaded_before_the_first_run(monkeypatch):
+    loads = []
+    monkeypatch.setattr(grid, "load", lambda *a, load=grid.load: loads.append(a) or load(*a))
+
+    class Stopping:
+        def submit(self, *call):
+            raise KeyboardInterrupt
+
+    vary = {"hardware.fade_ms": range(20, 1020), "hardware.coherence_ms": range(100, 1100)}
+    with pytest.raises(KeyboardInterrupt):
+        swapchain.run_sweep("demo", vary, seeds=1, executor=Stopping())
+    assert len(loads) < 250
+
+
+def test_a_large_grid_gives_every_row_and_names_a_bad_value_whenever_it_meets_it(monkeypatch, tmp_path):
+    monkeypatch.setattr(grid, "CHECKED_FIRST", 1)
+    monkeypatch.setattr(collect, "_HANDED_OUT", 1)
+    with pytest.raises(swapchain.BadInput, match="fade_ms=-1"):
+        runs_done("demo", {"hardware.fade_ms": [40, 45, -1]}, seeds=1, out=tmp_path / "never")
+    assert not (tmp_path / "never").exists()
+    with pytest.raises(swapchain.BadInput, match="fade_ms=-1"):
+        runs_done("demo", {"hardware.fade_ms": [40, -1, 50]}, seeds=1, out=tmp_path / "out")
+    assert runs_done("demo", {"hardware.fade_ms": [40, 45, 50]}, seeds=1, out=tmp_path / "out") == 2
+    table = swapchain.run_sweep(
+        "demo", {"hardware.fade_ms": [40, 45, 50]}, SHORT, seeds=1, out=tmp_path / "out"
+    )
+    assert table["hardware.fade_ms"].to_list() == [40, 45, 50] and table["held"].all()
+
+
+def test_a_run_of_format_1_stands_only_for_a_scenario_that_uses_no_later_key():
+    digests = [
+        next(iter(grid.make_grid("demo", {}, 1, changes))).format1_digest
+        for changes in ([], ["load.min_fidelity=0.5"], ["load.min_fidelity=0.9"])
+    ]
+    assert digests[0] == digests[1] != digests[2]

@@ -2,8 +2,10 @@
 
 import shlex
 import sys
+from collections.abc import Iterator
 from enum import StrEnum
 from pathlib import Path
+from time import monotonic
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -14,10 +16,11 @@ from swapchain.cli.report import FigureFormat, echo_table, spare_overheads
 if TYPE_CHECKING:
     import polars as pl
 
-    from swapchain.sweep.grid import Point
+    from swapchain.sweep.grid import Grid
     from swapchain.sweep.logbook import Logbook
 
 _SETTINGS_SHOWN = 40
+_MOST_COUNTED = 100_000  # runs, of which those still to do are counted before the first starts
 
 
 class TableFormat(StrEnum):
@@ -53,25 +56,27 @@ def sweep(
     plot: Annotated[
         list[str] | None,
         typer.Option(
-            metavar="COLUMN", help="What to plot. May be repeated. Default: rate, p99 wait and fidelity."
+            metavar="COLUMN",
+            help="What to plot. May be repeated. Default: share served, rate, p99 wait and fidelity.",
         ),
     ] = None,
     figures: Annotated[FigureFormat, typer.Option(help="The format of the plot.")] = FigureFormat.svg,
 ) -> None:
     """Simulate and audit every combination of some keys' values, with several seeds each."""
     spare_overheads()
-    from swapchain.sweep.grid import make_grid, parse_axes
-    from swapchain.sweep.logbook import Logbook
+    from swapchain.sweep.axes import parse_axes
+    from swapchain.sweep.grid import make_grid
+    from swapchain.sweep.logbook import EARLIER, Logbook
 
-    points = make_grid(scenario, parse_axes(vary or ()), seeds, overrides or ())
+    grid = make_grid(scenario, parse_axes(vary or ()), seeds, overrides or ())
     out = out_folder(out, "sweep")
     logbook = Logbook(out)
-    _collect(points, logbook, jobs, out)
+    _collect(grid, logbook, jobs, out)
 
     from swapchain.sweep.plot import USUAL, TooManyPanels, plot_sweep
-    from swapchain.sweep.table import tabulate, write_table
+    from swapchain.sweep.table import SERVED, tabulate, write_table
 
-    results = tabulate(points, logbook)
+    results = tabulate(grid, logbook)
     write_table(results, out / f"results.{table}")
     typer.echo(f"Wrote {out / f'results.{table}'}")
     try:
@@ -79,12 +84,18 @@ def sweep(
         typer.echo(f"Wrote {out / f'plot.{figures}'}")
     except TooManyPanels as error:
         typer.echo(f"No plot: {error}, and call swapchain.plot_sweep.")
-    _show(results, plot or list(USUAL))
-    broken = [point for point in points if not logbook.done[point.key]["held"]]
+    _show(results, list(dict.fromkeys([SERVED, *(plot or USUAL)])))
+    if EARLIER in results.columns:
+        typer.echo(
+            f"{results[EARLIER].sum():,} runs were made by an earlier swapchain, whose figures may differ; the column "
+            f"{EARLIER} marks them. To do them again, give a new --out."
+        )
+    broken = [(words, seed) for words, seed, key in grid.visited() if not logbook.done[key]["held"]]
     if not broken:
-        typer.echo(f"All five promises held in each of the {len(points):,} runs.")
+        typer.echo(f"All five promises held in each of the {len(grid):,} runs.")
         return
-    changes = [*(overrides or ()), *map("=".join, broken[0].setting.items()), f"seed={broken[0].seed}"]
+    words, seed = broken[0]
+    changes = [*(overrides or ()), *map("=".join, zip(grid.axes, words, strict=True)), f"seed={seed}"]
     again = [
         "swapchain",
         "sim",
@@ -95,24 +106,32 @@ def sweep(
     raise typer.Exit(1)
 
 
-def _collect(points: list["Point"], logbook: "Logbook", jobs: int | None, out: Path) -> None:
-    from swapchain.sweep.collect import collect, missing
+def _collect(grid: "Grid", logbook: "Logbook", jobs: int | None, out: Path) -> None:
+    from swapchain.sweep.collect import collect
 
-    todo = len(missing(points, logbook))
-    typer.echo(f"{len(points):,} runs, of which {todo:,} to do, in {out}")
+    todo = ""
+    if grid.checked and len(grid) <= _MOST_COUNTED:
+        todo = f", of which {len({point.key for point in grid if not logbook.holds(point)}):,} to do,"
+    typer.echo(f"{len(grid):,} runs{todo} in {out}")
     try:
-        with typer.progressbar(
-            collect(points, logbook, jobs=jobs, meanwhile=_warm_up),
-            todo,
-            file=sys.stderr,
-            show_pos=True,
-            hidden=not sys.stderr.isatty(),
-        ) as bar:
-            for _ in bar:
-                pass
+        _show_progress(collect(grid, logbook, jobs=jobs, meanwhile=_warm_up), len(grid))
     except KeyboardInterrupt:
         typer.echo(f"Stopped. To go on, give the same command with --out {shlex.quote(str(out))}", err=True)
         raise typer.Exit(130) from None
+
+
+def _show_progress(runs: Iterator[object], total: int) -> None:
+    """A bar on a terminal. A log gets a line after 5 s, and then less and less often, down to one a minute."""
+    if sys.stderr.isatty():
+        with typer.progressbar(runs, total, file=sys.stderr, show_pos=True) as bar:
+            for _ in bar:
+                pass
+        return
+    started, due_s = monotonic(), 5.0
+    for done, _ in enumerate(runs, 1):
+        if (elapsed_s := monotonic() - started) >= due_s:
+            typer.echo(f"{done:,} of {total:,} runs done after {elapsed_s:,.0f} s", err=True)
+            due_s = elapsed_s + min(elapsed_s, 60)
 
 
 def _warm_up() -> None:
@@ -130,14 +149,18 @@ def _show(results: "pl.DataFrame", figures: list[str]) -> None:
         return
     columns = [[key, *map(str, means[0][key])] for key in keys]
     for figure, each in zip(figures, means, strict=True):
-        columns.append([figure, *(_interval(*row) for row in each.select("mean", "high").rows())])
+        columns.append([figure, *(_interval(*row) for row in each.select("mean", "low", "high").rows())])
     typer.echo("\nMeans over seeds, with 95% confidence intervals:")
     echo_table(list(zip(*columns, strict=True)))
     typer.echo()
 
 
-def _interval(mean: float | None, high: float | None) -> str:
+def _interval(mean: float | None, low: float | None, high: float | None) -> str:
     if mean is None:
         return "-"
-    digits = 4 if 0 < mean < 10 else 1
-    return f"{mean:,.{digits}f}" + ("" if high is None else f" ± {high - mean:,.{digits}f}")
+    form = ",.4f" if 0 < mean < 10 else ",.1f"
+    if low is None or high is None:
+        return f"{mean:{form}}"
+    if f"{mean - low:{form}}" == f"{high - mean:{form}}":
+        return f"{mean:{form}} ± {high - mean:{form}}"
+    return f"{mean:{form}} ({low:{form}} to {high:{form}})"

@@ -3,7 +3,7 @@
 import gc
 import os
 import signal
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from multiprocessing import get_context
@@ -11,13 +11,16 @@ from pathlib import Path
 from queue import Empty, SimpleQueue
 from tempfile import TemporaryDirectory
 from threading import Thread
-from typing import Any, Protocol
+from typing import Any, Final, Protocol
 
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
-from swapchain.sweep.grid import Point
+from swapchain.sweep.grid import Grid, Point
 from swapchain.sweep.logbook import Logbook
 from swapchain.sweep.trial import run_point
+
+_QUEUED_PER_WORKER: Final = 16  # enough to last while `meanwhile` keeps the parent busy
+_HANDED_OUT: Final = 4096  # to an executor whose size is not known
 
 
 class Executor(Protocol):
@@ -26,56 +29,102 @@ class Executor(Protocol):
     def submit(self, function: Callable[..., Any], /, *arguments: Any) -> Any: ...
 
 
-def missing(points: Sequence[Point], logbook: Logbook) -> list[Point]:
-    return list({point.key: point for point in points if point.key not in logbook.done}.values())
-
-
 def collect(
-    points: Sequence[Point],
+    grid: Grid,
     logbook: Logbook,
     executor: Executor | None = None,
     jobs: int | None = None,
     meanwhile: Callable[[], None] = lambda: None,
 ) -> Iterator[Point]:
-    """Yields each missing point once it is logged. If some fail, the others still run before it raises.
+    """Yields each point once it is dealt with. If some fail, the others still run before it raises.
 
-    `meanwhile` is called once all are submitted.
+    Only so many are handed out at a time, so a huge sweep starts as soon as a small one. `meanwhile` is
+    called once, before the first wait.
     """
-    todo, failures = missing(points, logbook), []
-    if not todo:
-        return
+    workers = min(jobs or usable_cores(), len(grid))
+    limit = _HANDED_OUT if executor else _QUEUED_PER_WORKER * workers
     with ExitStack() as stack:
-        scratch = None
-        if executor is None:
-            scratch = Path(
-                stack.enter_context(TemporaryDirectory(prefix="swapchain-", ignore_cleanup_errors=True))
-            )
-            executor = stack.enter_context(_own_pool(min(jobs or usable_cores(), len(todo))))
-        finished: SimpleQueue[tuple[Point, Any]] = SimpleQueue()
-        for point in todo:
-            future = executor.submit(run_point, point, scratch)
-            future.add_done_callback(lambda future, point=point: finished.put((point, future)))
-            if scratch is None:
-                stack.callback(future.cancel)
-        meanwhile()
-        for _ in todo:
-            point, future = _next(finished)
-            try:
-                figures = future.result()
-            except BrokenExecutor as error:
-                raise RunFailed("a worker of the sweep died; if memory ran out, use fewer --jobs") from error
-            except Exception as error:
-                failures.append((point, error))
-            else:
-                logbook.add(point.key, figures)
+        runs = _Runs(stack, logbook, executor, workers, meanwhile)
+        for point in grid:
+            if logbook.holds(point) or point.key in runs.pending:
                 yield point
-    if failures:
-        point, cause = failures[0]
-        which = " ".join(f"{key}={word}" for key, word in {**point.setting, "seed": point.seed}.items())
-        raise RunFailed(f"{len(failures):,} of {len(todo):,} runs failed; with {which}: {cause!r}") from cause
+                continue
+            runs.start(point)
+            while runs.any_finished() or len(runs.pending) >= limit:
+                yield runs.wait()
+        while runs.pending:
+            yield runs.wait()
+    if runs.failures:
+        setting, cause = runs.failures[0]
+        which = " ".join(f"{key}={word}" for key, word in setting.items())
+        raise RunFailed(
+            f"{len(runs.failures):,} of {runs.started:,} runs failed; with {which}: {cause!r}"
+        ) from cause
 
 
-def _next(finished: SimpleQueue[tuple[Point, Any]]) -> tuple[Point, Any]:
+class _Runs:
+    """The runs that are with the executor. Without one, the first run starts a pool of our own."""
+
+    def __init__(
+        self,
+        stack: ExitStack,
+        logbook: Logbook,
+        executor: Executor | None,
+        workers: int,
+        meanwhile: Callable[[], None],
+    ) -> None:
+        self._stack, self._logbook, self._executor, self._workers = stack, logbook, executor, workers
+        self._meanwhile: Callable[[], None] | None = meanwhile
+        self._scratch: Path | None = None
+        self._finished: SimpleQueue[Point] = SimpleQueue()
+        self.pending: dict[str, Any] = {}  # futures, by key
+        self.failures: list[tuple[dict[str, object], Exception]] = []
+        self.started = 0
+        stack.callback(self._cancel)
+
+    def start(self, point: Point) -> None:
+        if self._executor is None:
+            scratch = TemporaryDirectory(prefix="swapchain-", ignore_cleanup_errors=True)
+            self._scratch = Path(self._stack.enter_context(scratch))
+            self._executor = self._stack.enter_context(_own_pool(self._workers))
+        with _naming_a_death():
+            future = self.pending[point.key] = self._executor.submit(run_point, point, self._scratch)
+        future.add_done_callback(lambda _: self._finished.put(point))
+        self.started += 1
+
+    def any_finished(self) -> bool:
+        return not self._finished.empty()
+
+    def wait(self) -> Point:
+        if self._meanwhile and not self.any_finished():
+            self._meanwhile()
+            self._meanwhile = None
+        point = _next(self._finished)
+        with _naming_a_death():
+            try:
+                figures = self.pending.pop(point.key).result()
+            except BrokenExecutor:
+                raise
+            except Exception as error:
+                self.failures.append(({**point.setting, "seed": point.seed}, error))
+            else:
+                self._logbook.add(point.key, figures)
+        return point
+
+    def _cancel(self) -> None:
+        for future in self.pending.values():
+            future.cancel()
+
+
+@contextmanager
+def _naming_a_death() -> Iterator[None]:
+    try:
+        yield
+    except BrokenExecutor as error:
+        raise RunFailed("a worker of the sweep died; if memory ran out, use fewer --jobs") from error
+
+
+def _next(finished: SimpleQueue[Point]) -> Point:
     """Importing Polars installs a signal handler under which Ctrl-C cannot end a wait that has no timeout."""
     while True:
         with suppress(Empty):

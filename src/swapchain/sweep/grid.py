@@ -1,16 +1,13 @@
-"""From keys, values and seeds to the runs of a sweep, all checked before any starts."""
+"""From keys, values and seeds to the runs of a sweep."""
 
 import hashlib
-import re
 import sys
-import tomllib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from decimal import Decimal
 from itertools import product
 from math import prod
 from pathlib import Path
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -19,12 +16,15 @@ from swapchain import __version__
 from swapchain.errors import BadInput
 from swapchain.planning.custom import CustomOrder
 from swapchain.scenario.model import Scenario
-from swapchain.scenario.rules import Number, shown
+from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
+from swapchain.sweep.axes import MAX_RUNS
+from swapchain.sweep.format1 import format1_digest
 from swapchain.sweep.settings import Where, as_word, load
 
-MAX_RUNS: Final = 1_000_000
-_NUMBER: Final = r"\s*(\d{1,18}(?:\.\d{1,18})?)\s*"
+CHECKED_FIRST: Final = 200  # settings; loading one takes from 1 ms to seconds
+
+Words = tuple[str, ...]  # a value for each varied key
 
 
 @dataclass(frozen=True)
@@ -35,56 +35,76 @@ class Point:
     seed: int
     scenario: bytes  # shared by all the seeds of a setting
     digest: str  # of all that decides the result, the seed aside
+    format1_digest: str
 
     @property
     def key(self) -> str:
-        return f"{self.digest}-{self.seed}"
+        return run_key(self.digest, self.seed)
+
+    @property
+    def format1_key(self) -> str:
+        return run_key(self.format1_digest, self.seed)
 
     def resolve(self) -> Scenario:
         return replace(msgspec.msgpack.decode(self.scenario, type=Scenario), seed=self.seed)
 
 
-def parse_axes(texts: Iterable[str]) -> dict[str, list[str]]:
-    """Reads each `--vary KEY=A,B,C`, where a value may also be START:STOP:STEP."""
-    axes: dict[str, list[str]] = {}
-    for text in texts:
-        key, equals, words = (part.strip() for part in text.partition("="))
-        if not (key and equals and words):
-            raise BadInput(f"--vary {shown(text)}: must be key=values, such as hardware.fade_ms=30,40,50")
-        if key in axes:
-            raise BadInput(f"--vary: {key} is given twice; put all its values in one list")
-        axes[key] = [value for word in _split(words) for value in _expand(key, word)]
-    return axes
+class _Setting(NamedTuple):
+    scenario: bytes
+    digest: str
+    format1_digest: str
+    seeds: Sequence[int]
 
 
-def _split(text: str) -> list[str]:
-    """At each comma that is not inside a TOML list, table or string."""
-    words: list[str] = []
-    for part in text.split(","):
-        if words and _unfinished(words[-1]):
-            words[-1] += f",{part}"
-        else:
-            words.append(part.lstrip())
-    return [word.strip() for word in words]
+class Grid:
+    """A sweep's runs. A small grid is loaded and checked at once; a large one as its runs come up."""
+
+    def __init__(
+        self, source: Where, overrides: Sequence[str], axes: dict[str, list[str]], seeds: Sequence[int]
+    ) -> None:
+        self._source, self._overrides, self._seeds, self.axes = source, overrides, seeds, axes
+        self._settings = prod(map(len, axes.values()))
+        self.checked = self._settings <= CHECKED_FIRST
+        first = product(*axes.values()) if self.checked else self._sample()
+        self._loaded = {words: self._load(words) for words in first}
+        self._keys: dict[Words, tuple[str, Sequence[int]]] = {}
+
+    def __len__(self) -> int:
+        return self._settings * len(self._seeds)
+
+    def __iter__(self) -> Iterator[Point]:
+        for words in product(*self.axes.values()):
+            loaded = self._loaded.get(words) or self._load(words)
+            self._keys[words] = loaded.digest, loaded.seeds
+            setting = dict(zip(self.axes, words, strict=True))
+            for seed in loaded.seeds:
+                yield Point(setting, seed, loaded.scenario, loaded.digest, loaded.format1_digest)
+
+    def visited(self) -> Iterator[tuple[Words, int, str]]:
+        """The values, seed and key of each run that iterating has reached. This loads nothing."""
+        for words, (digest, seeds) in self._keys.items():
+            yield from ((words, seed, run_key(digest, seed)) for seed in seeds)
+
+    def _sample(self) -> Iterator[Words]:
+        """Along each key, its first and last values and some between, with the other keys at their first."""
+        firsts = [values[0] for values in self.axes.values()]
+        for at, values in enumerate(self.axes.values()):
+            step = 1 + len(values) * len(firsts) // CHECKED_FIRST
+            yield from ((*firsts[:at], word, *firsts[at + 1 :]) for word in [*values[::step], values[-1]])
+        yield tuple(values[-1] for values in self.axes.values())
+
+    def _load(self, words: Words) -> _Setting:
+        scenario = _load(self._source, self._overrides, dict(zip(self.axes, words, strict=True)))
+        seedless, code, seeds = replace(scenario, seed=0), _own_code(scenario), self._seeds
+        encoded = msgspec.msgpack.encode(seedless)
+        digest = hashlib.sha256(__version__.encode() + code + encoded).hexdigest()[:24]
+        if isinstance(seeds, range):
+            seeds = range(scenario.seed, scenario.seed + len(seeds))
+        return _Setting(encoded, digest, format1_digest(seedless, code), seeds)
 
 
-def _unfinished(word: str) -> bool:
-    try:
-        tomllib.loads(f"value = {word}")
-    except tomllib.TOMLDecodeError:
-        return word.startswith(("[", "{", '"', "'"))
-    return False
-
-
-def _expand(key: str, word: str) -> list[str]:
-    if not word:
-        raise BadInput(f'--vary: {key}: has an empty value; write "" if that is meant')
-    if not (steps := re.fullmatch(":".join([_NUMBER] * 3), word)):
-        return [word]
-    start, stop, step = map(Decimal, steps.groups())
-    if not (step and 0 <= (stop - start) / step < MAX_RUNS):
-        raise BadInput(f"--vary: {key}: {word} must rise from START to STOP, in at most {MAX_RUNS:,} steps")
-    return [f"{start + n * step:f}" for n in range(int((stop - start) / step) + 1)]
+def run_key(digest: str, seed: int) -> str:
+    return f"{digest}-{seed}"
 
 
 def make_grid(
@@ -92,7 +112,7 @@ def make_grid(
     axes: Mapping[str, Iterable[Any]],
     seeds: int | Iterable[int] | None,
     overrides: Sequence[str],
-) -> list[Point]:
+) -> Grid:
     """`seeds` is a list, or how many to take from the scenario's own seed up. By default, five."""
     values = {key: list(each) if _is_list(each) else [each] for key, each in axes.items()}
     if "seed" in values and seeds is not None:
@@ -102,15 +122,7 @@ def make_grid(
     runs = len(chosen) * prod(map(len, words.values()))
     if not 0 < runs <= MAX_RUNS:
         raise BadInput(f"the sweep has {runs:,} runs, and must have from 1 to {MAX_RUNS:,}")
-    points = []
-    for combination in product(*words.values()):
-        setting = dict(zip(words, combination, strict=True))
-        scenario = _load(source, overrides, setting)
-        encoded = msgspec.msgpack.encode(replace(scenario, seed=0))
-        digest = hashlib.sha256(__version__.encode() + _own_code(scenario) + encoded).hexdigest()[:24]
-        first = scenario.seed if isinstance(chosen, range) else 0
-        points += [Point(setting, first + seed, encoded, digest) for seed in chosen]
-    return points
+    return Grid(source, overrides, words, chosen)
 
 
 def _is_list(values: object) -> bool:

@@ -9,14 +9,17 @@ import numpy as np
 import polars as pl
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.ticker import PercentFormatter
 
 from swapchain.errors import BadInput
 from swapchain.report.figures import inline, save, short, styled
-from swapchain.sweep.table import intervals, varied
+from swapchain.sweep.table import SERVED, intervals, varied
 
-USUAL: Final = ("delivered_per_sim_s", "wait_ms.p99", "fidelity")
+USUAL: Final = (SERVED, "delivered_per_sim_s", "wait_ms.p99", "fidelity")
 MOST_ROWS: Final = 24
+WELL_SERVED: Final = 0.95
 _TITLES: Final = {
+    SERVED: "Share of clients served",
     "delivered_per_sim_s": "Requests delivered per simulated second",
     "wait_ms.p50": "Median wait in ms",
     "wait_ms.p99": "p99 wait in ms",
@@ -33,7 +36,8 @@ def plot_sweep(table: pl.DataFrame, figures: Sequence[str] = USUAL, out: str | P
     """A panel for each figure, with means over seeds and 95% confidence intervals.
 
     Along x goes the numeric key with the most values. The first other key gives the lines, and any further
-    keys give rows of panels. `out` is an .svg, .pdf or .png file.
+    keys give rows of panels. A point is hollow where under 95% of the clients were served, since its figure
+    then describes only the rest. `out` is an .svg, .pdf or .png file.
     """
     keys = [key for key in varied(table) if table[key].n_unique() > 1] or varied(table)[-1:]
     x = max(reversed(keys), key=lambda k: (table[k].dtype.is_numeric(), table[k].n_unique()), default=None)
@@ -42,14 +46,24 @@ def plot_sweep(table: pl.DataFrame, figures: Sequence[str] = USUAL, out: str | P
     rows = table.select(facets).unique(maintain_order=True).to_dicts() if facets else [{}]
     if len(rows) > MOST_ROWS:
         raise TooManyPanels(f"the plot would have {len(rows):,} rows of panels; filter the table first")
+    served = intervals(table, SERVED)["mean"] if SERVED in table.columns else pl.lit(1.0)
     with styled():
         figure, panels = _panels(len(rows), len(figures))
         for column, name in enumerate(figures):
-            means = intervals(table, name)
+            means = intervals(table, name).with_columns(partial=(served < WELL_SERVED).fill_null(False))
             for axes, facet in zip(panels[:, column], rows, strict=True):
                 _draw(axes, means.filter(**facet) if facet else means, x, lines)
                 where = ", ".join(f"{key} = {short(str(value))}" for key, value in facet.items())
                 axes.set_title("\n".join(filter(None, [_TITLES.get(name, name), where])), size=9.5, y=1)
+            if name == SERVED:
+                panels[0, column].set_ylim(-0.03, 1.05)
+                panels[0, column].yaxis.set_major_formatter(PercentFormatter(1))
+        if figures and means["partial"].any():
+            note = f"Hollow points: under {WELL_SERVED:.0%} of the clients were served."
+            note += "\nWait and fidelity then leave out those that were refused."
+            figure.text(
+                0.15 / figure.get_figwidth(), 0.08 / figure.get_figheight(), note, size=8, va="bottom"
+            )
         if lines:
             handles, labels = panels[0, 0].get_legend_handles_labels()
             place: dict[str, Any] = {"loc": "upper center", "ncols": 2 * len(figures), "title": lines[0]}
@@ -70,12 +84,12 @@ def warm_up() -> None:
 
 def _panels(rows: int, columns: int) -> tuple[Figure, Any]:
     """Margins are fixed, because an automatic layout would take as long again as the drawing."""
-    width, height = _PANEL[0] * columns, _PANEL[1] * rows + 0.7
+    width, height = _PANEL[0] * columns, _PANEL[1] * rows + 1
     figure = Figure((width, height))
     grid = {
         "left": 0.65 / width,
         "right": 1 - 0.15 / width,
-        "bottom": 0.55 / height,
+        "bottom": 0.85 / height,
         "top": 1 - 0.95 / height,
     }
     grid |= {"wspace": 0.22, "hspace": 0.45}
@@ -93,7 +107,7 @@ def _draw(axes: Axes, means: pl.DataFrame, x: str | None, lines: list[str]) -> N
         else:
             beside = 0.5 * ((number + 0.5) / len(groups) - 0.5)
             places = beside + np.array([levels.index(level) for level in group[x]] if x else [0])
-        mean, high = group["mean"].to_numpy(), group["high"].to_numpy()
+        mean, low, high, partial = (group[column].to_numpy() for column in ("mean", "low", "high", "partial"))
         # Matplotlib hides a label that starts with an underscore, so each gets a first letter to lose.
         style: dict[str, Any] = {
             "marker": marker,
@@ -102,7 +116,12 @@ def _draw(axes: Axes, means: pl.DataFrame, x: str | None, lines: list[str]) -> N
             "ls": "-" if numeric else "",
             "capsize": 2.5,
         }
-        axes.errorbar(places, mean, high - mean, label=f" {short(str(name))}", elinewidth=0.9, **style)
+        reach = np.abs([mean - low, high - mean])
+        line = axes.errorbar(places, mean, reach, label=f" {short(str(name))}", elinewidth=0.9, **style)[0]
+        if partial.any():
+            axes.plot(
+                places[partial], mean[partial], marker, color=line.get_color(), ms=5, mfc="white", zorder=3
+            )
     axes.set_xlabel(x or "")
     axes.locator_params(nbins=5)
     if not numeric:

@@ -1,7 +1,7 @@
 """A sweep's results as one table, and their means with confidence intervals."""
 
-from collections.abc import Sequence
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from typing import Any, Final
 
@@ -11,20 +11,31 @@ from scipy.special import stdtrit
 
 from swapchain.errors import BadInput
 from swapchain.scenario.rules import suggest
-from swapchain.sweep.grid import Point
-from swapchain.sweep.logbook import Logbook
+from swapchain.sweep.grid import Grid
+from swapchain.sweep.logbook import EARLIER, Logbook
 
-_FIRST: Final = ("held", "delivered_per_sim_s", "wait_ms.p50", "wait_ms.p99", "wait_ms.max", "fidelity")
+SERVED: Final = "served_share"
+_FIRST: Final = (
+    "held",
+    SERVED,
+    "delivered_per_sim_s",
+    "wait_ms.p50",
+    "wait_ms.p99",
+    "wait_ms.max",
+    "fidelity",
+)
 _COUNTS: Final = r"^(reasons\..*|by_hops\..*delivered)$"  # a summary leaves these out where they are zero
 
 
-def tabulate(points: Sequence[Point], logbook: Logbook) -> pl.DataFrame:
+def tabulate(grid: Grid, logbook: Logbook) -> pl.DataFrame:
     """A row for each run: the varied keys, `seed`, then the figures."""
-    figures = pl.DataFrame([logbook.done[point.key] for point in points], infer_schema_length=None)
+    words, seeds, keys = zip(*grid.visited(), strict=True)
+    figures = pl.DataFrame([{SERVED: None} | logbook.done[key] for key in keys], infer_schema_length=None)
+    figures = figures.with_columns(pl.col(f"^{EARLIER}$").fill_null(False))
     rest = sorted((name for name in figures.columns if name not in _FIRST), key=_column_order)
     figures = figures.select(*_FIRST, *rest).cast({pl.Null: pl.Float64})
-    settings = {key: _values([point.setting[key] for point in points]) for key in points[0].setting}
-    runs = pl.DataFrame({**settings, "seed": [point.seed for point in points]})
+    settings = {key: _values([row[at] for row in words]) for at, key in enumerate(grid.axes)}
+    runs = pl.DataFrame({**settings, "seed": seeds})
     return runs.hstack(figures.with_columns(pl.col(_COUNTS).fill_null(0)))
 
 
@@ -49,7 +60,8 @@ def varied(table: pl.DataFrame) -> list[str]:
 def intervals(table: pl.DataFrame, figure: str) -> pl.DataFrame:
     """For each setting: the `mean` of one figure over its `n` seeds, and Student's 95% `low` and `high`.
 
-    Runs that lack the figure do not count, and fewer than two give no interval.
+    Runs that lack the figure do not count, and fewer than two give no interval. An interval ends where the
+    figure's range does: at 0, and for a share or a fidelity at 1.
     """
     keys = varied(table)
     if figure not in (known := table.columns[len(keys) + 1 :]):
@@ -58,7 +70,10 @@ def intervals(table: pl.DataFrame, figure: str) -> pl.DataFrame:
     stats = {"n": values.count(), "mean": values.mean(), "error": values.std() / values.count().sqrt()}
     means = table.group_by(keys, maintain_order=True).agg(**stats) if keys else table.select(**stats)
     reach = pl.col("error") * pl.Series(stdtrit(np.maximum(means["n"].to_numpy(), 2) - 1, 0.975))
-    return means.with_columns(low=pl.col("mean") - reach, high=pl.col("mean") + reach).drop("error")
+    least = 0 if table.select((values >= 0).all()).item() else -inf  # a user's own column may be signed
+    most = 1 if figure.endswith(("share", "fidelity")) or figure == "held" else inf
+    low, high = (pl.col("mean") - reach).clip(least, inf), (pl.col("mean") + reach).clip(-inf, most)
+    return means.with_columns(low=low, high=high).drop("error")
 
 
 def write_table(table: pl.DataFrame, path: Path) -> None:

@@ -1,5 +1,6 @@
 """One run of a sweep: what a worker does, on whichever machine it is."""
 
+from math import inf
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, Final
@@ -8,7 +9,10 @@ import msgspec
 import numpy as np
 
 from swapchain.audit.check import audit_tables
+from swapchain.audit.rows import Rows
 from swapchain.engines.sim import simulate
+from swapchain.formats.entries import DELIVERED
+from swapchain.scenario.model import Scenario
 from swapchain.sweep.grid import Point
 
 Figures = dict[str, Any]
@@ -17,24 +21,42 @@ Figures = dict[str, Any]
 _LEFT_OUT: Final = (
     *("scenario", "engine", "processes", "speed", "cpu_s", "peak_memory_mb", "rates_trusted", "interrupted"),
     *("refusal_notes", "window_ms", "findings", "unchecked", "audited_live_until_ms"),
+    *("compiled", "node_crashes", "node_errors"),
 )
 
 
 def run_point(point: Point, scratch: Path | None = None) -> Figures:
     """Simulates and audits it. Returns its summary's figures, with dots in the keys of nested ones."""
+    scenario = point.resolve()
     with TemporaryDirectory(prefix="swapchain-sweep-", dir=scratch) as path:
-        tables = audit_tables(simulate(point.resolve(), Path(path)), workers=1)
+        tables = audit_tables(simulate(scenario, Path(path)), workers=1)
     summary, pairs = tables.summary, tables.pairs
     if summary.interrupted:
         raise KeyboardInterrupt
-    start, stop = (1000 * ms for ms in summary.window_ms)
+    start, stop = (1000 * ms for ms in summary.window_ms or (0, 0))
     fidelities = pairs["fidelity"][(start <= pairs["delivered"]) & (pairs["delivered"] < stop)]
     kept = {k: v for k, v in msgspec.to_builtins(summary).items() if k not in _LEFT_OUT and "wall" not in k}
     return {
         "held": summary.exit_status == 0,
+        "served_share": _served_share(scenario, tables.requests, start, stop),
         "fidelity": round(float(np.mean(fidelities)), 6) if len(fidelities) else None,
         **_flat(kept),
     }
+
+
+def _served_share(scenario: Scenario, requests: Rows, start: float, stop: float) -> float | None:
+    """Of those who asked in the window, the share that got anything. An open-loop request is a client of its own.
+
+    A share of requests would not do: a client that is refused for good asks once, and a served one all the time.
+    """
+    demand = scenario.demand
+    asking = [1000 * row.start_ms < stop and 1000 * (row.stop_ms or inf) > start for row in demand]
+    clients = np.flatnonzero(np.repeat(asking, [row.clients for row in demand])) if demand else np.empty(0)
+    delivered, ended, submitted = requests["outcome"] == DELIVERED, requests["ended"], requests["submitted"]
+    served = np.isin(clients, requests["client"][delivered & (start <= ended) & (ended < stop)])
+    singles = delivered[(requests["client"] < 0) & (start <= submitted) & (submitted < stop)]
+    everyone = np.concatenate([served, singles])
+    return round(float(everyone.mean()), 6) if len(everyone) else None
 
 
 def _flat(figures: Figures, prefix: str = "") -> Figures:
