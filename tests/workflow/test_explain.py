@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import swapchain
+from swapchain.audit.rows import RECORD
 from swapchain.audit.traces import chain_records, read_chunks
 from swapchain.formats import records
 from swapchain.report import story
@@ -95,3 +96,15 @@ def test_a_user_finds_a_void_pair_and_draws_it(command, copy, rough):
 def test_a_wrong_choice_is_named(command, copy, arguments, cause):
     status, said = command("explain", copy, *arguments)
     assert status == 2 and cause in said
+
+
+def test_a_pair_has_one_status_in_the_list_and_in_its_story(command, copy, rough):
+    """The ledgers say void, though the traces have lost every sign of an application's part in it."""
+    pair, folder = rough.pairs.filter(status="void")["pair"][0], swapchain.Run(copy).folder
+    for node in range(len(rough.scenario.nodes)):
+        rows = np.fromfile(folder.trace(node), RECORD)
+        seen = (rows["id"] == pair) & np.isin(rows["kind"], [records.OPEN, records.VOID])
+        rows[~seen].tofile(folder.trace(node))
+    assert Life.read(folder, pair).status == "never opened"
+    assert swapchain.Run(copy).pairs.filter(pair=pair)["status"][0] == "void"
+    assert f"Pair {pair}: void" in command("explain", copy, pair)[1]

@@ -1,6 +1,7 @@
 """The report, as Chromium shows it with the network off."""
 
 import shutil
+from pathlib import Path
 
 import networkx as nx
 import numpy as np
@@ -11,6 +12,7 @@ from playwright.sync_api import sync_playwright
 import swapchain
 from swapchain.audit.rows import RECORD
 from swapchain.formats import records
+from swapchain.formats.folder import FaultEvent
 from swapchain.networks import shapes
 from swapchain.report.layout import positions
 
@@ -143,3 +145,69 @@ def test_without_coordinates_neighbours_lie_near_and_no_two_nodes_coincide(graph
     assert not own
     assert np.mean([apart[link.a, link.b] for link in scenario.links]) < 0.7 * apart.mean()
     assert np.sort(apart, axis=1)[:, 1].min() > 0.005 * apart.max()
+
+
+@in_browser
+def test_a_one_way_fault_is_shown_in_its_direction(view):
+    faults = [
+        {"do": "cut", "links": [["r2", "r1"]], "one_way": True},
+        {"do": "cut", "links": [["r1", "r2"]], "one_way": True},
+        {"do": "cut", "links": [["r2", "r1"]]},
+        {"do": "partition", "nodes": ["r3"], "one_way": True},
+    ]
+    faults = [fault | {"at_ms": 100 * n + 0.5, "for_ms": 20} for n, fault in enumerate(faults, 1)]
+    run = swapchain.simulate(swapchain.from_networkx(shapes.chain(4)), {"duration_ms": 600, "fault": faults})
+    assert [row.split("\t") for row in view(run.report()).locator("#faults tr").all_inner_texts()[1:]] == [
+        ["1 one-way cut", "messages from r2 to r1", "100.5", "120.5"],
+        ["2 one-way cut", "messages from r1 to r2", "200.5", "220.5"],
+        ["3 cut", "the link between r1 and r2", "300.5", "320.5"],
+        ["4 one-way partition", "messages from r3", "400.5", "420.5"],
+    ]
+
+
+@in_browser
+def test_crashes_and_stops_that_are_in_no_scenario_are_shown(copy, view):
+    run = swapchain.Run(copy)
+    times = {(-1, "kill"): (1_900_000, 1_910_000), (-2, "pause"): (1_950_000, 1_960_000)}
+    run.folder.log_faults(
+        FaultEvent(time, number, do, time == span[1], (0,))
+        for (number, do), span in times.items()
+        for time in span
+    )
+    rows, name = view(run.report()).locator("#faults tr").all_inner_texts(), run.scenario.nodes[0].name
+    assert rows[-2:] == [f"2 real crash\t{name}\t1,900.0\t1,910.0", f"3 real stop\t{name}\t1,950.0\t1,960.0"]
+
+
+@in_browser
+def test_the_waits_say_what_lies_outside_the_window(view):
+    pause = {"at_ms": 100, "do": "pause", "nodes": ["r2"], "for_ms": 900}
+    chain = swapchain.from_networkx(shapes.chain(4))
+    run = swapchain.simulate(chain, {"duration_ms": 2000, "warmup_ms": 1500, "fault": [pause]})
+    waited = run.requests.drop_nulls(["accepted_ms", "wait_ms"])
+    outside, longest = (waited["submitted_ms"] < 1500).sum(), waited["wait_ms"].max()
+    assert longest > 2 * run.summary.wait_ms.max
+    said = view(run.report()).locator("#waits").inner_text()
+    assert f"leave out {outside:,} from outside it" in said and f"the longest {longest:,.0f} ms" in said
+
+
+@in_browser
+def test_a_missing_trace_is_not_taken_for_starved_clients(copy, rough, view):
+    site = rough.scenario.demand[0].ask.src
+    swapchain.Run(copy).folder.trace(site).unlink()
+    said = view(swapchain.Run(copy).report()).locator("#figures").inner_text()
+    assert "starved clients are unknown" in said
+    assert f"The trace of {rough.scenario.nodes[site].name} is missing" in said
+
+
+def test_two_pages_in_one_folder_keep_their_own_figures(command, copy):
+    other = swapchain.simulate(None, {"duration_ms": 600})
+    assert command("report", copy, "--out", "pages/one.html", "--figures", "svg")[0] == 0
+    first = {file: file.read_bytes() for file in Path("pages/figures").iterdir()}
+    assert command("report", other.path, "--out", "pages/two.html", "--figures", "svg")[0] == 0
+    assert Path("pages/figures/one-time.svg") in first and Path("pages/figures/two-time.svg").exists()
+    assert first == {file: file.read_bytes() for file in first}
+
+
+def test_a_page_is_not_written_under_another_formats_name(command, copy):
+    status, said = command("report", copy, "--out", "x.pdf")
+    assert status == 2 and "--figures pdf" in said and not Path("x.pdf").exists()

@@ -28,7 +28,9 @@ Open = Annotated[bool, typer.Option("--open", help="Also open it in the browser.
 
 def report(
     folder: RunFolderArgument,
-    out: Annotated[Path | None, typer.Option(metavar="FILE", help="Default: DIR/report.html.")] = None,
+    out: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="An .html file. Default: DIR/report.html.")
+    ] = None,
     figures: Annotated[
         FigureFormat | None, typer.Option(help="Also save each figure, in figures/ beside the page.")
     ] = None,
@@ -41,8 +43,12 @@ def report(
 
     run = Run(folder)
     _done(write_report(run, out or folder / "report.html", figures), browse)
-    if not run.held:
-        typer.echo("A promise was broken or could not be checked; the page says which.")
+    if any(run.summary.violations.values()):
+        typer.echo("A promise was broken; the page says which.")
+    elif run.summary.unchecked:
+        typer.echo("Not everything could be checked; the page says what.")
+    if run.summary.node_errors:
+        typer.echo("A node failed with an error of its own; the page shows it.")
     raise typer.Exit(run.summary.exit_status)
 
 
@@ -69,14 +75,13 @@ def explain(
     """Tell what became of one pair, and draw it in space and time."""
     spare_overheads()
     from swapchain.report import finding, story
-    from swapchain.report.life import Life
     from swapchain.report.results import Run
 
     run = Run(folder)
     if pair is None:
         _list(finding.drawable(run, between), folder)
         return
-    life = Life.read(run.folder, finding.identity(run, pair, between))
+    life = finding.life_of(run, finding.identity(run, pair, between))
 
     from swapchain.report.pages import write_pair
 

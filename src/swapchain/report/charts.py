@@ -60,7 +60,7 @@ def over_time(run: Run, faults: Sequence[Spell]) -> Figure:
 
 
 def _mark_time(axes: Axes, run: Run, faults: Sequence[Spell]) -> None:
-    start, stop = run.summary.window_ms
+    start, stop = run.window_ms
     for outside in ((0, start), (stop, max(stop, run.end_ms))):
         axes.axvspan(*outside, color=GREY, alpha=0.12, lw=0)
     for spell in faults[:MOST_FAULTS]:
@@ -74,7 +74,7 @@ def _label_faults(axes: Axes, run: Run, faults: Sequence[Spell]) -> None:
     letter_ms, free_from = 0.0065 * run.end_ms, 0.0
     for number, (spell, following) in enumerate(zip(faults, [*starts[1:], run.end_ms], strict=False), 1):
         if spell.start_ms >= free_from:
-            label = f"{number} {spell.event.do}"
+            label = f"{number} {spell.kind}"
             label = label if spell.start_ms + letter_ms * (len(label) + 1) <= following else str(number)
             axes.text(spell.start_ms, 1.01, label, transform=axes.get_xaxis_transform(), color=RED, size=8)
             free_from = spell.start_ms + letter_ms * (len(label) + 1)
@@ -93,7 +93,7 @@ def by_hops(run: Run) -> Figure:
     counts.bar(hops, measure, 0.7, keep, color=_KINDS["measure"], label="measure")
     counts.set_ylim(0, 1.18 * max([1, *(share.delivered for share in shares.values())]))
 
-    window = run.summary.window_ms
+    window = run.window_ms
     waited = run.requests.filter(pl.col("submitted_ms").is_between(*window, closed="left"))
     pairs = run.pairs.filter(pl.col("delivered_ms").is_between(*window, closed="left"))
     for kind, colour in _KINDS.items():

@@ -6,6 +6,7 @@ import polars as pl
 
 from swapchain.errors import BadInput
 from swapchain.formats.entries import GRADES
+from swapchain.report.life import Life
 from swapchain.report.results import Run
 from swapchain.scenario.rules import Choice, NodeName
 
@@ -43,6 +44,12 @@ def identity(run: Run, word: str, between: tuple[str, str] | None) -> int:
             f"{run.path}: has no {sort} pair" + (" between {} and {}".format(*between) if between else "")
         )
     return int(found[0])
+
+
+def life_of(run: Run, pair: int) -> Life:
+    """With the status that the pair has in every list."""
+    listed: list[str] = run.pairs.filter(pair=pair)["status"].to_list() if 0 <= pair < 1 << 63 else []
+    return Life.read(run.folder, pair, listed[0] if listed else None)
 
 
 def voids(pairs: pl.DataFrame) -> pl.DataFrame:

@@ -56,18 +56,23 @@ class Life:
     world: World
     pair: int
     acts: list[Act]  # in order of time
+    verdict: str | None = None  # the audit's, which also knows what the ledgers say and nobody was told
 
     @classmethod
-    def read(cls, folder: RunFolder, pair: int) -> "Life":
-        if life := cls.find(World(folder), pair):
+    def read(cls, folder: RunFolder, pair: int, verdict: str | None = None) -> "Life":
+        if life := cls.find(World(folder), pair, verdict):
             return life
         dropped = " (the earlier ones were dropped during the run)" * (folder.path / "audit").exists()
+        if verdict:
+            raise BadInput(
+                f"{folder.path}: pair {pair} is {verdict}, but no trace holds it{dropped}, so it cannot be drawn"
+            )
         raise BadInput(
             f"{folder.path}: its traces hold no pair {pair}{dropped}; leave PAIR out to list its pairs"
         )
 
     @classmethod
-    def find(cls, world: World, pair: int) -> "Life | None":
+    def find(cls, world: World, pair: int, verdict: str | None = None) -> "Life | None":
         """Follows the route from the end that planned it, so that the other nodes' traces stay unread."""
         everyone = range(len(world.names))
         if pair % ID_NODES not in everyone or not 0 <= pair < 1 << 63:
@@ -81,7 +86,7 @@ class Life:
         if not all(acts.values()):  # the trail ends at a node that took no part, and may go on beyond it
             acts |= {node: list(_acts(world.folder, node, pair)) for node in everyone if node not in acts}
         found = sorted((act for each in acts.values() for act in each), key=lambda act: act.ms)
-        return cls(world, pair, found) if any(act.kind == r.LOAD for act in found) else None
+        return cls(world, pair, found, verdict) if any(act.kind == r.LOAD for act in found) else None
 
     def all(self, *kinds: int) -> list[Act]:
         return [act for act in self.acts if act.kind in kinds]
@@ -140,6 +145,8 @@ class Life:
 
     @property
     def status(self) -> str:
+        if self.verdict:
+            return self.verdict
         opened = len(self.all(r.OPEN))
         if self.all(r.DELIVER):
             return "delivered"

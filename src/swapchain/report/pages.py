@@ -27,12 +27,20 @@ _VOIDS_LISTED: Final = 200
 
 
 def write_report(run: Run, out: Path, figure_format: str | None = None) -> Path:
-    """With a `figure_format`, each figure also goes into a file of its own, in figures/ beside the page."""
+    """With a `figure_format`, each figure also goes into a file of its own, in figures/ beside the page.
+
+    Unless the page is report.html, those files' names start with its name, so that pages can share a folder.
+    """
+    if out.is_dir() or out.suffix.lower() not in ("", ".html", ".htm"):
+        raise BadInput(
+            f"{out}: a report is a web page, so name an .html file; --figures pdf saves its figures"
+        )
+    prefix = "" if out.name == "report.html" else f"{out.stem}-"
     summary, world = run.summary, World(run.folder)
     faults, pairs = spells(world.faults), finding.drawable(run)
     points, own_positions = positions(run.scenario)
-    chosen = finding.examples(pairs, _VOIDS_DRAWN)["pair"]
-    lives = [life for pair in chosen if (life := Life.find(world, pair))]
+    chosen = finding.examples(pairs, _VOIDS_DRAWN).select("pair", "status").rows()
+    lives = [life for pair, status in chosen if (life := Life.find(world, pair, status))]
     voids = finding.voids(pairs)
     with styled():
         figures = {
@@ -42,12 +50,18 @@ def write_report(run: Run, out: Path, figure_format: str | None = None) -> Path:
             **{f"pair-{life.pair}": spacetime(life) for life in lives},
         }
         for name, figure in figures.items() if figure_format else ():
-            save(figure, out.parent / "figures" / f"{name}.{figure_format}")
+            save(figure, out.parent / "figures" / f"{prefix}{name}.{figure_format}")
         return _write(
             "report.html",
             out,
             run=run,
             s=summary,
+            waits=_waits(run),
+            untraced=[
+                name
+                for at, name in enumerate(world.names)
+                if world.endpoint[at] and not run.folder.trace(at).exists()
+            ],
             made_by=run.folder.header().version,
             folder=shlex.quote(run.path.name),
             names=world.names,
@@ -91,6 +105,20 @@ def _told(life: Life, figure: Figure) -> dict[str, Any]:
     }
 
 
+def _waits(run: Run) -> dict[str, Any]:
+    """The summary's waits are of the window. These say what that leaves out."""
+    waited = pl.col("accepted_ms").is_not_null() & pl.col("wait_ms").is_not_null()
+    inside = pl.col("submitted_ms").is_between(*run.window_ms, closed="left").fill_null(False)
+    counts = run.requests.select(
+        counted=(waited & inside).sum(),
+        outside=(waited & ~inside).sum(),
+        refused=(~waited & (pl.col("outcome") == "refused")).sum(),
+        untimed=(~waited & (pl.col("outcome") != "refused")).sum(),
+    )
+    ranks = (charts.percentile("wait_ms", percent).alias(f"p{percent}") for percent in (50, 99, 100))
+    return counts.row(0, named=True) | run.requests.filter(waited).select(ranks).row(0, named=True)
+
+
 def _reasons(run: Run) -> list[dict[str, Any]]:
     """Each way in which requests ended without their pairs, and the two sites that it hit most."""
     return (
@@ -114,6 +142,10 @@ def _number(value: float | None, digits: int = 0) -> str:
     return "-" if value is None else f"{value:,.{digits}f}"
 
 
+def _ms(value: float | None) -> str:
+    return "-" if value is None else f"{_number(value, 0 if value >= 10 else 1)} ms"
+
+
 def _write(template: str, out: Path, **values: Any) -> Path:
     pages = jinja2.Environment(
         loader=jinja2.PackageLoader("swapchain.report"),
@@ -122,7 +154,7 @@ def _write(template: str, out: Path, **values: Any) -> Path:
         trim_blocks=True,
         lstrip_blocks=True,
     )
-    pages.filters["n"] = _number
+    pages.filters.update(n=_number, ms=_ms)
     out.parent.mkdir(parents=True, exist_ok=True)
     out.write_text(pages.get_template(template).render(version=__version__, **values), encoding="utf-8")
     return out

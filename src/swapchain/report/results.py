@@ -37,6 +37,11 @@ class Run:
         """Whether every promise was checked, and held."""
         return self.summary.exit_status == 0
 
+    @property
+    def window_ms(self) -> tuple[float, float]:
+        """The measured window. It is empty if the run ended during its warm-up."""
+        return self.summary.window_ms or (0.0, 0.0)
+
     @cached_property
     def requests(self) -> pl.DataFrame:
         """A row for each request that was submitted."""
@@ -68,7 +73,7 @@ class Run:
 
     def explain(self, pair: int, out: str | Path | None = None) -> Path:
         """Draws one pair, as an .html page or an .svg, .pdf or .png figure, and returns the file's path."""
-        from swapchain.report.life import Life
+        from swapchain.report.finding import life_of
         from swapchain.report.pages import write_pair
 
-        return write_pair(Life.read(self.folder, pair), Path(out or self.path / f"pair-{pair}.html"))
+        return write_pair(life_of(self, pair), Path(out or self.path / f"pair-{pair}.html"))

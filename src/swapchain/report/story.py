@@ -30,6 +30,8 @@ def account(life: Life) -> list[str]:
         if told:
             whom = " and ".join(f"{names[node]} at {ms:,.1f} ms" for node, ms in reversed(told.items()))
             lines.append(f"The ledger says {word}, as was told to {whom}.")
+    if life.status == "delivered" and not life.all(r.DELIVER):
+        lines.append("The ledger says delivered, though no trace shows that an application was told.")
     if life.status == "void" and len(life.all(r.OPEN)) == 2:
         lines.append("Both ends opened it, but the ledger did not record both openings in time.")
     if life.status == "void" and not life.all(r.OPEN):
