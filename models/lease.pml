@@ -10,6 +10,9 @@
  *
  * Heralds are left out, and the links are worse than real ones: each side of a link settles on either of two
  * tries, or gives up, whatever the other side does.
+ *
+ * With -DSETTLE, the model also has cancels and the verdicts of protocol/settle.py, with end 0 as the sequencer. To
+ * make room for them, relays do not crash, and the two sides of a link always agree.
  */
 
 #define LEASED    0
@@ -77,7 +80,7 @@ typedef Part {
 Sent sent[8];     /* by each node, on each side */
 Side side[8];
 Part part[4];
-bool confirm[4];  /* an end has sent its confirm, */
+bool confirm[4];  /* an end has sent its confirm, or may have in answer to a query, */
 bit confirmed_correction[4];  /* with this correction */
 byte gate[2];
 byte now;
@@ -92,6 +95,18 @@ bool decided[2];  /* both leases have reached this gate */
 bool had_commit[4];
 bool stranded[4]; /* an end crashed with the half in its memory */
 
+#ifdef SETTLE
+#define NONE      0
+#define DELIVERED 1
+#define VOID      2
+bool closing[4];  /* this end knows of a cancel, or of the deadline */
+bool opened[4];
+bool owed;        /* the sequencer has sent a lease that is not accounted for */
+bool reported;    /* the follower's report is on its disk, and may reach the sequencer */
+byte verdict;
+bool ended;
+#endif
+
 #include "promise.pml"
 PROMISE(really_joined);    /* a pair that is used is made of fresh halves, one link pair on each link */
 PROMISE(right_correction);
@@ -100,6 +115,9 @@ PROMISE(other_end_knows);  /* a CONFIRMED pair's other end has had the commit */
 PROMISE(accepted);         /* the request is on both disks */
 PROMISE(passed_the_gate);  /* both leases met at a gate, so only a fault after that leaves the pair one-sided */
 PROMISE(one_owner);        /* no other chain loads a memory that a live part holds */
+PROMISE(both_open);        /* a pair opens at the second end too, if one query and its answer arrive in time */
+PROMISE(verdict_first);    /* a pair that an application saw has its verdict before the request ends */
+PROMISE(right_verdict);    /* and is delivered just if it opened at both ends, unless an end has crashed */
 PROMISE(never_used);       /* false, and checked only to show that the others are not true for want of a use */
 
 #define JOINED(link) (used_try[2 * link + 1] && used_try[2 * link + 1] == used_try[2 * link + 2])
@@ -135,7 +153,12 @@ inline fail() {
     fi
 }
 
-inline on_abort(s) { OUT(1 - s).abort = HEARS(1 - s); release() }
+inline on_abort(s) {
+#ifdef SETTLE
+    owed = owed && me != 0;
+#endif
+    OUT(1 - s).abort = HEARS(1 - s); release()
+}
 
 inline begin() { P.filed = true; OUT(AHEAD).book = HAS(AHEAD) }
 
@@ -209,16 +232,33 @@ inline swap(result) {
 
 /* Ends */
 
+#ifdef OPEN_UNCONFIRMED
+#define HEARD_ENOUGH P.committed
+#else
+#define HEARD_ENOUGH (P.committed && (P.confirmed || GRADE != CONFIRMED))
+#endif
+
+#if defined(CANCEL_STOPS_OPENING)
+#define WITHHELD closing[me]
+#elif defined(HOLD_STOPS_OPENING)
+#define WITHHELD (now > 0)
+#else
+#define WITHHELD false
+#endif
+
 inline commit(told) {
     if
     :: !P.committed ->
         P.committed = true; P.correction = told;
-#if GRADE == CONFIRMED
         had_commit[me] = true; confirm[me] = true; confirmed_correction[me] = told
-#endif
     :: else
-    fi
+    fi;
+#ifdef SETTLE
+    opened[me] = opened[me] || (HEARD_ENOUGH && BEFORE_CLOSE && !WITHHELD)
+#endif
 }
+
+inline on_confirm() { P.confirmed = GRADE == CONFIRMED; commit(confirmed_correction[FAR]) }
 
 inline read_lease() {
     if
@@ -232,6 +272,9 @@ inline give_lease() {
     spoilt = spoilt || (GRADE == MEASURED && FADED(me));
     kept[me] = true;
     P.contributed = true;
+#ifdef SETTLE
+    owed = owed || me == 0;
+#endif
     send_lease(INWARD, 0);
     read_lease()
 }
@@ -242,10 +285,12 @@ inline give_lease() {
 #define DURABLE on_disk[me]
 #endif
 
-#ifdef OPEN_UNCONFIRMED
-#define HEARD_ENOUGH P.committed
+#ifdef SETTLE
+#define WANTED (!closing[me])
+#define OPEN   opened[me]
 #else
-#define HEARD_ENOUGH (P.committed && (P.confirmed || GRADE != CONFIRMED))
+#define WANTED true
+#define OPEN   HEARD_ENOUGH
 #endif
 
 /* The application has the pair. For MEASURED, the end reports its bit instead. */
@@ -271,8 +316,59 @@ inline use() {
 #define BANK_HAS_IT (P.restarted -> now >= LAST : P.over)
 #endif
 
-/* The search stops where neither end can use the pair any more. */
-active [4] proctype Node() provided (!(part[0].over && part[3].over)) {
+#ifdef SETTLE
+#define MAY_CRASH END(me)
+#define GOING     true
+
+#if defined(NO_QUERY)
+#define ANSWERED false
+#elif defined(FORGET_AFTER_USE)
+#define ANSWERED (!part[FAR].over)
+#else
+#define ANSWERED had_commit[FAR]
+#endif
+
+/* All that the other end has sent so far is lost, but this query and its answer are not. */
+inline query() {
+    if
+    :: !HEARD_ENOUGH && ANSWERED -> on_confirm()
+    :: else
+    fi;
+    promise(both_open, opened[me])
+}
+
+#define CRASHED(n)  part[n].restarted
+#define DECIDED     (opened[0] || part[0].over)
+/* A watermark from after the window shows that the follower has no report, and never will. */
+#ifdef VOID_ON_SILENCE
+#define NO_REPORT   PAST_EXPIRY
+#else
+#define NO_REPORT   (!BEFORE_CLOSE && !reported && (!opened[3] || CRASHED(3)))
+#endif
+#ifdef TRUST_A_RESTARTED_FOLLOWER
+#define REPORT_LOST false
+#else
+#define REPORT_LOST (CRASHED(3) && (GRADE != CONFIRMED || confirm[0]))
+#endif
+#if defined(END_AT_ONCE)
+#define ACCOUNTED   true
+#elif defined(FORGET_OLD_LEASES)
+#define ACCOUNTED   (!owed || CRASHED(0))
+#else
+#define ACCOUNTED   (CRASHED(0) -> now == LAST && (NO_REPORT || verdict != NONE) : !owed)
+#endif
+
+inline check_verdict() {
+    /* A pair is beyond recall if the sequencer crashed, and the follower never opened it or crashed too. */
+    promise(verdict_first, !ended || verdict != NONE || !(opened[0] || opened[3]) || (CRASHED(0) && (!opened[3] || CRASHED(3))));
+    promise(right_verdict, verdict == NONE || (verdict == DELIVERED) == (opened[0] && opened[3]) || (verdict == VOID && (CRASHED(0) || CRASHED(3))))
+}
+#else
+#define MAY_CRASH true
+#define GOING     (!(part[0].over && part[3].over))  /* the search stops where neither end can use the pair */
+#endif
+
+active [4] proctype Node() provided (GOING) {
     /* The timetable puts both gates at one relay, or one on each side of a link. */
     if
     :: me == 0 ->
@@ -293,7 +389,9 @@ active [4] proctype Node() provided (!(part[0].over && part[3].over)) {
 
     /* Only whether the two sides agree matters, so the nearer side's try is always called 1. */
     :: d_step { LIVE && HAS(BEHIND) && !SIDE(BEHIND).attempt -> SIDE(BEHIND).attempt = 1 }
+#ifndef SETTLE
     :: d_step { LIVE && HAS(BEHIND) && !SIDE(BEHIND).attempt -> SIDE(BEHIND).attempt = 2 }
+#endif
     :: d_step { LIVE && HAS(AHEAD) && !SIDE(AHEAD).attempt -> SIDE(AHEAD).attempt = 1 }
 
     /* A failed link or swap, a missing herald, lateness, or a request that has ended. */
@@ -307,10 +405,10 @@ active [4] proctype Node() provided (!(part[0].over && part[3].over)) {
     :: d_step { !END(me) && LIVE && IN(AHEAD).attempt -> take_lease(AHEAD); if :: P.swapped -> pass_on() :: else fi }
 
     :: d_step { END(me) && LIVE && SIDE(INWARD).attempt && !on_disk[me] -> on_disk[me] = true }
-    :: d_step { END(me) && LIVE && SIDE(INWARD).attempt && !P.contributed && DURABLE && FRESH -> give_lease() }
+    :: d_step { END(me) && LIVE && SIDE(INWARD).attempt && !P.contributed && DURABLE && WANTED && FRESH -> give_lease() }
     :: d_step { END(me) && LIVE && IN(INWARD).attempt -> take_lease(INWARD); read_lease() }
-    :: d_step { END(me) && LIVE && P.contributed && confirm[FAR] -> P.confirmed = true; commit(confirmed_correction[FAR]) }
-    :: d_step { END(me) && LIVE && HEARD_ENOUGH && BEFORE_CLOSE -> use() }
+    :: d_step { END(me) && LIVE && P.contributed && confirm[FAR] -> on_confirm() }
+    :: d_step { END(me) && LIVE && OPEN && BEFORE_CLOSE -> use() }
 #ifdef FREE_ON_SILENCE
     :: d_step { END(me) && LIVE && P.contributed && !P.committed -> release() }
 #endif
@@ -318,7 +416,7 @@ active [4] proctype Node() provided (!(part[0].over && part[3].over)) {
 
     /* A crash leaves the half in its memory, until another chain loads that memory. */
     :: d_step {
-           !P.restarted ->
+           MAY_CRASH && !P.restarted ->
            stranded[me] = END(me) && LIVE && P.contributed && GRADE != MEASURED;
            finish(); P.filed = false; P.restarted = true;
 #ifdef ANSWER_AGAIN
@@ -330,6 +428,22 @@ active [4] proctype Node() provided (!(part[0].over && part[3].over)) {
            promise(one_owner, stranded[me]);
            kept[me] = false; stranded[me] = false
        }
+
+#ifdef SETTLE
+    :: d_step { END(me) && !closing[me] -> closing[me] = true }
+    :: d_step { END(me) && LIVE && P.contributed && BEFORE_CLOSE && opened[FAR] && !CRASHED(FAR) -> query() }
+    :: d_step { me == 3 && opened[3] && !CRASHED(3) && !reported -> reported = true }
+    :: d_step {
+           me == 0 && verdict == NONE && reported && DECIDED ->
+           verdict = (opened[0] && !CRASHED(0) -> DELIVERED : VOID); owed = false
+       }
+    :: d_step {
+           me == 0 && owed && !CRASHED(0) && DECIDED && NO_REPORT ->
+           verdict = (opened[0] || REPORT_LOST -> VOID : NONE); owed = false
+       }
+    :: d_step { me == 0 && closing[0] && !ended && ACCOUNTED -> ended = true }
+    :: d_step { me == 0 -> check_verdict() }
+#endif
 
     :: d_step { me == 0 && now < LAST -> now++ }
     od

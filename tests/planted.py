@@ -114,10 +114,13 @@ class Guard:
 
     test: str  # its pytest id, from tests/
     edits: tuple[tuple[str, str, str], ...]
+    error: str = (
+        "AssertionError|assert "  # how it fails, so that an edit which merely breaks the code is noticed
+    )
 
 
-def guard(test, file, snippet, replacement):
-    return Guard(test, ((f"protocol/{file}.py", snippet, replacement),))
+def guard(test, file, snippet, replacement, **how):
+    return Guard(test, ((f"protocol/{file}.py", snippet, replacement),), **how)
 
 
 def plant(planted: Bug | Guard, folder: Path) -> dict[str, str]:
@@ -148,7 +151,7 @@ def simulate_with(planted: Bug, folder: Path) -> Path:
 
 
 def assert_needed(removed: Guard, folder: Path) -> None:
-    """Run a guard's test on a copy of the source that lacks the guard. One of the test's assertions must fail."""
+    """Run a guard's test on a copy of the source that lacks the guard. It must fail, and in the way expected."""
     for file, snippet, _ in removed.edits:
         count = (Path(swapchain.__file__).parent / file).read_text().count(snippet)
         assert count == 1, f"{file} has {snippet!r} {count} times: name this guard in its new form"
@@ -159,4 +162,4 @@ def assert_needed(removed: Guard, folder: Path) -> None:
         env=plant(removed, folder), capture_output=True, text=True, timeout=600,
     )  # fmt: skip
     assert done.returncode == pytest.ExitCode.TESTS_FAILED, done.stdout + done.stderr
-    assert re.search(r": (AssertionError|assert )", done.stdout), f"the edit broke the code:\n{done.stdout}"
+    assert re.search(f": ({removed.error})", done.stdout), f"the edit broke the code:\n{done.stdout}"

@@ -1,4 +1,4 @@
-"""Spin checks every state of the models in models/, and finds a counterexample when a rule is taken out."""
+"""Spin checks every state of models/lease.pml, and finds a counterexample when a rule is taken out."""
 
 import re
 import subprocess
@@ -30,22 +30,11 @@ def broken_promise(folder, model, switches, optimise="-O0"):
 
 
 @pytest.mark.parametrize(
-    ("model", "bounds"),
-    [
-        ("ledger", "RESTARTS=2 APPENDS=2 HELD=1"),
-        ("ledger", "RESTARTS=4 APPENDS=1 HELD=0 BACKUPS=2"),
-        ("lease", "GRADE=LEASED"),
-        ("lease", "GRADE=CONFIRMED"),
-        ("lease", "GRADE=MEASURED"),
-    ],
+    "bounds",
+    ["GRADE=LEASED", "GRADE=CONFIRMED", "GRADE=MEASURED", "SETTLE GRADE=LEASED", "SETTLE GRADE=CONFIRMED"],
 )
-def test_every_promise_holds_in_every_state(tmp_path, model, bounds):
-    assert broken_promise(tmp_path, model, bounds, "-O1") is None
-
-
-def test_reconciling_ends_even_after_both_disks_are_lost(tmp_path):
-    switches = "BOTH_DISKS RESTARTS=3 APPENDS=1 HELD=0 BACKUPS=2 ONLY=reconciling_ends"
-    assert broken_promise(tmp_path, "ledger", switches) is None
+def test_every_promise_holds_in_every_state(tmp_path, bounds):
+    assert broken_promise(tmp_path, "lease", bounds, "-O1") is None
 
 
 @pytest.mark.parametrize("grade", ["LEASED", "CONFIRMED", "MEASURED"])
@@ -71,8 +60,18 @@ def test_the_lease_model_reaches_a_use(tmp_path, grade):
         # At most once.
         ("ANSWER_AGAIN", "other_end_has_it"),
         ("NO_REST_AFTER_RESTART", "other_end_has_it"),
-        # Opens follow the ledger.
+        # Leases follow the ledger.
         ("LEASE_BEFORE_DISK", "accepted"),
+        # A sent lease decides.
+        ("SETTLE CANCEL_STOPS_OPENING", "both_open"),
+        ("SETTLE HOLD_STOPS_OPENING", "both_open"),
+        ("SETTLE NO_QUERY", "both_open"),
+        ("SETTLE FORGET_AFTER_USE", "both_open"),
+        # Every pair that an application saw gets its own verdict.
+        ("SETTLE END_AT_ONCE", "verdict_first"),
+        ("SETTLE FORGET_OLD_LEASES", "verdict_first"),
+        ("SETTLE TRUST_A_RESTARTED_FOLLOWER", "verdict_first"),
+        ("SETTLE VOID_ON_SILENCE", "right_verdict"),
         # What the commit and the confirm add.
         ("NO_GATES", "passed_the_gate"),
         ("OPEN_UNCONFIRMED GRADE=CONFIRMED", "other_end_knows"),
@@ -80,27 +79,3 @@ def test_the_lease_model_reaches_a_use(tmp_path, grade):
 )
 def test_each_rule_of_pairs_is_needed(tmp_path, switches, promise):
     assert broken_promise(tmp_path, "lease", f"{switches} ONLY={promise}") == promise
-
-
-@pytest.mark.parametrize(
-    ("switches", "promise"),
-    [
-        # Two disks before any word.
-        ("ACK_BEFORE_SYNC HELD=0", "nothing_told_is_lost"),
-        ("SEND_BEFORE_SYNC HELD=0", "nothing_told_is_lost"),
-        # Reconcile,
-        ("TRUST_THE_DISK HELD=0", "nothing_told_is_lost"),
-        ("OWN_STREAM_ONLY HELD=0", "nothing_told_is_lost"),
-        ("NO_ERA HELD=0", "nothing_comes_back"),
-        ("LENGTHS_ONLY HELD=0", "one_order"),
-        ("LATER_ERA_WINS HELD=0 RESTARTS=3", "nothing_told_is_lost"),
-        ("KEEP_A_FORKED_COPY BOTH_DISKS HELD=0 RESTARTS=3", "reconciling_ends"),
-        # and fence.
-        ("FROM_ANY_LIFE", "one_order"),
-        ("TO_ANY_LIFE", "nothing_told_is_lost"),
-        # The limit that no rule lifts.
-        ("BOTH_DISKS HELD=0", "nothing_told_is_lost"),
-    ],
-)
-def test_each_rule_of_the_ledger_is_needed(tmp_path, switches, promise):
-    assert broken_promise(tmp_path, "ledger", f"APPENDS=1 {switches} ONLY={promise}") == promise

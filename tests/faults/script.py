@@ -1,0 +1,273 @@
+"""Drives real nodes by a script, one message at a time, and writes down what they do.
+
+A transcript has comments (#), commands (>) and, after each command, what it led to. Chains are called c1, c2 and so
+on, and a line that one command would repeat is written once. End a is the sequencer. The commands are the public
+methods of `Script`; times are milliseconds.
+"""
+
+from heapq import heappop, heappush
+from itertools import count
+
+from faults.rig import SURE, line, network
+
+from swapchain.engines.load import Load
+from swapchain.engines.lockstep import LocalStation, Lockstep
+from swapchain.engines.simdisk import SimDisk
+from swapchain.engines.site import Site
+from swapchain.formats import records
+from swapchain.formats.entries import BASES, OUTCOMES, Request
+from swapchain.hardware.trace import Trace
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
+from swapchain.protocol.mail import decode_mail
+from swapchain.protocol.messages import Book, Herald, Lease, Post
+from swapchain.protocol.ports import NEVER
+from swapchain.scenario.model import micros
+
+_LONGEST = 2_000_000  # that `until` waits
+_ACTS = {
+    records.SWAP: "swaps {chain}",
+    records.LEASE: "leases {chain}",
+    records.COMMIT: "has the commit of {chain}",
+    records.OPEN: "opens {chain}",
+    records.MEASURE: "measures {chain}",
+    records.RELEASE: "frees {chain}",
+    records.DELIVER: "is told that {chain} is delivered",
+    records.VOID: "is told that {chain} is void",
+}
+_MAIL = {
+    "Confirm": "confirms {chain}",
+    "Query": "queries {chain}",
+    "Poll": "polls",
+    "Watermark": "answers the poll",
+}
+
+
+def play(transcript, folder):
+    """Run a transcript's commands, and return it with what really happened."""
+    script, lines = Script(folder), []
+    for text in transcript.splitlines():
+        if text.startswith(">"):
+            command, *words = text[1:].split()
+            script.said = []
+            getattr(script, command)(*words)
+            lines += [text, *(f"  {said}" for said in dict.fromkeys(script.said))]
+        elif not text.startswith("  "):
+            lines.append(text)
+    return "\n".join(lines) + "\n"
+
+
+def _trace():
+    trace = Trace()
+    trace.size = 1 << 20
+    trace.page = bytearray(trace.size)
+    return trace
+
+
+def _kind(message):
+    content = decode_mail(message.mail) if isinstance(message, Post) and message.mail else message
+    return type(content).__name__
+
+
+class Script:
+    def __init__(self, folder):
+        self.said = []
+        self._folder = folder
+        self._now = 0
+        self._chains = {}
+        self._deadline = self._expiry = 0  # of the latest request, and of the latest lease
+        self._rules = {}  # by kind of message, sender and receiver: "lose", "hold" or "garble"
+        self._first = {}  # by the same: the first such message
+        self._held, self._flying, self._order = [], [], count()
+        self._paused = set()
+
+    def line(self, relays, *settings):
+        """Make the network: a, r1, r2 and so on, and b, with 2 ms between neighbours."""
+        scenario = network(line(int(relays)), *SURE, *settings)
+        self._planner = Planner(Network(scenario))
+        self._names = self._planner.network.names
+        # The nodes send to stand-ins that never run, from whose queues the script takes each message.
+        self._post = Lockstep(self._planner)
+        self._post.stations = [self._new_station(node, 0) for node in range(len(self._names))]
+        self._disks = {name: SimDisk(self._folder / f"{name}.db") for name in "ab"}
+        self._stations = {}
+        for name in self._names:
+            self._boot(name, 0)
+
+    # Clients
+
+    def submit(self, name, *wishes):
+        wish = {"kind": "keep", "pairs": 1, "deadline": 5000, "hold": 1, "fidelity": 0.5}
+        wish |= dict(word.split("=") for word in wishes)
+        station = self._wake(name)
+        now, identity = station.clock(), station.node.identities.take(station.clock())
+        self._deadline = now + micros(float(wish["deadline"]))
+        request = Request(
+            identity, str(identity), 0, wish["kind"] == "measure", int(wish["pairs"]), self._deadline,
+            micros(float(wish["hold"])), min_fidelity=float(wish["fidelity"]),
+        )  # fmt: skip
+        station.node.submit(now, 1 - station.me, request)
+        self._collect(name)
+
+    def cancel(self, name):
+        station = self._wake(name)
+        for job in list(station.node.account(1 - station.me).jobs.values()):
+            station.node.cancel(station.clock(), job)
+        self._collect(name)
+
+    def use(self, name, chain):
+        station, identity = self._wake(name), list(self._chains)[int(chain[1:]) - 1]
+        if station.node.measure(station.clock(), identity, BASES["Z"]) < 0:
+            self.said.append(f"{name} may not use {chain}")
+        self._collect(name)
+
+    # Time
+
+    def wait(self, ms):
+        self._run(self._now + micros(float(ms)))
+
+    def at(self, moment, ms="0"):
+        """Run until so long after the `expiry` of the latest lease, or the `deadline` of the latest request."""
+        self._run({"expiry": self._expiry, "deadline": self._deadline}[moment] + round(1000 * float(ms)))
+
+    def until(self, *words):
+        """Run until a line starts with these words."""
+        wanted, end = " ".join(words), self._now + _LONGEST
+        while not any(said.startswith(wanted) for said in self.said):
+            if not self._step(end):
+                self.said.append("(that never happens)")
+                return
+
+    # Faults
+
+    def lose(self, kind, sender, receiver):
+        self._rules[kind, sender, receiver] = "lose"
+
+    def hold(self, kind, sender, receiver):
+        self._rules[kind, sender, receiver] = "hold"
+
+    def garble(self, kind, sender, receiver):
+        """Make a lease name another try, or a herald say that nothing was loaded."""
+        self._rules[kind, sender, receiver] = "garble"
+
+    def heal(self, kind=None):
+        """Stop tampering with one kind of message, or with all. Those that were held arrive now."""
+        self._rules = {key: rule for key, rule in self._rules.items() if kind not in (None, key[0])}
+        held, self._held = self._held, []
+        for key, message in held:
+            self._send(self._now, key, message)
+        self._run(self._now)
+
+    def repeat(self, kind, sender, receiver):
+        """A copy of the first such message arrives now."""
+        self._stations[receiver].deliver(
+            self._names.index(sender), self._now, self._first[kind, sender, receiver]
+        )
+        self._run(self._now)
+
+    def suspect(self, name, neighbour):
+        station = self._wake(name)
+        station.node.kit.watches[self._names.index(neighbour)].doubt(station.clock())
+        self._collect(name)
+
+    def restart(self, name):
+        if name in self._disks:
+            self._disks[name].crash(False)
+        self._boot(name, self._now)
+
+    def pause(self, name):
+        self._paused.add(name)
+
+    def resume(self, name):
+        self._paused.remove(name)
+        self._wake(name)
+        self._run(self._now)
+
+    def disk(self, name, state):
+        """An end's disk is `stuck` or `working`."""
+        self._disks[name].full = state == "stuck"
+
+    def clock(self, name, ms):
+        """Put a node's clock so far ahead."""
+        self._stations[name].skew = round(1000 * float(ms))
+
+    def _new_station(self, node, boot):
+        return LocalStation(self._post, self._planner, node, boot, _trace())
+
+    def _boot(self, name, boot):
+        station = self._stations[name] = self._new_station(self._names.index(name), boot)
+        station.skew = 0
+        if name in self._disks:
+            load = Load([], memoryview(bytearray()), 0)
+            station.make_endpoint(self._disks[name], Site(station.me, station.trace, load))
+        self._collect(name)
+
+    def _wake(self, name):
+        self._stations[name].move_to(self._now)
+        return self._stations[name]
+
+    def _run(self, end):
+        while self._step(end):
+            pass
+        self._now = max(self._now, end)
+
+    def _step(self, end):
+        """Deliver the next message or run the next node, unless that would be after the end."""
+        due, name = min(
+            (s.next_due(), name) for name, s in self._stations.items() if name not in self._paused
+        )
+        arrival = self._flying[0][0] if self._flying else NEVER
+        if min(due, arrival) > end:
+            return False
+        self._now = max(self._now, min(due, arrival))
+        if arrival <= due:
+            _, _, (_, sender, receiver), message = heappop(self._flying)
+            self._stations[receiver].deliver(self._names.index(sender), self._now, message)
+        else:
+            self._wake(name).advance(due)
+            self._collect(name)
+        return True
+
+    def _collect(self, name):
+        """Write down what a node has done, and take what it has sent."""
+        station = self._stations[name]
+        station.node.flush(station.clock())
+        trace = station.trace
+        for _, identity, value, _, _, cause, flags, kind in records.RECORD.iter_unpack(
+            trace.page[: trace.used]
+        ):
+            if kind in _ACTS:
+                self._say(name, _ACTS[kind], identity)
+            elif kind == records.ABORT:
+                self._say(name, f"aborts {{chain}}: {records.CAUSES[cause]}", identity)
+            elif kind == records.OUTCOME:
+                self._say(name, f"is told that the request has ended: {OUTCOMES[flags]}")
+            self._expiry = value if kind == records.LEASE else self._expiry
+        trace.used = 0
+        for receiver, stand_in in zip(self._names, self._post.stations, strict=True):
+            while (due := stand_in.next_due()) < NEVER:
+                message = stand_in._agenda.take()
+                self._note(name, message)
+                self._send(due, (_kind(message), name, receiver), message)
+
+    def _note(self, name, message):
+        if isinstance(message, Book):
+            self._say(name, "books {chain}", message.chain)
+        elif _kind(message) in _MAIL and message.place == 1:
+            self._say(name, _MAIL[_kind(message)], getattr(decode_mail(message.mail), "chain", None))
+
+    def _say(self, name, words, chain=None):
+        number = 0 if chain is None else self._chains.setdefault(chain, len(self._chains) + 1)
+        self.said.append(f"{name} {words.format(chain=f'c{number}')}")
+
+    def _send(self, due, key, message):
+        self._first.setdefault(key, message)
+        rule = self._rules.get(key)
+        if rule == "garble" and isinstance(message, Lease):
+            message = Lease(message.chain, message.attempt + 1, message.correction, message.stored)
+        elif rule == "garble":
+            message = Herald(message.chain, message.round, 0)
+        if rule == "hold":
+            self._held.append((key, message))
+        elif rule != "lose":
+            heappush(self._flying, (due, next(self._order), key, message))
