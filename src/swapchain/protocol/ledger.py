@@ -12,7 +12,7 @@ An end that restarts cannot know that its disk is current, so it reconciles:
     READY      the `Era` is agreed; it may append and answer
 
 Until then the ledger may have one copy only, so neither end lets an answer wait, and a retry waits for just one
-round trip.
+round trip. They keep that up for a short while after, for the requests that had to wait.
 
 Every letter names both ends' start times. One from an earlier life, or to one, is not taken in: otherwise a
 delayed entry could land on a place that a wiped author has filled anew.
@@ -35,6 +35,7 @@ READY: Final = 3
 _PER_LETTER: Final = 12  # entries; a letter then fits one datagram
 _WINDOW: Final = 512  # entries on their way at once
 _QUICK_RETRIES: Final = 4  # while reconciling, before silence is taken for more than a lost letter
+_CATCHING_UP: Final = 8  # beats after reconciling
 _UNKNOWN: Final = -1
 
 
@@ -64,6 +65,7 @@ class Ledger:
         self._urgent_until = 0  # the peer should acknowledge our entries before this one at once
         self._hurry_until = 0  # and we, the peer's
         self._reported = self.copy.durable
+        self._quick_until = 0  # the end of the catching up
         self._retries = 0  # since the last answer
         self._complaint = False
 
@@ -120,12 +122,14 @@ class Ledger:
         if letter.to_boot != self._kit.boot:
             self._reply_at = now if news else self._reply_at
             return
+        if self.reconciling():
+            self._quick_until = now + _CATCHING_UP * self._kit.network.beat
         self._peer_stage = max(self._peer_stage, letter.stage)
         if letter.entries:
             self.copy.accept(letter.first, letter.entries)
         if letter.repair is not None:
             self._reconcile(now, letter.stage, letter.repair)
-        if self.stage != ASKING and letter.stage != ASKING and letter.copy > self.acknowledged:
+        if letter.stage != ASKING and letter.copy > self.acknowledged:
             self.acknowledged = letter.copy
             self._answered(now)
             if self.stage == MARKING and self.acknowledged >= self.own.length:
@@ -147,7 +151,7 @@ class Ledger:
             self._sent, self._reply_at, self._retry_at = 0, now, NEVER
             self._retries += 1
         first = max(self._sent, self.acknowledged)
-        window = _PER_LETTER if self._retries and not self.reconciling() else _WINDOW
+        window = _PER_LETTER if self._retries and not self._quick(now) else _WINDOW
         end = min(first + _PER_LETTER, self.acknowledged + window, self.own.durable)
         due = now >= self._reply_at or (free_ride and self._reply_at != NEVER)
         repair: Repair | None = None
@@ -165,9 +169,9 @@ class Ledger:
         self._sent = max(first, end)
         self._reported, self._reply_at = self.copy.durable, NEVER
         if self._expecting():
-            self._retry_at = min(self._retry_at, now + self._timeout())
+            self._retry_at = min(self._retry_at, now + self._timeout(now))
             self.waiting_since = min(self.waiting_since, now)
-        urgent = first < self._urgent_until or self.reconciling()
+        urgent = first < self._urgent_until or self._quick(now)
         again, self._complaint = self._retrying() or self._complaint, False
         self._letters += 1
         return Letter(
@@ -178,12 +182,20 @@ class Ledger:
     def _expecting(self) -> bool:
         return self._sent > self.acknowledged or self.reconciling()
 
-    def _timeout(self) -> int:
+    def _quick(self, now: int) -> bool:
+        return now < self._quick_until or self.reconciling()
+
+    def _timeout(self, now: int) -> int:
         """How long to wait for an answer. It doubles with each retry, up to a limit."""
         network = self._kit.network
         wait, doublings = self.patience, self._retries
-        if self.reconciling():  # the peer may have to finish one write and do another
-            wait, doublings = self._fetch_timeout() + 2 * network.disk, max(doublings - _QUICK_RETRIES, 0)
+        if self._quick(now):
+            wait = (
+                self._fetch_timeout()
+                + network.disk
+                + (network.disk if self.reconciling() else network.commit_gap)
+            )
+            doublings = max(doublings - _QUICK_RETRIES, 0)
         return min(wait << min(doublings, 16), max(wait, self.patience, 4 * network.beat))
 
     def _fetch_timeout(self) -> int:
@@ -192,7 +204,7 @@ class Ledger:
     def _answered(self, now: int) -> None:
         self._retries = 0
         expecting = self._expecting()
-        self._retry_at = now + self._timeout() if expecting else NEVER
+        self._retry_at = now + self._timeout(now) if expecting else NEVER
         self.waiting_since = now if expecting else NEVER
         for download in self._downloads:
             if (fetch := download.oldest()) is not None:
@@ -247,7 +259,7 @@ class Ledger:
         if all(download.complete() for download in self._downloads):
             self._close_downloads()
             self.append(Era(self._kit.boot), True)
-            self.stage, self._retry_at = MARKING, now + self._timeout()
+            self.stage, self._retry_at = MARKING, now + self._timeout(now)
 
     def _plan_reply(self, now: int, letter: Letter, news: bool) -> None:
         self.unheard = letter.again
