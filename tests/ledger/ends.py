@@ -1,0 +1,168 @@
+"""The two ends of one ledger, with real disks and no network. A test carries their letters, or lets `run` do it."""
+
+from heapq import heappop, heappush
+from itertools import count
+
+from faults.rig import SURE, A, B, line, network
+
+from swapchain.engines.load import Load
+from swapchain.engines.lockstep import LocalStation, Lockstep
+from swapchain.engines.simdisk import SimDisk
+from swapchain.engines.site import Site
+from swapchain.formats.entries import Era, Request
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
+from swapchain.protocol.ledger import Ledger
+from swapchain.protocol.mail import decode_mail, encode_mail
+from swapchain.protocol.ports import NEVER
+from swapchain.storage.traces import BufferedTrace
+
+STAGES = ("ASKING", "RESTORING", "MARKING", "READY")
+CROSSING, WRITE = 4_000, 2_000  # microseconds
+
+
+def name(entry):
+    return f"era@{entry.boot // 1000}" if isinstance(entry, Era) else entry.key
+
+
+def span(stream, first, end):
+    return f"{'ab'[stream]}[{first}:{end}]"
+
+
+def describe(letter, sender):
+    """A letter in words. a[0:2] is the first two entries of a's stream."""
+    words = [STAGES[letter.stage], f"has {span(1 - sender, 0, letter.copy)}"]
+    if letter.entries:
+        words.append(f"sends {' '.join(map(name, letter.entries))} at {letter.first}")
+    if repair := letter.repair:
+        if repair.fetches:
+            words.append("fetches " + " ".join(span(f.stream, f.first, f.end) for f in repair.fetches))
+        if repair.chunk:
+            fetch = repair.chunk.fetch
+            words.append(
+                f"returns {span(fetch.stream, fetch.first, fetch.first + len(repair.chunk.entries))}"
+            )
+    return ", ".join(words + ["again"] * letter.again)
+
+
+class End:
+    def __init__(self, ends, me, folder):
+        self.ends, self.me, self.folder = ends, me, folder
+        self.disk = SimDisk(folder / f"{me}.db")
+        self._start(0)
+
+    def _start(self, boot):
+        planner, trace = self.ends.planner, BufferedTrace(self.folder / f"{self.me}.trace")
+        station = LocalStation(Lockstep(planner), planner, self.me, boot, trace)
+        station.make_endpoint(self.disk, Site(self.me, trace, Load([], memoryview(b""), 0)))
+        self.endpoint = station.node  # its own ledgers hear nothing, so they stay unreconciled
+        self.ledger = Ledger(station.node.kit, A + B - self.me, self.disk.outlines(), 2 * CROSSING, set())
+
+    @property
+    def stage(self):
+        return STAGES[self.ledger.stage]
+
+    def streams(self):
+        """a's stream and b's, as this end has them."""
+        both = sorted((self.ledger.own, self.ledger.copy), key=lambda stream: stream.number)
+        return tuple(" ".join(map(name, stream.scan(stream.length))) for stream in both)
+
+    def append(self, *keys):
+        for key in keys:
+            self.ledger.append(Request(0, str(key), 0, False, 1, 0, 0), True)
+        return self
+
+    def begin_write(self):
+        """Returns the lengths that the write will make durable, or None if there is nothing to write."""
+        own, copy = self.ledger.own, self.ledger.copy
+        if frames := [stream.frame() for stream in (own, copy) if stream.unwritten()]:
+            self.disk.write(self.ends.now, frames)
+            return own.length, copy.length
+
+    def end_write(self, lengths):
+        self.disk.done()
+        self.ledger.on_stored(self.ends.now, *lengths)
+
+    def sync(self):
+        if lengths := self.begin_write():
+            self.end_write(lengths)
+        return self
+
+    def send(self):
+        """The letters that are due."""
+        letters = iter(lambda: self.ledger.next_letter(self.ends.now, 0), None)
+        return [decode_mail(encode_mail(letter)) for letter in letters]
+
+    def says(self, *expected):
+        letters = self.send()
+        assert [describe(letter, self.me) for letter in letters] == list(expected)
+        return letters
+
+    def take(self, letters):
+        for letter in letters:
+            self.ledger.on_letter(self.ends.now, letter)
+        return self
+
+    def backup(self):
+        self.ends.now += 1000
+        return self.ends.now - 1
+
+    def restart(self, backup=None):
+        """A millisecond later, with the disk as it is or as it was."""
+        self.ends.now += 1000
+        if backup is not None:
+            self.disk.roll_back(backup, self.ends.now)
+        self._start(self.ends.now)
+        return self
+
+    def wipe(self):
+        return self.restart(backup=-1)
+
+
+class Ends:
+    def __init__(self, folder):
+        self.planner = Planner(Network(network(line(1), *SURE)))
+        self.now = 0
+        self.a, self.b = End(self, A, folder), End(self, B, folder)
+
+    def run(self, lose=lambda line: False):
+        """Carry letters and finish writes until all is quiet. Returns a line for each letter, timed from now."""
+        began, ends, order = self.now, (self.a, self.b), count()
+        events, writing, lines = [], set(), []
+        while True:
+            for end in ends:
+                for letter in end.send():
+                    line = f"{(self.now - began) // 1000:3} {'ab'[end.me]}: {describe(letter, end.me)}"
+                    if lose(line):
+                        line += " (lost)"
+                    else:
+                        heappush(events, (self.now + CROSSING, next(order), ends[1 - end.me], [letter]))
+                    lines.append(line)
+                if end not in writing and (lengths := end.begin_write()):
+                    writing.add(end)
+                    heappush(events, (self.now + WRITE, next(order), end, lengths))
+            timer = min(end.ledger.next_deadline() for end in ends)
+            if not events and timer == NEVER:
+                return lines
+            self.now = max(self.now, min(timer, events[0][0] if events else NEVER))
+            assert self.now < began + 5_000_000, "the ends never settle:\n" + "\n".join(lines[:40])
+            if events and events[0][0] <= self.now:
+                *_, end, event = heappop(events)
+                if isinstance(event, list):
+                    end.take(event)
+                else:
+                    writing.remove(end)
+                    end.end_write(event)
+
+    def settle(self):
+        """Run, and return the two streams, which must then be the same at both ends."""
+        self.run()
+        assert (self.a.stage, self.b.stage) == ("READY", "READY")
+        assert self.a.streams() == self.b.streams()
+        return self.a.streams()
+
+
+def once(words):
+    """For `run`: loses the first letter with these words."""
+    seen = count()
+    return lambda line: words in line and next(seen) == 0

@@ -1,0 +1,70 @@
+"""What a site answers from its ledger, and when."""
+
+from faults.rig import SURE, A, B, audited, line, network, one
+
+from swapchain.formats import records
+from swapchain.formats.entries import ID_NODES, Cancel, Delivered, Ended, Opened, Request, Void
+from swapchain.protocol.ports import World
+from swapchain.protocol.replay import Replay
+from swapchain.protocol.stream import Stream
+
+
+def test_an_end_tells_of_the_others_entry_only_once_it_is_on_its_own_disk(tmp_path):
+    run = audited(network(line(1), *SURE, "hardware.disk_ms=50", requests=one()), tmp_path)
+    assert run.records("b", records.ACCEPT)["time"][0] >= run.records("b", records.SYNC)["time"][0]
+
+
+def test_a_request_may_be_leased_for_only_once_its_own_write_is_done(a):
+    endpoint, first, second = a.endpoint, ID_NODES, 2 * ID_NODES
+    for identity in (first, second):  # the second waits for the first's write
+        endpoint.submit(0, B, Request(identity, "key", identity, False, 1, 10**7, 1000))
+        endpoint.flush(0)
+    endpoint.stored(2000)
+    assert {job.id: job.durable for job in endpoint.accounts[B].jobs.values()} == {first: True, second: False}
+
+
+def test_a_request_that_is_sent_again_after_a_wipe_is_entered_once(tmp_path):
+    wipe = 'at_ms = 12, do = "wipe", nodes = ["a"], for_ms = 5'
+    run = audited(network(line(1), *SURE, requests=one(1), faults=[wipe]), tmp_path)
+    assert len(run.records("a", records.SUBMIT)) == 2
+    assert (run.summary.accepted, run.summary.delivered) == (1, 1)
+
+
+def test_a_request_that_the_ledger_may_hold_is_never_refused(ends, a):
+    endpoint = a.restart().endpoint
+    for stamp in [*range(10**6, 10**6 + 20_001), 1]:  # the last was first sent to an earlier life
+        identity = stamp * ID_NODES
+        endpoint.submit(ends.now, B, Request(identity, "key", identity, False, 1, 10**7, 1000))
+    held = endpoint.accounts[B].held
+    assert (len(held), ("key", ID_NODES) in held) == (20_001, True)
+
+
+def replay(verdicts, reports):
+    """The order in which two streams are gone through, and what is left unanswered."""
+    streams = Stream(World(), B, 0, {}), Stream(World(), B, 1, {})
+    for stream, entries in zip(streams, (verdicts, reports), strict=True):
+        stream.accept(0, entries)
+        stream.told = stream.length
+    merged = Replay(*streams, A)
+    return [entry for _, _, entry in merged.entries()], merged.unanswered()
+
+
+def request(stamp, site):
+    return Request(stamp * ID_NODES + site, "", 0, False, 1, 0, 0)
+
+
+def test_replay_reads_the_followers_stream_only_as_far_as_each_verdict_needs():
+    first, second, third = (request(stamp, B) for stamp in (1, 2, 3))
+    opened, delivered = Opened(7, first.id, 0, 0), Delivered(7, first.id, 0, 0, 1.0, (0, 0), (0, 0))
+    late_void, ended = Void(8, first.id), Ended(second.id, 2, 0)
+    order, unanswered = replay([delivered, late_void, ended], [first, opened, second, third])
+    assert order == [first, opened, delivered, late_void, second, ended, third]
+    assert unanswered == []
+
+
+def test_replay_leaves_only_reports_with_no_verdict_and_cancels_of_open_requests():
+    over, own, other = request(1, A), request(2, A), request(3, B)
+    voided, waiting = Opened(7, own.id, 0, 0), Opened(8, own.id, 0, 0)
+    verdicts = [over, own, Void(7, own.id), Ended(over.id, 2, 0), Cancel(other.id, 5)]
+    reports = [Cancel(over.id, 5), other, voided, waiting, Cancel(own.id, 5)]
+    assert replay(verdicts, reports)[1] == [Cancel(other.id, 5), waiting, Cancel(own.id, 5)]
