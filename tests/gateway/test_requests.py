@@ -98,6 +98,32 @@ def test_either_site_can_cancel(lab, submitter, peer, from_afar):
     lab.finish()
 
 
+@pytest.mark.parametrize("canceller", ["aspen", "fern"])
+@pytest.mark.parametrize("submitter", ["aspen", "fern"])
+def test_cancelling_forty_pairs_under_way_leaves_both_ends_with_the_same_pairs(lab, submitter, canceller):
+    sites = {name: lab.connect(name) for name in ("aspen", "fern")}
+    other = {"aspen": "fern", "fern": "aspen"}
+    for number in range(1, 9):
+        had = len(sites["aspen"].all("opened"))
+        sites[submitter].call("submit", peer=other[submitter], key=f"k{number}", pairs=40)
+        sites["aspen"].nth("opened", had + 1)
+        lab.wait(7 * number)
+        sites[canceller].call(
+            "cancel", peer=other[canceller], key=f"k{number}", incoming=canceller != submitter
+        )
+        assert [site.nth("ended", number)["reason"] for site in sites.values()] == ["cancelled"] * 2
+        # By the request's end, each pair that either site was offered has been delivered at both.
+        seen = [
+            {e["pair"] for e in site.all(kind)} for site in sites.values() for kind in ("opened", "delivered")
+        ]
+        assert all(pairs == seen[0] for pairs in seen)
+    lab.wait(200)
+    assert all(
+        {e["pair"] for e in site.all("opened")} == seen[0] and not site.all("void") for site in sites.values()
+    )
+    assert lab.finish().summary.pairs_one_sided == 0
+
+
 def test_a_request_expires_with_the_pairs_that_it_got(lab):
     client = lab.connect("aspen")
     client.call("submit", peer="beech", key="k", pairs=100_000, deadline_ms=200)

@@ -3,6 +3,7 @@
 A command's module imports what is heavy inside the command, so that `--help` stays quick.
 """
 
+import errno
 import os
 import sys
 import traceback
@@ -76,4 +77,5 @@ def main() -> None:
             else:
                 typer.echo(f"swapchain: {words}", err=True)
         # Python's own status for a crash, 1, would read as a broken promise.
-        sys.exit(2 if isinstance(error, BadInput) else 3)
+        too_long = isinstance(error, OSError) and error.errno == errno.ENAMETOOLONG
+        sys.exit(2 if too_long or isinstance(error, BadInput) else 3)

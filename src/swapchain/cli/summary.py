@@ -71,8 +71,8 @@ def show(summary: Summary, console: Console) -> None:
     if not summary.rates_trusted and summary.delivered_per_sim_s is not None:
         console.print(
             f"Do not trust the rates and waits: {summary.late_share:.1%} of messages were handled late (the "
-            f"limit is {TRUSTED_LATE_SHARE:.0%}), so they describe this machine and not the network. "
-            "Run again with a lower --speed. The verdict on the promises stands.",
+            f"limit is {TRUSTED_LATE_SHARE:.0%}), because a node or a machine stood still. "
+            "The verdict on the promises stands.",
             style="bold yellow",
         )
 

@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from swapchain.cluster.line import Line, serve
 from swapchain.errors import BadInput
+from swapchain.storage.database import connect
 from swapchain.storage.store import FORMAT, Write, up_to
 
 BATCH: Final = 1 << 18  # bytes
@@ -56,7 +57,7 @@ class Vault:
     """One thread does all that touches the file, so that the writes of many sites share a sync."""
 
     def __init__(self, path: Path, listener: socket.socket, key: bytes) -> None:
-        self._db = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        self._db = connect(path)
         if self._db.execute("PRAGMA user_version").fetchone()[0] > FORMAT:
             raise BadInput(f"{path}: has a newer format than this swapchain's {FORMAT}; upgrade")
         self._db.executescript(

@@ -4,6 +4,7 @@ The node's loop watches `fileno()` and calls `serve`. Each turn does a bounded a
 and leaves the descriptor readable if there is more.
 """
 
+from collections.abc import Callable
 from hmac import compare_digest
 from pathlib import Path
 from selectors import EVENT_READ, DefaultSelector
@@ -47,6 +48,7 @@ class Gateway:
     def __init__(self, folder: Path, station: Station, listening: tuple[socket, str] | None = None) -> None:
         endpoint, site = station.node, station.site
         assert isinstance(endpoint, Endpoint) and site is not None
+        self.on_offer: Callable[[Pair], None] = lambda pair: None  # a pair has opened for an attached client
         self._endpoint = endpoint
         self._site = site
         self._me = endpoint.kit.me
@@ -116,8 +118,11 @@ class Gateway:
         self._desk.on_accepted(peer, request, topic.app, status.incoming)
 
     def opened(self, now: int, pair: Pair) -> None:
-        self._pairs.offer(pair, wire.app_of(pair.request.key))
+        app = wire.app_of(pair.request.key)
+        self._pairs.offer(pair, app)
         self._feed.opened(now, pair)
+        if any(connection.app == app and not connection.closed for connection in self._connections):
+            self.on_offer(pair)
 
     def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
         self._bookmarks.set(peer, pair.chain)

@@ -55,7 +55,7 @@ class _Connection(sqlite3.Connection):
 _folders: Final = weakref.WeakValueDictionary[tuple[int, int], _Folder]()  # by device and inode
 
 
-def connect(path: Path, **options: int) -> sqlite3.Connection:
+def connect(path: Path, **options: int | str) -> sqlite3.Connection:
     """A connection that commits each statement, for one thread at a time. `options` are SQLite's URI parameters."""
     path = path.resolve()
     if len(os.fsencode(path)) <= _LONGEST:
