@@ -7,9 +7,9 @@ import signal
 import socket
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, open_files, until
+from cluster.rig import FOREVER, PATIENCE, assert_clean, open_files, until
 
-from swapchain.client import Delivered, connect
+from swapchain.client import Delivered, Refusal, connect
 from swapchain.cluster.control import Inject
 from swapchain.cluster.remote import Remote
 from swapchain.formats.folder import RunFolder
@@ -161,8 +161,16 @@ def two_sites_on_one_machine(nodes):
 
 
 def deliver_five(folder, site, peer, key):
-    with connect(folder, site) as client:
-        request = client.submit(peer, key=key, kind="measure", pairs=5)
+    def submit():
+        try:
+            return client.submit(peer, key=key, kind="measure", pairs=5)
+        except Refusal as refusal:
+            assert (
+                refusal.reason == "unreachable"
+            )  # until the scouts have found that a restarted node is back
+
+    with connect(folder, site, timeout_s=PATIENCE) as client:
+        request = until(submit, "the request is accepted")
         return [event.pair for event in client.follow(request) if isinstance(event, Delivered)]
 
 
@@ -185,7 +193,7 @@ def test_a_machine_that_has_lost_its_fault_log_wipes_nothing_again(rig, fleet, c
         rig.do("fault", folder, *fault, "--for-ms", "5")
         until(lambda count=count: len(disk_faults()) == 2 * count, "the fault is over")
         assert len(deliver_five(folder, a, b, f"after {count}")) == 5
-        with connect(folder, fault[1]) as site:  # it has the whole ledger again
+        with connect(folder, fault[1], timeout_s=PATIENCE) as site:  # it has the whole ledger again
             request = site.ask(b if fault[1] == a else a, "precious", incoming=fault[1] == b)
             assert [event.pair for event in site.follow(request) if isinstance(event, Delivered)] == told
     rig.do("fault", folder, "wipe", b)
@@ -197,7 +205,7 @@ def test_a_machine_that_has_lost_its_fault_log_wipes_nothing_again(rig, fleet, c
         old.rename(folder)
     assert fleet.up(rank)["nodes"][b]["state"] == "down"
     rig.do("fault", folder, "heal")
-    with connect(folder, b) as site:
+    with connect(folder, b, timeout_s=PATIENCE) as site:
         request = site.accept(a, "precious")
         assert [event.pair for event in site.follow(request) if isinstance(event, Delivered)] == told
     rig.do("down", fleet.folder(0), status=1)
