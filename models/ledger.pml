@@ -1,12 +1,13 @@
 /*
- * One ledger on two disks, as in protocol/ledger.py, stream.py and writer.py, with the telling of account.py.
- * The inlines bear the names of the methods that they follow. tests/test_models.py runs it.
+ * One ledger on two disks, as in protocol/ledger.py, restore.py, stream.py and writer.py, with the telling of
+ * account.py. The inlines bear the names of the methods that they follow. tests/ledger/test_ledger_model.py runs it.
  *
  * Either end may crash, or lose its disk to an empty one or to a backup, at any moment, with one limit: not
  * while the other is still catching up after a loss of its own.
  *
  * Timers are left out: an end may send at any time. A letter arrives at once, or never, or is held up, and a
- * held letter may arrive at any later time, again and again. That also covers Stream._early.
+ * held letter may arrive at any later time, again and again. That also covers Stream._early. A chunk may be
+ * any part of what is being fetched, which covers every window and every order of chunks.
  */
 
 #ifndef RESTARTS
@@ -46,16 +47,21 @@ typedef Ledger {
     byte own_durable; byte copy_durable;
     byte boot; byte stage = READY;
     byte peer_boot; byte peer_stage = READY;
-    short acknowledged; short peer_own; byte needed = ALL;
+    short acknowledged; short own_target = UNKNOWN; short copy_target = UNKNOWN;
+    bool to_answer; /* the peer has sent a fetch */
+    bool asked;     /* only with ASK_ONCE */
     bool writing
 }
 
-/* `entries` and `repair` hold a stream from its beginning, but a receiver takes no entry before `first`. */
+/*
+ * Each int holds a stream from its beginning. A receiver takes no entry before `first`, only `chunk` entries of
+ * `repair_own` and `repair_copy`, and of `outline` only the length and the eras.
+ */
 typedef Letter {
     bool sent; bit to;
-    byte boot; byte to_boot; byte stage; byte own; byte copy;
+    byte boot; byte to_boot; byte stage; byte copy;
     byte first; int entries;
-    bool repairs; int aligned; int repair; byte repair_first; byte repair_end
+    bool repairs; int outline; int repair_own; int repair_copy; bool fetches; byte chunk
 }
 
 Ledger ledger[2];
@@ -69,13 +75,14 @@ bool behind[2];  /* it has lost its disk, and has not been READY since */
 int told[2];     /* of each end's stream, all that an application at either end has heard of */
 byte written[2]; /* bit n: this end has appended entry n */
 byte denied;     /* bit n: the author of entry n has been READY without it, and so may have answered without it */
+byte told_since; /* bit n: entry n has been told since both disks were last lost; only with AFTER_BOTH */
 
 /* Scratch, used within one step only. */
 hidden Letter letter;
 hidden Ledger saved[2];
 hidden Disk saved_disk[2];
-hidden int i, n, news, turn;
-hidden byte a, b;
+hidden int i, n, news, turn, agreed_era, copy_era;
+hidden byte a, b, outlived;
 
 #define L    ledger[a]
 #define PEER (1 - a)
@@ -86,6 +93,8 @@ PROMISE(two_disks);            /* what was told is on each disk, except one that
 PROMISE(nothing_told_is_lost); /* a READY end has all that either end has ever told */
 PROMISE(nothing_comes_back);   /* an entry that its author was once READY without never returns */
 PROMISE(one_history);          /* once an author has marked its era, the copy is a beginning of its stream */
+PROMISE(new_ledger_stays);     /* after both disks were lost, a READY end has all that has been told since */
+PROMISE(restored_at_once);     /* see one_round_trip() */
 PROMISE(reconciling_ends);     /* see calm() */
 
 inline append(entry) { L.own = L.own | (entry) << 4 * LEN(L.own) }
@@ -100,7 +109,7 @@ inline accept(stream, place, source) {
 /* End a composes a letter with at most `most` entries. */
 inline next_letter(l, most) {
     l.sent = true; l.to = PEER;
-    l.boot = L.boot; l.to_boot = L.peer_boot; l.stage = L.stage; l.own = LEN(L.own);
+    l.boot = L.boot; l.to_boot = L.peer_boot; l.stage = L.stage;
 #ifdef ACK_BEFORE_SYNC
     l.copy = LEN(L.copy);
 #else
@@ -115,14 +124,19 @@ inline next_letter(l, most) {
     :: L.acknowledged != UNKNOWN && n > L.acknowledged -> l.first = L.acknowledged; l.entries = HEAD(L.own, n)
     :: else -> l.first = 0; l.entries = 0
     fi;
-    l.repairs = L.peer_stage < MARKING;
-    l.aligned = (L.peer_stage == ASKING && L.stage != ASKING -> L.own : 0);
-    l.repair = (l.repairs -> L.copy : 0);
-    n = MIN(L.peer_own + most, LEN(L.copy));
-    if
-    :: l.repairs && L.peer_own != UNKNOWN && n > L.peer_own -> l.repair_first = L.peer_own; l.repair_end = n
-    :: else -> l.repair_first = 0; l.repair_end = 0
-    fi
+    l.repairs = L.peer_stage < MARKING || L.stage < MARKING;
+    l.outline = (L.peer_stage == ASKING -> L.own : 0);
+    l.repair_own = (L.peer_stage < MARKING -> HEAD(L.own, L.own_durable) : 0);
+    l.repair_copy = (L.peer_stage < MARKING -> L.copy : 0);
+    l.fetches = L.own_target != UNKNOWN && !L.asked;
+#ifdef ASK_ONCE
+    L.asked = L.own_target != UNKNOWN;
+#endif
+#ifdef ONE_BY_ONE
+    l.chunk = (L.to_answer -> MIN(most, 1) : 0)
+#else
+    l.chunk = (L.to_answer -> most : 0)
+#endif
 }
 
 /* Leaves in i the first place where two streams disagree about an era, or n if there is none. */
@@ -135,7 +149,20 @@ inline find_fork(ours, theirs) {
     od
 }
 
-/* Only if both ends have lost their disks can a copy fork from an author that has aligned already. */
+/* Whether a stream has an era that its copy must once have held, and that is later than any it holds now. */
+inline outlives(stream, its_copy) {
+    agreed_era = 0; copy_era = 0;
+    for (i : 0 .. ALL - 1) {
+        agreed_era = (AT(stream, i + 1) > 0 && AT(stream, i + 1) < 8 -> MAX(agreed_era, ERA_AT(stream, i)) : agreed_era);
+        copy_era = MAX(copy_era, ERA_AT(its_copy, i))
+    }
+#ifdef THE_COPY_ALWAYS_WINS
+    outlived = false
+#else
+    outlived = agreed_era > copy_era
+#endif
+}
+
 inline align_copy(theirs) {
     find_fork(L.copy, theirs);
     if
@@ -144,8 +171,7 @@ inline align_copy(theirs) {
     fi
 }
 
-/* The copy wins. */
-inline align(theirs) {
+inline align_own(theirs) {
     find_fork(L.own, theirs);
     if
 #ifdef LATER_ERA_WINS
@@ -158,24 +184,44 @@ inline align(theirs) {
     fi
 }
 
-inline reconcile(l) {
+/* An end that has already aligned is right. If neither has, the copy is, unless it is plainly from an old disk. */
+inline align(l) {
+    outlives(L.own, l.repair_copy);
     if
-    :: L.stage == ASKING ->
-        align(l.repair);
-#ifndef KEEP_A_FORKED_COPY
-        align_copy(l.aligned);
-#endif
-        L.stage = RESTORING
+    :: l.stage != ASKING || !outlived -> align_own(l.repair_copy)
     :: else
     fi;
-    news = HEAD(l.repair, l.repair_end);
-    accept(L.own, l.repair_first, news);
+    outlives(l.outline, L.copy);
+    if
+#ifndef KEEP_A_FORKED_COPY
+    :: l.stage != ASKING || outlived -> align_copy(l.outline)
+#endif
+    :: else
+    fi
+}
+
+inline on_chunk(stream, target, source, most) {
+    n = MIN(LEN(stream) + most, target);
+    news = HEAD(source, n);
+    accept(stream, 0, news)
+}
+
+inline close_downloads() { L.own_target = UNKNOWN; L.copy_target = UNKNOWN; L.asked = false }
+
+inline restore(l) {
+    if
+    :: L.own_target == UNKNOWN -> L.own_target = LEN(l.repair_copy); L.copy_target = LEN(l.repair_own)
+    :: else
+    fi;
+    on_chunk(L.own, L.own_target, l.repair_copy, l.chunk);
+    on_chunk(L.copy, L.copy_target, l.repair_own, l.chunk);
     if
 #ifdef OWN_STREAM_ONLY
-    :: LEN(L.own) >= LEN(l.repair) ->
+    :: LEN(L.own) >= L.own_target ->
 #else
-    :: LEN(L.own) >= LEN(l.repair) && l.stage != ASKING && LEN(L.copy) >= L.needed ->
+    :: LEN(L.own) >= L.own_target && LEN(L.copy) >= L.copy_target ->
 #endif
+        close_downloads();
 #ifdef NO_ERA
         L.stage = READY
 #else
@@ -185,8 +231,20 @@ inline reconcile(l) {
     fi
 }
 
+inline reconcile(l) {
+    if
+    :: L.stage == ASKING -> align(l); L.stage = RESTORING
+    :: else
+    fi;
+    if
+    :: L.stage == RESTORING && l.stage != ASKING -> restore(l)
+    :: else
+    fi;
+    L.to_answer = L.to_answer || l.fetches
+}
+
 inline fence(new_boot) {
-    L.peer_boot = new_boot; L.peer_stage = ASKING; L.acknowledged = UNKNOWN; L.peer_own = UNKNOWN; L.needed = ALL
+    L.peer_boot = new_boot; L.peer_stage = ASKING; L.acknowledged = UNKNOWN; L.to_answer = false; close_downloads()
 }
 
 inline on_letter(l) {
@@ -204,15 +262,13 @@ inline on_letter(l) {
     :: l.boot == L.peer_boot && l.to_boot == L.boot ->
 #endif
         L.peer_stage = MAX(L.peer_stage, l.stage);
-        L.peer_own = (l.stage != ASKING -> MAX(L.peer_own, l.own) : L.peer_own);
-        L.needed = (l.stage != ASKING -> MIN(L.needed, l.own) : L.needed);
         accept(L.copy, l.first, l.entries);
         if
-        :: L.stage < MARKING && l.repairs -> reconcile(l)
+        :: l.repairs -> reconcile(l)
         :: else
         fi;
         if
-        :: L.stage != ASKING && l.stage != ASKING && l.copy > L.acknowledged ->
+        :: l.stage != ASKING && l.copy > L.acknowledged ->
             L.acknowledged = l.copy;
             L.stage = (L.stage == MARKING && L.acknowledged >= LEN(L.own) -> READY : L.stage)
         :: else
@@ -220,8 +276,7 @@ inline on_letter(l) {
     :: else
     fi;
     /* Forgetting what will not be read again saves states. */
-    L.needed = (L.stage < MARKING -> L.needed : ALL);
-    L.peer_own = (L.peer_stage < MARKING -> L.peer_own : 0)
+    L.to_answer = L.to_answer && L.peer_stage < MARKING
 }
 
 /* A write is all or nothing, so one that a crash loses is one that never began. The end hears of it later. */
@@ -246,7 +301,11 @@ inline restart() {
 
 inline tell(author) {
     promise(one_order, STARTS(news, told[author]) || STARTS(told[author], news));
-    told[author] = MAX(told[author], news)
+    told[author] = MAX(told[author], news);
+#ifdef AFTER_BOTH
+    for (i : 0 .. ALL - 1) { told_since = told_since | (AT(news, i) < 8 -> 1 << AT(news, i) & ~1 : 0) }
+#endif
+    skip
 }
 
 /* After each step: a READY end tells its applications what is agreed, and the promises are checked. */
@@ -259,7 +318,9 @@ inline observe() {
         news = 0;
         for (i : 0 .. ALL - 1) { news = news | 1 << AT(L.own, i) }
         promise(nothing_comes_back, (news & denied) == 0);
-        denied = denied | (written[a] & ~news)
+        denied = denied | (written[a] & ~news);
+        for (i : 0 .. ALL - 1) { news = news | 1 << AT(L.copy, i) }
+        promise(new_ledger_stays, (told_since & ~news) == 0)
     :: else
     fi;
     for (b : 0 .. 1) {
@@ -295,27 +356,62 @@ inline calm() {
     promise(reconciling_ends, SETTLED(0) && SETTLED(1))
 }
 
+/*
+ * Whatever has been lost so far, an end that is fetching has all that it lacks after one more round trip, unless
+ * the peer has restarted.
+ */
+inline one_round_trip(end) {
+    a = end;
+    if
+    :: L.own_target != UNKNOWN && L.peer_boot == ledger[PEER].boot ->
+        next_letter(letter, 0); on_letter(letter);
+        next_letter(letter, ALL); letter.entries = 0; on_letter(letter);
+        promise(restored_at_once, L.stage > RESTORING)
+    :: else
+    fi
+}
+
 inline put(target, source) {
     target.own = source.own; target.copy = source.copy; target.own_durable = source.own_durable; target.copy_durable = source.copy_durable;
     target.stage = source.stage; target.peer_boot = source.peer_boot; target.peer_stage = source.peer_stage;
-    target.acknowledged = source.acknowledged; target.peer_own = source.peer_own; target.needed = source.needed;
-    target.writing = source.writing
+    target.acknowledged = source.acknowledged; target.own_target = source.own_target; target.copy_target = source.copy_target;
+    target.to_answer = source.to_answer; target.asked = source.asked; target.writing = source.writing
 }
 
 inline put_disk(target, source) { target.own = source.own; target.copy = source.copy }
 
-/* Try a calm from here, and then put all back, so that it adds no states. */
-inline look_ahead() {
-    for (a : 0 .. 1) { put(saved[a], L); put_disk(saved_disk[a], disk[a]) }
-    calm();
+inline put_back() {
     for (a : 0 .. 1) { put(L, saved[a]); put_disk(disk[a], saved_disk[a]) }
     skip
 }
 
-#ifdef BOTH_DISKS
+/* Try a round trip and a calm from here, and put all back after each, so that they add no states. */
+inline look_ahead() {
+    for (a : 0 .. 1) { put(saved[a], L); put_disk(saved_disk[a], disk[a]) }
+    for (turn : 0 .. 1) { one_round_trip(turn); put_back() }
+    calm();
+    put_back()
+}
+
+inline wipe() { behind[a] = true; disk[a].own = 0; disk[a].copy = 0; restart() }
+
+/* With AFTER_BOTH, the first two restarts wipe both disks at once, and the usual limit holds from then on. */
+#if defined(BOTH_DISKS)
 #define MAY_LOSE (restarts < RESTARTS)
+#elif defined(AFTER_BOTH)
+#define MAY_LOSE (restarts > 0 && restarts < RESTARTS && !behind[1 - _pid])
 #else
 #define MAY_LOSE (restarts < RESTARTS && !behind[1 - _pid])
+#endif
+#ifdef AFTER_BOTH
+#define MAY_CRASH (restarts > 0 && restarts < RESTARTS)
+#else
+#define MAY_CRASH (restarts < RESTARTS)
+#endif
+#ifdef APPEND_WHILE_RESTORING
+#define MAY_APPEND (MINE.stage == READY || MINE.stage == RESTORING)
+#else
+#define MAY_APPEND (MINE.stage == READY)
 #endif
 #define MINE  ledger[_pid]
 #define SLOT  held[_pid % HELD]
@@ -327,7 +423,7 @@ inline hold(most) { d_step { a = _pid; next_letter(SLOT, most) } }
 active [2] proctype End() {
     do
     :: d_step {
-           MINE.stage == READY && appends < APPENDS ->
+           MAY_APPEND && appends < APPENDS ->
            a = _pid; appends++; written[a] = written[a] | 1 << appends; append(appends)
        }
     :: d_step { !MINE.writing && DIRTY -> a = _pid; write() }
@@ -342,8 +438,11 @@ active [2] proctype End() {
     :: d_step { SLOT.sent && SLOT.to != _pid -> on_letter(SLOT); observe() }
 #endif
 
-    :: d_step { restarts < RESTARTS -> a = _pid; restart(); observe() }
-    :: d_step { MAY_LOSE -> a = _pid; behind[a] = true; disk[a].own = 0; disk[a].copy = 0; restart(); observe() }
+    :: d_step { MAY_CRASH -> a = _pid; restart(); observe() }
+    :: d_step { MAY_LOSE -> a = _pid; wipe(); observe() }
+#ifdef AFTER_BOTH
+    :: d_step { restarts == 0 -> a = 0; wipe(); a = 1; wipe(); told_since = 0 }
+#endif
     :: d_step {
            _pid < BACKUPS && restarts < RESTARTS ->
            put_disk(backup[_pid], disk[_pid])

@@ -315,10 +315,10 @@ def test_a_letter_lost_just_after_a_restore_is_sent_again_quickly(ends, a):
     ]
 
 
-def test_a_silent_peer_is_asked_less_and_less_often(ends, a):
+def test_a_silent_peer_is_asked_less_often_but_never_seldom(ends, a):
     a.wipe()
-    lines = ends.run(lose=lambda line: int(line.split()[0]) < 700)
-    assert [int(line.split()[0]) for line in lines[:11]] == [0, 17, 34, 51, 68, 85, 119, 187, 323, 523, 723]
+    lines = ends.run(lose=lambda line: int(line.split()[0]) < 300)
+    assert [int(line.split()[0]) for line in lines[:10]] == [0, 17, 34, 51, 68, 85, 119, 186, 253, 320]
 
 
 def test_a_restore_does_not_wait_for_a_booking_to_ride_on(a):

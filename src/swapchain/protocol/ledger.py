@@ -188,15 +188,12 @@ class Ledger:
     def _timeout(self, now: int) -> int:
         """How long to wait for an answer. It doubles with each retry, up to a limit."""
         network = self._kit.network
-        wait, doublings = self.patience, self._retries
-        if self._quick(now):
-            wait = (
-                self._fetch_timeout()
-                + network.disk
-                + (network.disk if self.reconciling() else network.commit_gap)
-            )
-            doublings = max(doublings - _QUICK_RETRIES, 0)
-        return min(wait << min(doublings, 16), max(wait, self.patience, 4 * network.beat))
+        if not self._quick(now):
+            return min(self.patience << min(self._retries, 16), max(self.patience, 4 * network.beat))
+        # The peer starts its write after the one that is under way or, once both are ready, with its next group.
+        writing = network.disk + (network.disk if self.reconciling() else network.commit_gap)
+        wait, doublings = self._fetch_timeout() + writing, min(max(self._retries - _QUICK_RETRIES, 0), 16)
+        return min(wait << doublings, max(wait, self.patience, network.beat))
 
     def _fetch_timeout(self) -> int:
         return self._round_trip + self._kit.network.grace

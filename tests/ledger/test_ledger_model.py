@@ -1,0 +1,51 @@
+"""Spin checks every state of models/ledger.pml, and finds a counterexample when a rule is taken out."""
+
+import pytest
+from test_models import broken_promise
+
+pytestmark = pytest.mark.needs("spin", "gcc")
+
+AFTER_BOTH = "AFTER_BOTH RESTARTS=4 APPENDS=2 HELD=0"
+
+
+@pytest.mark.parametrize(
+    "bounds",
+    [
+        "RESTARTS=2 APPENDS=2 HELD=1",
+        "RESTARTS=4 APPENDS=1 HELD=0 BACKUPS=2",
+        "BOTH_DISKS RESTARTS=3 APPENDS=1 HELD=0 BACKUPS=2 ONLY=reconciling_ends",
+        f"{AFTER_BOTH} ONLY=new_ledger_stays",
+    ],
+)
+def test_the_promises_hold_in_every_state(tmp_path, bounds):
+    assert broken_promise(tmp_path, "ledger", bounds, "-O1") is None
+
+
+@pytest.mark.parametrize(
+    ("switches", "promise"),
+    [
+        # Two disks before any word.
+        ("ACK_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
+        ("SEND_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
+        # Reconcile,
+        ("TRUST_THE_DISK APPENDS=1 HELD=0", "nothing_told_is_lost"),
+        ("OWN_STREAM_ONLY APPENDS=1 HELD=0", "nothing_told_is_lost"),
+        ("NO_ERA APPENDS=1 HELD=0", "nothing_comes_back"),
+        ("LENGTHS_ONLY APPENDS=1 HELD=0", "one_order"),
+        ("LATER_ERA_WINS APPENDS=1 HELD=0 RESTARTS=3", "nothing_told_is_lost"),
+        # also after both disks were lost,
+        ("KEEP_A_FORKED_COPY BOTH_DISKS APPENDS=1 HELD=0 RESTARTS=3", "reconciling_ends"),
+        (f"THE_COPY_ALWAYS_WINS {AFTER_BOTH}", "new_ledger_stays"),
+        # and fence.
+        ("FROM_ANY_LIFE APPENDS=1", "one_order"),
+        ("TO_ANY_LIFE APPENDS=1", "nothing_told_is_lost"),
+        # A ledger with one copy is an emergency.
+        ("APPEND_WHILE_RESTORING APPENDS=2 HELD=0", "nothing_told_is_lost"),
+        ("ONE_BY_ONE APPENDS=2 HELD=0", "restored_at_once"),
+        ("ASK_ONCE APPENDS=1 HELD=1", "restored_at_once"),
+        # The limit that no rule lifts.
+        ("BOTH_DISKS APPENDS=1 HELD=0", "nothing_told_is_lost"),
+    ],
+)
+def test_each_rule_is_needed(tmp_path, switches, promise):
+    assert broken_promise(tmp_path, "ledger", f"{switches} ONLY={promise}") == promise
