@@ -54,3 +54,33 @@ misses and page faults.
 
 17 times as fast on 32 virtual cores, short of the 24 that we wanted. Serial time was not the limit: 25.6 cores were busy.
 Each run took 1.5 times the CPU time when all of them ran, as it would if the 32 are 16 cores with two threads each.
+
+## A million runs
+
+At 2da377c a sweep loaded every setting and submitted every run before it printed a word. With a million settings it had not
+even made its folder after 20 s, when we stopped it. Now it checks about 200 settings, loads the rest as their runs come up,
+and keeps 16 runs for each worker in the queue. Three sweeps of a million runs (a million seeds, a million values, and
+1,000 by 1,000) printed their first line after 0.4, 1.8 and 0.7 s, interpreted on four shared cores. Checking all settings
+in parallel first would still take minutes. The price is that a bad value in the middle of a huge range is found late.
+
+Stopping such a sweep took 7 s in two of six tries. That is the time for the queued runs, so the interrupt had probably landed
+outside the generator that owns the pool. The command now closes it, and seven of seven stops took about 0.1 s.
+
+## Old logs
+
+The key is a digest of the encoded scenario, so adding `min_fidelity` to the scenario changed every key. An old sweep would
+have opened, and silently begun again. Format 2 has the new keys. A line of format 1 is looked up under the digest of the
+scenario with only the fields that it had then, provided that later fields have their defaults. Those runs came from other
+code, and redoing them is the purer choice. But they may be days of work, so they are kept, counted and marked in the table.
+
+## The share served
+
+In the tutorial's sweep, fidelity fell from 0.941 to 0.926 as memories went from 10 to 20 ms. At 10 ms only 29% of the clients
+were served, those with short routes. The obvious column, delivered over submitted, hides this: a client that is refused for
+good asks once, and a served one asks dozens of times. So the share is of clients.
+
+A panel for the share was not enough. With it beside them, the joined points of the fidelity panel still read as a trend.
+Points under 99% served are now hollow, and no line joins them in the wait and fidelity panels.
+
+Student's intervals on three seeds reached below zero for waits. A log scale fails at zero and moves the mean, and a bootstrap
+of three values is far too narrow. Cutting an interval at the edge of the figure's range keeps its coverage, so we do that.

@@ -61,11 +61,26 @@ def test_gml_numbers_keep_their_exponents(length):
         {"distanceKm": 120, "length": 7},
         {"fiber_length_m": 1.2e5},
         {"length": "120000 m"},
+        {"length": 120_000, "length_unit": "m"},
+        {"properties": {"km": 120}},
         {"dist_mi": 74.5645},
     ],
 )
 def test_a_length_is_read_in_the_unit_that_it_states(length):
     assert one_link(length, ({"lat": 52.0, "lon": 4.3}, {"lat": 52.37, "lon": 4.9})).km == 120
+
+
+def test_bare_lengths_that_the_positions_show_to_be_metres_are_refused():
+    nodes = ({"x": 4.5, "y": 52.1}, {"x": 4.51, "y": 52.1})
+    with pytest.raises(BadInput, match="--unit m"):
+        one_link({"length": 700}, nodes)
+    assert one_link({"length": 700}, nodes, unit="m").km == 0.7
+
+
+def test_a_name_that_is_used_on_nodes_is_still_named_as_ignored_on_links():
+    said = []
+    one_link({"label": "120 km"}, ({"label": "A"}, {}), log=said.append)
+    assert said[0].startswith("Used: label. Ignored: the links' label.")
 
 
 def test_a_stated_unit_outranks_the_option_for_bare_lengths():

@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import polars as pl
 import pytest
 
@@ -213,6 +214,8 @@ def test_the_table_and_the_plot_show_the_share_served(command, tmp_path):
     share, *_, fidelity = swapchain.plot_sweep(table).axes
     assert share.containers[0][0].get_ydata().tolist() == [0.25, 1]
     assert [list(line.get_xdata()) for line in fidelity.lines if line.get_mfc() == "white"] == [[10]]
+    (joined,) = (line.get_ydata() for line in fidelity.lines if line.get_linestyle() == "-")
+    assert np.isnan(joined).tolist() == [True, False]
 
 
 def test_a_million_settings_are_not_loaded_before_the_first_run(monkeypatch):

@@ -3,6 +3,7 @@
 import shlex
 import sys
 from collections.abc import Iterator
+from contextlib import closing
 from enum import StrEnum
 from pathlib import Path
 from time import monotonic
@@ -114,7 +115,8 @@ def _collect(grid: "Grid", logbook: "Logbook", jobs: int | None, out: Path) -> N
         todo = f", of which {len({point.key for point in grid if not logbook.holds(point)}):,} to do,"
     typer.echo(f"{len(grid):,} runs{todo} in {out}")
     try:
-        _show_progress(collect(grid, logbook, jobs=jobs, meanwhile=_warm_up), len(grid))
+        with closing(collect(grid, logbook, jobs=jobs, meanwhile=_warm_up)) as runs:
+            _show_progress(runs, len(grid))
     except KeyboardInterrupt:
         typer.echo(f"Stopped. To go on, give the same command with --out {shlex.quote(str(out))}", err=True)
         raise typer.Exit(130) from None

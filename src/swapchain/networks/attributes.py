@@ -6,7 +6,7 @@ from functools import lru_cache
 from typing import Any, NamedTuple
 
 from swapchain.errors import BadInput
-from swapchain.networks.provenance import Provenance
+from swapchain.networks.provenance import Usage
 from swapchain.scenario.numerals import read_number
 from swapchain.scenario.rules import Number, Unfit, tidy
 
@@ -63,18 +63,18 @@ class Reading(NamedTuple):
 class Attributes:
     """Whatever is read is noted as used. The rest stays noted as ignored."""
 
-    def __init__(self, place: str, values: Mapping[Any, Any], provenance: Provenance) -> None:
-        self.place, self._provenance = place, provenance
+    def __init__(self, place: str, values: Mapping[Any, Any], usage: Usage) -> None:
+        self.place, self._usage = place, usage
         self._values = {str(name): value for name, value in values.items() if not _is_empty(value)}
         self.names = {fold(name): name for name in sorted(self._values)}
-        provenance.seen.update(self._values)
+        usage.seen.update(self._values)
 
     def value(self, *names: str) -> Any:
         """The first of these that is there, or None."""
         name = next((self.names[each] for each in names if each in self.names), None)
         if name is None:
             return None
-        self._provenance.used.setdefault(name, "")
+        self._usage.used.setdefault(name, "")
         return self._values[name]
 
     def number(self, quantity: Quantity) -> float | None:
@@ -90,7 +90,7 @@ class Attributes:
         if isinstance(value, str) and (parts := re.fullmatch(r"(.*\d)\s*(\D+)", value.strip())):
             value, unit = (parts[1], fold(parts[2])) if fold(parts[2]) in quantity.units else (value, unit)
         if bare_unit and not unit:
-            self._provenance.used[name] = f" (as {bare_unit})"
+            self._usage.used[name] = f" (as {bare_unit})"
         size = quantity.units.get(unit or bare_unit or "", 1)
         return Reading(checked(f"{self.place}: {name}", value, quantity.rule, size), name, bool(unit))
 

@@ -63,9 +63,15 @@ class Geometry:
 
     def are_misread_sketch(self, lengths: Mapping[Ends, float]) -> bool:
         """Whether these lengths come from taking a drawing for degrees, as TopoHub does with part of SNDlib."""
-        spans = self._sketched(lengths)
+        spans = _between(self.sketch, lengths)
         alike = all(math.isclose(great_circle_km(a, b), km, rel_tol=0.01) for a, b, km in spans)
         return bool(spans) and alike and not self.sketch_may_be_degrees()
+
+    def look_like_metres(self, lengths: Mapping[Ends, float]) -> bool:
+        """Whether most are about a thousand times the distance between their ends, as in a street map."""
+        points = self.globe or (self.sketch if self.sketch_may_be_degrees() else {})
+        ratios = [km / max(great_circle_km(a, b), 1e-9) for a, b, km in _between(points, lengths)]
+        return bool(ratios) and 900 < median(ratios) < 2500
 
     def place_the_rest(self, links: Iterable[Ends]) -> int:
         """Puts each node with no position at the mean of its neighbours. Returns how many it placed."""
@@ -92,7 +98,7 @@ class Geometry:
         """Positions on a flat map whose scale agrees with the links' lengths."""
         if self.flat or self.globe:
             return self.flat or _projected(self.globe)
-        if not (spans := self._sketched(lengths)):
+        if not (spans := _between(self.sketch, lengths)):
             return {}
         if (
             self.sketch_may_be_degrees()
@@ -102,12 +108,14 @@ class Geometry:
         scale = median(km / math.dist(a, b) for a, b, km in spans)
         return {name: (x * scale, y * scale) for name, (x, y) in self.sketch.items()}
 
-    def _sketched(self, lengths: Mapping[Ends, float]) -> list[tuple[Point, Point, float]]:
-        return [
-            (self.sketch[a], self.sketch[b], km)
-            for (a, b), km in lengths.items()
-            if km and a in self.sketch and b in self.sketch and self.sketch[a] != self.sketch[b]
-        ]
+
+def _between(points: Mapping[str, Point], lengths: Mapping[Ends, float]) -> list[tuple[Point, Point, float]]:
+    """The links whose ends have two different positions."""
+    return [
+        (points[a], points[b], km)
+        for (a, b), km in lengths.items()
+        if km and a in points and b in points and points[a] != points[b]
+    ]
 
 
 def _on_globe(point: Point) -> bool:

@@ -10,20 +10,31 @@ _BOOKKEEPING = {"id", "key"}
 
 
 @dataclass
-class Provenance:
-    seen: set[str] = field(default_factory=set)  # the names of attributes
+class Usage:
+    """What became of the attributes of all nodes, or of all edges, by their names."""
+
+    seen: set[str] = field(default_factory=set)
     used: dict[str, str] = field(default_factory=dict)  # each with a remark on how it was read, or ""
     rejected: dict[str, str] = field(default_factory=dict)  # each with the reason
+
+
+@dataclass
+class Provenance:
+    nodes: Usage = field(default_factory=Usage)
+    edges: Usage = field(default_factory=Usage)
     dropped: list[str] = field(default_factory=list)  # whatever else was left out
     made_up: list[str] = field(default_factory=list)
 
     def lines(self) -> list[str]:
-        used = [_plain(name) + self.used[name] for name in sorted(self.used.keys() - self.rejected.keys())]
-        unread = sorted(self.seen - self.used.keys() - self.rejected.keys() - _BOOKKEEPING)
-        ignored = [f"{_plain(name)} ({why})" for name, why in self.rejected.items()]
-        ignored += [*self.dropped, *map(_plain, unread)]
+        used, rejected, unread = [], [], []
+        for whose, own, other in (("nodes'", self.nodes, self.edges), ("links'", self.edges, self.nodes)):
+            used += [_plain(name) + how for name, how in own.used.items() if name not in own.rejected]
+            rejected += [f"{_plain(name)} ({why})" for name, why in own.rejected.items()]
+            for name in own.seen - own.used.keys() - _BOOKKEEPING:
+                unread.append(f"the {whose} " * (name in other.used) + _plain(name))
+        ignored = [*rejected, *self.dropped, *sorted(set(unread))]
         return [
-            f"Used: {_listed(used) or 'only nodes and links'}. Ignored: {_listed(ignored) or 'nothing'}.",
+            f"Used: {_listed(sorted(used)) or 'only nodes and links'}. Ignored: {_listed(ignored) or 'nothing'}.",
             f"Made up: {'; '.join(self.made_up)}.",
         ]
 

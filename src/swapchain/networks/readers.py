@@ -21,8 +21,10 @@ from swapchain.scenario.tables import read_bytes, read_text
 
 _GRAPHML = "{http://graphml.graphdrawing.org/xmlns}"
 _GML_WORD = re.compile(
-    r'"[^"]*"|#.*|(?P<opening>\bgraph\s*\[)|(?P<directed>\bdirected\s+1\b)|(?<![\w.])(?P<digits>\d+)(?=[eE][+-]?\d)'
+    r'"[^"]*"|#.*|(?P<opening>\bgraph\s*\[)|(?P<directed>\bdirected\s+1\b)|(?P<nan>\bNaN\b)|'
+    r"(?<![\w.])(?P<digits>\d+)(?=[eE][+-]?\d)"
 )
+_NESTS = ("attributes", "properties", "metadata", "data")
 _END_KEYS = (("source", "target"), ("a", "b"), ("from", "to"), ("src", "dst"))
 
 
@@ -75,7 +77,7 @@ def read_gml(path: Path) -> nx.Graph[Any]:
     def mended(word: re.Match[str]) -> str:
         if word["opening"]:
             return "graph [ multigraph 1 directed 1 "
-        return f"{word[0]}.0" if word["digits"] else word[0]
+        return f"{word[0]}.0" if word["digits"] else "NAN" if word["nan"] else word[0]
 
     graph: nx.Graph[Any] = nx.parse_gml(_GML_WORD.sub(mended, text), label="id")
     graph.graph["directed"] = any(word["directed"] for word in _GML_WORD.finditer(text))
@@ -91,13 +93,15 @@ def node_link_graph(data: Any) -> nx.Graph[Any]:
     if not isinstance(data, dict):
         raise ValueError('it must be an object with "nodes" and "edges"')
     parts = {fold(key): value for key, value in data.items()}
-    nodes = [node if isinstance(node, dict) else {"id": node} for node in _list(parts, "nodes")]
+    if "nodes" not in parts and isinstance(parts.get("graph"), dict):  # the JSON Graph Format wraps it all
+        return node_link_graph(parts["graph"])
+    nodes = [_flat(node) if isinstance(node, dict) else {"id": node} for node in _list(parts, "nodes")]
     edges = [_edge(edge) for edge in _list(parts, "links" if "links" in parts else "edges")]
     ends = [(_word(a), _word(b)) for a, b, _ in edges]
     columns = [{fold(key): value for key, value in node.items()} for node in nodes]
     schemes = [
         [_word(node[key]) for node in columns]
-        for key in ("id", "name", "label")
+        for key in ("id", "key", "name", "label")
         if all(node.get(key) is not None for node in columns)
     ]
     if not any("id" in node for node in columns):
@@ -121,9 +125,17 @@ def _list(parts: Mapping[str, Any], key: str) -> list[Any]:
     return items
 
 
+def _flat(item: dict[str, Any]) -> dict[str, Any]:
+    """Several libraries keep a node's or an edge's attributes one level down."""
+    inner = [key for key in _NESTS if isinstance(item.get(key), dict)]
+    outer = {key: value for key, value in item.items() if key not in inner}
+    return {name: value for key in inner for name, value in item[key].items()} | outer
+
+
 def _edge(edge: Any) -> tuple[Any, Any, dict[str, Any]]:
     if isinstance(edge, list) and len(edge) == 2:
         return edge[0], edge[1], {}
+    edge = _flat(edge) if isinstance(edge, dict) else edge
     keys = {fold(key): key for key in edge} if isinstance(edge, dict) else {}
     for a, b in _END_KEYS:
         if a in keys and b in keys:
@@ -133,7 +145,9 @@ def _edge(edge: Any) -> tuple[Any, Any, dict[str, Any]]:
 
 
 def _word(key: Any) -> str:
-    """1, 1.0 and "1" are one node. NetworkX writes a tuple as a list."""
+    """1, 1.0 and "1" are one node. NetworkX writes a tuple as a list, and D3 an end as its whole node."""
+    if isinstance(key, dict) and "id" in key:
+        return _word(key["id"])
     if isinstance(key, list):
         return "-".join(map(_word, key))
     return tidy(str(int(key) if isinstance(key, float) and key.is_integer() else key))

@@ -68,6 +68,7 @@ class SpanReader:
         self._delay_unit = delay_unit and Choice(("ms", "us", "ns", "ps", "s")).at("delay_unit", delay_unit)
         self._length = _LENGTH if length is None else _named_length(length)
         self.length_names: set[str] = set()
+        self.assumed_km = False  # whether some length stated no unit, and was taken as km
 
     def read(
         self, edge: Attributes, direct_km: float | None, forward: bool, directed: bool, ordered: bool
@@ -87,11 +88,14 @@ class SpanReader:
         return Span(km, there, back, edge.number(_SUCCESS), edge.number(_FIDELITY))
 
     def _km(self, edge: Attributes, direct_km: float | None) -> float | None:
-        if (length := edge.read(self._length, self._unit)) is None:
+        stated = edge.value("lengthunit", "distanceunit")
+        stated = stated and Choice(KM).at(f"{edge.place}: the unit of its length", stated)
+        if (length := edge.read(self._length, stated or self._unit)) is None:
             return None
         self.length_names.add(length.name)
+        self.assumed_km |= not (length.has_unit or stated) and self._unit == "km"
         if length.value > LENGTH.high or (direct_km and direct_km > 1 and length.value > 500 * direct_km):
-            hint = "" if length.has_unit else "; if lengths are in metres, add --unit m"
+            hint = "" if length.has_unit or stated else "; if lengths are in metres, add --unit m"
             raise BadInput(f"{edge.place}: cannot be {length.value:,.0f} km long{hint}")
         return length.value
 

@@ -52,7 +52,7 @@ class Topology:
     ) -> None:
         check_size(graph.number_of_nodes(), graph.number_of_edges())
         self.provenance = Provenance()
-        nodes = {node: Attributes("", data, self.provenance) for node, data in graph.nodes(data=True)}
+        nodes = {node: Attributes("", data, self.provenance.nodes) for node, data in graph.nodes(data=True)}
         self.names = _names(nodes)
         self.nodes = {self.names[node]: nodes[node] for node in sorted(nodes, key=self.names.__getitem__)}
         for name, attributes in self.nodes.items():
@@ -78,7 +78,7 @@ class Topology:
             if a == b:
                 continue
             ends = min(a, b), max(a, b)
-            edge = Attributes(f"link {a!r} to {b!r}", data, self.provenance)
+            edge = Attributes(f"link {a!r} to {b!r}", data, self.provenance.edges)
             span = reader.read(edge, self._geometry.distance_km(a, b), a < b, directed, graph.is_directed())
             spans[ends] = spans[ends].merged(span) if ends in spans else span
             kept.add((a, b) if directed else ends)
@@ -92,9 +92,14 @@ class Topology:
         loops = nx.number_of_selfloops(graph)
         surplus = (loops, "loop"), (graph.number_of_edges() - loops - len(kept), "parallel link")
         self.provenance.dropped += [counted(count, thing) for count, thing in surplus if count]
-        if length is None and self._geometry.are_misread_sketch({e: s.km or 0 for e, s in spans.items()}):
+        lengths = {ends: span.km or 0 for ends, span in spans.items()}
+        if reader.assumed_km and self._geometry.look_like_metres(lengths):
+            raise BadInput(
+                "its lengths are a thousand times what its positions give; if they are in metres, add --unit m"
+            )
+        if length is None and self._geometry.are_misread_sketch(lengths):
             why = "it was worked out as if the positions were degrees, which they cannot be"
-            self.provenance.rejected |= dict.fromkeys(sorted(reader.length_names), why)
+            self.provenance.edges.rejected |= dict.fromkeys(sorted(reader.length_names), why)
             for span in spans.values():
                 span.km = None
         return dict(sorted(spans.items()))

@@ -32,7 +32,9 @@ def account(life: Life) -> list[str]:
             lines.append(f"The ledger says {word}, as was told to {whom}.")
     if life.status == "delivered" and not life.all(r.DELIVER):
         lines.append("The ledger says delivered, though no trace shows that an application was told.")
-    if life.status == "void" and len(life.all(r.OPEN)) == 2:
+    if life.status == "void" and life.all(r.DELIVER):
+        lines.append("The ledgers that the run left no longer hold the delivery, so it counts as void.")
+    elif life.status == "void" and len(life.all(r.OPEN)) == 2:
         lines.append("Both ends opened it, but the ledger did not record both openings in time.")
     if life.status == "void" and not life.all(r.OPEN):
         lines.append("No application saw it. The ledger gave it up, so that its request could go on.")

@@ -3,7 +3,7 @@
 import gc
 import os
 import signal
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from multiprocessing import get_context
@@ -35,7 +35,7 @@ def collect(
     executor: Executor | None = None,
     jobs: int | None = None,
     meanwhile: Callable[[], None] = lambda: None,
-) -> Iterator[Point]:
+) -> Generator[Point, None, None]:
     """Yields each point once it is dealt with. If some fail, the others still run before it raises.
 
     Only so many are handed out at a time, so a huge sweep starts as soon as a small one. `meanwhile` is

@@ -17,7 +17,7 @@ from swapchain.sweep.table import SERVED, intervals, varied
 
 USUAL: Final = (SERVED, "delivered_per_sim_s", "wait_ms.p99", "fidelity")
 MOST_ROWS: Final = 24
-WELL_SERVED: Final = 0.95
+WELL_SERVED: Final = 0.99
 _TITLES: Final = {
     SERVED: "Share of clients served",
     "delivered_per_sim_s": "Requests delivered per simulated second",
@@ -26,6 +26,7 @@ _TITLES: Final = {
     "fidelity": "Mean true fidelity",
 }
 _PANEL: Final = (3.8, 3.1)  # inches
+_POINTS: Final[dict[str, Any]] = {"ms": 4, "ls": "", "elinewidth": 0.9, "capsize": 2.5}
 
 
 class TooManyPanels(BadInput):
@@ -36,7 +37,7 @@ def plot_sweep(table: pl.DataFrame, figures: Sequence[str] = USUAL, out: str | P
     """A panel for each figure, with means over seeds and 95% confidence intervals.
 
     Along x goes the numeric key with the most values. The first other key gives the lines, and any further
-    keys give rows of panels. A point is hollow where under 95% of the clients were served, since its figure
+    keys give rows of panels. A point is hollow where under 99% of the clients were served, since its figure
     then describes only the rest. `out` is an .svg, .pdf or .png file.
     """
     keys = [key for key in varied(table) if table[key].n_unique() > 1] or varied(table)[-1:]
@@ -52,7 +53,13 @@ def plot_sweep(table: pl.DataFrame, figures: Sequence[str] = USUAL, out: str | P
         for column, name in enumerate(figures):
             means = intervals(table, name).with_columns(partial=(served < WELL_SERVED).fill_null(False))
             for axes, facet in zip(panels[:, column], rows, strict=True):
-                _draw(axes, means.filter(**facet) if facet else means, x, lines)
+                _draw(
+                    axes,
+                    means.filter(**facet) if facet else means,
+                    x,
+                    lines,
+                    "wait" in name or "fidelity" in name,
+                )
                 where = ", ".join(f"{key} = {short(str(value))}" for key, value in facet.items())
                 axes.set_title("\n".join(filter(None, [_TITLES.get(name, name), where])), size=9.5, y=1)
             if name == SERVED:
@@ -60,7 +67,7 @@ def plot_sweep(table: pl.DataFrame, figures: Sequence[str] = USUAL, out: str | P
                 panels[0, column].yaxis.set_major_formatter(PercentFormatter(1))
         if figures and means["partial"].any():
             note = f"Hollow points: under {WELL_SERVED:.0%} of the clients were served."
-            note += "\nWait and fidelity then leave out those that were refused."
+            note += "\nTheir wait and fidelity leave out the refused, so no line joins them."
             figure.text(
                 0.15 / figure.get_figwidth(), 0.08 / figure.get_figheight(), note, size=8, va="bottom"
             )
@@ -96,7 +103,7 @@ def _panels(rows: int, columns: int) -> tuple[Figure, Any]:
     return figure, figure.subplots(rows, columns, sharey="col", squeeze=False, gridspec_kw=grid)
 
 
-def _draw(axes: Axes, means: pl.DataFrame, x: str | None, lines: list[str]) -> None:
+def _draw(axes: Axes, means: pl.DataFrame, x: str | None, lines: list[str], of_the_served: bool) -> None:
     numeric = x is not None and means[x].dtype.is_numeric()
     levels = means[x].unique(maintain_order=True).to_list() if x else []
     groups = means.partition_by(lines, as_dict=True) if lines else {("",): means}
@@ -109,19 +116,19 @@ def _draw(axes: Axes, means: pl.DataFrame, x: str | None, lines: list[str]) -> N
             places = beside + np.array([levels.index(level) for level in group[x]] if x else [0])
         mean, low, high, partial = (group[column].to_numpy() for column in ("mean", "low", "high", "partial"))
         # Matplotlib hides a label that starts with an underscore, so each gets a first letter to lose.
-        style: dict[str, Any] = {
-            "marker": marker,
-            "ms": 4,
-            "lw": 1.3,
-            "ls": "-" if numeric else "",
-            "capsize": 2.5,
-        }
-        reach = np.abs([mean - low, high - mean])
-        line = axes.errorbar(places, mean, reach, label=f" {short(str(name))}", elinewidth=0.9, **style)[0]
+        bars = axes.errorbar(
+            places,
+            mean,
+            np.abs([mean - low, high - mean]),
+            label=f" {short(str(name))}",
+            marker=marker,
+            **_POINTS,
+        )
+        colour = bars[0].get_color()
+        if numeric:  # a line between points of different clients would show a trend that no client sees
+            axes.plot(places, np.where(partial & of_the_served, np.nan, mean), color=colour, lw=1.3)
         if partial.any():
-            axes.plot(
-                places[partial], mean[partial], marker, color=line.get_color(), ms=5, mfc="white", zorder=3
-            )
+            axes.plot(places[partial], mean[partial], marker, color=colour, ms=5, mfc="white", zorder=3)
     axes.set_xlabel(x or "")
     axes.locator_params(nbins=5)
     if not numeric:
