@@ -57,3 +57,18 @@ Timing the three choices in separate processes gave CPU costs from -2% to +30% o
 threads of one process, so that they take turns, gave +4% here, and +5% for the third row with seed 2.
 
 What is left is mostly pairs with no slack: a leased pair is leased because its route is long.
+
+## They were never planned again
+
+Each route found its second routes on first use and kept them for ever. They were not replaced when one of their relays died,
+nor restored when a relay that they had avoided came back. Checking them whenever the set of blocked links changes was not
+enough, because the planner rarely learnt of the death: a second commit started at the gate, a relay, so nobody was told when it
+met a dead link, and nothing cast doubt on a link that only second commits crossed.
+
+Since 7448795 a second commit's route is written from the planner on, so the usual report of a blocked link goes back to it. An
+end that opened a pair and never got the second copy sends a probe out to its gate and back by the second route. A periodic
+probe would have cost messages on a healthy network; this costs none. Our first version probed only from the far end, since the
+planner's own row is made before its second routes are found. The test with a dead relay on each side in turn caught that.
+
+A confirm's second path is chosen again whenever a link is blocked or mended, as before. A dead relay that only second confirms cross is
+still not noticed, because the receiver cannot know whether a second copy was due.
