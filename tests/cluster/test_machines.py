@@ -55,6 +55,9 @@ def test_three_hosts_give_one_summary_with_faults_across_machines(rig, fleet):
     traces = [sorted(file.name for file in fleet.folder(rank).glob("traces/*.trace")) for rank in range(3)]
     assert all(traces) and sum(map(len, traces)) == 18
 
+    rig.do("sim", "amnesia", "--out", rig.path / "sim")
+    assert rig.summary(rig.path / "sim")["wait_ms"] == summary["wait_ms"]
+
     merged = rig.path / "merged"  # the audit in one place finds what the machines found together
     for rank in range(3):
         shutil.copytree(fleet.folder(rank), merged, dirs_exist_ok=True)

@@ -10,45 +10,15 @@ from threading import Thread
 import pytest
 
 from swapchain.cluster.brief import Machine
-from swapchain.cluster.clock import Clock
 from swapchain.cluster.courier import Courier
 from swapchain.cluster.line import Line, WrongKey, ask, serve
 from swapchain.cluster.machines import find_rank, read_machines
 from swapchain.cluster.placement import place
-from swapchain.cluster.timekeeper import Tempo, Timekeeper
 from swapchain.errors import BadInput
 from swapchain.planning.network import Network
 from swapchain.scenario.load import load_scenario
 
 KEY = bytes(range(32))
-
-
-def test_no_reader_sees_the_clock_go_back_while_the_speed_changes(tmp_path):
-    keeper = Timekeeper(tmp_path, [0, 1])
-    keeper.steer(Tempo(1, 1000.0))
-    readers = [Clock(tmp_path / "clock") for _ in range(2)]
-    readings = []
-    for version in range(2, 300):
-        keeper.steer(Tempo(version, 1000.0 if version % 2 else 0.001))
-        readings += [reader.now() for reader in readers]
-    assert readings == sorted(readings) and readings[-1] > readings[0]
-
-
-def test_the_clock_goes_forward_to_a_peer_but_never_back_and_keeps_the_newest_tempo(tmp_path):
-    keeper = Timekeeper(tmp_path, [0, 1])
-    keeper.steer(Tempo(2, 0.001), 5_000_000)
-    keeper.steer(Tempo(1, 9.0), 1_000)
-    assert keeper.now() >= 5_000_000 and keeper.tempo == Tempo(2, 0.001)
-
-
-def test_the_clock_stops_at_its_mark_and_the_next_start_is_not_before_it(tmp_path):
-    Timekeeper(tmp_path, [0, 1]).steer(Tempo(1, 1.0))
-    clock = Clock(tmp_path / "clock")
-    clock.now()
-    clock.set(1e12, clock.limit)
-    assert clock.now() == clock.limit
-    after = Timekeeper(tmp_path, [0, 1])
-    assert after.now() == clock.limit and after.cache_survived
 
 
 def test_a_large_batch_crosses_in_small_pieces_in_any_order():
@@ -138,10 +108,3 @@ def test_placement_follows_the_cores_and_cuts_few_and_slow_links():
         delays[placement[link.a] != placement[link.b]].append(link.delay_ab_ms + link.delay_ba_ms)
     assert len(delays[True]) < 0.1 * len(delays[False])
     assert sum(delays[True]) / len(delays[True]) > sum(delays[False]) / len(delays[False])
-
-
-def test_a_new_mark_is_entered_in_its_folder_for_good(tmp_path, monkeypatch):
-    synced = []
-    monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.readlink(f"/proc/self/fd/{file}")))
-    Timekeeper(tmp_path, []).steer(Tempo(1, 1.0))
-    assert synced == [str(tmp_path)]

@@ -72,9 +72,9 @@ def test_a_node_that_can_never_start_fails_the_run_while_the_others_go_on(rig):
 def failing_boot(rig, nodes):
     """The environment of a run in which these nodes raise an exception whenever they boot."""
     (rig.path / "sitecustomize.py").write_text(
-        "from swapchain.cluster.premises import Premises\n"
-        "take_port = Premises.take_port\n"
-        f"Premises.take_port = lambda self, node: 1 / 0 if node in {nodes} else take_port(self, node)\n"
+        "from swapchain.cluster.node import main\n"
+        "runtime = main._runtime\n"
+        f"main._runtime = lambda premises, order: 1 / 0 if order.node in {nodes} else runtime(premises, order)\n"
     )
     return {"PYTHONPATH": str(rig.path)}
 

@@ -9,6 +9,8 @@ from contextlib import suppress
 import pytest
 from cluster.rig import FOREVER, assert_clean, parent_of, until
 
+from swapchain.formats.records import SIZE
+
 SHORT = ["--set", "duration_ms=600", "--set", "fault=[]"]
 
 
@@ -49,15 +51,32 @@ def test_amnesia_loses_nothing(rig):
     assert rig.summary()["faults_fired"] == 9
 
 
-def test_a_speed_far_beyond_the_machine_breaks_nothing(rig):
-    words = rig.do("run", "crowd300", "--out", rig.out, "--speed", "50")
-    summary = rig.summary()
-    assert not any(summary["violations"].values())
-    assert summary["accepted"] > 0 and summary["unsettled"] == 0
-    assert "Do not trust the rates" in words
+def assert_same_as_sim(rig, *arguments):
+    """All but the last record of each trace, which says when the engine stopped."""
+    rig.do("sim", *arguments, "--out", rig.path / "sim")
+    traces = sorted((rig.path / "sim").glob("traces/*.trace"))
+    differing = [
+        trace.name
+        for trace in traces
+        if trace.read_bytes()[:-SIZE] != (rig.out / "traces" / trace.name).read_bytes()[:-SIZE]
+    ]
+    assert traces and differing == []
 
 
-def test_cpu_hogs_break_nothing(rig):
+@pytest.mark.parametrize("scenario", ["demo", "amnesia", "crash8"])
+def test_real_processes_do_exactly_what_sim_does_also_under_faults(rig, scenario):
+    rig.do("run", scenario, "--out", rig.out)
+    assert_same_as_sim(rig, scenario)
+
+
+def test_a_speed_far_beyond_the_machine_changes_nothing(rig):
+    rig.do("run", "crowd300", "--out", rig.out, "--speed", "3000")
+    assert_clean(rig.summary())
+    assert rig.summary()["late_share"] == 0 and rig.summary()["speed"] < 3000
+    assert_same_as_sim(rig, "crowd300")
+
+
+def test_cpu_hogs_change_nothing(rig):
     launcher = rig.start("run", "--out", rig.out, "--speed", "1", "--set", "duration_ms=2000")
     core = {min(os.sched_getaffinity(0))}
     hogs = [
@@ -73,14 +92,15 @@ def test_cpu_hogs_break_nothing(rig):
         hog.kill()
         hog.wait()
     rig.finish(launcher)
-    assert not any(rig.summary()["violations"].values()) and rig.summary()["unsettled"] == 0
+    assert_clean(rig.summary())
+    assert_same_as_sim(rig, "--set", "duration_ms=2000")
 
 
 def test_ctrl_c_ends_the_run_and_audits_it(rig):
     launcher = rig.start("run", "--out", rig.out, *FOREVER)
     rig.deliver()
     launcher.send_signal(signal.SIGINT)
-    assert "stopped before it had drained" in rig.finish(launcher)
+    assert "stopped before it had drained" in rig.finish(launcher, 1)
     assert rig.summary()["interrupted"] and rig.summary()["delivered"] >= 20
     rig.expect_no_processes()
 
@@ -101,25 +121,6 @@ def test_no_node_outlives_its_host_even_if_paused(rig):
     os.kill(parent_of(parent_of(rig.status()["nodes"]["n3"]["pid"])), signal.SIGKILL)
     rig.finish(launcher, 3)
     rig.expect_no_processes()
-
-
-def test_a_node_that_dies_by_itself_fails_the_run(rig):
-    launcher = rig.start("run", "--out", rig.out, *FOREVER)
-    os.kill(rig.deliver()["nodes"]["n3"]["pid"], signal.SIGSEGV)
-    assert "node n3 was ended by SIGSEGV" in rig.finish(launcher, 3)
-    rig.expect_no_processes()
-
-
-def test_a_node_that_crashes_shows_its_traceback(rig):
-    launcher = rig.start("run", "--out", rig.out, *FOREVER)
-    rig.deliver()
-    rig.do("fault", rig.out, "kill", "n3")
-    trace = rig.out / "traces" / f"{list(rig.status()['nodes']).index('n3')}.trace"
-    trace.unlink()
-    trace.mkdir()
-    rig.do("fault", rig.out, "heal")
-    words = rig.finish(launcher, 3)
-    assert "node n3 crashed" in words and "Traceback" in words and "IsADirectoryError" in words
 
 
 @pytest.mark.parametrize("speed", ["0", "-1", "fast", "nan", "inf"])

@@ -9,9 +9,7 @@ from typing import Final
 
 from msgspec import json
 
-from swapchain.cluster import board
 from swapchain.cluster.brief import Failed
-from swapchain.cluster.brood import Brood
 from swapchain.cluster.control import Collect, Outcome, Rows, Share, Step, Verdict
 from swapchain.cluster.gossip import Gossip
 from swapchain.cluster.nursery import Child, Nursery
@@ -46,30 +44,26 @@ class Bailiff:
         self._round_failure = ""
         self._next_round = monotonic() + _ROUND_EVERY
 
-    def audit_the_past(self, brood: Brood) -> None:
+    def audit_the_past(self, reached: int) -> None:
         """With `drop_traces`: start another round of the live audit, if the last is done.
 
         A round that fails, as on a full disk, loses nothing, and the next one takes in its records.
         """
         try:
-            self._advance_round(brood)
+            self._advance_round(reached)
         except (RunFailed, OSError) as error:
             self._next_round = monotonic() + _ROUND_EVERY
             if (words := describe(error)) != self._round_failure:
                 self._round_failure = words
                 log(f"Traces are kept until the live audit succeeds again: {words}")
 
-    def _advance_round(self, brood: Brood) -> None:
+    def _advance_round(self, reached: int) -> None:
         if self._round is not None and self._round.channel.has_word():
             ended, self._round = self._round, None
             self._finish(ended)
             self._next_round, self._round_failure = monotonic() + _ROUND_EVERY, ""
         if self._premises.brief.terms.drop_traces and self._round is None and monotonic() > self._next_round:
-            reported = min((self._premises.slot(node)[board.REPORTED] for node in brood.alive), default=0)
-            if reported:  # the margin is for a node that restarts meanwhile
-                self._round = self._nursery.spawn(
-                    AuditPast(reported - 2 * self._premises.planner.network.beat)
-                )
+            self._round = self._nursery.spawn(AuditPast(reached - 2 * self._premises.planner.network.beat))
 
     def hand_in(self, facts: EngineFacts) -> None:
         """The nodes have stopped. The counts of the folder's earlier uses are added to this one's."""

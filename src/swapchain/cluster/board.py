@@ -2,14 +2,12 @@
 
 from typing import Final
 
-SLOT: Final = 16  # 64-bit cells; whole cache lines, so that nodes do not slow each other
+SLOT: Final = 8  # 64-bit cells; a whole cache line, so that nodes do not slow each other
 
 ORDERS: Final = 0  # written by the host: how many orders it has sent to this life
-ASK_SETTLED: Final = 1  # written by the host: the run is draining, so SETTLED_SINCE is wanted
-REPORTED: Final = 2  # the node has done all that was due by this time
-SETTLED_SINCE: Final = 3  # the first of an unbroken run of reports with nothing left to do, or 0
-MESSAGES: Final = 4
-LATE: Final = 5
-DELIVERED: Final = 6
-LAG: Final = 7  # how far it is behind the clock
-MEMORIES: Final = 8  # a running mean of the memories in use, in thousandths
+ASK_SETTLED: Final = 1  # written by the host: the run is draining, so SETTLED is wanted
+SETTLED: Final = 2  # it had nothing left to do at the end of its last turn
+MESSAGES: Final = 3
+LATE: Final = 4
+DELIVERED: Final = 5
+MEMORIES: Final = 6  # a running mean of the memories in use, in thousandths

@@ -8,17 +8,17 @@ import os
 import selectors
 import signal
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from swapchain.cluster import board
+from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.nursery import Child, Nursery
-from swapchain.cluster.orders import Crashed, Dying, Gone, Live, Order, Ready, Refusals, Resumed, StopAsking
+from swapchain.cluster.orders import Crashed, Dying, Live, Order, Ready, Refusals, StopAsking
 from swapchain.cluster.premises import Premises
-from swapchain.protocol.ports import NEVER
 from swapchain.scenario.model import Fault
 
 
@@ -30,7 +30,7 @@ class Crash(NamedTuple):
 
 
 class Brood:
-    def __init__(self, premises: Premises, nursery: Nursery, now: Callable[[], int]) -> None:
+    def __init__(self, premises: Premises, nursery: Nursery, time: Timekeeper) -> None:
         self.alive: dict[int, Child] = {}
         self.present: set[int] = set()
         self.stopped: set[int] = set()  # by a signal from outside
@@ -38,11 +38,13 @@ class Brood:
         self.refusal_notes: dict[str, str] = {}
         self._premises = premises
         self._nursery = nursery
-        self._now = now
+        self._time = time
+        self._bounds = premises.bounds
         self._held: set[int] = set()  # stopped by `pause`
         self._unsent: dict[int, list[Order]] = {}  # a stopped node would let its channel fill up
         self._selector = selectors.DefaultSelector()
         self._selector.register(nursery, selectors.EVENT_READ)
+        self._selector.register(self._bounds.alert, selectors.EVENT_READ)
         self._past: Counter[int] = Counter()  # the counts of lives that are over
         self._asking = True
         self._draining = False
@@ -53,10 +55,11 @@ class Brood:
 
     def start(self, node: int, faults: dict[int, Fault], fresh: bool) -> None:
         self._premises.slot(node)[board.ASK_SETTLED] = self._draining
-        child = self.alive[node] = self._nursery.spawn(Live(node, fresh, faults, self._asking))
+        boot = 0 if fresh else self.earliest_change([node])
+        child = self.alive[node] = self._nursery.spawn(Live(node, boot, faults, self._asking))
         self._selector.register(child.channel, selectors.EVENT_READ, node)
         self.booting.add(node)
-        self._became_present(node, continued=False)
+        self._became_present(node, boot)
 
     def tell(self, node: int, order: Order) -> None:
         if node not in self.present:
@@ -65,6 +68,7 @@ class Brood:
         self._premises.slot(node)[board.ORDERS] += 1
         with suppress(ConnectionError):  # it has just died, as `listen` will find
             self.alive[node].channel.send(order)
+        self._bounds.wake(self._premises.places[node])
 
     def kill(self, nodes: list[int]) -> list[int]:
         """They are dead when this returns their exit codes."""
@@ -85,26 +89,47 @@ class Brood:
         if node in self._held:
             self._held.remove(node)
             if node not in self.stopped:
-                self._became_present(node, continued=True)
+                self._became_present(node, self.earliest_change([node]))
                 self._signal(node, signal.SIGCONT)
 
     def continue_stopped(self) -> None:
         for node in self.stopped:
             self._signal(node, signal.SIGCONT)  # `listen` hears of it as of anybody else's
 
-    def stop_asking(self) -> None:
-        self._asking = False
-        for node in self.alive.keys() & self._premises.clients.keys():
-            self.tell(node, StopAsking())
+    def earliest_change(self, nodes: Iterable[int]) -> int:
+        """The time at which a death, a pause or a start of these nodes counts, if it is done now."""
+        return max([self._time.now(), *(self.stopped_at(node) for node in nodes)])
+
+    def stopped_at(self, node: int) -> int:
+        """An absent node has done nothing at this time or later."""
+        return self._bounds.progress(self._premises.places[node]) + 1
+
+    def skip_to(self, time: int) -> None:
+        """All go on from this time, as after a pause."""
+        for node in self.present:
+            self._bounds.join(self._premises.places[node], time)
+
+    def drain(self, stop_asking: bool) -> None:
+        """From now on, `unsettled` is kept up to date."""
+        self._draining, self._asking = True, not stop_asking
+        for node in self.alive:
+            self._premises.slot(node)[board.ASK_SETTLED] = 1
+            if stop_asking and node in self._premises.clients:
+                self.tell(node, StopAsking())
+            elif node in self.present:
+                self._bounds.wake(self._premises.places[node])
 
     def wait(self, seconds: float) -> None:
-        """Until there is something to `listen` to. Unlike the other methods, this needs no lock."""
+        """Until there is something to `listen` to, or the nodes have reached their limit. It needs no lock."""
         self._selector.select(seconds)
 
     def listen(self) -> list[tuple[int, Dying | Crash]]:
         """Take the nodes' reports, notice stops and continues, and return the deaths that `kill` did not cause."""
         deaths: list[tuple[int, Dying | Crash]] = []
         for key, _ in self._selector.select(0):
+            if key.fd == self._bounds.alert:
+                os.eventfd_read(key.fd)
+                continue
             if key.data is None:
                 self._notice_signals()
                 continue
@@ -115,6 +140,8 @@ class Brood:
             elif isinstance(report, Refusals):
                 self.refusal_notes |= report.notes
             else:
+                if isinstance(report, Dying):  # nobody may go on until it is known when the node is back
+                    self._time.hold_at(report.time)
                 (code,) = self.kill([node])
                 deaths.append((node, report if isinstance(report, Dying) else _crash(report, code)))
         return deaths
@@ -126,18 +153,13 @@ class Brood:
     def total(self, cell: int) -> int:
         return self._past[cell] + sum(self.column(cell))
 
-    def quiet(self) -> tuple[int, int]:
-        """Since when all working nodes have had nothing to do, or NEVER; and until when all have reported."""
-        if not self._draining:
-            self._draining = True
-            for node in self.alive:
-                self._premises.slot(node)[board.ASK_SETTLED] = 1
-        places = [self._premises.places[node] for node in self.present]
-        reported, since = self.column(board.REPORTED), self.column(board.SETTLED_SINCE)
-        return (
-            max((since[place] or NEVER for place in places), default=0),
-            min((reported[place] for place in places), default=NEVER),
-        )
+    def unsettled(self) -> list[int]:
+        settled, places = self.column(board.SETTLED), self._premises.places
+        return sorted(node for node in self.present.copy() if not settled[places[node]])
+
+    def awake(self) -> list[int]:
+        nodes = list(self._premises.places)
+        return [nodes[place] for place in self._bounds.awake()]
 
     def memory_mb(self) -> float:
         """The proportional set sizes of the host and its children, which count a shared page once."""
@@ -145,22 +167,19 @@ class Brood:
         with ThreadPoolExecutor(8) as pool:
             return sum(pool.map(_pss_kb, pids)) / 1024
 
-    def _became_present(self, node: int, continued: bool) -> None:
+    def _became_present(self, node: int, time: int) -> None:
         """It has been started or continued. After an outside SIGCONT it has already run for a moment."""
         self.present.add(node)
-        if continued:
-            self.tell(node, Resumed(self._now()))
         for order in self._unsent.pop(node, ()):
             self.tell(node, order)
+        self._bounds.join(self._premises.places[node], time)
 
     def _became_absent(self, nodes: list[int]) -> None:
         """They are dead, or have been sent SIGSTOP. Some may have been absent already."""
         gone = self.present.intersection(nodes)
         self.present -= gone
-        for node in gone:
-            self._premises.slot(node)[board.LAG] = 0  # or its last report would hold the pace down
-            for neighbour in self._premises.planner.network.spans[node].keys() & self.present:
-                self.tell(neighbour, Gone(node))
+        if gone:
+            self._bounds.leave([self._premises.places[node] for node in gone])
 
     def _notice_signals(self) -> None:
         """News of a signal may be stale, so each process that it names is looked at."""
@@ -179,7 +198,7 @@ class Brood:
                 if node in self._held:
                     self._signal(node, signal.SIGSTOP)
                 elif node not in self.present:
-                    self._became_present(node, continued=True)
+                    self._became_present(node, self.earliest_change([node]))
 
     def _signal(self, node: int, number: int) -> None:
         os.kill(self.alive[node].pid, number)

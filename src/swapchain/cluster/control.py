@@ -28,6 +28,7 @@ class Status(Struct):
     late: int
     delivered: int
     delivered_per_wall_s: float  # over the last few seconds
+    waiting_for: str = ""  # why time stands still, or why the drain is not over
     pids: dict[int, int | None] = {}  # None: the node is down
     paused: list[int] = []
     memories: dict[int, float] = {}  # in use lately
@@ -109,4 +110,10 @@ class Tunnel(Struct, tag=True):
     site: int
 
 
-Request = Look | FaultBook | Inject | Heal | Close | Collect | Step | Rows | Verdict | Tunnel
+class CarryLinks(Struct, tag=True):
+    """From here on the line carries what this machine's nodes send to the host's: see `net.bridge`."""
+
+    rank: int
+
+
+Request = Look | FaultBook | Inject | Heal | Close | Collect | Step | Rows | Verdict | Tunnel | CarryLinks

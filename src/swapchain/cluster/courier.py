@@ -6,12 +6,10 @@ from hashlib import blake2s
 from hmac import compare_digest
 from typing import Final
 
-from swapchain.cluster.datagrams import REMOTE_SIZE, SEALED
-
-_HEAD: Final = struct.Struct("<BHIHH")  # SEALED, receiver, parcel, piece, pieces
+_HEAD: Final = struct.Struct("<BHIHH")  # 0, receiver, parcel, piece, pieces
 _TAG: Final = 16
 _MOST_PARCELS: Final = 64  # unfinished ones, whose other pieces were probably lost
-ROOM: Final = REMOTE_SIZE - _HEAD.size - _TAG  # a batch of this size needs one datagram
+_ROOM: Final = 1_400 - _HEAD.size - _TAG  # a batch of this size needs one datagram
 
 
 class Courier:
@@ -23,11 +21,11 @@ class Courier:
 
     def seal(self, receiver: int, batch: bytes) -> list[bytes]:
         self._parcel = (self._parcel + 1) & 0xFFFFFFFF
-        count = (len(batch) + ROOM - 1) // ROOM
+        count = (len(batch) + _ROOM - 1) // _ROOM
         datagrams = []
         for piece in range(count):
-            head = _HEAD.pack(SEALED, receiver, self._parcel, piece, count)
-            body = head + batch[piece * ROOM : (piece + 1) * ROOM]
+            head = _HEAD.pack(0, receiver, self._parcel, piece, count)
+            body = head + batch[piece * _ROOM : (piece + 1) * _ROOM]
             datagrams.append(body + self._tag(body))
         return datagrams
 

@@ -1,12 +1,14 @@
-"""Faults that nobody injected: a node's process dies or is stopped. They are logged, and the dead are restarted."""
+"""Faults that nobody injected: a node dies or is stopped, or a machine falls silent. The dead are restarted."""
 
 from math import inf
 from time import monotonic
 from typing import Final
 
+from msgspec.structs import replace
+
+from swapchain.cluster.brood import Brood
 from swapchain.cluster.fault_log import FaultLog
 from swapchain.cluster.premises import Premises
-from swapchain.cluster.timekeeper import Timekeeper
 from swapchain.formats.folder import FaultEvent
 from swapchain.scenario.model import Action
 from swapchain.storage import space
@@ -31,13 +33,15 @@ class BackOff:
 
 
 class RealFaults:
-    def __init__(self, premises: Premises, time: Timekeeper, log: FaultLog) -> None:
+    def __init__(self, premises: Premises, brood: Brood, log: FaultLog) -> None:
         self.errors: dict[int, str] = {}  # for each node, its first traceback
         self.down: dict[int, FaultEvent] = {}  # the nodes that wait for a restart
         self._stopped: dict[int, FaultEvent] = {}
         self._back_offs = {node: BackOff() for node in premises.places}
         self._names = premises.planner.network.names
-        self._time = time
+        self._brood = brood
+        self._bounds = premises.bounds
+        self._outage: FaultEvent | None = None
         self._log = log
         self._earlier = [event for event in log.earlier if event.fault < 0]
         self.crashes = sum(event.do == "kill" and not event.undone for event in self._earlier)
@@ -68,6 +72,17 @@ class RealFaults:
         for node in self._stopped.keys() - stopped:
             self._end(self._stopped.pop(node))
 
+    def note_outages(self, links: set[tuple[int, int]]) -> None:
+        """These are the links to other machines that lose messages."""
+        if self._outage is not None and set(self._outage.links) != links:
+            self._end(self._outage)
+            self._outage = None
+        if self._outage is None and links:
+            self._outage = self._log_new(self._bounds.floor(), "cut", (), tuple(sorted(links)))
+
+    def note_skip(self, start: int, end: int) -> None:
+        self._end(self._log_new(start, "pause", tuple(sorted(self._brood.present)), ()), end)
+
     def next_restart(self) -> float:
         return min((self._back_offs[node].until for node in self.down), default=inf)
 
@@ -83,10 +98,16 @@ class RealFaults:
         return any(self._back_offs[node].delay < _DRAIN_WAITS_FOR for node in self.down)
 
     def _begin(self, do: Action, node: int) -> FaultEvent:
+        return self._log_new(self._brood.stopped_at(node), do, (node,), ())
+
+    def _log_new(
+        self, time: int, do: Action, nodes: tuple[int, ...], links: tuple[tuple[int, int], ...]
+    ) -> FaultEvent:
         self._number -= self._hosts
-        event = FaultEvent(self._time.now(), self._number, do, False, (node,))
+        event = FaultEvent(time, self._number, do, False, nodes, links)
         self._log.append(event)
         return event
 
-    def _end(self, began: FaultEvent) -> None:
-        self._log.append(FaultEvent(self._time.now(), began.fault, began.do, True, began.nodes))
+    def _end(self, began: FaultEvent, time: int = 0) -> None:
+        time = time or self._brood.earliest_change(began.nodes)
+        self._log.append(replace(began, time=time, undone=True))

@@ -6,8 +6,8 @@ import traceback
 from collections.abc import Callable
 from pathlib import Path
 from queue import SimpleQueue
-from threading import Thread
-from time import monotonic, sleep
+from threading import Event, Thread
+from time import sleep
 from typing import Final
 
 from swapchain.engines.station import Disk
@@ -17,42 +17,39 @@ from swapchain.storage.index import Index
 from swapchain.storage.store import Store
 
 _RETRY: Final = 0.05  # wall seconds
+_MIRROR_PATIENCE: Final = 1.0  # wall seconds
 
 
 class RealDisk(Disk):
-    """`mirror` is called in the thread after each write, which counts as done only when that returns.
+    """`mirror` is called in the thread after each write, which counts as done only when that returns."""
 
-    For `patience` wall seconds, the node waits for a write rather than let it take longer than `disk_ms`, or
-    than `allowed` simulated microseconds if that is more.
-    """
-
-    def __init__(
-        self, path: Path, mirror: Callable[[int, list[Frame]], None] | None, patience: float, allowed: int = 0
-    ) -> None:
+    def __init__(self, path: Path, mirror: Callable[[int, list[Frame]], None] | None) -> None:
         self._path = path
         self._store = Store(path)  # the thread's alone
         self._reading: Store | None = None  # the node's, from its first read on
         self._index = Index()
         self._mirror = mirror
-        self._patience = patience
-        self._allowed = allowed
-        self._awaited_from = 0
-        self._awaited_until = 0.0
+        self._tried = Event()  # the last write is on this machine's disk, or has failed
+        self._done = Event()
+        self._mirror_is_late = False
         self._writes: SimpleQueue[tuple[int, list[Frame]]] = SimpleQueue()
-        self._done = True
         self._failing = False
         Thread(target=self._work, daemon=True).start()
 
     def write(self, time: int, frames: list[Frame]) -> None:
-        self._done, self._awaited_until = False, monotonic() + self._patience
-        self._awaited_from = time + self._allowed
+        self._tried.clear()
+        self._done.clear()
+        self._mirror_is_late = False
         self._writes.put((time, frames))
 
     def done(self) -> bool:
-        return self._done
+        return self._done.is_set()
 
-    def awaited(self, now: int) -> bool:
-        return now >= self._awaited_from and monotonic() < self._awaited_until
+    def wait(self) -> None:
+        """Until the last write is done, however slow the disk is. A failing disk or a lost mirror is not waited for."""
+        self._tried.wait()
+        if not self._failing and not self._mirror_is_late:
+            self._mirror_is_late = not self._done.wait(_MIRROR_PATIENCE)
 
     def failing(self) -> bool:
         return self._failing
@@ -75,7 +72,7 @@ class RealDisk(Disk):
                 self._append(time, frames)
                 if self._mirror is not None:
                     self._mirror(time, frames)
-                self._done = True
+                self._done.set()
         except Exception:  # a node whose writes never end would look merely slow
             traceback.print_exc()
             os._exit(1)
@@ -86,7 +83,9 @@ class RealDisk(Disk):
                 self._store.append(time, frames)
             except sqlite3.OperationalError:
                 self._failing = True
+                self._tried.set()
                 sleep(_RETRY)
             else:
                 self._failing = False
+                self._tried.set()
                 return

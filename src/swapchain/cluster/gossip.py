@@ -1,8 +1,6 @@
 """Hosts tell each other how they stand, several times a second. None is in charge, and any may go missing."""
 
 import socket
-from collections import deque
-from collections.abc import Callable
 from contextlib import suppress
 from threading import Event, Thread
 from time import monotonic
@@ -10,9 +8,9 @@ from typing import Final, Literal
 
 from msgspec import DecodeError, Raw, Struct, msgpack
 
+from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.courier import Courier
-from swapchain.cluster.datagrams import Address
-from swapchain.cluster.timekeeper import Tempo, Timekeeper
+from swapchain.cluster.line import Address
 from swapchain.protocol.ports import NEVER
 
 Phase = Literal["gathering", "starting", "ready", "running", "draining", "auditing"]
@@ -27,10 +25,6 @@ class Standing(Struct, array_like=True):
     phase: Phase = "gathering"
     closing: bool = False  # `down` has been asked for
     interrupted: bool = False
-    messages: int = 0
-    late: int = 0
-    lag: int = 0
-    ceiling: float = 1e9  # the fastest speed that its round trips to other machines allow
     settled_since: int = NEVER
     reported: int = 0
     healing: bool = False
@@ -40,9 +34,7 @@ class Standing(Struct, array_like=True):
 class Beat(Struct, array_like=True):
     sent: float  # on the sender's monotonic clock
     echo: float  # the receiver's last `sent`
-    held: float  # how long ago that arrived
-    now: int  # the sender's cluster clock
-    tempo: Tempo
+    unused: int  # a host that joins must not go on from an earlier time
     standing: Standing
 
 
@@ -61,8 +53,7 @@ class Peer:
         self.heard = -1e9  # wall time
         self.objection = ""  # why its beats are not taken
         self.started = False  # it is part of a run whose nodes have started, perhaps another run
-        self.stamp = 0.0, 0.0  # its last `sent`, and when that arrived
-        self.round_trips: deque[float] = deque(maxlen=30)
+        self.stamp = 0.0  # its last `sent`
 
 
 class Gossip:
@@ -73,7 +64,6 @@ class Gossip:
     ) -> None:
         self.standing = Standing()
         self.peers = {other: Peer(address) for other, address in enumerate(addresses) if other != rank}
-        self.on_beat: Callable[[Beat], None] = lambda beat: None
         self._rank = rank
         self._courier = Courier(key, rank)
         self._identity = identity
@@ -93,13 +83,16 @@ class Gossip:
         others = {rank: p.beat.standing for rank, p in self.peers.items() if p.beat and p.heard > since}
         return others | {self._rank: self.standing}
 
+    def _unused(self) -> int:
+        starting = self.standing.phase in ("gathering", "starting", "ready")
+        return self._time.origin if starting else self._time.mark.time
+
     def _speak(self, port: socket.socket) -> None:
         while True:
             self._urgent.clear()
             identity = self._identity | {"started": "" if self.standing.phase == "gathering" else "yes"}
             for rank, peer in self.peers.items():
-                (echo, arrived), wall = peer.stamp, monotonic()
-                beat = Beat(wall, echo, wall - arrived, self._time.now(), self._time.tempo, self.standing)
+                beat = Beat(monotonic(), peer.stamp, self._unused(), self.standing)
                 envelope = _Envelope(self._rank, identity, Raw(msgpack.encode(beat)))
                 with suppress(OSError):
                     for datagram in self._courier.seal(rank, msgpack.encode(envelope)):
@@ -126,8 +119,6 @@ class Gossip:
                 peer.objection = f"has another {what} ({theirs}, and this machine has {ours})"
                 return
         beat = msgpack.decode(envelope.beat, type=Beat)
-        peer.stamp, peer.objection = (beat.sent, wall), ""
+        peer.stamp, peer.objection = beat.sent, ""
         if 0 <= wall - beat.echo < _FRESH:  # so a stale or replayed beat moves nothing
             peer.beat, peer.heard = beat, wall
-            peer.round_trips.append(wall - beat.echo - beat.held)
-            self.on_beat(beat)

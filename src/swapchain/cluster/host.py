@@ -16,20 +16,20 @@ from swapchain.cluster import board
 from swapchain.cluster.bailiff import Bailiff
 from swapchain.cluster.brief import Brief, Finished, Listening, Machine, News, Running
 from swapchain.cluster.brood import Brood
+from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.conductor import Conductor
 from swapchain.cluster.gossip import Gossip
 from swapchain.cluster.home import Directory, occupy, write_directory
 from swapchain.cluster.injector import Injector
-from swapchain.cluster.life import work
 from swapchain.cluster.meeting import align, gather, identity, mend
 from swapchain.cluster.mirror import restore
 from swapchain.cluster.mirror_supervisor import MirrorSupervisor
+from swapchain.cluster.net.bridge import Bridge
+from swapchain.cluster.node.main import work
 from swapchain.cluster.nursery import Nursery
-from swapchain.cluster.orders import Go
 from swapchain.cluster.premises import Premises
 from swapchain.cluster.reception import Reception
 from swapchain.cluster.space_watch import SpaceWatch
-from swapchain.cluster.timekeeper import Timekeeper
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import EngineFacts
 from swapchain.protocol.ports import NEVER
@@ -53,17 +53,22 @@ class Host:
         self._space = SpaceWatch(premises.folder.path, brief.terms.stay_up)
         scenario = brief.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
-        self._time = time = Timekeeper(premises.folder.path, [micros(scenario.warmup_ms), window_ends])
+        edges, beat = (micros(scenario.warmup_ms), window_ends), premises.planner.network.beat
+        self._time = time = Timekeeper(
+            premises.folder.path, premises.bounds, beat, edges, brief.terms.stay_up
+        )
         self._nursery = Nursery(partial(work, premises))
-        premises.close_ports()
+        self._bridge = Bridge(
+            premises.bounds, premises.inboxes, premises.placement, premises.places, brief.rank
+        )
         self._lock = RLock()  # for the brood, the injector and the conductor
-        self._brood = Brood(premises, self._nursery, time.now)
+        self._brood = Brood(premises, self._nursery, time)
         self._mirrors = MirrorSupervisor(self._nursery)
         self._injector = Injector(premises, self._brood, time)
         self._gossip = Gossip(
             brief.rank, premises.hosts, premises.key_for("beats"), identity(brief, premises.placement), time
         )
-        self._conductor = Conductor(premises, self._brood, time, self._gossip)
+        self._conductor = Conductor(premises, self._brood, self._injector, time, self._gossip, self._bridge)
         self._bailiff = Bailiff(premises, self._nursery, self._gossip, self._started)
         self._reception = Reception(
             premises,
@@ -74,6 +79,7 @@ class Host:
             self._gossip,
             time,
             self._bailiff,
+            self._bridge,
         )
         self._facts = EngineFacts(len(premises.places), 0.0, 0)
 
@@ -114,7 +120,7 @@ class Host:
 
     def _meet(self) -> bool:
         """Returns whether this is the run's very first start."""
-        premises, unused = self._premises, self._time.mark == 0
+        premises, unused = self._premises, self._time.origin == 0
         gather(self._brief, self._gossip, lambda: self._gossip.standing.interrupted)
         fresh = align(self._gossip, self._time)
         self._gossip.standing.phase = "starting"
@@ -132,7 +138,7 @@ class Host:
         return fresh
 
     def _start(self, fresh: bool) -> None:
-        brood, gossip, time = self._brood, self._gossip, self._time
+        brood, gossip = self._brood, self._gossip
         with self._lock:
             self._injector.start_nodes(fresh)
         starting = set(brood.booting)
@@ -142,42 +148,33 @@ class Host:
         errors = self._injector.real.errors
         if errors and len(errors) == len(self._premises.places):
             raise RunFailed(f"no node could start; {next(iter(errors.values()))}")
-        self._conductor.take_stock(healing=False)
         gossip.standing.phase = "ready"
         gossip.hurry()
-        while not time.tempo.version and not gossip.standing.interrupted:
+        while not gossip.standing.interrupted:
             gather(self._brief, gossip, lambda: gossip.standing.interrupted)
-            if self._brief.rank == 0 and all(s.phase == "ready" for s in gossip.present().values()):
-                time.steer(self._conductor.opening_tempo(), delay=0.02 + 50e-6 * len(brood.alive))
-                gossip.hurry()
-            else:
-                self._attend(0.002)
-        with self._lock:
-            for node in brood.alive:
-                brood.tell(node, Go())
+            if all(s.phase not in ("gathering", "starting") for s in gossip.present().values()):
+                break
+            self._attend(0.002)
+        self._bridge.start(self._premises.hosts, self._brief.key)
         gossip.standing.phase = "running"
         self._facts.startup_wall_s = monotonic() - self._started
         self._announce(Running())
 
     def _attend(self, seconds: float) -> None:
         """Wait that long at most, and see to the nodes' reports and to the faults that are due."""
-        self._brood.wait(max(min(seconds, self._injector.seconds_until_due()), 0.0005))
+        self._brood.wait(max(min(seconds, self._injector.seconds_until_due()), 0.0))
         self._space.check(self._gossip.standing)
         with self._lock:
             self._injector.attend()
 
     def _watch(self) -> None:
-        standing, next_tick = self._gossip.standing, monotonic() + _TICK
         Thread(target=self._weigh, daemon=True).start()
-        while not standing.interrupted:
-            self._attend(min(next_tick - monotonic(), 0.02))
-            if monotonic() >= next_tick:
-                with self._lock:
-                    self._conductor.take_stock(self._injector.healing())
-                    if self._conductor.tick():
-                        return
-                    self._bailiff.audit_the_past(self._brood)
-                next_tick = monotonic() + _TICK
+        seconds = 0.0
+        while not self._gossip.standing.interrupted and not self._conductor.over:
+            self._attend(seconds)
+            with self._lock:
+                seconds = self._conductor.step()
+                self._bailiff.audit_the_past(self._time.reached())
 
     def _weigh(self) -> None:
         while True:
@@ -187,7 +184,7 @@ class Host:
     def _close(self) -> None:
         brood, facts, folder = self._brood, self._facts, self._premises.folder
         facts.interrupted = self._gossip.standing.interrupted
-        self._gossip.standing.phase, self._gossip.on_beat = "auditing", lambda beat: None
+        self._gossip.standing.phase = "auditing"
         self._gossip.hurry()
         with self._lock:
             self._injector.active = False

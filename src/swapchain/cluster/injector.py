@@ -12,12 +12,12 @@ from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.cluster.brood import Brood, Crash
+from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control import FaultBook
 from swapchain.cluster.crashes import RealFaults
 from swapchain.cluster.fault_log import FaultLog
 from swapchain.cluster.orders import Faults
 from swapchain.cluster.premises import Premises
-from swapchain.cluster.timekeeper import Timekeeper
 from swapchain.engines.faults import Holds, Schedule, disk_kept_until, on_links, span_of
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import FaultEvent
@@ -36,7 +36,8 @@ class Injector:
             json.decode(self._file.read_bytes(), type=FaultBook) if self._file.exists() else FaultBook()
         )
         self.log = FaultLog(premises.folder, premises.brief.rank)
-        self.real = RealFaults(premises, time, self.log)
+        self.real = RealFaults(premises, brood, self.log)
+        self.applied_until = 0
         self.active = False  # between the start of the nodes and their end
         self.faults: dict[int, Fault] = {}
         self.schedule = Schedule(())
@@ -82,7 +83,14 @@ class Injector:
         return self.schedule.healing() or self.real.healing()
 
     def seconds_until_due(self) -> float:
-        return min(self._time.wall_at(self.schedule.next_time()), self.real.next_restart()) - monotonic()
+        """Of wall time, until a crashed node is to be restarted."""
+        return self.real.next_restart() - monotonic()
+
+    def skip_to(self, time: int) -> None:
+        """Other machines have gone on without this one."""
+        self.real.note_skip(self._time.reached(), time)
+        self._brood.skip_to(time)
+        self._time.skip_to(time)
 
     def attend(self) -> None:
         """See to what has happened to the nodes, and to all that is due."""
@@ -111,9 +119,11 @@ class Injector:
         self._apply_due()
 
     def _apply_due(self) -> None:
-        while self.schedule.next_time() <= self._time.now():
+        reached = self._time.reached()
+        while self.schedule.next_time() <= reached:
             time, number, undo, nodes = self.schedule.pop()
             self._change(number, undo, nodes, time if nodes == (_LINKS,) else None)
+        self.applied_until = reached
 
     def _recall(self, events: list[FaultEvent]) -> None:
         lasting: dict[tuple[int, int], int] = {}
@@ -183,7 +193,7 @@ class Injector:
                 self._enforce(node)
         if not undo:
             if time is None:  # stamped once it has taken hold, so that no act of a dead node comes later
-                event.time = self._time.now()
+                event.time = brood.earliest_change(nodes)
             self.schedule.fired(event.time, number, fault, nodes)
         kept = None if undo else disk_kept_until(fault)
         if not self.log.append(event, durably=kept is not None or fault.when is not None):

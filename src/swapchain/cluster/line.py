@@ -12,7 +12,7 @@ from typing import Any, Final, Self
 
 from msgspec import DecodeError, msgpack
 
-from swapchain.cluster.datagrams import Address
+Address = tuple[str, int]
 
 _LENGTH: Final = struct.Struct("<Q")
 _NONCE: Final = 16
@@ -118,7 +118,7 @@ def serve(listener: socket.socket, key: bytes, talk: Callable[[Line], None]) -> 
 
     def accept() -> None:
         while listener.fileno() >= 0:
-            with suppress(OSError):
+            with suppress(OSError, RuntimeError):  # the latter at the limit of processes
                 Thread(target=attend, args=(listener.accept()[0],), daemon=True).start()
 
     Thread(target=accept, daemon=True).start()

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Final
 
 from swapchain.cluster.brief import Machine
-from swapchain.cluster.datagrams import Address
+from swapchain.cluster.line import Address
 from swapchain.errors import BadInput, RunFailed
 
 DEFAULT_PORT: Final = 7400

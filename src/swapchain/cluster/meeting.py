@@ -8,10 +8,10 @@ from msgspec import json
 
 from swapchain import __version__
 from swapchain.cluster.brief import Brief
-from swapchain.cluster.gossip import Beat, Gossip
+from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.gossip import Gossip
 from swapchain.cluster.home import fingerprint
 from swapchain.cluster.premises import Premises
-from swapchain.cluster.timekeeper import MARK_AHEAD, Timekeeper
 from swapchain.engines.load import forget_requests
 from swapchain.errors import BadInput, RunFailed
 from swapchain.storage.files import sync
@@ -54,32 +54,17 @@ def gather(brief: Brief, gossip: Gossip, stopped: Callable[[], bool]) -> None:
 
 
 def align(gossip: Gossip, time: Timekeeper) -> bool:
-    """From now on the clock follows the one that is furthest ahead. True if no clock of the run has ever moved.
-
-    A beat's time had passed at its sender before it arrived, so going forward to it never overtakes anyone. A
-    clock thus trails the foremost by a one-way delay at most, and no wall clock is involved.
-    """
-
-    def follow(beat: Beat) -> None:
-        if beat.tempo.version:
-            time.steer(beat.tempo, beat.now)
-
-    mark, beats = time.mark, [peer.beat for peer in gossip.peers.values() if peer.beat]
-    if running := [beat for beat in beats if beat.tempo.version]:
-        # Our mark may lie ahead of the others, who would all have to jump to it. Give them time to get there.
-        sleep(min(max(mark - running[0].now, 0) / 1e6 / running[0].tempo.speed, MARK_AHEAD))
-        beats = [peer.beat for peer in gossip.peers.values() if peer.beat]
-    origin = max([mark, *(beat.now for beat in beats)])
-    time.steer(max([time.tempo, *(beat.tempo for beat in beats)]), origin)
-    gossip.on_beat = follow
-    return origin == 0 and not running
+    """Start after every time that any machine may have used. True if none has used any."""
+    origin = max([time.origin, *(peer.beat.unused for peer in gossip.peers.values() if peer.beat)])
+    time.start_at(origin)
+    return origin == 0
 
 
 def mend(premises: Premises, time: Timekeeper, outdated: bool) -> None:
     """Before a folder is used again: close the traces of its last life, and say so if they may lack something."""
     folder, now = premises.folder, time.now()
     closed = folder.facts() is not None
-    lost = outdated or not (closed or time.cache_survived)
+    lost = outdated or not (closed or time.mark.cache_survived)
     for name in ("engine.json", "summary.json"):
         (folder.path / name).unlink(missing_ok=True)
     sync(folder.path)

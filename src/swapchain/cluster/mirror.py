@@ -11,8 +11,7 @@ from threading import Event, Lock, Thread
 from time import sleep
 from typing import Final
 
-from swapchain.cluster.datagrams import Address
-from swapchain.cluster.line import Line
+from swapchain.cluster.line import Address, Line
 from swapchain.cluster.vault import BATCH, Attach, Fetch, Held, Inquire, Keep
 from swapchain.formats.entries import Frame
 from swapchain.storage.store import Store, Write

@@ -24,7 +24,6 @@ from swapchain.errors import RunFailed
 from swapchain.failures import describe
 from swapchain.storage.space import is_no_room
 
-_PR_SET_TIMERSLACK: Final = 29
 _PR_SET_CHILD_SUBREAPER: Final = 36
 _FORK_WORKER, _FORK_SERVER, _REAP, _LIST_CHANGES = range(4)
 _REQUEST: Final = struct.Struct("qq")  # one of those, and a process
@@ -214,13 +213,8 @@ class Nursery:
         server.line.close()
 
 
-def relax_timers(seconds: float) -> None:
-    """Let this process's sleeps run over by so much, so that one timer interrupt can wake several nodes."""
-    _prctl(_PR_SET_TIMERSLACK, ctypes.c_ulong(int(seconds * 1e9)))
-
-
 def _hear_children(pipe: int) -> None:
-    """Each SIGCHLD writes a byte to the pipe, in the host and in the fork servers, which inherit this."""
+    """Each SIGCHLD writes a byte to the pipe, in the host and in its children, which inherit this."""
     signal.signal(signal.SIGCHLD, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD])
     signal.siginterrupt(signal.SIGCHLD, False)
@@ -274,8 +268,6 @@ def _try_fork() -> int:
 
 
 def _work(file: int, work: Callable[[Channel], None]) -> NoReturn:
-    signal.set_wakeup_fd(-1)
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     os.dup2(file, 0)  # a number low enough for `select`
     os.close(file)
     channel, code = Channel(0), 1

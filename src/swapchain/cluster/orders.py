@@ -12,31 +12,15 @@ class Live(Struct, tag=True):
     """The first order to a node's process."""
 
     node: int
-    fresh: bool  # the folder has never been used
+    boot: int  # 0 for a folder's very first start
     faults: dict[int, Fault]
     asking: bool  # whether the built-in clients still make requests
-
-
-class Go(Struct, tag=True):
-    """The clock has started."""
 
 
 class Faults(Struct, tag=True):
     """By number, all the faults that the node must carry out itself: see `saboteur`."""
 
     faults: dict[int, Fault]
-
-
-class Gone(Struct, tag=True):
-    """This neighbour was killed or paused, so the engine need not wait for it. The protocol is not told."""
-
-    node: int
-
-
-class Resumed(Struct, tag=True):
-    """A pause lasted until this time."""
-
-    time: int
 
 
 class StopAsking(Struct, tag=True):
@@ -85,7 +69,7 @@ class Crashed(Struct, tag=True):
     words: str
 
 
-Order = Live | Go | Faults | Gone | Resumed | StopAsking | Audit | AuditStep | AuditPast | KeepMirrors
+Order = Live | Faults | StopAsking | Audit | AuditStep | AuditPast | KeepMirrors
 Report = Ready | Refusals | Dying | Done | Crashed
 
 _decode = msgpack.Decoder(Order | Report).decode

@@ -4,25 +4,23 @@ import hmac
 import mmap
 import os
 import resource
-import secrets
 import socket
 from collections import defaultdict
-from typing import Final
 
 from swapchain.cluster import board
 from swapchain.cluster.brief import Brief
-from swapchain.cluster.clock import Clock
-from swapchain.cluster.datagrams import Address
+from swapchain.cluster.clock.bounds import Bounds
+from swapchain.cluster.clock.shared import SharedCells
+from swapchain.cluster.line import Address
 from swapchain.cluster.machines import resolve
+from swapchain.cluster.net.inboxes import Inboxes
 from swapchain.engines.load import clients_by_site
-from swapchain.errors import BadInput, RunFailed
+from swapchain.errors import RunFailed
 from swapchain.formats.folder import RunFolder
 from swapchain.gateway.address import LOOPBACK
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, need_of
 from swapchain.scenario.model import Scenario
-
-_BUFFER: Final = 4 << 20  # bytes, or as many as the system allows
 
 
 class Premises:
@@ -31,25 +29,18 @@ class Premises:
         self.folder = folder
         self.brief = brief
         self.planner = Planner(Network(scenario))
-        self.clock = Clock(folder.path / "clock")
         self.hosts = [resolve(machine) for machine in brief.machines] or [(LOOPBACK, 0)]
         self.placement = _place(self.planner.network, brief)
         mine = [node for node, rank in enumerate(self.placement) if rank == brief.rank]
         self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
         self.clients = {site: c for site, c in clients_by_site(scenario).items() if site in self.places}
         self.needs = _needs(scenario)
-        self.password = secrets.randbits(62) + 1
-        self.cells = memoryview(mmap.mmap(-1, 8 * board.SLOT * max(len(mine), 1))).cast("q")
+        self.counters = SharedCells(board.SLOT * max(len(mine), 1))
+        self.cells = self.counters.view()[: board.SLOT * max(len(mine), 1)]
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-        self.addresses = self._addresses()
-        # A port stays bound while its node is dead, so the node comes back at the same address.
-        self._ports: dict[int, int] = {}
-        for node in mine:
-            port = self.bind(socket.SOCK_DGRAM, self.addresses[node][1])
-            address, number = port.getsockname()
-            self.addresses[node] = address if address.startswith("127.") else LOOPBACK, number
-            self._ports[node] = port.detach()
+        self.bounds = Bounds(self.planner.network, mine)
+        self.inboxes = Inboxes(len(mine) + 1)  # the last is the bridge's
 
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
         """On loopback if all hosts are. Otherwise on every address: a machine may not know which the others use."""
@@ -59,7 +50,6 @@ class Premises:
             if kind == socket.SOCK_STREAM:
                 return socket.create_server(address, backlog=1024)
             port = socket.socket(type=kind)
-            port.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER)
             port.bind(address)
         except OSError as error:
             raise RunFailed(f"cannot take port {number}: {os.strerror(error.errno or 0)}") from None
@@ -86,31 +76,6 @@ class Premises:
             return memoryview(mmap.mmap(file, size)).cast("q")
         finally:
             os.close(file)
-
-    def take_port(self, node: int) -> socket.socket:
-        """In a node's process: its own port, under a number low enough for `select`. The others are closed."""
-        mine = self._ports.pop(node)
-        self.close_ports()
-        port = socket.socket(fileno=os.dup(mine))
-        os.close(mine)
-        port.setblocking(False)
-        return port
-
-    def close_ports(self) -> None:
-        while self._ports:
-            os.close(self._ports.popitem()[1])
-
-    def _addresses(self) -> list[Address]:
-        """A machine's nodes have the ports after its host's, in the order of their numbers."""
-        taken, addresses = [port for _, port in self.hosts], []
-        for rank in self.placement:
-            taken[rank] += bool(self.brief.machines)
-            addresses.append((self.hosts[rank][0], taken[rank]))
-            if taken[rank] > 65535:
-                raise BadInput(
-                    f"{self.brief.machines[rank]}: its nodes need ports above 65535; choose a lower port"
-                )
-        return addresses
 
 
 def _place(network: Network, brief: Brief) -> list[int]:

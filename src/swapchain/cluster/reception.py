@@ -11,22 +11,35 @@ from msgspec.structs import replace
 from swapchain.cluster import board
 from swapchain.cluster.bailiff import Bailiff
 from swapchain.cluster.brood import Brood
+from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.conductor import Conductor
-from swapchain.cluster.control import Close, FaultBook, Heal, Inject, Look, Request, Status, Tunnel
+from swapchain.cluster.control import (
+    CarryLinks,
+    Close,
+    FaultBook,
+    Heal,
+    Inject,
+    Look,
+    Request,
+    Status,
+    Tunnel,
+)
 from swapchain.cluster.gossip import Gossip
 from swapchain.cluster.injector import Injector
 from swapchain.cluster.line import Line, ask, serve
+from swapchain.cluster.net.bridge import Bridge
 from swapchain.cluster.premises import Premises
-from swapchain.cluster.timekeeper import Timekeeper
 from swapchain.cluster.tunnel import lead_to_site
+from swapchain.scenario.model import micros
 
+_TAKES_HOLD: Final = 3.0  # wall seconds for which the answer waits for that
 _NOTICE: Final = 0.15  # wall seconds, for other machines to hear of a live fault before it fires
 
 
 class Reception:
     def __init__(
         self, premises: Premises, lock: RLock, brood: Brood, injector: Injector, conductor: Conductor,
-        gossip: Gossip, time: Timekeeper, bailiff: Bailiff,
+        gossip: Gossip, time: Timekeeper, bailiff: Bailiff, bridge: Bridge,
     ) -> None:  # fmt: skip
         self._premises = premises
         self._lock = lock
@@ -36,6 +49,7 @@ class Reception:
         self._gossip = gossip
         self._time = time
         self._bailiff = bailiff
+        self._bridge = bridge
         self._waiting: set[Line] = set()  # for the summary
 
     def open(self, listener: socket.socket) -> None:
@@ -58,10 +72,15 @@ class Reception:
         if isinstance(request, Tunnel):
             premises = self._premises
             lead_to_site(line, premises.folder.path, premises.planner.network.names[request.site])
+        elif isinstance(request, CarryLinks):
+            self._bridge.listen(line, request.rank)
         elif isinstance(request, Look):
             line.send(self._status(request.in_detail))
         elif isinstance(request, FaultBook | Inject | Heal):
-            line.send(self._change_faults(request))
+            answer = self._change_faults(request)
+            if isinstance(answer, int):
+                self._await_fault(answer)
+            line.send(answer)
         else:
             self._waiting.add(line)
             try:
@@ -75,8 +94,9 @@ class Reception:
         brood, places, phase = self._brood, self._premises.places, self._gossip.standing.phase
         up = len(brood.alive) - len(brood.booting)
         counts = brood.total(board.MESSAGES), brood.total(board.LATE), brood.total(board.DELIVERED)
-        speed, rate = self._time.tempo.speed, self._conductor.rate()
-        status = Status(phase, self._time.now(), speed, len(places), up, *counts, rate)
+        speed, rate = self._time.speed(), self._conductor.rate()
+        status = Status(phase, self._time.reached(), speed, len(places), up, *counts, rate)
+        status.waiting_for = self._conductor.waiting_for()
         if in_detail:
             with self._lock:
                 status.pids = {n: brood.alive[n].pid if n in brood.alive else None for n in places}
@@ -113,8 +133,14 @@ class Reception:
         self._gossip.hurry()
         return answer
 
+    def _await_fault(self, number: int) -> None:
+        """It takes hold once the nodes have reached its time."""
+        deadline, start = monotonic() + _TAKES_HOLD, micros(self._injector.faults[number].at_ms)
+        while self._injector.applied_until < start and monotonic() < deadline:
+            sleep(0.002)
+
     def _soon(self) -> int:
-        return self._time.now() + int(_NOTICE * self._time.tempo.speed * 1e6 * bool(self._gossip.peers))
+        return self._time.unused() + int(_NOTICE * self._time.speed() * 1e6 * bool(self._gossip.peers))
 
     def _keep_faults_in_step(self) -> None:
         mine = self._gossip.standing

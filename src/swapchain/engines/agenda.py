@@ -11,13 +11,14 @@ from mypy_extensions import i64
 
 from swapchain.protocol.ports import NEVER
 
-# An entry is two words: its due time, then a ticket. A ticket is a serial number, which keeps equal times in
-# order of arrival, above the event's slot and its sender.
-_SLOT_SHIFT: Final = 16
-_SERIAL_SHIFT: Final = 40
-_SENDERS: Final = (1 << _SLOT_SHIFT) - 1
-_SLOTS: Final = (1 << _SERIAL_SHIFT - _SLOT_SHIFT) - 1
-_SERIALS: Final = (1 << 22) - 1
+OWN: Final = -1  # the sender of an alarm
+
+# An entry is two words: its due time, then a ticket of its sender, a serial number and its slot. So events of equal
+# time are taken by sender, and each sender's in order, however they happened to arrive.
+_SERIAL_SHIFT: Final = 24
+_SENDER_SHIFT: Final = 46
+_SLOTS: Final = (1 << _SERIAL_SHIFT) - 1
+_SERIALS: Final = (1 << _SENDER_SHIFT - _SERIAL_SHIFT) - 1
 
 
 class Agenda:
@@ -40,17 +41,18 @@ class Agenda:
             self._events.append(event)
             self._heap = append(append(self._heap, 0), 0)
         self._serial = self._serial + 1 & _SERIALS
+        ticket = sender + 1 << _SENDER_SHIFT | self._serial << _SERIAL_SHIFT | slot
         heap, at = self._heap, self._size
         self._size += 2
         while at:
             parent = at - 2 >> 2 << 1
-            if heap[parent] <= due:
+            if _before(heap[parent], heap[parent + 1], due, ticket):
                 break
             heap[at] = heap[parent]
             heap[at + 1] = heap[parent + 1]
             at = parent
         heap[at] = due
-        heap[at + 1] = self._serial << _SERIAL_SHIFT | slot << _SLOT_SHIFT | sender
+        heap[at + 1] = ticket
         self.next_due = heap[0]
         return slot
 
@@ -59,14 +61,19 @@ class Agenda:
 
     def cancel_from(self, sender: i64) -> None:
         for at in range(1, self._size, 2):
-            if self._heap[at] & _SENDERS == sender:
-                self.cancel(self._heap[at] >> _SLOT_SHIFT & _SLOTS)
+            if self._heap[at] >> _SENDER_SHIFT == sender + 1:
+                self.cancel(self._heap[at] & _SLOTS)
+
+    def skip_cancelled(self) -> None:
+        """Make `next_due` the time of an event that will really happen."""
+        while self._size and self._events[self._heap[1] & _SLOTS] is None:
+            self.take()
 
     def take(self) -> object:
         """The event that is due at `next_due`, or None if it was cancelled."""
         heap = self._heap
-        slot = heap[1] >> _SLOT_SHIFT & _SLOTS
-        self.sender = heap[1] & _SENDERS
+        slot = heap[1] & _SLOTS
+        self.sender = (heap[1] >> _SENDER_SHIFT) - 1
         size = self._size = self._size - 2
         due, ticket = heap[size], heap[size + 1]
         at: i64 = 0

@@ -6,7 +6,7 @@ the host's clock. Stamps are true simulated time in microseconds; the protocol i
 
 from typing import Final, cast
 
-from swapchain.engines.agenda import Agenda
+from swapchain.engines.agenda import OWN, Agenda
 from swapchain.engines.site import Site
 from swapchain.engines.traps import Trap, make_trap
 from swapchain.formats import records
@@ -50,10 +50,6 @@ class Disk:
         """Whether the last write is durable. It is asked no sooner than `disk_ms` after that began."""
         raise NotImplementedError
 
-    def awaited(self, now: int) -> bool:
-        """Whether the node should stand still until the last write is `done`."""
-        return False
-
     def failing(self) -> bool:
         """Whether the last write has met an error, such as a full disk, and is being tried again."""
         return False
@@ -80,7 +76,6 @@ class Station(World):
         self.wires = {s.far: Wire(self, n, s.far, s.out) for n, s in enumerate(network.spans[me].values())}
         self.messages = 0
         self.late_messages = 0
-        self.held_up = False
         self.site: Site | None = None
         self.trap: Trap | None = None
         self._planner = planner
@@ -111,10 +106,14 @@ class Station(World):
         """Get a message to the neighbour's `deliver`."""
         raise NotImplementedError
 
+    def await_write(self) -> None:
+        """The last write is due to be durable. An engine with a real disk lets time stand still until it is."""
+
     def clock(self) -> int:
         return self.now + self.skew
 
     def next_due(self) -> int:
+        self._agenda.skip_cancelled()
         return self._agenda.next_due
 
     def hears(self, neighbour: int) -> bool:
@@ -123,17 +122,14 @@ class Station(World):
     def deliver(self, sender: int, due: int, message: object) -> None:
         self._agenda.add(due, sender, message)
 
-    def advance(self, until: int) -> int:
-        """Handle every event that is due by then, and return that time, or an earlier one if the disk holds us up.
-
-        An event whose stamp has been passed is handled at the present.
-        """
+    def advance(self, until: int) -> None:
+        """Handle every event that is due by then. One whose stamp has been passed is handled at the present."""
         agenda, node = self._agenda, self.node
         while (due := int(agenda.next_due)) <= until:
             event, sender = agenda.take(), int(agenda.sender)
-            if event is None or (sender != self.me and not self.hears(sender)):
+            if event is None or (sender != OWN and not self.hears(sender)):
                 continue
-            if sender == self.me:
+            if sender == OWN:
                 alarm = cast(Alarm, event)
                 alarm.due = NEVER
                 self.move_to(due)
@@ -146,10 +142,6 @@ class Station(World):
             node.flush(self.now + self.skew)
             if self.trap is not None:
                 self.trap.after_step()
-            if self.held_up:
-                self.held_up = False
-                return self.now - 1
-        return until
 
     def move_to(self, time: int) -> None:
         """Make this the present. What was due before it and is not done yet will be late."""
@@ -189,7 +181,7 @@ class Station(World):
 
     def wake(self, alarm: Alarm, at: int) -> None:
         self.cancel(alarm)
-        alarm.due, alarm.slot = at, self._agenda.add(at - self.skew, self.me, alarm)
+        alarm.due, alarm.slot = at, self._agenda.add(at - self.skew, OWN, alarm)
 
     def cancel(self, alarm: Alarm) -> None:
         if alarm.due != NEVER:
@@ -216,7 +208,7 @@ class Station(World):
 
 
 class _Write(Alarm):
-    """Tells the endpoint when its write is durable: after `disk_ms`, or when the real disk is done if that is later."""
+    """Tells the endpoint when its write is durable: after `disk_ms` or, if the disk is failing, later."""
 
     def __init__(self, station: Station, disk: Disk, duration: int, poll: int) -> None:
         super().__init__()
@@ -234,9 +226,9 @@ class _Write(Alarm):
         assert self.endpoint is not None
         if self._station.trap is not None:
             self._station.trap.before_sync()
+        self._station.await_write()
         self.endpoint.disk_full = self.disk.failing()
         if self.disk.done():
             self.endpoint.stored(now)
         else:
-            self._station.held_up = self.disk.awaited(self._station.now)
-            self._station.wake(self, now if self._station.held_up else now + self._poll)
+            self._station.wake(self, now + self._poll)

@@ -1,9 +1,7 @@
 """What nodes put in a datagram.
 
-It is a batch: a head, then messages, each with its due time, then a promise. Within a machine the head has a
-number that only that machine's nodes know. Between machines, or if one message is too large, a `Courier` wraps
-the batch in one or more sealed datagrams. Messages are written field by field, since a general codec would box
-every number.
+It is a *batch*: the number of its link among the receiver's links, then messages, each with its due time. Messages
+are written field by field, since a general codec would box every number.
 """
 
 from typing import Final
@@ -13,12 +11,6 @@ from mypy_extensions import i64
 
 from swapchain.protocol.messages import Abort, Book, Herald, Lease, Message, Ping, Post
 
-REMOTE_SIZE: Final = 1_400
-SEALED: Final = 0  # the first byte of a courier's datagram
-_PLAIN: Final = 1
-HEAD: Final = 11
-TAIL: Final = 8
-
 _BOOK: Final = 0
 _HERALD: Final = 1
 _LEASE: Final = 2
@@ -26,18 +18,9 @@ _ABORT: Final = 3
 _POST: Final = 4
 _PING: Final = 5
 
-Address = tuple[str, int]
 
-
-def write_head(out: BytesWriter, password: i64, link: int) -> None:
-    """`link` names the sender, by its place among the receiver's links."""
-    out.append(_PLAIN)
-    write_i64_le(out, password)
+def write_head(out: BytesWriter, link: int) -> None:
     write_u16_le(out, link)
-
-
-def write_tail(out: BytesWriter, promise: i64) -> None:
-    write_i64_le(out, promise)
 
 
 def write_message(out: BytesWriter, due: i64, message: Message) -> None:
@@ -78,20 +61,17 @@ class Reader:
 
     def __init__(self) -> None:
         self.due: i64 = 0  # of the message last read
-        self.promise: i64 = 0
         self._batch = b""
         self._at: i64 = 0
 
-    def start(self, batch: bytes, password: i64) -> int:
-        """Returns its link, or -1 if this is no batch with that password."""
-        if len(batch) < HEAD + TAIL or batch[0] != _PLAIN or read_i64_le(batch, 1) != password:
-            return -1
-        self._batch, self._at, self.promise = batch, HEAD, read_i64_le(batch, len(batch) - TAIL)
-        return int(read_u16_le(batch, 9))
+    def start(self, batch: bytes) -> int:
+        """Returns its link."""
+        self._batch, self._at = batch, 2
+        return int(read_u16_le(batch, 0))
 
     def next(self) -> Message | None:
         batch, at = self._batch, self._at
-        if at + TAIL >= len(batch):
+        if at >= len(batch):
             self._batch = b""
             return None
         stamp, wide = read_i64_le(batch, at), read_i64_le(batch, at + 8)

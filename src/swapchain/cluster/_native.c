@@ -1,0 +1,82 @@
+/* The few things that Python cannot do quickly. _native.py documents them, and stands in where this is not built. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <semaphore.h>
+#include <sys/socket.h>
+
+/* Nearly every datagram is short, so the starts of all lie close together, in few pages. */
+enum { AT_ONCE = 16, START = 512, LONGEST = 1 << 17 };
+
+static PyObject *fence(PyObject *self, PyObject *none) {
+    __atomic_thread_fence(__ATOMIC_SEQ_CST);
+    Py_RETURN_NONE;
+}
+
+static PyObject *post(PyObject *self, PyObject *address) {
+    sem_t *semaphore = PyLong_AsVoidPtr(address);
+    if (!semaphore) return NULL;
+    sem_post(semaphore);
+    Py_RETURN_NONE;
+}
+
+static PyObject *await_post(PyObject *self, PyObject *address) {
+    sem_t *semaphore = PyLong_AsVoidPtr(address);
+    if (!semaphore) return NULL;
+    Py_BEGIN_ALLOW_THREADS
+    while (sem_wait(semaphore)) {}
+    while (!sem_trywait(semaphore)) {}
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+static PyObject *receive(PyObject *self, PyObject *file) {
+    static struct mmsghdr headers[AT_ONCE];
+    static struct iovec rooms[AT_ONCE][2];
+    static char starts[AT_ONCE][START], rests[AT_ONCE][LONGEST - START];
+    int inbox = (int)PyLong_AsLong(file), count;
+    if (PyErr_Occurred()) return NULL;
+    if (!headers[0].msg_hdr.msg_iov)
+        for (int i = 0; i < AT_ONCE; i++) {
+            rooms[i][0] = (struct iovec){starts[i], START};
+            rooms[i][1] = (struct iovec){rests[i], LONGEST - START};
+            headers[i].msg_hdr = (struct msghdr){.msg_iov = rooms[i], .msg_iovlen = 2};
+        }
+    PyObject *datagrams = PyList_New(0);
+    do {
+        count = recvmmsg(inbox, headers, AT_ONCE, MSG_DONTWAIT, NULL);
+        for (int i = 0; datagrams && i < count; i++) {
+            size_t size = headers[i].msg_len;
+            PyObject *datagram = PyBytes_FromStringAndSize(NULL, size);
+            if (datagram) {
+                memcpy(PyBytes_AS_STRING(datagram), starts[i], size < START ? size : START);
+                if (size > START) memcpy(PyBytes_AS_STRING(datagram) + START, rests[i], size - START);
+            }
+            if (!datagram || PyList_Append(datagrams, datagram)) Py_CLEAR(datagrams);
+            Py_XDECREF(datagram);
+        }
+    } while (datagrams && count == AT_ONCE);
+    return datagrams;
+}
+
+static PyObject *send_one(PyObject *self, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2 || !PyBytes_Check(args[1])) return PyErr_Format(PyExc_TypeError, "takes a file and bytes");
+    int inbox = (int)PyLong_AsLong(args[0]);
+    if (PyErr_Occurred()) return NULL;
+    if (send(inbox, PyBytes_AS_STRING(args[1]), PyBytes_GET_SIZE(args[1]), MSG_DONTWAIT) >= 0) Py_RETURN_TRUE;
+    if (errno == EAGAIN) Py_RETURN_FALSE;
+    return PyErr_SetFromErrno(PyExc_OSError);
+}
+
+static PyMethodDef functions[] = {
+    {"fence", fence, METH_NOARGS, NULL},
+    {"post", post, METH_O, NULL},
+    {"await_post", await_post, METH_O, NULL},
+    {"receive", receive, METH_O, NULL},
+    {"send", (PyCFunction)(void (*)(void))send_one, METH_FASTCALL, NULL},
+    {NULL},
+};
+
+static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, functions};
+
+PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&module); }

@@ -1,0 +1,437 @@
+"""How far each node of one machine may go, and which nodes have work. The protocol never sees any of this.
+
+It is conservative parallel simulation, in shared memory. A node's *bound* is a time before which it will do nothing
+more. So nothing more can come by one of its links that is due before the bound plus the link's delay, and the
+neighbour may handle all that is due earlier. A node sleeps until it has such work. Whoever raises a bound wakes the
+neighbours that now have some, and raises the bounds of those that have none. The last to fall asleep finds the
+earliest event of all, and time jumps there. No node passes the host's *limit*.
+
+There is no lock, so a process may be killed or stopped at any instruction. A bound that was once true stays true:
+if two writers race, the worst result is one that is needlessly low.
+
+A node is named by its *place* among this machine's. The bridge to other machines has the place after the last.
+"""
+
+import os
+from typing import Final
+
+from librt.vecs import append, vec
+from mypy_extensions import i64
+
+from swapchain.cluster import _native
+from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells
+from swapchain.planning.network import Network
+from swapchain.protocol.ports import NEVER
+
+_fence: Final = _native.fence
+_post: Final = _native.post
+_await_post: Final = _native.await_post
+
+# The head. The host writes its first cache line, and whoever finds all nodes asleep writes the second.
+_LIMIT: Final = 0  # events up to this time may be handled
+_HIGHEST: Final = 1  # limit so far
+_SEARCHER: Final = 8  # who is looking for the earliest event. A node that starts a turn spoils the search
+_EARLIEST: Final = 9  # what the last search found
+_FLOOR: Final = 10  # the same, but no later than the limit was
+_COMPLETE: Final = 11  # a limit up to which every event has been handled
+_HEAD: Final = 16
+
+# A row for each node, side by side, so that a search reads little.
+_AWAKE: Final = 0  # 0, 1 or _STILL
+_NEXT: Final = 1  # when its next event is due, of those that it knows
+_MAIL: Final = 2  # some link may have unread messages
+_FROM: Final = 3  # it does nothing before this time; NEVER while it is dead or stopped
+_ROW: Final = 4
+_STILL: Final = 2
+
+# A slot for each node: these cells, then for each link one cell, then a `mailbox` each, then an `outlet` each.
+_BOUND: Final = SEMAPHORE
+_SAFE: Final = SEMAPHORE + 1  # how far its latest turn may go
+_ENOUGH: Final = SEMAPHORE + 2  # it is woken once it can go this far beyond its next event
+_LINKS: Final = SEMAPHORE + 3
+_UNTIL: Final = SEMAPHORE + 4  # for each link: whatever is still to be sent over it is due then or later
+
+_SENT: Final = 0  # batches
+_TAKEN: Final = 1
+_FIRST_DUE: Final = 2  # in those that are sent and not taken
+_LEAST_DELAY: Final = 3  # 0 if the link comes from another machine
+_MAILBOX: Final = 4
+
+_FAR_PLACE: Final = 0
+_FAR_UNTIL: Final = 1
+_DELAY: Final = 2
+_FAR_MAILBOX: Final = 3
+_OUTLET: Final = 4
+
+_MOST_RAISED: Final = 24  # sleepers' bounds in one go; where many are idle, a search is quicker
+_HOST: Final = -1  # as a searcher
+
+
+class Bounds:
+    """Make it before forking. `nodes` are this machine's, by place."""
+
+    def __init__(self, network: Network, nodes: list[int]) -> None:
+        places = {node: place for place, node in enumerate(nodes)}
+        self.bridge: i64 = len(nodes)
+        # The bridge's links are those that leave this machine.
+        self.leaving = [s for node in nodes for s in network.spans[node].values() if s.far not in places]
+        degrees = [len(network.spans[node]) for node in nodes] + [len(self.leaving)]
+        sizes = [(_UNTIL + (1 + _MAILBOX + _OUTLET) * degree + 7) // 8 * 8 for degree in degrees]
+        rows = (_ROW * len(degrees) + 7) // 8 * 8
+        shared = SharedCells(_HEAD + rows + sum(sizes))
+        self.alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the nodes have reached the limit
+        self._cells = shared.cells
+        self._address: i64 = shared.address
+        self._head: i64 = shared.first
+        self._rows: i64 = shared.first + _HEAD
+        self._longest: i64 = max([s.back for node in nodes for s in network.spans[node].values()], default=1)
+        self._slots = vec[i64]([0] * len(degrees))
+        slot = shared.first + _HEAD + rows
+        for place, size in enumerate(sizes):
+            self._slots[place] = slot
+            self._cells[slot + _LINKS] = degrees[place]
+            self._cells[self._rows + _ROW * place + _FROM] = NEVER
+            shared.make_semaphore(slot)
+            slot += size
+        # For each of the bridge's links: the place of its node here, and its number among that node's links.
+        self._entering: list[tuple[int, int]] = []
+        self._join_links(network, places)
+        self._cells[self._head + _LIMIT] = self._cells[self._head + _HIGHEST] = -1
+        self._cells[self._head + _COMPLETE] = -1
+
+    def _join_links(self, network: Network, places: dict[int, int]) -> None:
+        cells = self._cells
+        numbers = [{far: number for number, far in enumerate(spans)} for spans in network.spans]
+        for node, place in places.items():
+            slot, spans = self._slots[place], list(network.spans[node].values())
+            # If these added up to more than the delays around some loop, its nodes could all wait for each other.
+            least = min([s.out for s in spans], default=1) + min([s.back for s in spans], default=1)
+            cells[slot + _ENOUGH] = least // 2
+            for number, span in enumerate(spans):
+                here = span.far in places
+                far = places[span.far] if here else int(self.bridge)
+                far_number = numbers[span.far][node] if here else len(self._entering)
+                if not here:
+                    self._entering.append((place, number))
+                outlet = self._outlet(slot, number)
+                cells[outlet + _FAR_PLACE], cells[outlet + _DELAY] = far, span.out
+                cells[outlet + _FAR_UNTIL] = self._slots[far] + _UNTIL + far_number
+                cells[outlet + _FAR_MAILBOX] = self._mailbox(self._slots[far], far_number)
+                cells[cells[outlet + _FAR_MAILBOX] + _LEAST_DELAY] = span.out
+
+    # What a node does
+
+    def sleep(self, place: i64) -> None:
+        """Until this node is woken."""
+        _await_post(self._address + 8 * self._slots[place])
+
+    def begin_turn(self, place: i64) -> i64:
+        """Returns the time up to which the node may handle events, once it has read its mail."""
+        cells, slot, row = self._cells, self._slots[place], self._rows + _ROW * place
+        cells[row + _NEXT] = cells[slot + _BOUND]  # whatever it learns now is due no sooner
+        self.go_on(place)
+        safe = cells[slot + _SAFE] = min(self._until(slot) - 1, cells[self._head + _LIMIT])
+        _fence()
+        return safe
+
+    def take_mail(self, place: i64) -> bool:
+        """Whether there is any. If so, the node must empty its inbox in this turn."""
+        cells, slot, row = self._cells, self._slots[place], self._rows + _ROW * place
+        if not cells[row + _MAIL]:
+            return False
+        cells[row + _MAIL] = 0
+        _fence()
+        mailbox, end = self._mailbox(slot, 0), self._outlet(slot, 0)
+        while mailbox < end:
+            cells[mailbox + _TAKEN] = cells[mailbox + _SENT]
+            mailbox += _MAILBOX
+        return True
+
+    def sent(self, place: i64, link: i64, first_due: i64) -> None:
+        """A batch is in the inbox at the far end of this link."""
+        outlet = self._outlet(self._slots[place], link)
+        self._announce(self._cells[outlet + _FAR_PLACE], self._cells[outlet + _FAR_MAILBOX], first_due)
+
+    def end_turn(self, place: i64, next_due: i64) -> None:
+        """The node has sent all that it had to, and will `sleep`."""
+        cells, row = self._cells, self._rows + _ROW * place
+        _fence()
+        cells[row + _NEXT] = next_due
+        cells[row + _AWAKE] = 0
+        _fence()
+        if not self._spread(place):
+            self._search(place + 1)
+
+    def stand_still(self, place: i64, now: i64) -> None:
+        """The node waits for something else in the middle of its turn, until it says `go_on`."""
+        cells, row = self._cells, self._rows + _ROW * place
+        _fence()
+        cells[row + _NEXT] = now
+        cells[row + _AWAKE] = _STILL
+        _fence()
+        if not self._visit(self._raise(place, now, vec[i64]())):
+            self._search(place + 1)
+
+    def go_on(self, place: i64) -> None:
+        cells = self._cells
+        cells[self._rows + _ROW * place + _AWAKE] = 1
+        _fence()
+        if cells[self._head + _SEARCHER]:
+            cells[self._head + _SEARCHER] = 0
+
+    def present_from(self, place: i64) -> i64:
+        return self._cells[self._rows + _ROW * place + _FROM]
+
+    def highest(self) -> i64:
+        """No bound lies beyond this time. So during its turn, a node may add an event for then."""
+        return self._cells[self._head + _HIGHEST]
+
+    def wake(self, place: i64) -> None:
+        """Give a node a turn, whether or not it has work."""
+        self._cells[self._rows + _ROW * place + _AWAKE] = 1
+        _post(self._address + 8 * self._slots[place])
+
+    # What the host does
+
+    def set_limit(self, limit: i64) -> None:
+        cells = self._cells
+        cells[self._head + _HIGHEST] = max(limit, cells[self._head + _HIGHEST])
+        _fence()
+        cells[self._head + _LIMIT] = limit
+        _fence()
+        if not self._search(_HOST):
+            for place in range(self.bridge):
+                row = self._rows + _ROW * place
+                if not cells[row + _AWAKE] and (cells[row + _MAIL] or cells[row + _NEXT] <= limit):
+                    self._look_at(place, limit)
+
+    def limit(self) -> i64:
+        return self._cells[self._head + _LIMIT]
+
+    def complete(self) -> bool:
+        """Whether every event up to the limit has been handled."""
+        return self._cells[self._head + _COMPLETE] >= self._cells[self._head + _LIMIT]
+
+    def earliest(self) -> i64:
+        """When the next event was due, the last time that all nodes slept."""
+        return self._cells[self._head + _EARLIEST]
+
+    def floor(self) -> i64:
+        """No node will do anything before this time."""
+        cells, least = self._cells, self.highest()
+        for place in range(self.bridge):
+            since = cells[self._rows + _ROW * place + _FROM]
+            least = min(least, max(cells[self._slots[place] + _BOUND], since))
+        return max(least, cells[self._head + _FLOOR])
+
+    def progress(self, place: i64) -> i64:
+        """A node that has been killed or stopped has stamped nothing later than this."""
+        return max(self._cells[self._slots[place] + _SAFE], self._cells[self._slots[place] + _BOUND])
+
+    def leave(self, places: list[int]) -> None:
+        """Wait no longer for these nodes. One may have been about to wake another."""
+        for place in places:
+            self._cells[self._rows + _ROW * place + _FROM] = NEVER
+        _fence()
+        for place in [*self.awake(), int(self.bridge)]:
+            self.wake(place)
+        for place in places:
+            self._spread(place)
+
+    def join(self, place: i64, time: i64) -> None:
+        """A node goes on from this time, which lies beyond the limit. The others wait for it from then on."""
+        cells, row = self._cells, self._rows + _ROW * place
+        cells[row + _NEXT], cells[row + _AWAKE], cells[row + _MAIL] = 0, 1, 1
+        _fence()
+        cells[row + _FROM] = time
+        _fence()
+        self.wake(place)
+
+    def awake(self) -> list[int]:
+        cells, places = self._cells, range(int(self.bridge))
+        return [p for p in places if cells[self._rows + _ROW * p + _AWAKE] and self.present_from(p) != NEVER]
+
+    # What the bridge does. It numbers its links as in `leaving`.
+
+    def read_leaving(self) -> list[int]:
+        """For each link, the time before which all that is due has been put in the bridge's inbox."""
+        self._cells[self._rows + _ROW * self.bridge + _AWAKE] = 0
+        _fence()
+        first = self._slots[self.bridge] + _UNTIL
+        untils = [int(self._cells[first + link]) for link in range(len(self.leaving))]
+        _fence()
+        return untils
+
+    def entered(self, link: int, first_due: i64) -> None:
+        """A batch from another machine is in the inbox of this link's node."""
+        place, number = self._entering[link]
+        self._announce(place, self._mailbox(self._slots[place], number), first_due)
+
+    def set_entering(self, links: list[int], untils: list[int], searcher: i64) -> None:
+        """`searcher` is below -1, and the calling thread's alone."""
+        cells, changed = self._cells, vec[i64]()
+        _fence()
+        for index in range(len(links)):
+            place, number = self._entering[links[index]]
+            cell = self._slots[place] + _UNTIL + number
+            if cells[cell] != untils[index]:
+                cells[cell] = untils[index]
+                changed = append(changed, place)
+        _fence()
+        if len(changed) and not self._visit(changed):
+            self._search(searcher)
+
+    # Passing bounds on
+
+    def _spread(self, place: i64) -> bool:
+        """Raise this node's bound, and see to all that this affects. True if some node is awake."""
+        limit = self._cells[self._head + _LIMIT]
+        bound, woken = self._look_at(place, limit)
+        return self._visit(self._raise(place, bound, vec[i64]())) or woken
+
+    def _visit(self, places: vec[i64]) -> bool:
+        cells, limit = self._cells, self._cells[self._head + _LIMIT]
+        awake = False
+        raised: i64 = 0
+        at: i64 = 0
+        while at < len(places):
+            place = places[at]
+            at += 1
+            row = self._rows + _ROW * place
+            if place == self.bridge:
+                if not cells[row + _AWAKE]:
+                    self.wake(place)
+            elif cells[row + _AWAKE] and cells[row + _FROM] != NEVER:
+                awake = awake or cells[row + _AWAKE] == 1
+            else:
+                bound, woken = self._look_at(place, limit)
+                slot = self._slots[place]
+                gain = bound - cells[slot + _BOUND]
+                if woken:
+                    awake = True
+                elif raised < _MOST_RAISED and (
+                    2 * gain >= cells[slot + _ENOUGH] or (gain > 0 and bound == limit)
+                ):
+                    raised += 1
+                    places = self._raise(place, bound, places)
+        return awake
+
+    def _look_at(self, place: i64, limit: i64) -> tuple[i64, bool]:
+        """Wake a sleeping node if it has enough work. Returns a bound for it, and whether it was woken."""
+        slot = self._slots[place]
+        until = self._until(slot)
+        _fence()
+        first, safe = self._first(place), min(until - 1, limit)
+        ready = first <= safe and (until - first >= self._cells[slot + _ENOUGH] or safe == limit)
+        if ready:
+            self.wake(place)
+        return min(first, min(until, limit)), ready
+
+    def _raise(self, place: i64, bound: i64, places: vec[i64]) -> vec[i64]:
+        """Adds the neighbours to `places`."""
+        cells, slot = self._cells, self._slots[place]
+        if bound <= cells[slot + _BOUND]:
+            return places
+        cells[slot + _BOUND] = bound
+        outlet = self._outlet(slot, 0)
+        end = outlet + _OUTLET * cells[slot + _LINKS]
+        while outlet < end:
+            cell, until = cells[outlet + _FAR_UNTIL], bound + cells[outlet + _DELAY]
+            if until > cells[cell]:
+                cells[cell] = until
+                places = append(places, cells[outlet + _FAR_PLACE])
+            outlet += _OUTLET
+        _fence()
+        return places
+
+    def _search(self, searcher: i64) -> bool:
+        """If all nodes sleep, move time to the earliest event, and wake those that can act. False if any is awake."""
+        cells, head = self._cells, self._head
+        if self._any_awake():
+            return False
+        cells[head + _SEARCHER] = searcher
+        _fence()
+        limit = cells[head + _LIMIT]
+        if self._any_awake():
+            return False
+        earliest: i64 = NEVER
+        for place, number in self._entering:
+            earliest = min(earliest, cells[self._slots[place] + _UNTIL + number])
+        _fence()
+        due = vec[i64]()
+        for other in range(self.bridge):
+            row = self._rows + _ROW * other
+            first = self._first(other) if cells[row + _MAIL] else max(cells[row + _NEXT], cells[row + _FROM])
+            earliest = min(earliest, first)
+            if first <= limit and first < earliest + self._longest and not cells[row + _AWAKE]:
+                due = append(due, other)
+        _fence()
+        if cells[head + _SEARCHER] != searcher:
+            return False
+        floor = min(earliest, limit)
+        cells[head + _EARLIEST], cells[head + _FLOOR] = earliest, max(floor, cells[head + _FLOOR])
+        if self._lift(self.bridge, floor):
+            self.wake(self.bridge)
+        for other in due:
+            self._lift(other, floor)
+            if self._first(other) < self._until(self._slots[other]):
+                self.wake(other)
+        if earliest > limit and cells[head + _COMPLETE] != limit:
+            cells[head + _COMPLETE] = limit
+            if searcher != _HOST:
+                os.eventfd_write(self.alert, 1)
+        return True
+
+    def _lift(self, place: i64, floor: i64) -> bool:
+        """Tell a node that none of this machine's acts before `floor`. True if that is news."""
+        cells, slot = self._cells, self._slots[place]
+        news = False
+        for link in range(cells[slot + _LINKS]):
+            delay = cells[self._mailbox(slot, link) + _LEAST_DELAY]
+            if delay and cells[slot + _UNTIL + link] < floor + delay:
+                cells[slot + _UNTIL + link] = floor + delay
+                news = True
+        return news
+
+    def _any_awake(self) -> bool:
+        cells, row, end = self._cells, self._rows, self._rows + _ROW * self.bridge
+        while row < end:
+            if cells[row + _AWAKE] == 1 and cells[row + _FROM] != NEVER:
+                return True
+            row += _ROW
+        return False
+
+    def _announce(self, place: i64, mailbox: i64, first_due: i64) -> None:
+        cells = self._cells
+        sent = cells[mailbox + _SENT]
+        if sent == cells[mailbox + _TAKEN] or first_due < cells[mailbox + _FIRST_DUE]:
+            cells[mailbox + _FIRST_DUE] = first_due
+        cells[mailbox + _SENT] = sent + 1
+        _fence()
+        cells[self._rows + _ROW * place + _MAIL] = 1
+
+    def _first(self, place: i64) -> i64:
+        """When a node's next event is due, unread messages included."""
+        cells, slot, row = self._cells, self._slots[place], self._rows + _ROW * place
+        first: i64 = NEVER
+        if cells[row + _MAIL]:
+            mailbox, end = self._mailbox(slot, 0), self._outlet(slot, 0)
+            while mailbox < end:
+                if cells[mailbox + _SENT] != cells[mailbox + _TAKEN]:
+                    first = min(first, cells[mailbox + _FIRST_DUE])
+                mailbox += _MAILBOX
+        _fence()
+        return max(min(first, cells[row + _NEXT]), cells[row + _FROM])
+
+    def _until(self, slot: i64) -> i64:
+        cells = self._cells
+        until: i64 = NEVER
+        for cell in range(slot + _UNTIL, slot + _UNTIL + cells[slot + _LINKS]):
+            until = min(until, cells[cell])
+        return until
+
+    def _mailbox(self, slot: i64, link: i64) -> i64:
+        return slot + _UNTIL + self._cells[slot + _LINKS] + _MAILBOX * link
+
+    def _outlet(self, slot: i64, link: i64) -> i64:
+        return slot + _UNTIL + (1 + _MAILBOX) * self._cells[slot + _LINKS] + _OUTLET * link

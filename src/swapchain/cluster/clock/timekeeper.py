@@ -1,0 +1,159 @@
+"""The host's side of simulated time. It raises the nodes' limit step by step, as far as the pace and its plans allow.
+
+Whatever the host does at a given time, such as a fault, it does with the limit just before that time, once every
+event up to there has been handled. So a slow machine costs wall time, and changes nothing else.
+"""
+
+from collections import deque
+from pathlib import Path
+from time import monotonic
+from typing import Final
+
+from swapchain.cluster.clock.bounds import Bounds
+from swapchain.cluster.clock.mark import HighWaterMark
+from swapchain.protocol.ports import NEVER
+
+# All in wall seconds.
+_MARK_AHEAD: Final = 2.0
+_STEP: Final = 0.01
+_LIVE_STEP: Final = 0.001  # with outside clients, while the nodes have something to do
+_LEAD: Final = 0.04  # how far the limit is ahead of the nodes, without outside clients
+_SLIP: Final = 0.1  # with outside clients, the most time that is made up for after a delay
+_SPEED_OVER: Final = 1.0
+
+
+class Timekeeper:
+    """`edges` are the ends of the summary's window. A `live` cluster has outside clients."""
+
+    def __init__(self, folder: Path, bounds: Bounds, beat: int, edges: tuple[int, int], live: bool) -> None:
+        self.mark = HighWaterMark(folder)
+        self.origin = self.mark.time
+        self.moved_at = monotonic()  # when the nodes were last seen to have got further
+        self._bounds = bounds
+        self._beat = beat
+        self._live = live
+        self._edges = list(edges)
+        self._passed: list[tuple[int, float]] = []  # the simulated and the wall time of each edge
+        self._readings: deque[tuple[float, int]] = deque()
+        self._reached = self.origin
+        self._pace: tuple[float, int, float] | None = None  # a speed, and a time with its wall time
+        self._skip_to = 0
+
+    def start_at(self, origin: int) -> None:
+        """Before any node has started."""
+        self.origin = self._reached = origin
+        self.mark.write(origin + 1)
+        self._bounds.set_limit(origin - 1)
+
+    def now(self) -> int:
+        """The time at which what the host does now takes effect."""
+        return self._bounds.limit() + 1
+
+    def unused(self) -> int:
+        """No node has acted at this time or later."""
+        return self._bounds.highest() + 1
+
+    def reached(self) -> int:
+        """Every event before this time has been handled."""
+        bounds = self._bounds
+        self._reached = max(self._reached, bounds.limit() + 1 if bounds.complete() else bounds.floor())
+        return self._reached
+
+    def speed(self) -> float:
+        """Simulated seconds per wall second, lately."""
+        if len(self._readings) < 2:
+            return 0.0
+        (then, before), (wall, time) = self._readings[0], self._readings[-1]
+        return (time - before) / 1e6 / (wall - then)
+
+    def hold_at(self, time: int) -> None:
+        """Take the limit back to a time that some node, which is about to leave, has not passed."""
+        self._bounds.set_limit(min(time, self._bounds.limit()))
+
+    def skip_to(self, time: int) -> None:
+        """Other machines have got this far without us, so the pace does not apply until then."""
+        self._skip_to = time
+
+    def step(self, stop: int, speed: float | None) -> float:
+        """Let the nodes go on, to just before `stop` at most. Returns the wall seconds until the next step."""
+        bounds, wall = self._bounds, monotonic()
+        complete, reached = bounds.complete(), self.reached()
+        self._note_progress(wall, reached)
+        clock = self._clock(wall, speed)
+        edge = self._pass_edges(wall, reached, clock)
+        clock = self._clock(wall, speed)
+
+        lead = self._beat if self._live else max(4 * self._beat, int(_LEAD * self.speed() * 1e6))
+        upcoming = min(bounds.earliest(), stop, edge, clock) if complete else NEVER
+        quiet_until = max(upcoming, reached) if upcoming < NEVER else reached
+        paced = clock if self._live or speed is None else clock + int(_LEAD * speed * 1e6)
+        if bounds.limit() >= paced - int(_LIVE_STEP * (speed or 0.0) * 5e5) and paced < min(stop, edge):
+            paced = bounds.limit()  # too small a step to wake anybody for
+        limit = min(quiet_until + lead, stop - 1, edge - 1, paced)
+        limit = max(limit, min(self._skip_to, stop - 1, edge - 1), bounds.limit())
+        if limit >= self.mark.time:
+            self.mark.write(limit + lead + int(_MARK_AHEAD * min(speed or self.speed(), 1e4) * 1e6))
+        bounds.set_limit(limit)
+
+        if bounds.complete() and reached <= limit < paced:  # nothing was due, so there is nothing to wait for
+            return 0.0
+        if speed is None:
+            return _LIVE_STEP if self._live else _STEP
+        if not self._live:
+            return min(_STEP, (edge - clock) / speed / 1e6) if clock < edge else _STEP
+        if clock - limit > _SLIP * speed * 1e6:
+            self._pace = speed, limit + int(_SLIP * speed * 1e6), wall
+        idle = (int(bounds.earliest()) - clock) / speed / 1e6 if bounds.complete() else 0.0
+        return min(max(idle, _LIVE_STEP), _STEP)
+
+    def close_window(self, time: int) -> None:
+        """Bring the window's end forward."""
+        self._edges = [min(edge, time) for edge in self._edges]
+
+    def has_passed(self, time: int) -> bool:
+        """Whether the nodes have reached this time, and the pace has too if the window ends by then."""
+        return self.reached() >= time and all(edge > time for edge in self._edges[len(self._passed) :])
+
+    def stop(self) -> int:
+        """Once no node runs. Returns the end of this use of the folder; the next may go on from right after it."""
+        end = self.unused()
+        self._passed += [(self.reached(), monotonic())] * (2 - len(self._passed))
+        self.mark.write(end + 1)
+        return end
+
+    def measured_speed(self) -> float:
+        """Over the window."""
+        (first, opened), (last, closed) = self._passed
+        return (last - first) / 1e6 / (closed - opened) if last > first and closed > opened else 0.0
+
+    def _note_progress(self, wall: float, reached: int) -> None:
+        readings = self._readings
+        if not readings or reached > readings[-1][1]:
+            self.moved_at = wall
+        if not readings or wall > readings[-1][0] + _LIVE_STEP:
+            readings.append((wall, reached))
+        while len(readings) > 2 and readings[1][0] < wall - _SPEED_OVER:
+            readings.popleft()
+
+    def _clock(self, wall: float, speed: float | None) -> int:
+        """How far the pace allows."""
+        if speed is None:
+            self._pace = None
+            return NEVER
+        if self._pace is None or self._pace[0] != speed:
+            self._pace = speed, self._reached, wall
+        _, time, then = self._pace
+        clock = time + int((wall - then) * speed * 1e6)
+        if clock < self._skip_to:
+            self._pace, clock = (speed, self._skip_to, wall), self._skip_to
+        return clock
+
+    def _pass_edges(self, wall: float, reached: int, clock: int) -> int:
+        """Returns the next edge. The pace starts afresh with the window, which makes up for no earlier delay."""
+        while len(self._passed) < 2:
+            edge = self._edges[len(self._passed)]
+            if min(reached, clock) < edge:
+                return edge
+            self._passed.append((reached, wall))
+            self._pace = None
+        return NEVER

@@ -1,0 +1,117 @@
+"""What a host's children do. Nearly all are one life of one node: from the fork to the loop."""
+
+import gc
+import os
+import signal
+from contextlib import suppress
+from socket import SOCK_STREAM
+
+from swapchain.cluster import board
+from swapchain.cluster.disk import RealDisk
+from swapchain.cluster.mirror import Mirror
+from swapchain.cluster.node.host_link import HostLink
+from swapchain.cluster.node.loop import take_turns
+from swapchain.cluster.node.outside_clients import HOLD, OutsideClients
+from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
+from swapchain.cluster.orders import (
+    Audit,
+    AuditPast,
+    AuditStep,
+    Channel,
+    Done,
+    Dying,
+    KeepMirrors,
+    Live,
+    Ready,
+)
+from swapchain.cluster.premises import Premises
+from swapchain.cluster.vault import Vault
+from swapchain.engines.load import Load
+from swapchain.engines.site import Site
+from swapchain.engines.traps import Died
+from swapchain.gateway.server import Gateway
+from swapchain.storage.traces import MappedTrace
+
+
+def work(premises: Premises, channel: Channel) -> None:
+    order = channel.receive()
+    if isinstance(order, Live):
+        return live(premises, order, channel)
+    premises.inboxes.close()
+    if isinstance(order, KeepMirrors):
+        listener = premises.bind(SOCK_STREAM, premises.hosts[premises.brief.rank][1] + 1)
+        Vault(premises.folder.path / "mirrors.db", listener, premises.key_for("mirrors"))
+        channel.send(Done())
+        channel.receive()
+    elif isinstance(order, Audit | AuditStep | AuditPast):
+        from swapchain.cluster.assize import carry_out  # with NumPy, which no node needs
+
+        channel.send(Done(carry_out(premises, order)))
+
+
+def live(premises: Premises, order: Live, channel: Channel) -> None:
+    me, terms = order.node, premises.brief.terms
+    gc.disable()  # the protocol breaks its own cycles
+    with suppress(PermissionError):  # a node that wakes does not interrupt one that is at work
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    runtime = _runtime(premises, order)
+    for peer, need in premises.needs.get(me, ()):
+        premises.planner.offer(me, peer, need)
+        premises.planner.offer(peer, me, need)
+
+    counters = premises.counters
+    host = HostLink(runtime, channel, counters.cells, counters.first + board.SLOT * premises.places[me])
+    host.saboteur.plan({number: fault for number, fault in order.faults.items() if fault.when is None})
+    if me in premises.clients:
+        _make_endpoint(premises, order, runtime)
+        if terms.stay_up:
+            gateway = Gateway(premises.folder.path, runtime)
+            host.clients = OutsideClients(runtime, gateway, 0.0 if terms.speed else HOLD)
+            gateway.on_offer = host.clients.on_offer
+            if not order.asking:
+                host.clients.cancel_soon()
+    host.saboteur.plan(order.faults)
+    channel.send(Ready())
+    try:
+        take_turns(runtime, host, host.clients)
+    except Died:
+        runtime.send_all()  # it was sent before the death, and is on its way
+        host.report()
+        channel.send(Dying(host.saboteur.armed, runtime.now))
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def _runtime(premises: Premises, order: Live) -> SocketRuntime:
+    me, bounds, network = order.node, premises.bounds, premises.planner.network
+    spans = network.spans[me].values()
+    places = [premises.places.get(span.far, bounds.bridge) for span in spans]
+    inbox, inboxes = premises.inboxes.take(premises.places[me], places)
+    neighbours = [
+        Neighbour(
+            span.far, list(network.spans[span.far]).index(me), span.back, place, inboxes[place],
+            bounds.leaving.index(span) if place == bounds.bridge else -1,
+        )
+        for span, place in zip(spans, places, strict=True)
+    ]  # fmt: skip
+    trace = MappedTrace(premises.folder.trace(me), premises.brief.terms.stay_up)
+    return SocketRuntime(
+        premises.planner, me, order.boot, trace, bounds, premises.places[me], inbox, neighbours
+    )
+
+
+def _disk(premises: Premises, me: int) -> RealDisk:
+    path, vaults = premises.folder.disk(me), premises.vaults()
+    if not vaults:
+        return RealDisk(path, None)
+    return RealDisk(
+        path, Mirror(path, me, set(premises.clients), vaults, premises.key_for("mirrors")).after_write
+    )
+
+
+def _make_endpoint(premises: Premises, order: Live, runtime: SocketRuntime) -> None:
+    me = order.node
+    load = Load(premises.clients[me], premises.notes(me), runtime.skew)
+    if not order.asking:
+        load.stop()
+    runtime.disk = _disk(premises, me)
+    runtime.make_endpoint(runtime.disk, Site(me, runtime.trace, load))

@@ -1,0 +1,116 @@
+"""Where outside programs, which live in wall time, meet a site, which lives in simulated time."""
+
+import select
+from threading import Event, Thread
+from time import monotonic
+from typing import Final, Protocol
+
+from swapchain.cluster.node.runtime import SocketRuntime
+from swapchain.protocol.endpoint import Endpoint
+from swapchain.protocol.ports import NEVER, Alarm, Pair
+
+HOLD: Final = 0.05  # wall seconds from a pair's opening, for which its lease is not allowed to end unused
+_GRACE: Final = (
+    20  # beats: an outside client may ask for anything, for any time, so a drain gives it only this long
+)
+
+
+class Gateway(Protocol):
+    def fileno(self) -> int:
+        """Readable when a client needs attention."""
+
+    def serve(self, now: int) -> None: ...
+
+
+class OutsideClients(Alarm):
+    """It rings to serve them. `hold` is as `HOLD`, or 0."""
+
+    def __init__(self, runtime: SocketRuntime, gateway: Gateway, hold: float) -> None:
+        super().__init__()
+        assert isinstance(runtime.node, Endpoint)
+        self._runtime = runtime
+        self._endpoint = runtime.node
+        self._gateway = gateway
+        self._hold = hold
+        self._last_chances: dict[LastChance, None] = {}
+        self._waiting = False
+        self._served = Event()
+        Thread(target=self._watch, daemon=True).start()
+
+    def notice(self) -> None:
+        """At the start of a turn. A command takes effect at the present, but in time for a pair that is still open."""
+        if self._waiting and self.due == NEVER:
+            present = int(self._runtime.bounds.highest()) + self._runtime.skew
+            self._runtime.wake(self, min([present, *[chance.due for chance in self._last_chances]]))
+
+    def ring(self, now: int) -> None:
+        self._gateway.serve(now)
+        self._waiting = False
+        self._served.set()
+
+    def on_offer(self, pair: Pair) -> None:
+        """A pair has opened for a program that is attached."""
+        chance = LastChance(self, pair.chain, monotonic() + self._hold)
+        self._last_chances[chance] = None
+        self._runtime.wake(chance, pair.closes - 1)
+
+    def wait_for_use(self, now: int, chance: "LastChance") -> None:
+        """Time stands still here until the pair is used, or the program has had its share of wall time."""
+        del self._last_chances[chance]
+        while self._endpoint.usable(now, chance.chain):
+            self._runtime.stand_still()
+            readable = self._poll(max(chance.until - monotonic(), 0.0))
+            self._runtime.go_on()
+            if not readable or monotonic() > chance.until + HOLD:  # a flood must not prolong it
+                return
+            self._gateway.serve(now)
+            self._endpoint.flush(now)
+
+    def cancel_soon(self) -> None:
+        runtime = self._runtime
+        grace = _GRACE * self._endpoint.kit.network.beat
+        runtime.wake(_Cancel(runtime, self._endpoint), int(runtime.bounds.highest()) + grace)
+
+    def _poll(self, seconds: float | None) -> bool:
+        poll = select.poll()
+        poll.register(self._gateway.fileno(), select.POLLIN)
+        return bool(poll.poll(None if seconds is None else 1000 * seconds))
+
+    def _watch(self) -> None:
+        while True:
+            self._poll(None)
+            self._served.clear()
+            self._waiting = True
+            self._runtime.bounds.wake(self._runtime.place)
+            self._served.wait()
+
+
+class LastChance(Alarm):
+    """It rings in the last microsecond of a pair's lease."""
+
+    def __init__(self, clients: OutsideClients, chain: int, until: float) -> None:
+        super().__init__()
+        self.chain = chain
+        self.until = until  # wall time
+        self._clients = clients
+
+    def ring(self, now: int) -> None:
+        self._clients.wait_for_use(now, self)
+
+
+class _Cancel(Alarm):
+    """Cancels outside clients' requests, and then those that come later."""
+
+    def __init__(self, runtime: SocketRuntime, endpoint: Endpoint) -> None:
+        super().__init__()
+        self._runtime = runtime
+        self._endpoint = endpoint
+        self._cancelled: set[int] = set()
+
+    def ring(self, now: int) -> None:
+        for account in self._endpoint.accounts.values():
+            for job in list(account.jobs.values()) if account.ready else []:
+                if not job.request.serial and job.id not in self._cancelled:
+                    self._cancelled.add(job.id)
+                    self._endpoint.cancel(now, job)
+        self._runtime.wake(self, now + self._endpoint.kit.network.beat)

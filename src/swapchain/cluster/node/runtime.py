@@ -1,0 +1,100 @@
+"""A station whose links are sockets. Messages leave in batches, and wait for their due time at the receiver."""
+
+from typing import Final
+
+from librt.strings import BytesWriter, write_i64_le
+from mypy_extensions import i64
+
+from swapchain.cluster import _native
+from swapchain.cluster.clock.bounds import Bounds
+from swapchain.cluster.disk import RealDisk
+from swapchain.cluster.net.codec import Reader, write_head, write_message
+from swapchain.cluster.net.inboxes import try_send
+from swapchain.engines.station import Station, Wire
+from swapchain.hardware.trace import Trace
+from swapchain.planning.planner import Planner
+from swapchain.protocol.messages import Message
+from swapchain.protocol.ports import NEVER
+
+_receive: Final = _native.receive
+_FULL: Final = 1 << 15  # bytes; a batch this long leaves at once
+
+
+class Neighbour:
+    """`link` is our link's number among the neighbour's, and `delay` is from the neighbour to us.
+
+    If the neighbour is on another machine, `place` and `inbox` are the bridge's, and `via` is the link's number there.
+    """
+
+    def __init__(self, node: int, link: int, delay: int, place: int, inbox: int, via: int) -> None:
+        self.batch = BytesWriter()
+        self.first_due: i64 = NEVER  # in the batch
+        self.node = node
+        self.link = link
+        self.delay: i64 = delay
+        self.place: i64 = place
+        self.inbox = inbox
+        self.via: i64 = via
+
+
+class SocketRuntime(Station):
+    def __init__(
+        self, planner: Planner, me: int, boot: int, trace: Trace, bounds: Bounds, place: int, inbox: int,
+        neighbours: list[Neighbour],
+    ) -> None:  # fmt: skip
+        self.bounds = bounds
+        self.place: i64 = place
+        self.disk: RealDisk | None = None
+        self._inbox = inbox
+        self._neighbours = neighbours
+        self._filling: list[Wire] = []
+        self._reader = Reader()
+        self._boot: i64 = boot
+        super().__init__(planner, me, boot, trace)
+
+    def transmit(self, wire: Wire, due: int, message: Message) -> None:
+        neighbour = self._neighbours[wire.number]
+        if neighbour.first_due == NEVER:
+            write_head(neighbour.batch, neighbour.link)
+            self._filling.append(wire)
+        neighbour.first_due = min(neighbour.first_due, i64(due))
+        write_message(neighbour.batch, due, message)
+        if len(neighbour.batch) > _FULL:
+            self.send_all()
+
+    def send_all(self) -> None:
+        while self._filling:
+            link = self._filling.pop().number
+            neighbour = self._neighbours[link]
+            if neighbour.via >= 0:
+                write_i64_le(neighbour.batch, neighbour.via)
+                write_i64_le(neighbour.batch, neighbour.first_due)
+            batch = neighbour.batch.getvalue()
+            while not try_send(self.bounds, neighbour.place, neighbour.inbox, batch):
+                self.receive_all()  # the neighbour may be waiting for room here
+            self.bounds.sent(self.place, link, neighbour.first_due)
+            neighbour.batch.truncate(0)
+            neighbour.first_due = NEVER
+
+    def receive_all(self) -> None:
+        reader = self._reader
+        batches: list[bytes] = _receive(self._inbox)
+        for batch in batches:
+            neighbour = self._neighbours[reader.start(batch)]
+            while (message := reader.next()) is not None:
+                if reader.due - neighbour.delay >= self._boot:  # what was sent to a dead node is lost
+                    self.deliver(neighbour.node, reader.due, message)
+
+    def await_write(self) -> None:
+        if self.disk is not None and not self.disk.done() and not self.disk.failing():
+            self.stand_still()
+            self.disk.wait()
+            self.go_on()
+
+    def stand_still(self) -> None:
+        """Before waiting in the middle of an event: let the others go as far as they can meanwhile."""
+        self.send_all()
+        self.bounds.stand_still(self.place, self.now)
+
+    def go_on(self) -> None:
+        self.bounds.go_on(self.place)
