@@ -9,6 +9,7 @@ from swapchain.planning.timing import Terms, Timing
 from swapchain.planning.tries import MOST_TRIES, Hop, choose_hops, choose_within
 
 _BISECTIONS: Final = 10
+_GOOD_LINK: Final = 0.85  # a chance
 
 
 class Draft:
@@ -26,10 +27,11 @@ class Draft:
         plain = self.time([Hop(self.network, span, 1, 1) for span in self.spans])
         if not plain.fits:  # more tries take more time
             return plain
-        best = self._fill(plain, 1.0, self.network.storage_loss)
+        best = self._first_guess(plain)
         # Under `auto` each link's choice stands alone, unless poor links would gain from a tilt.
         tiltable = (
-            self.terms.confirms[0] != self.terms.confirms[1] and min([h.chance for h in best.hops]) < 0.85
+            self.terms.confirms[0] != self.terms.confirms[1]
+            and min([h.chance for h in best.hops]) < _GOOD_LINK
         )
         if self.aligned and best.fits and not tiltable and best.utility > plain.utility / 2:
             return best
@@ -54,6 +56,14 @@ class Draft:
             timing = Timing(network, terms, hops, schedule)
             best = timing if timing.beats(best) else best
         return best
+
+    def _first_guess(self, plain: Timing) -> Timing:
+        """Good links take the cheapest tries unless that is noisy: a second round packs better than a second memory."""
+        if min([hop.chance for hop in plain.hops]) >= _GOOD_LINK:
+            cheapest = self._fill(plain, 1.0, 0.0)
+            if cheapest.utility > 0.9 * plain.utility:
+                return cheapest
+        return self._fill(plain, 1.0, self.network.storage_loss)
 
     def _fill(self, plain: Timing, share: float, storage_loss: float) -> Timing:
         """Let each link's rounds take up to this share of the time that its halves have to spare."""
@@ -90,7 +100,10 @@ class Draft:
     def _longer(self, timing: Timing, link: int, step: int) -> Timing:
         """More rounds for one link, if need be at the expense of another."""
         best = longer = self._moved(timing, link, step)
-        lacking = self.terms.slack - longer.slack
+        # A round that is given up frees its time for both of the link's halves.
+        lacking = max(
+            self.terms.slack - longer.slack, 0 if longer.clean else 1 - int(longer.spare_storage / 2)
+        )
         for other, hop in enumerate(timing.hops if lacking > 0 else []):
             if other != link:
                 traded = self._moved(longer, other, -lacking // hop.period)

@@ -35,7 +35,8 @@ class Plan:
         self.linked = prod([hop.chance for hop in hops])  # the chance that every link comes up
         self.cost = timing.cost  # memory time of one chain; each node's counts as a share of all its memories
         self.cost_per_pair = self.cost / max(self.chance, 1e-12)
-        self.cost_per_utility = self.cost_per_pair / timing.utility  # what routes are ranked by
+        self.utility = timing.utility
+        self.cost_per_utility = self.cost_per_pair / self.utility  # what routes are ranked by
         self.storage_utility: float = timing.decay**UTILITY_EXPONENT  # the share that storage leaves
         self.slack = timing.slack
         self.needed = network.lifetime - timing.slack  # the longest that any half must last

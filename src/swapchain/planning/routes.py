@@ -122,7 +122,7 @@ class Router:
         noise = 2 * round_trip / network.coherence - log(max(span.werner, 1e-9))
         if metric == _NOISE:
             return noise
-        hop = choose_hop(network, span, self._failure_cost, network.lifetime, network.storage_loss)
+        hop = choose_hop(network, span, self._failure_cost, network.lifetime, 0.0)
         risk = UTILITY_EXPONENT * noise - log(max(hop.chance * network.swap_success, 1e-12))
         weight = (
             hop.cost + round_trip / network.scenario.hardware.endpoint_memories + risk * self._failure_cost
@@ -145,7 +145,7 @@ def _typical_cost(network: Network) -> float:
     spans.sort(key=lambda span: span.out + span.back)
     sample = [spans[len(spans) * i // (_SAMPLE + 1)] for i in range(_SAMPLE)]
     plain = sum(Hop(network, span, 1, 1).cost for span in sample)
-    hops = choose_hops(network, sample, plain / 2, [network.lifetime] * len(sample), network.storage_loss)
+    hops = choose_hops(network, sample, plain / 2, [network.lifetime] * len(sample), 0.0)
     return plain / 2 + sum(hop.cost for hop in hops)
 
 
