@@ -85,8 +85,10 @@ class Flow:
         """The lane that promises a pair soonest, counting what its memory time costs others, and its fidelity."""
         best: Lane | None = None
         least = 0.0
-        for lane in self.lanes(avoid):
-            price = lane.crowding(now) + lane.plan.cost_per_utility * _PRICE
+        lanes = self.lanes(avoid)
+        for lane in lanes:
+            # Its memory time for a pair as good as the first lane's.
+            price = lane.crowding(now) + lane.plan.cost_per_utility * lanes[0].plan.utility * _PRICE
             if best is None or price < least:
                 best, least = lane, price
         return best
