@@ -32,6 +32,7 @@ class Overview(Struct):
     late_share: float
     machines: dict[str, str]  # each one's phase, or "silent"
     faults: dict[int, dict[str, Any]]
+    disk_full: list[str]  # the machines whose run folder has no room
     nodes_in_all: int
     nodes: dict[str, NodeView]  # of the machines that answered
 
@@ -55,6 +56,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         sum(status.late for status in shares) / max(sum(status.messages for status in shares), 1),
         {str(m): statuses[rank].phase if rank in statuses else "silent" for rank, m in enumerate(machines)},
         {n: fault_table(fault, scenario.nodes) for status in shares for n, fault in status.faults.items()},
+        [str(machines[rank]) for rank, status in statuses.items() if status.disk_full],
         len(scenario.nodes),
         dict(sorted(nodes.items())),
     )
@@ -65,6 +67,9 @@ def describe(view: Overview) -> Iterator[str]:
     if len(view.machines) > 1:
         odd = [f"{name} is {phase}" for name, phase in view.machines.items() if phase != view.phase]
         yield f"Machines  {len(view.machines) - len(odd)} of {len(view.machines)} {view.phase}" + _aside(odd)
+    if view.disk_full:
+        where = _aside(view.disk_full) if len(view.machines) > 1 else ""
+        yield f"Disk      The disk is full, so new requests are refused as disk_full until it has room{where}"
     odd = [f"{name} is {node.state}" for name, node in view.nodes.items() if node.state != "up"]
     yield f"Nodes     {len(view.nodes) - len(odd):,} of {view.nodes_in_all:,} up" + _aside(odd)
     rate = view.delivered_per_wall_s

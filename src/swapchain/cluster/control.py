@@ -33,6 +33,7 @@ class Status(Struct):
     paused: list[int] = []
     memories: dict[int, float] = {}  # in use lately
     faults: dict[int, Fault] = {}  # in force, or waiting for their moment
+    disk_full: bool = False
 
 
 class FaultBook(Struct, tag=True):

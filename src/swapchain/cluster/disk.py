@@ -14,6 +14,7 @@ from swapchain.engines.station import Disk
 from swapchain.formats.entries import Entry, Frame
 from swapchain.protocol.ports import Outlines
 from swapchain.storage.index import Index
+from swapchain.storage.space import when_there_is_room
 from swapchain.storage.store import Store
 
 _RETRY: Final = 0.05  # wall seconds
@@ -25,7 +26,7 @@ class RealDisk(Disk):
 
     def __init__(self, path: Path, mirror: Callable[[int, list[Frame]], None] | None) -> None:
         self._path = path
-        self._store = Store(path)  # the thread's alone
+        self._store = when_there_is_room(lambda: Store(path))  # the thread's alone
         self._reading: Store | None = None  # the node's, from its first read on
         self._index = Index()
         self._mirror = mirror

@@ -5,6 +5,7 @@ again. Among several machines a folder may have been deleted or replaced by an o
 trusted for faults that began before this host did: see `_without_lasting_harm`.
 """
 
+import sqlite3
 from contextlib import closing
 from time import monotonic
 
@@ -23,6 +24,7 @@ from swapchain.errors import RunFailed
 from swapchain.formats.folder import FaultEvent
 from swapchain.scenario.model import Fault, micros
 from swapchain.storage.files import write_durably
+from swapchain.storage.space import announced_full, is_no_room
 from swapchain.storage.store import Store
 
 _LINKS = -1  # stands for the nodes of a fault on links, which takes hold and lets go as a whole
@@ -51,6 +53,9 @@ class Injector:
         self._errands: dict[int, dict[int, Fault]] = {node: {} for node in premises.places}
         self._began = -1  # when this host started its nodes, unless that was the run's very first start
         self._healed = -1
+        self._rollbacks: list[
+            tuple[int, int, int]
+        ] = []  # a site, the time that it keeps, and the fault's time
 
     def start_nodes(self, fresh: bool) -> None:
         """Faults that held nodes when this folder was last used go on holding them, for as long as they would have."""
@@ -80,7 +85,7 @@ class Injector:
             self._take_up(list(new))
 
     def healing(self) -> bool:
-        return self.schedule.healing() or self.real.healing()
+        return self.schedule.healing() or self.real.healing() or bool(self._rollbacks)
 
     def seconds_until_due(self) -> float:
         """Of wall time, until a crashed node is to be restarted."""
@@ -106,6 +111,7 @@ class Injector:
         for node in self.real.take_due():
             self._enforce(node)
         self.log.flush()
+        self._roll_back()
 
     def in_force(self) -> dict[int, Fault]:
         now = self._time.now()
@@ -201,11 +207,26 @@ class Injector:
             event.do = event.do if kept is None else "kill"
         elif kept is not None:
             for site in premises.clients.keys() & nodes:
-                with closing(Store(premises.folder.disk(site))) as store:
-                    store.roll_back(kept, event.time)
+                self._rollbacks.append((site, kept, event.time))
+            self._roll_back()
+
+    def _roll_back(self) -> None:
+        """On a full disk the rollbacks wait, in order, and their sites stay dead meanwhile."""
+        while self._rollbacks and not announced_full():
+            site, kept, time = self._rollbacks[0]
+            try:
+                with closing(Store(self._premises.folder.disk(site))) as store:
+                    store.roll_back(kept, time)
+            except (OSError, sqlite3.Error) as error:
+                if not is_no_room(error):
+                    raise
+                return
+            del self._rollbacks[0]
+            self._enforce(site)
 
     def _may_run(self, node: int) -> bool:
-        return not (self._holds.paused(node) or self._holds.dead(node) or node in self.real.down)
+        held = self._holds.paused(node) or self._holds.dead(node) or node in self.real.down
+        return not held and all(site != node for site, _, _ in self._rollbacks)
 
     def _enforce(self, node: int) -> None:
         brood = self._brood

@@ -31,6 +31,7 @@ from swapchain.cluster.net.bridge import Bridge
 from swapchain.cluster.premises import Premises
 from swapchain.cluster.tunnel import lead_to_site
 from swapchain.scenario.model import micros
+from swapchain.storage.space import announced_full
 
 _TAKES_HOLD: Final = 3.0  # wall seconds for which the answer waits for that
 _NOTICE: Final = 0.15  # wall seconds, for other machines to hear of a live fault before it fires
@@ -97,6 +98,7 @@ class Reception:
         speed, rate = self._time.speed(), self._conductor.rate()
         status = Status(phase, self._time.reached(), speed, len(places), up, *counts, rate)
         status.waiting_for = self._conductor.waiting_for()
+        status.disk_full = announced_full()
         if in_detail:
             with self._lock:
                 status.pids = {n: brood.alive[n].pid if n in brood.alive else None for n in places}

@@ -10,7 +10,8 @@ import msgspec
 
 from swapchain.errors import BadInput
 from swapchain.formats.entries import Entry, Frame
-from swapchain.storage.files import sync
+from swapchain.storage.database import connect
+from swapchain.storage.files import sync, write_durably
 
 FORMAT = 1
 
@@ -65,12 +66,18 @@ class Store:
                 sync(log)
         # To read a file in WAL mode, SQLite makes files beside it, unless it is told that nothing can change.
         frozen = (read_only or not os.access(path.parent, os.W_OK)) and not log.exists()
-        address = f"{path.absolute().as_uri()}?immutable={int(frozen)}&mode={'ro' if read_only else 'rwc'}"
-        self._db = sqlite3.connect(address, uri=True, isolation_level=None, check_same_thread=False)
+        self._db = connect(path, immutable=int(frozen), mode="ro" if read_only else "rwc")
+        try:
+            self._prepare(durable, read_only)
+        except sqlite3.Error:  # on a full disk, the caller tries again and again
+            self._db.close()
+            raise
+
+    def _prepare(self, durable: bool, read_only: bool) -> None:
         found = self._db.execute("PRAGMA user_version").fetchone()[0]
         if found > FORMAT:
             raise BadInput(
-                f"{path}: has ledger format {found}, newer than this swapchain's {FORMAT}; upgrade"
+                f"{self._path}: has ledger format {found}, newer than this swapchain's {FORMAT}; upgrade"
             )
         self._db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
         if not found:
@@ -138,9 +145,9 @@ class Store:
 
         What it held until `now` is set aside, since a later fault may roll it back to before this one.
         """
-        pattern = f"{self._path.stem}.until-*"
+        pattern = f"{self._path.stem}.until-*[0-9]"
         if not (aside := self._path.with_suffix(f".until-{now}")).exists():
-            aside.write_bytes(_encode(self._db.execute("SELECT * FROM writes ORDER BY rowid").fetchall()))
+            write_durably(aside, _encode(self._db.execute("SELECT * FROM writes ORDER BY rowid").fetchall()))
         faults = [int(file.name.rpartition("-")[2]) for file in self._path.parent.glob(pattern)]
         first = min((at for at in faults if at > time), default=now)
         writes = msgspec.msgpack.decode(self._path.with_suffix(f".until-{first}").read_bytes())

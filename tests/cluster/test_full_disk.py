@@ -1,0 +1,165 @@
+"""A file system that really fills, under each command."""
+
+import asyncio
+import resource
+
+import pytest
+from cluster.rig import FOREVER, assert_clean, until
+from cluster.small_disk import SmallDiskRig
+
+from swapchain.client import Delivered, Refusal, aio, connect
+
+pytestmark = pytest.mark.needs("unshare", "nsenter")
+
+
+@pytest.fixture
+def small(tmp_path):
+    rig = SmallDiskRig(tmp_path)
+    yield rig
+    rig.dismantle()
+
+
+def submit(site, key, pairs):
+    """As a client should, it asks again after a refusal that is only for now."""
+
+    def attempt():
+        try:
+            return site.submit("beech", key, kind="measure", pairs=pairs)
+        except Refusal as refusal:
+            assert refusal.reason in ("unreachable", "overloaded", "disk_full")
+
+    return until(attempt, "the request is accepted")
+
+
+def pairs_of(site, request):
+    return [event.pair for event in site.follow(request) if isinstance(event, Delivered)]
+
+
+def assert_plain(words):
+    assert "the disk is full" in words.lower() and "Traceback" not in words, words
+
+
+def test_a_cluster_waits_out_a_full_disk_and_loses_nothing(small):
+    small.do("up", "--out", small.out, "--speed", "auto", "--drop-traces", *FOREVER)
+    with connect(small.seen(small.out), "aspen") as site:
+        before = pairs_of(site, submit(site, "before", 5))
+        small.fill()
+        until(lambda: "is full" in small.log(), "the log says why")
+        with pytest.raises(Refusal, match="disk_full"):
+            site.submit("beech", "during")
+        until(lambda: "Traces are kept" in small.log(), "a round of the live audit has failed")
+        assert_plain(small.do("status", small.out))
+        assert site.submit("beech", "before", kind="measure", pairs=5).outcome == "delivered"
+
+    small.do("fault", small.out, "kill", "aspen", "n3")
+    small.wait_for(lambda status: status["nodes"]["aspen"]["state"] == "down", "the site is dead")
+    small.fill()
+    small.do("fault", small.out, "heal")
+    assert {node["state"] for node in small.status()["nodes"].values()} == {"up"}
+
+    small.make_room()
+    until(lambda: not small.status()["disk_full"], "the host sees the room")
+    small.deliver()
+    with connect(small.seen(small.out), "aspen") as site:
+        assert pairs_of(site, site.ask("beech", "before")) == before
+        assert len(pairs_of(site, submit(site, "during", 3))) == 3
+    small.do("down", small.out)
+    assert_clean(small.summary())
+    assert (small.summary()["node_crashes"], small.summary()["faults_fired"]) == (0, 1)
+    assert "has room again" in small.log() and "Traceback" not in small.log()
+
+
+def test_a_wipe_on_a_full_disk_does_not_end_the_cluster(small):
+    small.do("up", "--out", small.out, "--speed", "auto", *FOREVER)
+    small.deliver(50)
+    small.fill()
+    small.do("fault", small.out, "wipe", "aspen", "--for-ms", "10")
+    small.make_room()
+    small.wait_for(lambda status: not status["disk_full"] and not status["faults"], "the site is back")
+    small.deliver()
+    small.do("down", small.out)
+    assert_clean(small.summary())
+
+
+def test_down_on_a_full_disk_says_so_and_the_folder_resumes(small):
+    small.do("up", "--out", small.out, "--speed", "auto", *FOREVER)
+    small.deliver()
+    small.fill()
+    until(lambda: "is full" in small.log(), "the host has noticed")
+    assert_plain(small.do("down", small.out, status=1))  # how the open requests end is unchecked
+    assert not any(small.summary()["violations"].values())
+    small.expect_no_processes()
+
+    small.fill()
+    assert_plain(small.do("up", "--out", small.out, status=3))
+    small.make_room()
+    small.do("up", "--out", small.out, "--speed", "auto")
+    small.deliver()
+    small.do("down", small.out)
+    assert_clean(small.summary())
+
+
+def test_an_audit_with_no_room_for_its_rows_leaves_the_folder_for_check(small):
+    small.do("up", "--out", small.out, "--speed", "auto", "--drop-traces", *FOREVER)
+    until(small.seen(small.out / "audit" / "checkpoint").exists, "the audit's rows go to the disk")
+    small.fill()
+    down = small.start("down", small.out, "--now")
+    while down.poll() is None:  # as another program would take whatever the host frees
+        small.fill()
+    words = small.finish(down, 3)
+    assert_plain(words)
+    assert "swapchain check" in words
+    small.make_room()
+    assert "no violation found" in small.do("check", small.out, status=1)
+    assert small.summary()["delivered"] > 0
+
+
+def test_a_run_ends_plainly_when_its_disk_fills(small):
+    run = small.start("run", "--out", small.out, *FOREVER)
+    small.deliver(1)
+    small.fill()
+    assert_plain(small.finish(run, 3))
+    small.expect_no_processes()
+
+
+@pytest.mark.parametrize("room", [0, 64 << 10, 3 << 20])
+@pytest.mark.parametrize("command", ["sim", "run"])
+def test_a_run_that_cannot_fit_ends_plainly(small, command, room):
+    small.fill(leaving=room)
+    assert_plain(small.do(command, "--out", small.out, *FOREVER, status=3))
+    small.expect_no_processes()
+
+
+def test_up_ends_plainly_if_its_nodes_have_no_room_to_start(small):
+    small.fill(leaving=3 << 20)
+    assert_plain(small.do("up", "--out", small.out, status=3))
+    small.expect_no_processes()
+
+
+def test_a_site_with_no_room_for_its_trace_still_refuses(rig):
+    rig.do("up", "--out", rig.out, "--set", "duration_ms=400", "--set", "fault=[]")
+    pid = rig.status()["nodes"]["aspen"]["pid"]
+    with connect(rig.out, "aspen") as site:
+        pairs_of(site, submit(site, "before", 1))
+    unlimited = resource.RLIM_INFINITY
+
+    async def reason_of(site):
+        with pytest.raises(Refusal) as refusal:
+            await site.submit("beech", hold_ms=1000)  # which takes two records, and nothing of the ledger
+        return refusal.value.reason
+
+    async def ask_until_the_trace_ends():
+        async with aio.connect(rig.out, "aspen") as site:
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (1 << 18, unlimited))
+            waiting, reasons = set(), set()
+            while "disk_full" not in reasons:
+                waiting |= {asyncio.create_task(reason_of(site)) for _ in range(20 - len(waiting))}
+                done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+                reasons |= {task.result() for task in done}
+            assert (await site.ask("beech", "before")).key == "before"
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+            return reasons | set(await asyncio.gather(*waiting))
+
+    assert asyncio.run(asyncio.wait_for(ask_until_the_trace_ends(), 240)) == {"too_far", "disk_full"}
+    rig.do("down", rig.out)
+    assert_clean(rig.summary())
