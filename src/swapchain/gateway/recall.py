@@ -5,13 +5,14 @@ live news, so that it is in the trace before any client can hear it.
 """
 
 import os
-from collections.abc import Container
 from pathlib import Path
 
 from swapchain.engines.site import Site
-from swapchain.formats.entries import DELIVERED, Delivered, Ended, Entry, Request, Void
+from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Void
 from swapchain.gateway.feed import Feed
 from swapchain.protocol.account import Account
+from swapchain.protocol.replay import Replay
+from swapchain.protocol.stream import Stream
 from swapchain.storage.space import extend
 
 
@@ -33,40 +34,44 @@ class Bookmarks:
 
 
 def recall(now: int, account: Account, site: Site, feed: Feed, bookmark: int) -> None:
-    """Call this when the account has just `caught_up`: its whole ledger is then in memory."""
-    peer, ledger = account.peer, account.ledger
-    streams = {s.number: s.between(0, s.told) for s in (ledger.own, ledger.copy)}
-    requests = {entry.id: entry for entry in streams[0] + streams[1] if isinstance(entry, Request)}
-    owed = {identity: request.pairs for identity, request in requests.items() if not request.serial}
-    if not owed:
-        return
-    for identity in sorted(owed):
-        site.accepted(now, peer, requests[identity])
-    delivered_in_this_life, position = site.delivered_requests, 0
-    untold = _first_untold(streams[0], owed, bookmark)
-    for entry in streams[0]:
-        if isinstance(entry, Delivered):
-            # A site hears of pairs without a gap, so from there on it is told of the built-in clients' too.
-            if position >= untold and entry.request in requests:
-                site.delivered(now, peer, requests[entry.request], entry, position)
-            elif entry.request in owed:
-                feed.delivered(entry, position, account.kit.me > peer)
-            position += 1
-            if entry.request in owed:
-                owed[entry.request] -= 1
-                if not owed[entry.request]:
-                    del owed[entry.request]
-                    site.ended(now, peer, requests[entry.request], DELIVERED, 0)
-        elif isinstance(entry, Void) and entry.request in owed:
-            site.voided(now, peer, entry.request, entry.chain)
-        elif isinstance(entry, Ended) and entry.request in owed:
-            del owed[entry.request]
-            site.ended(now, peer, requests[entry.request], entry.outcome, entry.reason)
+    """Call this when the account has just `caught_up`. It reads the ledger from the disk, a part at a time."""
+    peer, ledger, me = account.peer, account.ledger, account.kit.me
+    told = _pairs_told(ledger.own if me < peer else ledger.copy, bookmark)
+    requests: dict[int, Request] = {}  # the open ones, and the pairs that each is owed
+    owed: dict[int, int] = {}
+    delivered_in_this_life, position, telling = site.delivered_requests, 0, False
+    for _, _, entry in Replay(ledger.own, ledger.copy, me).entries():
+        if isinstance(entry, Request):
+            requests[entry.id], owed[entry.id] = entry, entry.pairs
+            if not entry.serial:
+                site.accepted(now, peer, entry)
+        elif isinstance(entry, (Delivered, Void, Ended)) and (request := requests.get(entry.request)):
+            outside = not request.serial
+            if isinstance(entry, Delivered):
+                # A site hears of pairs without a gap, so from the first outside pair that it has not been told
+                # of, it is told of the built-in clients' too.
+                telling = telling or (outside and position >= told)
+                if telling:
+                    site.delivered(now, peer, request, entry, position)
+                elif outside:
+                    feed.delivered(entry, position, me > peer)
+                owed[request.id] -= 1
+            elif isinstance(entry, Void) and outside:
+                site.voided(now, peer, request.id, entry.chain)
+            if isinstance(entry, Ended) or not owed[request.id]:
+                del requests[request.id], owed[request.id]
+                if outside:
+                    outcome, reason = (
+                        (entry.outcome, entry.reason) if isinstance(entry, Ended) else (DELIVERED, 0)
+                    )
+                    site.ended(now, peer, request, outcome, reason)
+        position += isinstance(entry, Delivered)
     site.delivered_requests = delivered_in_this_life
 
 
-def _first_untold(verdicts: list[Entry], outside: Container[int], bookmark: int) -> int:
-    """The position of the first outside pair after the bookmark."""
-    pairs = [entry for entry in verdicts if isinstance(entry, Delivered)]
-    told = next((position + 1 for position, pair in enumerate(pairs) if pair.chain == bookmark), 0)
-    return next((at for at in range(told, len(pairs)) if pairs[at].request in outside), len(pairs))
+def _pairs_told(verdicts: Stream, bookmark: int) -> int:
+    """The number of pairs up to and including the bookmark's."""
+    pairs = (entry for entry in verdicts.scan(verdicts.told) if isinstance(entry, Delivered))
+    return (
+        next((count for count, pair in enumerate(pairs, 1) if pair.chain == bookmark), 0) if bookmark else 0
+    )
