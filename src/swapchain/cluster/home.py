@@ -14,6 +14,7 @@ from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.model import Scenario
 from swapchain.storage.files import sync, write_durably
+from swapchain.storage.space import overwrite_in_place
 
 
 class Directory(Struct):
@@ -60,6 +61,8 @@ def open_folder(path: Path, scenario: Scenario, machines: tuple[Machine, ...], r
     """A new folder, or one that this very host has used before."""
     if not is_used(path):
         folder = RunFolder.create(path, scenario, "run")
+        for part in (path, *path.glob("*/")):
+            overwrite_in_place(part)
         for name in ("scenario.json", "run.json", ".", ".."):
             sync(path / name)
         return folder

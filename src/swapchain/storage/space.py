@@ -5,10 +5,12 @@ whenever one of its own small writes finds no room.
 """
 
 import errno
+import fcntl
 import mmap
 import os
 import sqlite3
 import time
+from array import array
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -22,6 +24,9 @@ _FIRST_PART: Final = 16 << 10
 _RETRY: Final = 0.05  # wall seconds
 _NO_ROOM: Final = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _SQLITE_NO_ROOM: Final = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
+_FS_IOC_GETFLAGS: Final = 0x80086601
+_FS_IOC_SETFLAGS: Final = 0x40086602
+_FS_NOCOW_FL: Final = 0x00800000
 
 _T = TypeVar("_T")
 
@@ -48,6 +53,19 @@ def extend(file: int, size: int) -> None:
 def allocate(file: int, size: int) -> bool:
     """`extend`, if there is room for that."""
     return _succeeds(lambda: extend(file, size))
+
+
+def overwrite_in_place(folder: Path) -> None:
+    """As `chattr +C`: btrfs would otherwise need new room for each write to the folder's future files.
+
+    File systems that do not know the flag refuse it, and most of them overwrite in place anyway.
+    """
+    file, flags = os.open(folder, os.O_RDONLY), array("i", [0])
+    with suppress(OSError):
+        fcntl.ioctl(file, _FS_IOC_GETFLAGS, flags)
+        flags[0] |= _FS_NOCOW_FL
+        fcntl.ioctl(file, _FS_IOC_SETFLAGS, flags)
+    os.close(file)
 
 
 def when_there_is_room(write: Callable[[], _T], meanwhile: Callable[[], None] = lambda: None) -> _T:
