@@ -120,6 +120,8 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
         yield "One-sided", f"{s.pairs_one_sided:,} pairs opened at one end only, and do not count"
     if s.delivered_per_sim_s is None or s.delivered_per_wall_s is None:
         yield "Rate", "none: the run ended before its warm-up did, so the measuring window never began"
+    elif not s.processes:  # the run is still going or was killed, so the engine has left no facts
+        yield "Rate", f"{s.delivered_per_sim_s:,.0f} delivered per simulated second"
     else:
         rates = f"{s.delivered_per_wall_s:,.0f} delivered per wall second"
         yield "Rate", f"{rates}, {s.delivered_per_sim_s:,.0f} per simulated second"
@@ -133,9 +135,10 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
         yield "Faults", f"{s.faults_fired} fired; at most {s.peak_stranded_endpoints} endpoints stranded"
     if s.node_crashes:
         yield "Crashes", f"{s.node_crashes:,} death{'s' * (s.node_crashes > 1)} of nodes that no fault caused"
-    cost = f"{s.processes:,} process{'es' * (s.processes != 1)}, {s.peak_memory_mb:,.0f} MB"
-    cost += {True: ", compiled", False: ", interpreted", None: ""}[s.compiled]
-    yield "Cost", f"{cost}, {s.wall_s:.1f} s of which the audit took {s.audit_wall_s:.1f} s"
+    if s.processes:
+        cost = f"{s.processes:,} process{'es' * (s.processes != 1)}, {s.peak_memory_mb:,.0f} MB"
+        cost += {True: ", compiled", False: ", interpreted", None: ""}[s.compiled]
+        yield "Cost", f"{cost}, {s.wall_s:.1f} s of which the audit took {s.audit_wall_s:.1f} s"
 
 
 def _lengths(summary: Summary) -> Table:
