@@ -136,7 +136,7 @@ def test_up_ends_plainly_if_its_nodes_have_no_room_to_start(small):
     small.expect_no_processes()
 
 
-def test_a_site_with_no_room_for_its_trace_still_refuses(rig):
+def test_sites_still_refuse_while_one_has_no_room_for_its_trace(rig):
     rig.do("up", "--out", rig.out, "--set", "duration_ms=400", "--set", "fault=[]")
     pid = rig.status()["nodes"]["aspen"]["pid"]
     with connect(rig.out, "aspen") as site:
@@ -157,6 +157,11 @@ def test_a_site_with_no_room_for_its_trace_still_refuses(rig):
                 done, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
                 reasons |= {task.result() for task in done}
             assert (await site.ask("beech", "before")).key == "before"
+            status = rig.wait_for(lambda status: status["waiting_for"], "time stands still")
+            assert status["disk_full"] and "aspen" in status["waiting_for"]
+            assert f"Waiting   for {status['waiting_for']}" in rig.do("status", rig.out)
+            async with aio.connect(rig.out, "dogwood") as other:
+                assert await reason_of(other) == "disk_full"
             resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
             return reasons | set(await asyncio.gather(*waiting))
 

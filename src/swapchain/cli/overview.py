@@ -5,6 +5,7 @@ from typing import Any, Final, Literal
 
 from msgspec import Struct
 
+from swapchain.cli.progress import waiting_for
 from swapchain.cluster.brief import Machine
 from swapchain.cluster.control import Status
 from swapchain.scenario.faults import fault_table
@@ -33,6 +34,7 @@ class Overview(Struct):
     machines: dict[str, str]  # each one's phase, or "silent"
     faults: dict[int, dict[str, Any]]
     disk_full: list[str]  # the machines whose run folder has no room
+    waiting_for: str  # why time stands still, or why the drain is not over; empty if neither is so
     nodes_in_all: int
     nodes: dict[str, NodeView]  # of the machines that answered
 
@@ -57,6 +59,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         {str(m): statuses[rank].phase if rank in statuses else "silent" for rank, m in enumerate(machines)},
         {n: fault_table(fault, scenario.nodes) for status in shares for n, fault in status.faults.items()},
         [str(machines[rank]) for rank, status in statuses.items() if status.disk_full],
+        waiting_for(shares),
         len(scenario.nodes),
         dict(sorted(nodes.items())),
     )
@@ -67,6 +70,8 @@ def describe(view: Overview) -> Iterator[str]:
     if len(view.machines) > 1:
         odd = [f"{name} is {phase}" for name, phase in view.machines.items() if phase != view.phase]
         yield f"Machines  {len(view.machines) - len(odd)} of {len(view.machines)} {view.phase}" + _aside(odd)
+    if view.waiting_for:
+        yield f"Waiting   for {view.waiting_for}"
     if view.disk_full:
         where = _aside(view.disk_full) if len(view.machines) > 1 else ""
         yield f"Disk      The disk is full, so new requests are refused as disk_full until it has room{where}"

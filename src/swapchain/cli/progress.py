@@ -1,5 +1,6 @@
 """The line that shows how far a run has come."""
 
+from collections.abc import Iterable
 from time import monotonic
 from typing import TYPE_CHECKING, Final, Self
 
@@ -11,6 +12,12 @@ if TYPE_CHECKING:
 
 _EVERY: Final = 0.2  # wall seconds
 _EVERY_IN_A_LOG: Final = 5.0
+
+
+def waiting_for(statuses: "Iterable[Status]") -> str:
+    """What the hosts wait for. One that only waits for the others adds nothing if those say why."""
+    reasons = dict.fromkeys(status.waiting_for for status in statuses if status.waiting_for)
+    return "; ".join(reason for reason in reasons if reason != "other machines" or len(reasons) == 1)
 
 
 class ProgressLine:
@@ -44,7 +51,11 @@ class ProgressLine:
             words += f", speed {first.speed:.3g}, {late:.2%} late"
         elif first.phase != "auditing":
             words = f"{sum(s.up for s in statuses):,} of {sum(s.nodes for s in statuses):,} nodes up"
-        self.show(first.now, words if first.phase == "running" else f"{words}; {first.phase}")
+        if first.phase != "running":
+            words += f"; {first.phase}"
+        if reason := waiting_for(statuses):
+            words += f", waiting for {reason}"
+        self.show(first.now, words)
 
     def show(self, time: int, words: str) -> None:
         """`time` is in simulated microseconds."""

@@ -21,6 +21,7 @@ from swapchain.gateway.address import LOOPBACK
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, need_of
 from swapchain.scenario.model import Scenario
+from swapchain.storage.space import extend
 
 
 class Premises:
@@ -72,7 +73,7 @@ class Premises:
         size = 8 * max(len(self.clients[site]), 1)
         file = os.open(self.folder.clients(site), os.O_RDWR | os.O_CREAT, 0o644)
         try:
-            os.posix_fallocate(file, 0, size)
+            extend(file, size)
             return memoryview(mmap.mmap(file, size)).cast("q")
         finally:
             os.close(file)

@@ -26,9 +26,7 @@ class Desk:
     def __init__(self, endpoint: Endpoint, history: History) -> None:
         kit = endpoint.kit
         self.peers = {kit.network.names[node]: node for node in kit.network.endpoints if node != kit.me}
-        self.stalled = (
-            False  # the node waits for room in the middle of an event, so the endpoint must be left alone
-        )
+        self.stalled = False  # time stands still for lack of room, so the endpoint must be left alone
         self._endpoint = endpoint
         self._history = history
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.

@@ -58,7 +58,6 @@ class Gateway:
         self._bookmarks = when_there_is_room(lambda: Bookmarks(trace.with_suffix(".told"), len(self._names)))
         self._desk = Desk(endpoint, self._feed.history)
         self._pairs = Pairs(endpoint)
-        self._keeping: set[int] = set()  # unfinished `keep` requests
         self._connections: list[Connection] = []  # oldest first
         self._server, self._token = listening or when_there_is_room(
             lambda: listen(folder, self._names[self._me])
@@ -68,13 +67,10 @@ class Gateway:
         self._selector.register(self._server, EVENT_READ)
         site.listener = self
         if isinstance(station.trace, MappedTrace):
-            station.trace.while_waiting = self._serve_stalled
+            station.trace.while_waiting = self.serve_stalled
 
     def fileno(self) -> int:
         return self._selector.fileno()
-
-    def punctual(self) -> bool:
-        return bool(self._keeping and self._connections)
 
     def serve(self, now: int) -> None:
         """`now` is the node's reading of the live clock, and every event before it has been handled."""
@@ -91,8 +87,8 @@ class Gateway:
                 connection.flush()
         self._sweep()
 
-    def _serve_stalled(self) -> None:
-        """The node waits for room in the middle of an event. Answer what needs nothing of the endpoint."""
+    def serve_stalled(self) -> None:
+        """While time stands still for lack of room, even in mid-event: answer what needs nothing of the endpoint."""
         self._desk.stalled = True
         self.serve(self._endpoint.kit.trace.now)
         self._desk.stalled = False
@@ -112,8 +108,6 @@ class Gateway:
 
     def accepted(self, now: int, peer: int, request: Request) -> None:
         topic, status = describe(request, self._names[peer], self._me)
-        if not request.measure:
-            self._keeping.add(request.id)
         self._feed.accepted(topic, status)
         self._desk.on_accepted(peer, request, topic.app, status.incoming)
 
@@ -132,7 +126,6 @@ class Gateway:
         self._feed.voided(request, chain)
 
     def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None:
-        self._keeping.discard(request.id)
         self._feed.ended(request.id, outcome, reason)
         self._desk.on_ended(request)
 

@@ -8,8 +8,10 @@ from typing import Final, Protocol
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.protocol.endpoint import Endpoint
 from swapchain.protocol.ports import NEVER, Alarm, Pair
+from swapchain.storage.space import announced_full
 
 HOLD: Final = 0.05  # wall seconds from a pair's opening, for which its lease is not allowed to end unused
+_OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulated time to move
 _GRACE: Final = (
     20  # beats: an outside client may ask for anything, for any time, so a drain gives it only this long
 )
@@ -20,6 +22,9 @@ class Gateway(Protocol):
         """Readable when a client needs attention."""
 
     def serve(self, now: int) -> None: ...
+
+    def serve_stalled(self) -> None:
+        """Answer what takes no simulated time."""
 
 
 class OutsideClients(Alarm):
@@ -34,6 +39,7 @@ class OutsideClients(Alarm):
         self._hold = hold
         self._last_chances: dict[LastChance, None] = {}
         self._waiting = False
+        self._overdue = False
         self._served = Event()
         Thread(target=self._watch, daemon=True).start()
 
@@ -42,11 +48,14 @@ class OutsideClients(Alarm):
         if self._waiting and self.due == NEVER:
             present = int(self._runtime.bounds.highest()) + self._runtime.skew
             self._runtime.wake(self, min([present, *[chance.due for chance in self._last_chances]]))
+        if self._waiting and self._overdue and announced_full():  # some node waits for room, and holds up all
+            self._gateway.serve_stalled()
+            self._have_served()
 
     def ring(self, now: int) -> None:
         self._gateway.serve(now)
-        self._waiting = False
-        self._served.set()
+        self._overdue = False
+        self._have_served()
 
     def on_offer(self, pair: Pair) -> None:
         """A pair has opened for a program that is attached."""
@@ -71,6 +80,10 @@ class OutsideClients(Alarm):
         grace = _GRACE * self._endpoint.kit.network.beat
         runtime.wake(_Cancel(runtime, self._endpoint), int(runtime.bounds.highest()) + grace)
 
+    def _have_served(self) -> None:
+        self._waiting = False
+        self._served.set()
+
     def _poll(self, seconds: float | None) -> bool:
         poll = select.poll()
         poll.register(self._gateway.fileno(), select.POLLIN)
@@ -82,7 +95,10 @@ class OutsideClients(Alarm):
             self._served.clear()
             self._waiting = True
             self._runtime.bounds.wake(self._runtime.place)
-            self._served.wait()
+            while not self._served.wait(_OVERDUE):
+                if announced_full():
+                    self._overdue = True
+                    self._runtime.bounds.wake(self._runtime.place)
 
 
 class LastChance(Alarm):
