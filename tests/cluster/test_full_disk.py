@@ -103,6 +103,7 @@ def test_an_audit_with_no_room_for_its_rows_leaves_the_folder_for_check(small):
     small.do("up", "--out", small.out, "--speed", "auto", "--drop-traces", *FOREVER)
     until(small.seen(small.out / "audit" / "checkpoint").exists, "the audit's rows go to the disk")
     small.fill()
+    until(lambda: "is full" in small.log(), "the host has noticed")
     down = small.start("down", small.out, "--now")
     while down.poll() is None:  # as another program would take whatever the host frees
         small.fill()

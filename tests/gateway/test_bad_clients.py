@@ -1,5 +1,6 @@
 import socket
 import stat
+from select import select
 
 import pytest
 
@@ -115,7 +116,9 @@ def test_a_client_that_does_not_read_is_dropped_and_misses_nothing(lab, monkeypa
     assert quick.nth("ended")["outcome"] == "delivered"
 
     slow.reading = True
-    lab.until(lambda: slow.closed)
+    while not slow.closed:  # the system hands over what it still holds in its own time, not in the lab's
+        assert select([slow.sock], [], [], 240)[0], "it was never dropped"
+        slow.read()
     heard = slow.all("delivered")
     rest = lab.connect("aspen", after={"beech": heard[-1]["cursor"]})
     rest.nth("ended")

@@ -99,8 +99,19 @@ class Bailiff:
             except (RunFailed, OSError) as error:
                 sleep(_GONE + 1 if len(party) > 1 else 0)
                 if sorted(self._gossip.present(_GONE)) == party:
-                    self._give_up(error)
+                    self.give_up(error)
         return self._summary
+
+    def give_up(self, error: Exception) -> None:
+        """In place of a summary, whoever waits for the verdict is told why there is none."""
+        rmtree(self._folder.path / SCRATCH, ignore_errors=True)
+        words = (
+            f"{describe(error)}\nThe nodes have stopped, and their traces and ledgers are kept. "
+            f"Once that is put right, `swapchain check {self._folder.path}` audits them."
+        )
+        log(words)
+        self._summary = json.encode(Failed(words, bad_input=False))
+        self._judged.set()
 
     def await_verdict(self) -> bytes:
         self._judged.wait()
@@ -126,16 +137,6 @@ class Bailiff:
         write_durably(self._folder.path / "summary.json", summary)
         drop_reserve()
         self._summary = summary
-        self._judged.set()
-
-    def _give_up(self, error: Exception) -> None:
-        rmtree(self._folder.path / SCRATCH, ignore_errors=True)
-        words = (
-            f"{describe(error)}\nThe nodes have stopped, and their traces and ledgers are kept. "
-            f"Once that is put right, `swapchain check {self._folder.path}` audits them."
-        )
-        log(words)
-        self._summary = json.encode(Failed(words, bad_input=False))
         self._judged.set()
 
     def _call(self, order: Order) -> bytes:

@@ -3,6 +3,7 @@
 import resource
 import signal
 import socket
+import sqlite3
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -34,7 +35,7 @@ from swapchain.errors import RunFailed
 from swapchain.formats.folder import EngineFacts
 from swapchain.protocol.ports import NEVER
 from swapchain.scenario.model import micros
-from swapchain.storage.space import with_reserve
+from swapchain.storage.space import announced_full, with_reserve
 from swapchain.storage.store import Store
 from swapchain.storage.traces import seal
 
@@ -94,7 +95,10 @@ class Host:
             self._open()
             self._start(self._meet())
             self._watch()
-            self._close()
+            try:
+                self._close()
+            except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
+                self._bailiff.give_up(error)
             summary = self._bailiff.verdict()
             self._reception.see_out()
             self._announce(Finished(Raw(summary)))
@@ -194,7 +198,8 @@ class Host:
             brood.kill(list(brood.alive))
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda node: seal(folder.trace(node), facts.end), self._premises.places))
-            disks = map(folder.disk, self._premises.clients)
+            # Closing a ledger moves its log into its file. That takes room, and can be done without.
+            disks = map(folder.disk, () if announced_full() else self._premises.clients)
             list(pool.map(lambda disk: with_reserve(partial(Store, disk)).close(), disks))
         usage = resource.getrusage(resource.RUSAGE_SELF)
         facts.speed, facts.refusal_notes = self._time.measured_speed(), brood.refusal_notes
