@@ -1,5 +1,6 @@
 """`swapchain explore`."""
 
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -7,8 +8,6 @@ import typer
 from swapchain.cli.options import OutOption, SetOption, out_folder
 
 if TYPE_CHECKING:
-    from pathlib import Path
-
     from swapchain.explore.search import Search
 
 
@@ -17,10 +16,13 @@ def explore(
     seed: Annotated[int, typer.Option(min=0, max=2**62, help="The first schedule's seed.")] = 0,
     workers: Annotated[int | None, typer.Option(min=1, help="Processes. Default: one for each core.")] = None,
     keep_going: Annotated[bool, typer.Option("--keep-going", help="List every failure.")] = False,
+    replay: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Judge a saved failure again. --out keeps its run.")
+    ] = None,
     overrides: SetOption = None,
     out: OutOption = None,
 ) -> None:
-    """Search random networks, loads and faults for a broken promise.
+    """Search random networks, clients and faults for a broken promise.
 
     The first failure is shrunk to a small scenario, and written to --out.
     """
@@ -31,6 +33,8 @@ def explore(
     from swapchain.explore.search import schedule, search
 
     settings = overrides or []
+    if replay:
+        raise typer.Exit(_replay(replay, settings, out))
     schedule(seed, settings)  # a bad override is better found here than in every worker
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not console.is_terminal) as bar:
@@ -43,6 +47,17 @@ def explore(
     if found.failures:
         _save_first_failure(found, settings, out)
         raise typer.Exit(1)
+
+
+def _replay(folder: Path, settings: list[str], out: Path | None) -> int:
+    from swapchain.explore.case import load_case
+    from swapchain.explore.trial import judge
+
+    verdict = judge(load_case(folder, settings), out=out)
+    for failure in verdict.failures:
+        typer.echo(f"{failure.kind}: {failure.words}")
+    typer.echo(f"{verdict.requests:,} requests delivered, {len(verdict.failures)} checks failed.")
+    return int(bool(verdict.failures))
 
 
 def _show(found: "Search") -> None:
@@ -59,13 +74,15 @@ def _show(found: "Search") -> None:
     )
 
 
-def _save_first_failure(found: "Search", settings: list[str], out: "Path | None") -> None:
+def _save_first_failure(found: "Search", settings: list[str], out: Path | None) -> None:
+    from swapchain.explore.case import write_case
     from swapchain.explore.search import schedule
     from swapchain.explore.shrink import shrink
-    from swapchain.scenario.write import write_scenario
 
     seed, failure = next(iter(found.failures.items()))
     small, failure = shrink(schedule(seed, settings), failure)
-    folder = write_scenario(small, out_folder(out, small.name)).parent
-    typer.echo(f"\nSeed {seed}, shrunk to {len(small.nodes)} nodes and {len(small.faults)} faults:")
-    typer.echo(f"  {failure.kind}: {failure.words}\nReplay it with: swapchain sim {folder}")
+    scenario, steps = small.scenario, len(small.script.steps)
+    folder = write_case(small, out_folder(out, scenario.name))
+    size = f"{len(scenario.nodes)} nodes, {len(scenario.faults)} faults and {steps} steps of clients"
+    typer.echo(f"\nSeed {seed}, shrunk to {size}:\n  {failure.kind}: {failure.words}")
+    typer.echo(f"Replay it with: swapchain explore --replay {folder}")

@@ -8,12 +8,15 @@ import numpy as np
 
 from swapchain.audit.check import Tables
 from swapchain.audit.rows import RECORD
+from swapchain.explore.history import DISK_LOSSES, History
 from swapchain.formats import entries, records
 from swapchain.formats.folder import RunFolder
+from swapchain.gateway import wire
+from swapchain.protocol.identity import stamp_of
 from swapchain.scenario.model import Action, Moment
 from swapchain.storage.store import Store
 
-_REFUSALS: Final = ("too_far", "overloaded", "unreachable")
+_REFUSALS: Final = ("too_far", "overloaded", "unreachable", "disk_full")
 PATHS: Final = (
     *(f"fault: {action}" for action in get_args(Action)),
     *(f"crash: {moment}" for moment in get_args(Moment)),
@@ -26,15 +29,25 @@ PATHS: Final = (
     "request: expired with some of its pairs",
     "request: sent again after a crash",
     "request: delivered after the calm",
+    "client: used a pair",
+    "client: too late to use a pair",
+    "client: cancelled its own request under way",
+    "client: cancelled a peer's request under way",
+    "client: deadline passed under way",
+    "client: sent a key again with other terms",
+    "client: sent a key again after its site lost its disk",
+    "case: no fault and no loss",
+    "case: several nodes lost at once with their disks",
+    "ledger: both ends lost their disks, in turn",
     "ledger: entries restored from the other end",
     "ledger: dead branch cut off",
     "ledger: lost with both disks",
 )
 
 
-def rare_paths(folder: RunFolder, tables: Tables) -> frozenset[str]:
-    scenario = folder.scenario()
-    reached = set(_in_tables(tables, scenario.duration_ms))
+def rare_paths(folder: RunFolder, tables: Tables, history: History) -> frozenset[str]:
+    scenario = history.scenario
+    reached = {*_in_tables(tables, scenario.duration_ms), *_in_faults(history), *_in_answers(history)}
     for event in folder.faults():
         reached |= {f"fault: {event.do}", f"crash: {scenario.faults[event.fault].when}"}
     for number, node in enumerate(scenario.nodes):
@@ -62,6 +75,35 @@ def _in_tables(tables: Tables, duration_ms: float) -> Iterator[str]:
     }
     yield from (path for path, count in counts.items() if count)
     yield from (f"request: refused as {reason}" for reason in summary.reasons)
+
+
+def _in_faults(history: History) -> Iterator[str]:
+    if not (history.outages or history.script.full_disks or history.scenario.channel.loss):
+        yield "case: no fault and no loss"
+    if any(outage.do == "wipe" and len(outage.nodes) > 1 for outage in history.outages):
+        yield "case: several nodes lost at once with their disks"
+    for a, b in {pair.ledger for pair in history.pairs.values()} - history.lost:
+        if history.restorations(a, b) and history.restorations(b, a):
+            yield "ledger: both ends lost their disks, in turn"
+
+
+def _in_answers(history: History) -> Iterator[str]:
+    for time, site, message, command in history.lines:
+        if isinstance(message, wire.Measured):
+            yield "client: used a pair"
+        elif isinstance(message, wire.Refused) and message.reason == "lease_over":
+            yield "client: too late to use a pair"
+        elif isinstance(message, wire.Refused) and message.reason == "key_conflict":
+            yield "client: sent a key again with other terms"
+        elif isinstance(message, wire.Ended) and message.outcome == "expired" and message.delivered:
+            yield "client: deadline passed under way"
+        elif isinstance(message, wire.Status):
+            if isinstance(command, wire.Cancel) and message.outcome == "open" and message.delivered:
+                whose = "a peer's" if command.incoming else "its own"
+                yield f"client: cancelled {whose} request under way"
+            submitted = stamp_of(int(message.request))
+            if isinstance(command, wire.Submit) and history.stopped(site, submitted, time, DISK_LOSSES):
+                yield "client: sent a key again after its site lost its disk"
 
 
 def _in_trace(folder: RunFolder, node: int) -> Iterator[str]:

@@ -13,10 +13,10 @@ from multiprocessing import get_context
 from typing import Final
 
 from swapchain.errors import RunFailed
-from swapchain.explore.schedules import draw_schedule
+from swapchain.explore.case import Case
+from swapchain.explore.schedules import draw_case
 from swapchain.explore.trial import Failure, Verdict, judge
 from swapchain.scenario.load import with_overrides
-from swapchain.scenario.model import Scenario
 
 _STUCK_S: Final = 900
 
@@ -29,8 +29,9 @@ class Search:
     failures: dict[int, Failure] = field(default_factory=dict)  # by seed
 
 
-def schedule(seed: int, overrides: Sequence[str] = ()) -> Scenario:
-    return with_overrides(draw_schedule(seed), overrides) if overrides else draw_schedule(seed)
+def schedule(seed: int, overrides: Sequence[str] = ()) -> Case:
+    case = draw_case(seed)
+    return case._replace(scenario=with_overrides(case.scenario, overrides)) if overrides else case
 
 
 def search(
@@ -46,8 +47,8 @@ def search(
             found.schedules += 1
             found.requests += verdict.requests
             found.reached.update(verdict.reached)
-            if verdict.failure:
-                found.failures[seed] = verdict.failure
+            if verdict.failures:
+                found.failures[seed] = verdict.failures[0]
             if progress:
                 progress(found)
             if found.failures and not keep_going:

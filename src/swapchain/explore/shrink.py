@@ -1,4 +1,4 @@
-"""Makes a failing schedule as small and as plain as it can be while it still fails in the same way."""
+"""Makes a failing case as small and as plain as it can be while it still fails in the same way."""
 
 from collections.abc import Iterator
 from time import monotonic
@@ -7,32 +7,42 @@ from typing import Any
 from msgspec.structs import asdict, replace
 
 from swapchain.errors import BadInput
+from swapchain.explore.case import Case
 from swapchain.explore.trial import Failure, judge
 from swapchain.explore.worlds import tidy
 from swapchain.scenario.load import with_overrides
 from swapchain.scenario.model import Ask, Fault, Scenario
 
 
-def shrink(scenario: Scenario, failure: Failure, wall_s: float = 60) -> tuple[Scenario, Failure]:
+def shrink(case: Case, failure: Failure, wall_s: float = 60) -> tuple[Case, Failure]:
     """Tries one simplification after another, in rounds, until a whole round has failed or the time is up."""
     give_up_at, place, shrunk = monotonic() + wall_s, 0, False
     while monotonic() < give_up_at:
-        candidates = list(_simpler(scenario))
+        candidates = list(_simpler_cases(case))
         if place >= len(candidates):
             if not shrunk:
                 break
             place, shrunk = 0, False
             continue
         try:
-            candidate = with_overrides(candidates[place])
+            candidate = Case(with_overrides(candidates[place].scenario), candidates[place].script)
         except BadInput:
-            candidate = scenario
-        found = judge(candidate, wall_s / 10).failure if candidate != scenario else None
-        if found is not None and found.kind == failure.kind:
-            scenario, failure, shrunk = candidate, found, True
+            candidate = case
+        failures = judge(candidate, wall_s / 10).failures if candidate != case else ()
+        if found := next((each for each in failures if each.kind == failure.kind), None):
+            case, failure, shrunk = candidate, found, True
         else:
             place += 1
-    return scenario, failure
+    return case, failure
+
+
+def _simpler_cases(case: Case) -> Iterator[Case]:
+    scenario, script = case
+    for field in ("steps", "full_disks"):
+        yield from (Case(scenario, replace(script, **{field: f})) for f in _fewer(getattr(script, field)))
+    for simpler in _simpler(scenario):
+        if script.sites() <= {node.name for node in simpler.nodes}:
+            yield Case(simpler, script)
 
 
 def _simpler(scenario: Scenario) -> Iterator[Scenario]:

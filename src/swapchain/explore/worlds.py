@@ -105,24 +105,24 @@ def _link(dice: Random, ends: tuple[int, int], longest: float, hardware: Hardwar
     )
 
 
+def draw_ask(dice: Random, world: Scenario) -> Ask:
+    src, dst = dice.sample([number for number, node in enumerate(world.nodes) if node.endpoint], 2)
+    fade = world.hardware.fade_ms
+    return Ask(
+        src,
+        dst,
+        dice.choice(("keep", "keep", "measure")),
+        usually(dice, 1, 2, 3, 20),
+        tidy(tempo(world) * dice.choice((0.3, 1, 2, 5, 10, 20))),
+        usually(dice, tidy(fade / 50), 0, tidy(fade / 3)),
+    )
+
+
 def draw_load(dice: Random, world: Scenario, duration: float) -> tuple[list[Demand], list[Arrival]]:
     """Closed-loop clients, and open-loop requests in a few bursts."""
-    sites = [number for number, node in enumerate(world.nodes) if node.endpoint]
-    unit, fade = tempo(world), world.hardware.fade_ms
-
-    def ask() -> Ask:
-        src, dst = dice.sample(sites, 2)
-        return Ask(
-            src,
-            dst,
-            dice.choice(("keep", "keep", "measure")),
-            usually(dice, 1, 2, 3, 20),
-            tidy(unit * dice.choice((0.3, 1, 2, 5, 10, 20))),
-            usually(dice, tidy(fade / 50), 0, tidy(fade / 3)),
-        )
-
-    demand = [Demand(ask(), dice.choice((1, 1, 2, 3, 6))) for _ in range(dice.randint(1, 3))]
+    demand = [Demand(draw_ask(dice, world), dice.choice((1, 1, 2, 3, 6))) for _ in range(dice.randint(1, 3))]
     arrivals = []
     for _ in range(dice.choice((0, 0, 1, 3))):
-        arrivals += [Arrival(ask(), tidy(dice.uniform(0, 0.99 * duration)))] * dice.choice((1, 2, 15))
+        arrival = Arrival(draw_ask(dice, world), tidy(dice.uniform(0, 0.99 * duration)))
+        arrivals += [arrival] * dice.choice((1, 2, 15))
     return demand, arrivals

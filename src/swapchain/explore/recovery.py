@@ -1,0 +1,68 @@
+"""A request that is made in the calm after the last fault must be delivered, if any route fits it."""
+
+from collections.abc import Iterator
+from math import pow
+from typing import Final
+
+from swapchain.explore.history import History
+from swapchain.explore.schedules import calm_ms
+from swapchain.formats.entries import PERMANENT, REASONS
+from swapchain.gateway import wire
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Need, Planner
+from swapchain.planning.timetable import Timetable
+from swapchain.scenario.model import micros
+
+_FAIR_CHANCE: Final = 0.03  # of one chain; with less, a probe may expire by bad luck
+_FOR_GOOD: Final = [REASONS[reason] for reason in PERMANENT]
+
+
+def failed_probes(history: History, planner: Planner) -> Iterator[str]:
+    scenario = history.scenario
+    calm_from = max([micros(scenario.duration_ms), *(outage.end for outage in history.outages)])
+    for step in history.script.steps:
+        if step.probe and micros(step.at_ms) >= calm_from + micros(calm_ms(scenario)):
+            assert isinstance(step.command, wire.Submit)
+            if fate := _fate(history, planner, step.site, step.command):
+                sites = f"from {step.site} to {step.command.peer}"
+                yield f"after all had healed, a request {sites} at {step.at_ms:g} ms was {fate}"
+
+
+def _fate(history: History, planner: Planner, site: str, probe: wire.Submit) -> str:
+    """What became of a probe, if that is wrong. Loss can look like a cut, but not for the whole of its patience."""
+    answers = [
+        line.message
+        for line in history.lines
+        if line.site == site and isinstance(line.command, wire.Submit) and line.command.key == probe.key
+    ]
+    if not answers:
+        return "never answered"
+    answer = answers[-1 if history.scenario.channel.loss else 0]
+    if isinstance(answer, wire.Refused):
+        if answer.reason in _FOR_GOOD:
+            return ""
+        fate, by_chance = f"refused as {answer.reason}", len(answers) > 1 and answer is answers[-1]
+    else:
+        assert isinstance(answer, wire.Status)
+        ending = history.endings[answer.request].get(site)
+        fate = ending.message.outcome if ending and isinstance(ending.message, wire.Ended) else "never ended"
+        by_chance = fate == "expired"
+    if fate == "delivered" or (by_chance and _chance(planner, site, probe) < _FAIR_CHANCE):
+        return ""
+    return fate
+
+
+def _chance(planner: Planner, site: str, probe: wire.Submit) -> float:
+    """That one chain gives a pair, on the worst route that the planner would use."""
+    network, need = planner.network, Need(probe.kind == "measure", max(micros(probe.hold_ms or 0), 1))
+    plans = planner.offer(network.names.index(site), network.names.index(probe.peer), need).plans
+    arrives = 1 - network.scenario.channel.loss
+    return min(plan.chance * pow(arrives, _messages(network, plan.table)) for plan in plans)
+
+
+def _messages(network: Network, table: Timetable) -> float:
+    """How many must all arrive: on each link a booking, two leases, two confirms, and two heralds a round."""
+    return sum(
+        5 + 2 * min(tries.rounds, 1 / (1 - (1 - span.success) ** tries.width))
+        for span, tries in zip(network.along(table.nodes), table.tries, strict=True)
+    )

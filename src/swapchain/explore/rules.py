@@ -1,0 +1,142 @@
+"""Holds a case against the protocol's Rules. Each check yields what it finds wrong.
+
+A pair that opens at one end only, or is void, breaks no promise. It does need a cause, and these checks look for it
+among the faults.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import permutations
+from typing import Final
+
+import numpy as np
+
+from swapchain.audit.findings import ms
+from swapchain.audit.rows import RECORD, Rows
+from swapchain.engines.faults import KILLS
+from swapchain.explore.history import History, PairHistory
+from swapchain.explore.schedules import calm_ms
+from swapchain.formats import records
+from swapchain.formats.entries import ID_NODES
+from swapchain.formats.folder import RunFolder
+from swapchain.gateway import wire
+from swapchain.planning.planner import Planner
+from swapchain.protocol.identity import LOAN, stamp_of
+from swapchain.protocol.ports import NEVER
+from swapchain.scenario.model import micros
+
+_ASKS: Final = 4  # round trips in which an end that has not heard must have asked and been answered
+_EXCHANGES: Final = 12  # round trips, each with a write at both ends, in which a small ledger is restored
+
+
+class Rules:
+    def __init__(self, history: History, planner: Planner, folder: RunFolder) -> None:
+        self._history = history
+        self._network = planner.network
+        self._router = planner.router
+        self._folder = folder
+        self._lossless = history.scenario.channel.loss == 0
+        self._traces: dict[str, Rows] = {
+            name: np.fromfile(folder.trace(node), RECORD) for node, name in enumerate(self._network.names)
+        }
+
+    def sent_lease_decides(self) -> Iterator[str]:
+        """An end offers a pair that the other end has offered, unless it died or could not have heard in time."""
+        for identity, pair in self._history.pairs.items():
+            if len(pair.openings) == 1:
+                ((site, line),) = pair.openings.items()
+                (other,) = pair.ledger - {site}
+                assert isinstance(line.message, wire.Opened)
+                if why := self._should_have_opened(other, line.time, line.message, site):
+                    yield f"pair {identity} opened at {site} at {ms(line.time)} and never at {other}, {why}"
+
+    def _should_have_opened(self, site: str, time: int, opened: wire.Opened, peer: str) -> str:
+        history, error = self._history, self._network.error
+        planned, closes = self._planned(opened.pair), micros(opened.closes_ms) - error
+        if self._without_cause(opened.pair, closes + 2 * error):
+            return "with no fault and no loss"
+        if history.stopped(site, planned, closes + 2 * error, (*KILLS, "pause")):
+            return ""
+        trace = self._traces[site]
+        commits = trace["time"][(trace["kind"] == records.COMMIT) & (trace["id"] == int(opened.pair))]
+        if opened.grade == "leased" and len(commits) and max(commits[0], time + 2 * error) < closes:
+            return f"which had the commit at {ms(commits[0])}, before the window closed"
+        calm = history.longest_calm(time, closes)
+        if (
+            self._lossless
+            and calm > _ASKS * self._any_round_trip()
+            and not history.stopped(peer, planned, closes)
+        ):
+            return f"although no fault held for {ms(calm)} of the window"
+        return ""
+
+    def every_pair_has_a_verdict(self) -> Iterator[str]:
+        """Both ends give a verdict on a pair that either saw: `delivered` if both did, unless one crashed."""
+        for identity, pair in self._history.pairs.items():
+            if pair.ledger in self._history.lost:
+                continue
+            settled = self._settled(pair)
+            crashed = {s for s in pair.ledger if self._history.stopped(s, self._planned(identity), settled)}
+            for site in sorted(pair.ledger - pair.verdicts.keys()) if pair.openings.keys() - crashed else ():
+                yield f"{site} gave no verdict on pair {identity}, which opened at {min(pair.openings)}"
+            for site, line in pair.verdicts.items():
+                ending = self._history.endings[pair.request].get(site)
+                if ending and _cursor(ending.message) < _cursor(line.message):
+                    yield f"{site} gave its verdict on pair {identity} after the request had ended"
+            if pair.void() and len(pair.openings) == 2 and not crashed:
+                yield f"pair {identity} opened at both ends, neither crashed, and it was void"
+            elif pair.void() and self._without_cause(identity, settled):
+                yield f"pair {identity} was void, with no fault and no loss"
+
+    def one_copy_is_restored_at_once(self) -> Iterator[str]:
+        """A site that has lost its disk has each ledger back within a few round trips of calm."""
+        network = self._network
+        for site, peer in permutations(network.endpoints, 2) if self._lossless else ():
+            if not self._router.fastest(site, peer):
+                continue
+            allowed = _EXCHANGES * (self._any_round_trip() + 2 * (network.disk + network.commit_gap))
+            for lost, back in self._history.restorations(network.names[site], network.names[peer]):
+                calm = self._history.longest_calm(lost, back)
+                if calm > allowed:
+                    yield (
+                        f"{network.names[site]} lost its disk at {ms(lost)}, and had its ledger with "
+                        f"{network.names[peer]} back at {ms(back)}, although no fault held for {ms(calm)}"
+                    )
+
+    def faults_strike_once(self) -> Iterator[str]:
+        fired = [event for event in self._folder.faults() if not event.undone]
+        for (fault, node), times in Counter((e.fault, node) for e in fired for node in e.nodes).items():
+            if times > 1:
+                yield f"fault {fault} struck {self._network.names[node]} {times} times"
+
+    def old_chains_are_ignored(self) -> Iterator[str]:
+        """A restarted node takes no part in a chain that was planned before it started, not even to decline it."""
+        for name, trace in self._traces.items():
+            boot = np.maximum.accumulate(np.where(trace["kind"] == records.BOOT, trace["time"], 0))
+            acts = np.isin(trace["kind"], (records.LOAD, records.ABORT))
+            for row in np.flatnonzero(acts & (trace["id"] // ID_NODES + self._network.error < boot))[:1]:
+                chain, time = trace["id"][row], ms(trace["time"][row])
+                yield f"{name} started at {ms(boot[row])}, and at {time} acted on the earlier chain {chain}"
+
+    def _planned(self, pair: str) -> int:
+        """No later than the true time at which a pair's chain was planned."""
+        return stamp_of(int(pair)) - LOAN - self._network.error
+
+    def _settled(self, pair: PairHistory) -> int:
+        lines = pair.verdicts or self._history.endings[pair.request]
+        return min((line.time for line in lines.values()), default=NEVER)
+
+    def _without_cause(self, pair: str, until: int) -> bool:
+        since = self._planned(pair) - micros(calm_ms(self._history.scenario))
+        return self._lossless and not self._history.disturbed(since, until)
+
+    def _any_round_trip(self) -> int:
+        """No way there and back takes longer, with the time after which a message counts as lost."""
+        network = self._network
+        delays = sorted(span.out + network.jitter for spans in network.spans for span in spans.values())
+        return sum(delays[-2 * (len(network.names) - 1) :]) + 2 * network.grace
+
+
+def _cursor(message: wire.Answer | wire.Event) -> int:
+    assert isinstance(message, wire.Verdict)
+    return message.cursor

@@ -1,0 +1,75 @@
+"""`sim`, with an outside client at every site and with disks that fill."""
+
+from collections import Counter
+from pathlib import Path
+
+from swapchain.engines.sim import Progress, Simulation
+from swapchain.explore.case import Case
+from swapchain.explore.client import Client, Line
+from swapchain.formats.folder import RunFolder
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
+from swapchain.scenario.model import micros
+
+
+class ScriptedSimulation(Simulation):
+    def __init__(self, case: Case, out: Path) -> None:
+        scenario, script = case
+        self.planner = Planner(Network(scenario))
+        self.folder = RunFolder.create(out, scenario, "sim")
+        names = self.planner.network.names
+        self.clients = {
+            site: Client(names[site], [step for step in script.steps if step.site == names[site]], out)
+            for site in self.planner.network.endpoints
+        }
+        self._full: Counter[int] = Counter()
+        self._disk_changes = sorted(
+            (micros(full.at_ms) + lasts, change, names.index(full.site))
+            for full in script.full_disks
+            for lasts, change in ((0, 1), (micros(full.for_ms), -1))
+        )
+        super().__init__(self.planner, self.folder)
+
+    def lines(self) -> list[Line]:
+        """All that the clients were told, in the order of time."""
+        lines = (line for client in self.clients.values() for line in client.lines)
+        return sorted(lines, key=lambda line: line.time)
+
+    def close_sockets(self) -> None:
+        for client in self.clients.values():
+            client.detach()
+
+    def _boot(self, node: int, boot: int) -> None:
+        super()._boot(node, boot)
+        if node in self.clients:
+            self.clients[node].attach(self._station(node))
+            self._lockstep.wake(node, self._station(node).next_due())
+
+    def _kill(self, node: int) -> None:
+        if node in self.clients:
+            self.clients[node].detach()
+        super()._kill(node)
+
+    def _run_until(self, end: int, progress: Progress | None) -> None:
+        while self._disk_changes and self._disk_changes[0][0] < end:
+            time, change, site = self._disk_changes.pop(0)
+            super()._run_until(time, progress)
+            self._full[site] += change
+            self._disks[site].full = self._full[site] > 0
+        super()._run_until(end, progress)
+
+    def _drain(self, progress: Progress | None) -> None:
+        """The engine knows only the built-in clients' deadlines, so it drains after the others have passed."""
+        while True:
+            while self._script_goes_on():
+                self._run_until(self._now + 2 * self.planner.network.beat, progress)
+            super()._drain(progress)
+            if not self._script_goes_on():
+                return
+
+    def _script_goes_on(self) -> bool:
+        clients = self.clients.values()
+        if self._disk_changes or any(client.last_step() >= self._now for client in clients):
+            return True
+        unsettled = not all(client.settled() for client in clients)
+        return unsettled and self._now <= max(client.busy_until for client in clients)
