@@ -22,6 +22,7 @@ def _arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=60, help="wall seconds of faults (60)")
     add("--hosts", type=int, default=1, choices=range(1, 9), metavar="N", help="hosts on this machine (1)")
     add("--speed", type=float, default=0.25, help="simulated seconds per wall second (0.25)")
+    add("--loss", type=float, help="the share of messages that are lost (drawn: 0, 0.003 or 0.02)")
     add("--out", type=Path, help="a new folder to keep (a temporary one, kept only if something is wrong)")
     add("--judge", type=Path, metavar="RECORD", help="start nothing, and judge this record.jsonl again")
     arguments = parser.parse_args()
@@ -35,7 +36,7 @@ def _arguments() -> argparse.Namespace:
 def _holds(path: Path) -> bool:
     verdicts = judge(record.load(path))
     show(verdicts)
-    return all(verdict.word == "held" for verdict in verdicts.values())
+    return all(verdict.word in ("held", "excused") for verdict in verdicts.values())
 
 
 def main() -> int:
@@ -47,7 +48,9 @@ def main() -> int:
     print(f"Seed {arguments.seed}, on {arguments.hosts} host(s), in {folder}", flush=True)
     try:
         summary = asyncio.run(
-            observe(folder, arguments.seed, arguments.seconds, arguments.hosts, arguments.speed)
+            observe(
+                folder, arguments.seed, arguments.seconds, arguments.hosts, arguments.speed, arguments.loss
+            )
         )
     except Trouble as trouble:
         print(f"witness: {trouble}", file=sys.stderr)

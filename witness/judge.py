@@ -1,6 +1,6 @@
 """Holds a record, and nothing else, against every promise."""
 
-from witness import pairs, requests, streams
+from witness import pairs, requests, rules, streams
 from witness.record import History, Line
 from witness.verdict import Verdict
 
@@ -19,6 +19,10 @@ CHECKS = [
     streams.resuming,
     requests.answered,
     requests.recovery,
+    rules.calm,
+    rules.verdicts,
+    rules.restored,
+    rules.survived,
 ]
 SHOWN = 3
 
@@ -35,7 +39,8 @@ def show(verdicts: dict[str, Verdict]) -> None:
     for check in CHECKS:
         verdict = verdicts[check.__name__]
         print(f"{verdict.word:9}{check.__name__:12}{check.__doc__}")
-        print(" " * 21 + ", ".join(f"{count:,} {case}" for case, count in verdict.counts.most_common()))
+        cases = ", ".join(f"{count:,} {case}" for case, count in verdict.counts.most_common())
+        print(" " * 21 + (verdict.excuse or cases))
         for breach in verdict.breaches[:SHOWN]:
             print(f"    {breach}")
         if len(verdict.breaches) > SHOWN:

@@ -26,7 +26,7 @@ LINKS = [
 ]
 
 
-def write_scenario(folder: Path, rng: random.Random) -> None:
+def write_scenario(folder: Path, rng: random.Random, loss: float) -> None:
     folder.mkdir(parents=True)
     nodes = [f"{name},relay" for name in [*RELAYS, "reef"]] + [
         f"{name},endpoint" for name in [*SITES, ISLAND]
@@ -50,7 +50,7 @@ load = {{ demand = "demand.csv", deadline_ms = 1000 }}
 hardware = {{ fade_ms = {FADE_MS}, coherence_ms = 1e18 }}
 
 [channel]
-loss = {rng.choice([0, 0.003, 0.02])}
+loss = {loss}
 duplicate = {rng.choice([0, 0.02])}
 jitter_ms = {rng.choice([0, 0.5])}
 

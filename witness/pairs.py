@@ -62,7 +62,8 @@ def uses(history: History, verdict: Verdict) -> None:
 
 
 def terms(history: History, verdict: Verdict) -> None:
-    """A pair meets its request's terms, and its lease ends before a memory fades."""
+    """A pair meets its request's terms, and its lease ends before a memory fades and before the deadline."""
+    firsts = first_by("request", history.got("opened"))
     for line in history.got("opened", "delivered"):
         pair, request = line.message, history.requests.get(line.message["request"])
         if request is None:
@@ -82,7 +83,10 @@ def terms(history: History, verdict: Verdict) -> None:
         verdict.expect(pair["grade"] in grades, "the wrong grade", request, line)
         if pair["type"] == "opened":
             window = pair["closes_ms"] - pair["at_ms"]
-            verdict.expect(asked["hold_ms"] - ROUNDING <= window < FADE_MS, "the wrong window", request, line)
+            verdict.expect(0 < window < FADE_MS, "the wrong window", request, line)
+            first = firsts[pair["request"]]  # the request was submitted before that
+            in_time = pair["closes_ms"] <= first.message["at_ms"] + asked["deadline_ms"]
+            verdict.expect(in_time, "the lease outlasts the deadline", request, first, line)
 
 
 def _results(history: History) -> dict[str, dict[str, Result]]:

@@ -9,9 +9,10 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from witness.network import DISTANT, ISLAND, SITES
-from witness.record import CALM_KEY, Line, Message, What
+from witness.record import PROBE_KEY, UNUSED_KEY, Line, Message, What
 
 MOST_OPEN = 6
+MANY_PAIRS = 40
 STANDING_PAIRS = 1_000_000
 
 
@@ -20,6 +21,13 @@ class Recorder:
         self.lines: list[Line] = []
         self.serials = itertools.count(1)
         self.started = time.monotonic()
+
+    def add(self, site: str, app: str, connection: int, what: What, message: Message) -> None:
+        wall_s = round(time.monotonic() - self.started, 4)
+        self.lines.append(Line(len(self.lines), wall_s, site, app, connection, what, message))
+
+    def note(self, about: str, **facts: object) -> None:
+        self.add("", "", 0, "note", {"about": about} | facts)
 
 
 class Program:
@@ -37,7 +45,8 @@ class Program:
         self.requests: dict[str, Message] = {}
         self.unfinished: dict[str, Message] = {}
         self.keys = itertools.count()  # alike in all programs, so that keys clash unless they are scoped
-        self.cancelling = False
+        self.working = False
+        self.stays = False  # it does not hang up, so a new connection means that the site has restarted
 
     @property
     def settled(self) -> bool:
@@ -77,25 +86,29 @@ class Program:
         for command in commands:
             if "pair" not in command:
                 self.send(command)
+        if self.working:  # the site may have restarted, with an empty or an old disk
+            for command in list(self.submitted.values())[-2:]:
+                self.send(command)
         while (text := await reader.readline()).endswith(b"\n") and self.writer:
             message = json.loads(text)
             self._note("got", message)
             self._hear(message)
 
     def _note(self, what: What, message: Message) -> None:
-        lines, wall_s = self.recorder.lines, round(time.monotonic() - self.recorder.started, 4)
-        lines.append(Line(len(lines), wall_s, self.site, self.app, self.connection, what, message))
+        self.recorder.add(self.site, self.app, self.connection, what, message)
 
     def _hear(self, message: Message) -> None:
         command = self.unanswered.pop(message.get("ref") or 0, {})
         type_, request = message["type"], message.get("request", "")
         if type_ in ("accepted", "status") and request not in self.requests:
             self.requests[request] = self.unfinished[request] = message
-            if self.cancelling and message["pairs"] == STANDING_PAIRS:
+            if not self.working and message["pairs"] == STANDING_PAIRS:
                 self._name("cancel", message)
+        if type_ in ("opened", "delivered") and request in self.unfinished:
+            self._maybe_cancel(self.unfinished[request])
         if type_ == "status" and command.get("type") == "submit":
             self.submitted.setdefault(request, command)
-        elif type_ == "refused" and command.get("key") == CALM_KEY and message["retry_ms"] is not None:
+        elif type_ == "refused" and command.get("key") == PROBE_KEY and message["retry_ms"] is not None:
             self._retry(command)
         elif type_ == "opened":
             self._use(message)
@@ -105,6 +118,11 @@ class Program:
             self.furthest[peer] = max(self.furthest[peer], message["cursor"])
             if type_ == "ended":
                 self.unfinished.pop(request, None)
+
+    def _maybe_cancel(self, request: Message) -> None:
+        """A pair has just come, so others are under way. Either site may be the one that cancels."""
+        if self.working and request["pairs"] == MANY_PAIRS and self.rng.random() < 0.03:
+            self._name("cancel", request)
 
     def _retry(self, command: Message) -> None:
         ref = next(self.recorder.serials)
@@ -135,10 +153,11 @@ class Program:
             self.send(use)
 
     async def work(self) -> None:
+        self.working = True
         while True:
             await asyncio.sleep(self.rng.expovariate(8))
             draw = self.rng.random()
-            if draw < 0.03:
+            if draw < 0.03 and not self.stays:
                 self.hang_up(rewind=self.rng.choice([0, 0, 0, 0.1, 1]))
             elif len(self.unanswered) > 4 * MOST_OPEN:
                 continue
@@ -162,8 +181,8 @@ class Program:
             "peer": ISLAND if rng.random() < 0.02 else rng.choice(self.peers),
             "key": f"k{next(self.keys)}",
             "kind": rng.choice(["keep", "keep", "measure"]),
-            "pairs": STANDING_PAIRS if rng.random() < 0.01 else rng.choice([1, 1, 2, 3, 8]),
-            "deadline_ms": rng.choice([60, 300, 2000, 2000]),
+            "pairs": STANDING_PAIRS if rng.random() < 0.01 else rng.choice([1, 1, 2, 3, 8, MANY_PAIRS]),
+            "deadline_ms": rng.choice([60, rng.randint(60, 200), 300, 2000, 2000]),
             "min_fidelity": rng.choice([0, 0, 0, 0.8, 0.99]),
         }
         if command["pairs"] == STANDING_PAIRS:
@@ -174,29 +193,34 @@ class Program:
             command |= {"confirmed": rng.random() < 0.2, "hold_ms": rng.choice([2, 5, 10])}
         for _ in range(rng.choice([1, 1, 1, 2])):
             self.send(command)
-        if rng.random() < 0.02:
+        if rng.random() < 0.02 and not self.stays:
             self.hang_up()
 
-    def cancel_standing(self) -> None:
-        self.cancelling = True
+    def stop_working(self) -> None:
+        """Cancels the requests that would otherwise never end."""
+        self.working = False
         for request in self.unfinished.values():
             if request["pairs"] == STANDING_PAIRS:
                 self._name("cancel", request)
 
-    def ask_in_the_calm(self) -> None:
+    def probe(self) -> None:
         for peer in self.peers:
             kind = "measure" if DISTANT in (self.site, peer) or self.site < peer else "keep"
             terms = {"kind": kind, "pairs": 1, "deadline_ms": 10_000}
-            self.send({"type": "submit", "peer": peer, "key": CALM_KEY} | terms)
+            self.send({"type": "submit", "peer": peer, "key": PROBE_KEY} | terms)
 
     def recall(self) -> None:
         self.hang_up(rewind=1, what="recall")
         for command in self.submitted.values():
             self.send(command)
 
+    async def reconnected(self, connection: int) -> None:
+        while self.connection == connection or self.writer is None:
+            await asyncio.sleep(0.005)
+
     async def reconciled(self) -> None:
         """Returns once the site has answered about every peer, which it does only from a reconciled ledger."""
-        probes = [{"type": "ask", "peer": peer, "key": "never submitted"} for peer in self.peers]
+        probes = [{"type": "ask", "peer": peer, "key": UNUSED_KEY} for peer in self.peers]
         for probe in probes:
             self.send(probe)
         while any(probe in self.unanswered.values() for probe in probes):

@@ -9,9 +9,11 @@ from typing import Any, Literal, NamedTuple
 
 Message = dict[str, Any]
 # `recall` closes a connection just before the last blackout. Unlike `closed`, it excuses no missing answer.
-What = Literal["sent", "got", "closed", "recall"]
+# A `note` is the witness's own word on the faults, and belongs to no site.
+What = Literal["sent", "got", "closed", "recall", "note"]
 EVENTS = ("accepted", "opened", "delivered", "void", "ended")
-CALM_KEY = "calm"  # of the requests that are made once every fault has been undone
+PROBE_KEY = "calm"  # of the requests that are made once every fault has been undone
+UNUSED_KEY = "never submitted"  # an answer about it shows that a ledger is reconciled
 
 
 class Line(NamedTuple):
@@ -85,6 +87,9 @@ class History:
 
     def got(self, *types: str) -> list[Line]:
         return sorted((line for type_ in types for line in self._got[type_]), key=lambda line: line.number)
+
+    def notes(self, about: str) -> list[Line]:
+        return [line for line in self.lines if line.what == "note" and line.message["about"] == about]
 
     def sent(self, *types: str) -> list[Exchange]:
         return [each for each in self.exchanges.values() if each.command.message["type"] in types]

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from witness.record import CALM_KEY, EVENTS, Exchange, History, Line, first_by
+from witness.record import EVENTS, PROBE_KEY, Exchange, History, Line, first_by
 from witness.verdict import Verdict
 
 TERMS = ("kind", "pairs", "deadline_ms", "hold_ms", "confirmed", "min_fidelity", "bases")
@@ -166,6 +166,6 @@ def recovery(history: History, verdict: Verdict) -> None:
         if identity in ends and ends[identity].message["outcome"] == "delivered"
     }
     for key, tries in _submits(history).items():
-        if key[-1] == CALM_KEY:
+        if key[-1] == PROBE_KEY:
             verdict.counts["requests in the calm"] += 1
             verdict.expect(key in delivered, "not delivered", tries[-1].command, *tries[-1].answers)

@@ -1,8 +1,9 @@
-"""One run: a storm under load, a calm, a last blackout, and then every program asks for its whole past."""
+"""One run: load with no fault, load with faults, probes, a last blackout, and each program's whole history."""
 
 import asyncio
 import random
 import time
+from collections.abc import Awaitable
 from pathlib import Path
 
 from witness import record
@@ -15,9 +16,14 @@ from witness.storm import Storm
 APPS = ("red", "blue")
 
 
-async def observe(folder: Path, seed: int, seconds: float, hosts: int, speed: float) -> Message:
+async def observe(
+    folder: Path, seed: int, seconds: float, hosts: int, speed: float, loss: float | None
+) -> Message:
     """Leaves the record in `folder`, and returns the summary of swapchain's own audit."""
-    write_scenario(folder / "scenario", random.Random(seed))
+    rng = random.Random(seed)
+    drawn = rng.choice([0, 0, 0.003, 0.02])
+    loss = drawn if loss is None else loss
+    write_scenario(folder / "scenario", rng, loss)
     adopt_orphans()
     cluster, recorder = Cluster(folder, hosts, speed), Recorder()
     at = {site: [Program(site, app, cluster.address, recorder, seed) for app in APPS] for site in SITES}
@@ -28,9 +34,13 @@ async def observe(folder: Path, seed: int, seconds: float, hosts: int, speed: fl
     try:
         await cluster.up()
         listening += [asyncio.create_task(program.stay_connected()) for program in programs]
-        storm = Storm(cluster, lambda site: at[site][0].reconciled(), seed)
-        recorder.started = storm.started
-        await _weather(storm, programs, seconds)
+        storm = Storm(cluster, {site: both[0] for site, both in at.items()}, recorder, seed)
+        await _under_load(programs, asyncio.sleep(max(seconds / 4, 3)))
+        late = (await cluster.status())["late_share"]
+        excuse = "the channel loses messages" if loss else f"{late:.3%} of messages were late" if late else ""
+        recorder.note("calm", excuse=excuse)
+        await _under_load(programs, storm.rage(seconds))
+        await _probe_and_recall(storm, programs)
         print("Faults:", ", ".join(f"{count} {kind}" for kind, count in sorted(storm.counts.items())))
         _stop(listening)
         return await cluster.down()
@@ -39,15 +49,18 @@ async def observe(folder: Path, seed: int, seconds: float, hosts: int, speed: fl
         record.save(recorder.lines, folder / "record.jsonl")
 
 
-async def _weather(storm: Storm, programs: list[Program], seconds: float) -> None:
+async def _under_load(programs: list[Program], meanwhile: Awaitable[None]) -> None:
     working = [asyncio.create_task(program.work()) for program in programs]
-    await storm.rage(seconds)
+    await meanwhile
     _stop(working)
     for program in programs:
-        program.cancel_standing()
+        program.stop_working()
     await _settle(programs)
+
+
+async def _probe_and_recall(storm: Storm, programs: list[Program]) -> None:
     for program in programs:
-        program.ask_in_the_calm()
+        program.probe()
     await _settle(programs)
     for program in programs:
         program.recall()

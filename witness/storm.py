@@ -1,16 +1,23 @@
 """Draws faults from a seed and injects them. No ledger ever loses both its disks together."""
 
 import asyncio
+import itertools
 import random
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from signal import SIGKILL, SIGSTOP
 
-from witness.cluster import Cluster
-from witness.network import LINKS, RELAYS, SITES
+from witness.cluster import PATIENCE_S, Cluster
+from witness.network import DISTANT, LINKS, RELAYS, SITES
+from witness.program import Program, Recorder
+from witness.signals import Signals
 
 ROUND = ["kill", "kill", "moment", "pause", "pause", "partition", "partition", "cut", "slow", "relay disk"]
 ROUND += ["wipe", "wipe", "rollback", "rollback", "blackout"]
+SIGNALS = ["SIGKILL relays", "SIGKILL sites", "SIGSTOP relays", "SIGSTOP sites"]
+SIGNALS += ["SIGKILL fork server", "SIGSTOP fork server"]
+SETTLING_S = 0.5  # simulated, for routes to be in use again after the last fault
 MOMENTS = {
     "after_swap": RELAYS,
     "between_commits": RELAYS,
@@ -21,23 +28,68 @@ MOMENTS = {
 
 
 class Storm:
-    def __init__(self, cluster: Cluster, reconciled: Callable[[str], Awaitable[None]], seed: int) -> None:
-        self.cluster, self.reconciled = cluster, reconciled
-        self.rng = random.Random(f"{seed} storm")
+    def __init__(self, cluster: Cluster, programs: dict[str, Program], recorder: Recorder, seed: int) -> None:
+        self.cluster, self.programs, self.recorder = cluster, programs, recorder
+        self.seed, self.rng = seed, random.Random(f"{seed} storm")
         self.counts: Counter[str] = Counter()
-        self.started = time.monotonic()
         self.fragile: list[str] = []  # sites whose ledgers may be on their peers' disks alone
         self.mending: asyncio.Task[None] | None = None
 
     async def rage(self, seconds: float) -> None:
-        kinds = ROUND + ["host", "host disk"] * (self.cluster.count > 1)
-        while True:
-            for kind in self.rng.sample(kinds, len(kinds)):
-                if time.monotonic() > self.started + seconds:
-                    return await self.cluster.fault("heal")
-                # A generator for each fault, so that timing cannot shift the draws of later ones.
-                await self._strike(kind, random.Random(self.rng.random()))
-                await asyncio.sleep(self.rng.expovariate(2))
+        """Even the shortest run has a real signal, and ends with wipes in sequence."""
+        kinds = ROUND + SIGNALS + ["host", "host disk"] * (self.cluster.count > 1)
+        rounds = (kind for _ in itertools.count() for kind in self.rng.sample(kinds, len(kinds)))
+        until = time.monotonic() + seconds
+        for kind in itertools.chain([self.rng.choice(SIGNALS)], rounds):
+            # A generator for each fault, so that timing cannot shift the draws of later ones.
+            await self._strike(kind, random.Random(self.rng.random()))
+            await asyncio.sleep(self.rng.expovariate(2))
+            if time.monotonic() > until:
+                break
+        await self.cluster.fault("heal")
+        with suppress(TimeoutError):  # a site has not reconciled, which the checks will report
+            await asyncio.wait_for(
+                self._wipe_in_sequence(random.Random(f"{self.seed} wipes")), 3 * PATIENCE_S
+            )
+
+    async def _wipe_in_sequence(self, rng: random.Random) -> None:
+        """Two sites of one host are wiped, each once the other is whole. Then that host is replaced."""
+        nodes = (await self.cluster.status())["nodes"]
+        couples = list(itertools.permutations([site for site in SITES if site != DISTANT], 2))
+        together = [(a, b) for a, b in couples if nodes[a]["machine"] == nodes[b]["machine"]]
+        sites = rng.choice(together or couples)
+        await asyncio.sleep(SETTLING_S / self.cluster.speed)
+        await self._reconciled(SITES)
+        for site in sites:
+            program = self.programs[site]
+            program.stays = True
+            await self._reconciled([site])
+            await asyncio.gather(self._fault("wipe", site, "--for-ms", 20), self._time_restoring(program))
+            program.stays = False
+        if self.cluster.count > 1:
+            await self._lose_host(nodes[sites[0]]["machine"], lose_disk=True)
+
+    async def _time_restoring(self, program: Program) -> None:
+        await program.reconnected(program.connection)
+        self.recorder.note("wiped", site=program.site)
+        await program.reconciled()
+
+    async def _reconciled(self, sites: list[str]) -> None:
+        await asyncio.gather(*(self.programs[site].reconciled() for site in sites))
+
+    async def _signal(self, kind: str, rng: random.Random) -> None:
+        signals, nodes = Signals(self.cluster), rng.sample(SITES if "sites" in kind else RELAYS, 3)
+        nodes = nodes[: 1 if "fork server" in kind else rng.randint(1, 3)]
+        self._log(kind, *nodes)
+        if "fork server" in kind:
+            survived = await signals.fork_server(nodes[0], SIGKILL if "KILL" in kind else SIGSTOP)
+        elif "KILL" in kind:
+            survived = await signals.kill(nodes)
+        else:
+            survived = await signals.stop(nodes, rng.choice([0.02, 0.3, 2]))
+        self.recorder.note("signal", signal=kind, nodes=nodes, survived=survived)
+        if not survived:
+            await self.blackout()
 
     async def blackout(self) -> None:
         self._log("blackout")
@@ -72,6 +124,8 @@ class Storm:
                     self._mend([site])
             case "blackout":
                 await self.blackout()
+            case _ if kind in SIGNALS:
+                await self._signal(kind, rng)
             case _:
                 await self._lose_host(rng.randrange(self.cluster.count), kind == "host disk" and self._mended)
 
@@ -82,7 +136,7 @@ class Storm:
     def _mend(self, sites: list[str]) -> None:
         async def mend() -> None:
             await asyncio.sleep(0.5)  # for the fault to take hold, so that the new life answers
-            await asyncio.gather(*map(self.reconciled, sites))
+            await self._reconciled(sites)
 
         if self.mending:
             self.mending.cancel()
@@ -108,4 +162,4 @@ class Storm:
     def _log(self, *words: object) -> None:
         self.counts[str(words[0])] += 1
         with (self.cluster.folder / "faults.log").open("a") as log:
-            print(f"{time.monotonic() - self.started:.2f}", *words, file=log)
+            print(f"{time.monotonic() - self.recorder.started:.2f}", *words, file=log)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 class Verdict:
     counts: Counter[str] = field(default_factory=Counter)
     breaches: list[str] = field(default_factory=list)
+    excuse: str = ""  # why the promise does not apply to this run
 
     def expect(self, holds: object, otherwise: str, *evidence: object) -> None:
         if not holds:
@@ -15,4 +16,6 @@ class Verdict:
 
     @property
     def word(self) -> str:
+        if self.excuse:
+            return "excused"
         return "BROKEN" if self.breaches else "held" if self.counts.total() else "UNTESTED"
