@@ -15,7 +15,8 @@ _A_DAY_MS: Final = 86_400_000  # the longest deadline that a client may give
 
 def submit(world: Scenario, ask: Ask, key: str) -> wire.Submit:
     deadline, hold = min(ask.deadline_ms, _A_DAY_MS), tidy(ask.hold_ms)
-    return wire.Submit(world.nodes[ask.dst].name, key, ask.kind, ask.pairs, deadline, hold)
+    peer = world.nodes[ask.dst].name
+    return wire.Submit(peer, key, ask.kind, ask.pairs, deadline, hold, min_fidelity=ask.min_fidelity)
 
 
 def draw_steps(dice: Random, world: Scenario, duration: float, healed: float) -> list[Step]:

@@ -31,7 +31,7 @@ class FaultMix:
 
     def faults(self) -> tuple[Fault, ...]:
         dice, faults, last_end = self._dice, [], self._duration
-        for _ in range(dice.choice((0, 1, 2, 3, 5, 8, 12, 20))):
+        for _ in range(dice.choice((0, 0, 1, 2, 3, 5, 8, 12, 20))):
             at = last_end + self._unit * dice.uniform(-0.1, 0.6)
             if dice.random() >= self._bunched or not 0 < at < self._duration:
                 at = dice.uniform(0, self._duration)
@@ -39,8 +39,8 @@ class FaultMix:
             action = dice.choices(self._actions, self._weights)[0]
             faults.append(self._aim(Fault(tidy(at), action, for_ms=tidy(lasts))))
             last_end = at + lasts
-        for sequence in (self._dead_branch, self._late_letters, self._replaced_host):
-            faults += sequence() if dice.random() < 0.15 else []
+        for sequence in (self._dead_branch, self._late_letters, self._replaced_host, self._quick_restarts):
+            faults += sequence() if dice.random() < (0.15 if faults else 0.4) else []
         return tuple(sorted(faults, key=lambda fault: fault.at_ms))
 
     def full_disks(self) -> tuple[FullDisk, ...]:
@@ -53,6 +53,14 @@ class FaultMix:
             )
             for _ in range(usually(dice, 0, 1, 1, 3, share=0.2))
         )
+
+    def _quick_restarts(self) -> list[Fault]:
+        """Nodes are back so soon that bookings from before their deaths are still on their way."""
+        dice, nodes = self._dice, range(len(self._world.nodes))
+        return [
+            Fault(tidy(dice.uniform(0, self._duration)), "kill", (dice.choice(nodes),), for_ms=0.001)
+            for _ in range(8)
+        ]
 
     def _replaced_host(self) -> list[Fault]:
         """Two sites are wiped in turn. Then a host is lost: several nodes at once, each with its disk."""

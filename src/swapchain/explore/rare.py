@@ -16,7 +16,7 @@ from swapchain.protocol.identity import stamp_of
 from swapchain.scenario.model import Action, Moment
 from swapchain.storage.store import Store
 
-_REFUSALS: Final = ("too_far", "overloaded", "unreachable", "disk_full")
+_REFUSALS: Final = ("too_far", "low_fidelity", "overloaded", "unreachable", "disk_full")
 PATHS: Final = (
     *(f"fault: {action}" for action in get_args(Action)),
     *(f"crash: {moment}" for moment in get_args(Moment)),

@@ -54,7 +54,9 @@ def _fate(history: History, planner: Planner, site: str, probe: wire.Submit) -> 
 
 def _chance(planner: Planner, site: str, probe: wire.Submit) -> float:
     """That one chain gives a pair, on the worst route that the planner would use."""
-    network, need = planner.network, Need(probe.kind == "measure", max(micros(probe.hold_ms or 0), 1))
+    assert probe.hold_ms is not None and probe.min_fidelity is not None
+    network = planner.network
+    need = Need(probe.kind == "measure", micros(probe.hold_ms), probe.confirmed, probe.min_fidelity)
     plans = planner.offer(network.names.index(site), network.names.index(probe.peer), need).plans
     arrives = 1 - network.scenario.channel.loss
     return min(plan.chance * pow(arrives, _messages(network, plan.table)) for plan in plans)

@@ -25,8 +25,8 @@ def usually(dice: Random, usual: T, *odd: T, share: float = 0.25) -> T:
 
 
 def tidy(ms: float) -> float:
-    """A time that reads well in a scenario file, and is never zero."""
-    return max(float(f"{ms:.4g}"), 0.001)
+    """A time that reads well in a scenario file, in whole microseconds, and never zero."""
+    return max(round(float(f"{ms:.4g}"), 3), 0.001)
 
 
 def tempo(scenario: Scenario) -> float:
@@ -115,6 +115,7 @@ def draw_ask(dice: Random, world: Scenario) -> Ask:
         usually(dice, 1, 2, 3, 20),
         tidy(tempo(world) * dice.choice((0.3, 1, 2, 5, 10, 20))),
         usually(dice, tidy(fade / 50), 0, tidy(fade / 3)),
+        usually(dice, 0.5, 0, 0, 0.8, 0.95, share=0.5),
     )
 
 
