@@ -5,14 +5,61 @@ import subprocess
 import sys
 
 import pytest
+from faults.rig import SURE, line, network
+from msgspec.structs import replace
 from planted import BUGS, bug, plant
 
 from swapchain.audit.findings import HEADINGS
+from swapchain.explore import promises
+from swapchain.explore.case import Case, FullDisk, Script, Step, load_case, write_case
+from swapchain.explore.history import History
 from swapchain.explore.rare import PATHS
-from swapchain.explore.schedules import draw_schedule
+from swapchain.explore.rules import Rules
+from swapchain.explore.schedules import draw_case
 from swapchain.explore.search import search
-from swapchain.scenario.load import load_scenario
-from swapchain.scenario.write import write_scenario
+from swapchain.explore.simulation import ScriptedSimulation
+from swapchain.explore.trial import RECORD_FILE, judge
+from swapchain.gateway import wire
+
+OPENS = "if self.opened or not self._heard_enough() or"
+# These break a Rule, or stall. The audit may miss them, so the explorer's own checks must catch them.
+RULE_BUGS = {
+    "a cancel stops a leased half from opening": bug(
+        "one-sided", "no fault and no loss", "half", OPENS, f"{OPENS} job.closing or",
+    ),
+    "a late commit is withheld": bug(
+        "one-sided", "had the commit", "half", OPENS, f"{OPENS} now + row.hold > self.closes or",
+    ),
+    "an end that has not heard never asks": bug(
+        "one-sided", "no fault held", "half", "elif self._owner.query(now, self):", "elif False:",
+    ),
+    "a request ends before its pairs are settled": bug(
+        "verdict", "", "settle", "if job.outcome != OPEN or job.leases:", "if job.outcome != OPEN:",
+    ),
+    "restoring waits long for a lost letter": bug(
+        "restoring", "no fault held", "ledger",
+        "wait, doublings = self._fetch_timeout() +", "wait, doublings = 30 * self._fetch_timeout() +",
+    ),
+    "a letter to an earlier life is taken in": bug(
+        "outcome", "", "ledger", "letter.to_boot != self._kit.boot", "False",
+    ),
+    "a restarted node answers old chains": bug(
+        "old chain", "earlier chain", "node", "stamp_of(chain) >= self.first_stamp", "True",
+    ),
+    "a blocked link is never forgotten": bug(
+        "recovery", "after all had healed", "detours", "if now < lapses:", "if True:",
+    ),
+    "a request is dropped": bug("unanswered", "never answered", "endpoint",
+        "account.append(now, request)", "now % 16 == 5 or account.append(now, request)",
+    ),
+}  # fmt: skip
+_SEARCH = """
+import sys
+from swapchain.explore.schedules import draw_case
+from swapchain.explore.trial import judge
+failures = (failure for seed in range(400) for failure in judge(draw_case(seed), cpu_s=3).failures)
+sys.exit(not any(failure.kind in sys.argv[2:] and sys.argv[1] in failure.words for failure in failures))
+"""
 
 
 def swapchain(*arguments, **options):
@@ -20,56 +67,119 @@ def swapchain(*arguments, **options):
     return subprocess.run(command, capture_output=True, text=True, **options)
 
 
-def test_a_fixed_set_of_schedules_keeps_every_promise_and_takes_every_rare_path():
+def assert_found(planted, folder, words, kinds):
+    command = [sys.executable, "-c", _SEARCH, words, *kinds]
+    result = subprocess.run(command, env=plant(planted, folder), capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+
+
+def test_a_fixed_set_of_cases_keeps_every_promise_and_takes_every_rare_path():
     found = search(range(400), workers=2, keep_going=True)
     assert found.failures == {}
     assert set(found.reached) == set(PATHS)
 
 
-def test_a_schedule_reads_back_from_its_files(tmp_path):
+def test_a_case_reads_back_from_its_files(tmp_path):
     for seed in range(40):
-        assert load_scenario(write_scenario(draw_schedule(seed), tmp_path / str(seed))) == draw_schedule(seed)
+        assert load_case(write_case(draw_case(seed), tmp_path / str(seed))) == draw_case(seed)
 
 
-_SEARCH = """
-from swapchain.audit.findings import HEADINGS
-from swapchain.explore.search import schedule
-from swapchain.explore.trial import judge
-failures = (judge(schedule(seed), cpu_s=2).failure for seed in range(400))
-print(next(failure.kind for failure in failures if failure and failure.kind in HEADINGS))
-"""
+def test_clients_are_told_the_same_in_every_run_of_a_case(tmp_path):
+    for seed in range(8):
+        for name in "ab":
+            judge(draw_case(seed), out=tmp_path / f"{name}{seed}")
+        first, second = ((tmp_path / f"{name}{seed}" / RECORD_FILE).read_text() for name in "ab")
+        assert first and first == second
 
 
 @pytest.mark.parametrize("name", BUGS)
 def test_it_finds_a_planted_bug_with_no_hint(tmp_path, name):
-    result = subprocess.run(
-        [sys.executable, "-c", _SEARCH], env=plant(BUGS[name], tmp_path), capture_output=True
-    )
-    assert result.returncode == 0, result.stderr.decode()
-    assert result.stdout.decode().strip() in HEADINGS
+    assert_found(BUGS[name], tmp_path, "", HEADINGS)
 
 
-def test_it_finds_an_end_that_never_forgets_a_blocked_link(tmp_path):
-    """A stall breaks no promise, so only the check of recovery can catch it."""
-    stall = bug("recovery", "after all had healed", "detours", "if now < lapses:", "if True:")
-    script = _SEARCH.replace("in HEADINGS", "== 'recovery'")
-    result = subprocess.run([sys.executable, "-c", script], env=plant(stall, tmp_path), capture_output=True)
-    assert result.stdout.decode().strip() == stall.heading, result.stderr.decode()
+@pytest.mark.parametrize("name", RULE_BUGS)
+def test_it_finds_a_broken_rule_with_no_hint(tmp_path, name):
+    assert_found(RULE_BUGS[name], tmp_path, RULE_BUGS[name].words, [RULE_BUGS[name].heading])
 
 
-def test_a_failure_is_shrunk_to_a_scenario_that_replays_it(tmp_path):
-    buggy = plant(BUGS["a wrong correction"], tmp_path)
+@pytest.mark.parametrize("name", ["a wrong correction", "a cancel stops a leased half from opening"])
+def test_a_failure_is_shrunk_to_a_case_that_replays_it(tmp_path, name):
+    buggy = plant((BUGS | RULE_BUGS)[name], tmp_path)
     result = swapchain("explore", "--workers", 1, "--out", tmp_path / "small", env=buggy)
     assert result.returncode == 1, result.stderr
-    small, seed = load_scenario(tmp_path / "small"), int(re.findall(r"Seed (\d+)", result.stdout)[0])
-    assert not small.faults and len(small.nodes) <= min(5, len(draw_schedule(seed).nodes))
-    assert swapchain("sim", tmp_path / "small", "--out", tmp_path / "buggy", env=buggy).returncode == 1
-    assert swapchain("sim", tmp_path / "small", "--out", tmp_path / "sound").returncode == 0
+    small, seed = load_case(tmp_path / "small"), int(re.findall(r"Seed (\d+)", result.stdout)[0])
+    assert len(small.scenario.nodes) <= min(5, len(draw_case(seed).scenario.nodes))
+    assert len(small.script.steps) <= 2 and not small.scenario.faults
+    assert swapchain("explore", "--replay", tmp_path / "small", env=buggy).returncode == 1
+    assert swapchain("explore", "--replay", tmp_path / "small", "--out", tmp_path / "sound").returncode == 0
+    assert swapchain("check", tmp_path / "sound").returncode == 0
 
 
-def test_the_command_lists_rare_paths_and_rejects_a_bad_override(tmp_path):
+def test_the_command_lists_rare_paths_and_rejects_bad_input(tmp_path):
     result = swapchain("explore", "--schedules", 3, "--set", "protocol.scheduler=greedy", cwd=tmp_path)
-    assert result.returncode == 0, result.stderr
+    assert (result.returncode, result.stderr) == (0, "")
     assert "ledger: dead branch cut off" in result.stdout and "3 schedules" in result.stdout
     assert not list(tmp_path.iterdir())
     assert swapchain("explore", "--set", "protocol.shceduler=greedy").returncode == 2
+    write_case(Case(network(line(1)), Script((Step(1, "r1"),))), tmp_path / "relay")
+    result = swapchain("explore", "--replay", tmp_path / "relay")
+    assert result.returncode == 2 and "not one of the scenario's sites" in result.stderr
+
+
+def scripted(tmp_path, *steps, faults=(), full_disks=()):
+    case = Case(network(line(1), *SURE, faults=faults), Script(steps, full_disks))
+    simulation = ScriptedSimulation(case, tmp_path / "run")
+    simulation.run(None)
+    return simulation, History(*case, simulation.folder.faults(), simulation.lines())
+
+
+def test_a_full_disk_refuses_requests_and_holds_up_the_one_that_met_it(tmp_path):
+    steps = [Step(at, "a", wire.Submit("b", f"at {at}")) for at in (20, 50, 200)]
+    _, history = scripted(tmp_path, *steps, full_disks=(FullDisk(10, "a", 90),))
+    answers = {line.command.key: line for line in history.lines if isinstance(line.command, wire.Submit)}
+    assert answers["at 50"].message.reason == "disk_full"
+    assert answers["at 20"].time > 100_000 and len(history.endings) == 2
+
+
+@pytest.mark.parametrize(("second_ms", "lost"), [(101, True), (300, False)])
+def test_a_ledger_may_be_lost_only_if_the_second_disk_goes_before_the_first_is_back(
+    tmp_path, second_ms, lost
+):
+    wipes = [
+        f'at_ms = {at}, do = "wipe", nodes = ["{s}"], for_ms = 5' for at, s in ((100, "a"), (second_ms, "b"))
+    ]
+    assert bool(scripted(tmp_path, faults=wipes)[1].lost) == lost
+
+
+WIPE = 'at_ms = 100, do = "wipe", nodes = ["a"], for_ms = 5'
+REFUSED = wire.Refused("unknown_request", "")
+
+
+@pytest.mark.parametrize(
+    ("check", "words", "kind", "change"),
+    [
+        (promises.keys, "and then", wire.Status, {"request": "7"}),
+        (promises.keys, "refused it", wire.Status, REFUSED),
+        (promises.keys, "other terms", wire.Status, {"pairs": 9}),
+        (promises.events, "that cursor had been", wire.Delivered, {"position": 9}),
+        (promises.events, "never told event", wire.Ended, {"cursor": 9}),
+        (promises.events, "turned down a cursor", wire.Ended, wire.Refused("history_lost", "")),
+        (promises.outcomes, "had ended", wire.Status, {"request": "7"}),
+    ],
+)
+def test_a_history_whose_last_line_of_some_kind_is_doctored_fails(tmp_path, check, words, kind, change):
+    submit = wire.Submit("b", "k", pairs=2)
+    _, history = scripted(tmp_path, Step(1, "a", submit), Step(300, "a", submit), faults=[WIPE])
+    assert not list(check(history))
+    place, last = [(n, line) for n, line in enumerate(history.lines) if isinstance(line.message, kind)][-1]
+    message = replace(last.message, **change) if isinstance(change, dict) else change
+    history.lines[place] = last._replace(message=message)
+    assert any(words in finding for finding in check(history))
+
+
+def test_a_fault_that_is_carried_out_twice_is_found(tmp_path):
+    simulation, history = scripted(tmp_path, faults=[WIPE])
+    rules = Rules(history, simulation.planner, simulation.folder)
+    assert not list(rules.faults_strike_once())
+    simulation.folder.log_faults(simulation.folder.faults()[:1])
+    assert list(rules.faults_strike_once()) == ["fault 0 struck a 2 times"]

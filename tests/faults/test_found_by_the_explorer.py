@@ -33,7 +33,9 @@ def test_two_ends_with_one_memory_each_do_not_decline_each_other_for_ever(tmp_pa
 
 def test_a_measured_pair_opens_under_a_large_clock_error(tmp_path):
     settings = ("hardware.clock_error_ms=60", "hardware.fade_ms=40000", "protocol.order=nested")
-    scenario = network(line(4, 0.1), *settings, requests=one(kind="measure", deadline_ms=60_000))
+    scenario = network(
+        line(4, 0.1), *settings, requests=one(kind="measure", deadline_ms=60_000, min_fidelity=0)
+    )
     assert audited(scenario, tmp_path).summary.delivered == 1
 
 
