@@ -83,7 +83,8 @@ FORGERIES = [
     ("uses", "used twice", "a.used", {"type": "measured", "bit": 1, "at_ms": 106}),
     ("uses", "outside the lease", "a.measured", {"at_ms": 110.5}),
     ("uses", "not this application's", "a.opened", None),
-    ("terms", "wrong window", "*.opened", {"closes_ms": 104}),
+    ("terms", "wrong window", "*.opened", {"closes_ms": 100}),
+    ("terms", "outlasts the deadline", "*.accepted0", {"deadline_ms": 50}),
     ("terms", "wrong window", "*.opened", {"closes_ms": 160}),
     ("terms", "wrong grade", "*.opened", {"grade": "leased"}),
     ("terms", "too noisy", "*.delivered1", {"fidelity": 0.8}),
@@ -123,6 +124,13 @@ FORGERIES = [
     ("answered", "undocumented reason", "a.conflict", {"reason": ""}),
     ("answered", "retry hint", "a.conflict", {"retry_ms": 5}),
     ("recovery", "not delivered", "*.ended1", {"outcome": "expired"}),
+    ("calm", "was void", "*.delivered1", {"type": "void"}),
+    ("calm", "opened and was not delivered", "b.delivered0 B.delivered0", None),
+    ("calm", "shorter than the hold", "*.opened", {"closes_ms": 104}),
+    ("verdicts", "no verdict", "*.delivered0", None),
+    ("verdicts", "opened at both", "*.delivered0", {"type": "void"}),
+    ("restored", "it took 404 ms", "b.measured", {"at_ms": 505}),
+    ("survived", "did not get over it", "signal", {"survived": False}),
 ]
 
 

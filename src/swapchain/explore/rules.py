@@ -25,7 +25,6 @@ from swapchain.protocol.identity import LOAN, stamp_of
 from swapchain.protocol.ports import NEVER
 from swapchain.scenario.model import micros
 
-_ASKS: Final = 4  # round trips in which an end that has not heard must have asked and been answered
 _EXCHANGES: Final = 12  # round trips, each with a write at both ends, in which a small ledger is restored
 
 
@@ -62,11 +61,8 @@ class Rules:
         if opened.grade == "leased" and len(commits) and max(commits[0], time + 2 * error) < closes:
             return f"which had the commit at {ms(commits[0])}, before the window closed"
         calm = history.longest_calm(time, closes)
-        if (
-            self._lossless
-            and calm > _ASKS * self._any_round_trip()
-            and not history.stopped(peer, planned, closes)
-        ):
+        to_ask = (closes - time) // 4 + 2 * self._any_round_trip() + self._network.grace
+        if self._lossless and calm > to_ask and not history.stopped(peer, planned, closes):
             return f"although no fault held for {ms(calm)} of the window"
         return ""
 
@@ -91,10 +87,12 @@ class Rules:
     def one_copy_is_restored_at_once(self) -> Iterator[str]:
         """A site that has lost its disk has each ledger back within a few round trips of calm."""
         network = self._network
+        exchange = self._any_round_trip() + 2 * (network.disk + network.commit_gap + network.grace)
+        # The answer may wait behind a request, for which a new life has no identity until clock error has passed.
+        allowed = _EXCHANGES * exchange + 4 * network.error
         for site, peer in permutations(network.endpoints, 2) if self._lossless else ():
             if not self._router.fastest(site, peer):
                 continue
-            allowed = _EXCHANGES * (self._any_round_trip() + 2 * (network.disk + network.commit_gap))
             for lost, back in self._history.restorations(network.names[site], network.names[peer]):
                 calm = self._history.longest_calm(lost, back)
                 if calm > allowed:
@@ -131,10 +129,10 @@ class Rules:
         return self._lossless and not self._history.disturbed(since, until)
 
     def _any_round_trip(self) -> int:
-        """No way there and back takes longer, with the time after which a message counts as lost."""
+        """No way there and back takes longer."""
         network = self._network
         delays = sorted(span.out + network.jitter for spans in network.spans for span in spans.values())
-        return sum(delays[-2 * (len(network.names) - 1) :]) + 2 * network.grace
+        return sum(delays[-2 * (len(network.names) - 1) :])
 
 
 def _cursor(message: wire.Answer | wire.Event) -> int:

@@ -10,14 +10,19 @@ from typing import Final
 from msgspec.structs import replace
 
 from swapchain.explore.case import Case, Script, Step
+from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
 from swapchain.explore.worlds import draw_load, draw_network, tempo, tidy
 from swapchain.gateway.wire import Submit
 from swapchain.scenario.load import with_overrides
-from swapchain.scenario.model import Scenario
+from swapchain.scenario.model import Fault, Scenario
 
-_FAULTLESS: Final = 0.15  # the share of cases with no fault and no loss
+_KINDS: Final = {
+    "mixed faults": 0.75,
+    "no fault": 0.15,
+    "lost commits": 0.1,
+}  # with their shares of the cases
 # In units of the scenario's tempo.
 _CALM: Final = 30
 _PATIENCE: Final = 1000
@@ -30,21 +35,29 @@ def calm_ms(scenario: Scenario) -> float:
 
 def draw_case(seed: int) -> Case:
     dice = Random(seed)
-    world = draw_network(dice)
+    world, (kind,) = draw_network(dice), dice.choices(list(_KINDS), list(_KINDS.values()))
+    if kind == "no fault":
+        world = replace(world, channel=replace(world.channel, loss=0.0))
+    elif kind == "lost commits":
+        world = with_long_leases(dice, world)
     duration = tidy(tempo(world) * dice.choice((4, 8, 16)))
     demand, arrivals = draw_load(dice, world, duration)
+    faults: tuple[Fault, ...] = ()
+    steps: list[Step] = []
+    script = Script()
+    if kind == "lost commits":
+        faults, steps = draw_lost_commits(dice, world)
+    elif kind == "mixed faults":
+        mix = FaultMix(dice, world, duration, [row.ask for row in demand])
+        faults, script = mix.faults(), Script(full_disks=mix.full_disks())
+    ends = [fault.at_ms + (fault.for_ms or 0) + fault.by_ms for fault in faults]
+    ends += [full.at_ms + full.for_ms for full in script.full_disks]
+    healed = max([duration, *ends, *(step.at_ms for step in steps)])
+    steps = steps or draw_steps(dice, world, duration, healed)
     scenario = replace(
         world, name=f"schedule-{seed}", seed=seed, duration_ms=duration, demand=tuple(demand),
-        arrivals=tuple(arrivals),
+        arrivals=tuple(arrivals), faults=faults,
     )  # fmt: skip
-    if dice.random() < _FAULTLESS:
-        scenario, script = replace(scenario, channel=replace(world.channel, loss=0.0)), Script()
-    else:
-        mix = FaultMix(dice, world, duration, [row.ask for row in demand])
-        scenario, script = replace(scenario, faults=mix.faults()), Script(full_disks=mix.full_disks())
-    ends = [fault.at_ms + (fault.for_ms or 0) + fault.by_ms for fault in scenario.faults]
-    healed = max([duration, *ends, *(full.at_ms + full.for_ms for full in script.full_disks)])
-    steps = draw_steps(dice, world, duration, healed)
     script = replace(script, steps=(*steps, *_probes(scenario, steps, healed)))
     return Case(with_overrides(scenario), script)  # as it would be read from its files
 

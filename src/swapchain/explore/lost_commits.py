@@ -1,0 +1,49 @@
+"""Draws a case in which leases are long, and a site is cut off just as its pairs are being committed.
+
+Among ordinary cases, few pairs lose their last message while there is time left to ask for it again.
+"""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from swapchain.explore.case import Step
+from swapchain.explore.random_clients import submit
+from swapchain.explore.worlds import draw_ask, tidy
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner, need_of
+from swapchain.scenario.model import Fault, Scenario
+
+
+def with_long_leases(dice: Random, world: Scenario) -> Scenario:
+    fade = tidy(
+        max(10 * sum(k.delay_ab_ms + k.delay_ba_ms + 2 * world.channel.jitter_ms for k in world.links), 2)
+    )
+    return replace(
+        world,
+        hardware=replace(world.hardware, fade_ms=fade, fade_spread_ms=0, clock_error_ms=tidy(fade / 500)),
+        channel=replace(world.channel, loss=0.0),
+        protocol=replace(world.protocol, scheduler="calendar", commit=dice.choice(("leased", "confirmed"))),
+    )
+
+
+def draw_lost_commits(dice: Random, world: Scenario) -> tuple[tuple[Fault, ...], list[Step]]:
+    """Requests, each with a cut that starts while its first pairs are made, and ends early or late in their leases."""
+    planner, hardware = Planner(Network(world)), world.hardware
+    beat = planner.network.beat / 1000
+    hold, gap = (
+        tidy(min(hardware.fade_ms / 2, 2 * beat)),
+        2 * hardware.fade_ms + 10 * (beat + hardware.disk_ms),
+    )
+    faults, steps = [], []
+    for number in range(12):
+        at = tidy(gap * number)  # by then, links that the last cut took down are in use again
+        ask = replace(draw_ask(dice, world), kind="keep", pairs=4, deadline_ms=tidy(gap), hold_ms=hold)
+        ask = replace(ask, min_fidelity=0)
+        steps.append(Step(at, world.nodes[ask.src].name, submit(world, ask, f"k{number}")))
+        for plan in planner.offer(ask.src, ask.dst, need_of(ask)).plans[:1]:
+            cut = at + hardware.disk_ms + (plan.lead + plan.table.opens * dice.uniform(0.3, 1.2)) / 1000
+            lasts = dice.choice((plan.table.opens / 1000, hardware.fade_ms * dice.uniform(0.5, 0.9)))
+            site = dice.choice((ask.src, ask.dst))
+            faults.append(Fault(round(cut, 3), "partition", (site,), for_ms=tidy(lasts)))
+    return tuple(faults), steps
