@@ -12,7 +12,7 @@ from witness.judge import CHECKS, judge
 from witness.record import Line
 
 ROOT = Path(__file__).parents[1]
-TERMS = dict(pairs=1, deadline_ms=500, hold_ms=5, confirmed=True, min_fidelity=0.9, bases="XZ")
+TERMS = dict(deadline_ms=500, hold_ms=5, confirmed=True, min_fidelity=0.9, bases="XZ")
 
 
 def conversation(site, peer, start_ms, recalled):
@@ -20,10 +20,10 @@ def conversation(site, peer, start_ms, recalled):
     yield "hello", "sent", {"type": "hello", "after": {peer: 0}}
     for n, (key, kind) in enumerate([("k", "keep"), ("calm", "measure")]):
         of = {"request": f"R{n}", "peer": peer}
-        request = of | TERMS | {"key": key, "kind": kind, "incoming": site == "b"}
-        ending = {"outcome": "delivered", "reason": "", "delivered": 1}
+        request = of | TERMS | {"key": key, "kind": kind, "pairs": 2 - n, "incoming": site == "b"}
+        ending = {"outcome": "delivered", "reason": "", "delivered": 2 - n}
         if site == "a":
-            yield f"submit{n}", "sent", {"type": "submit", "peer": peer, "key": key, "pairs": 1, "ref": n}
+            yield f"submit{n}", "sent", {"type": "submit", "peer": peer, "key": key, "pairs": 2 - n, "ref": n}
         yield f"accepted{n}", "got", request | {"type": "accepted"}
         if site == "a":
             state = ending if recalled else {"outcome": "open", "reason": "", "delivered": 0}
@@ -38,19 +38,33 @@ def conversation(site, peer, start_ms, recalled):
             yield "again", "sent", {"type": "measure", "pair": "P0", "basis": "Y", "ref": 9}
             yield "used", "got", {"type": "refused", "reason": "used", "retry_ms": None, "ref": 9}
         bit = {"basis": "Z", "bit": 1} if kind == "measure" else {"basis": None, "bit": None}
-        place = {"type": "delivered", "cursor": 2 * n + 1, "position": n}
+        place = {"type": "delivered", "cursor": 2 * n + 2, "position": n + 1}
+        if kind == "keep":
+            yield "first", "got", of | pair | bit | place | {"pair": "Q", "cursor": 1, "position": 0}
         yield f"delivered{n}", "got", of | pair | bit | place
-        yield f"ended{n}", "got", of | ending | {"type": "ended", "cursor": 2 * n + 2}
+        yield f"ended{n}", "got", of | ending | {"type": "ended", "cursor": 2 * n + 3}
     if site == "a":
-        yield "other", "sent", {"type": "submit", "peer": peer, "key": "k", "pairs": 2, "ref": 7}
+        yield "other", "sent", {"type": "submit", "peer": peer, "key": "k", "pairs": 3, "ref": 7}
         yield "conflict", "got", {"type": "refused", "reason": "key_conflict", "retry_ms": None, "ref": 7}
+
+
+def note(**message):
+    return Line(0, 0, "", "", -1, "note", message)
 
 
 def honest():
     """Lines by label. `a` and `b` are the sites' first connections, and `A` and `B` those after the restart."""
     lines = {}
     for connection, name in enumerate("abAB"):
+        if name == "b":
+            lines["wiped"] = note(about="wiped", site="a")
+            ask = {"type": "ask", "peer": "b", "key": record.UNUSED_KEY, "ref": 6}
+            lines["ask"] = Line(0, 0, "a", "red", 0, "sent", ask)
         if name == "A":
+            unknown = {"type": "refused", "reason": "unknown_request", "retry_ms": None, "ref": 6}
+            lines["unknown"] = Line(0, 0, "a", "red", 0, "got", unknown)
+            lines["calm"] = note(about="calm", excuse="")
+            lines["signal"] = note(about="signal", signal="SIGKILL relays", survived=True)
             lines["recall"] = Line(0, 0, "a", "red", 0, "recall", {})
         site = name.lower()
         for label, what, message in conversation(site, "ba"[connection % 2], 100 + connection, name != site):
@@ -96,7 +110,7 @@ FORGERIES = [
     ("outcome", "not ended at both", "b.ended1", None),
     ("outcome", "two outcomes", "b.ended0", {"outcome": "expired"}),
     ("outcome", "does not fit", "*.ended0", {"outcome": "expired"}),
-    ("outcome", "1 pairs were delivered", "*.ended0", {"delivered": 0}),
+    ("outcome", "2 pairs were delivered", "*.ended0", {"delivered": 0}),
     ("outcome", "nobody cancelled", "*.ended0", {"reason": "cancelled"}),
     ("durable", "b no longer", "B.accepted1", None),
     ("durable", "a no longer", "A.delivered0", None),
@@ -112,7 +126,7 @@ FORGERIES = [
     ("order", "changed its story", "A.delivered1", {"bit": 0}),
     ("order", "one position", "*.delivered1", {"position": 0}),
     ("order", "out of order", "*.delivered0", {"position": 4}),
-    ("resuming", "cursor 1 was due", "b.delivered0", None),
+    ("resuming", "cursor 2 was due", "b.delivered0", None),
     ("resuming", "cursor 3 was due", "B.hello", {"after": {"a": 2}}),
     ("resuming", "not first", "b.accepted0", None),
     ("resuming", "not last", "b.delivered1", {"request": "R0"}),
@@ -129,7 +143,7 @@ FORGERIES = [
     ("calm", "shorter than the hold", "*.opened", {"closes_ms": 104}),
     ("verdicts", "no verdict", "*.delivered0", None),
     ("verdicts", "opened at both", "*.delivered0", {"type": "void"}),
-    ("restored", "it took 404 ms", "b.measured", {"at_ms": 505}),
+    ("restored", "it took 404 ms", "b.measured", {"at_ms": 509}),
     ("survived", "did not get over it", "signal", {"survived": False}),
 ]
 
@@ -150,6 +164,10 @@ def test_an_empty_record_passes_no_check():
 @pytest.mark.parametrize(("check", "words", "labels", "change"), FORGERIES)
 def test_a_doctored_record_fails(check, words, labels, change):
     assert any(words in breach for breach in judge(doctored(labels, change))[check].breaches)
+
+
+def test_a_lossy_run_does_not_count_as_a_calm():
+    assert judge(doctored("calm", {"excuse": "the channel loses messages"}))["calm"].word == "excused"
 
 
 def test_every_check_has_a_forgery():
@@ -181,6 +199,8 @@ def test_the_witness_imports_nothing_from_swapchain():
     assert subprocess.run([sys.executable, "-c", check], cwd=ROOT).returncode == 0
 
 
-def test_a_real_cluster_keeps_its_promises(tmp_path):
-    done = witness("--seed", 1, "--seconds", 6, "--speed", 0.1, "--out", tmp_path / "run")
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_real_cluster_keeps_its_promises(tmp_path, hosts):
+    options = ("--seconds", 6, "--speed", 0.1, "--loss", 0, "--hosts", hosts)
+    done = witness("--seed", 1, *options, "--out", tmp_path / "run")
     assert done.returncode == 0, done.stdout + done.stderr

@@ -21,7 +21,7 @@ def _arguments() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(10**6), help="draws network, load and faults (random)")
     add("--seconds", type=float, default=60, help="wall seconds of faults (60)")
     add("--hosts", type=int, default=1, choices=range(1, 9), metavar="N", help="hosts on this machine (1)")
-    add("--speed", type=float, default=0.25, help="simulated seconds per wall second (0.25)")
+    add("--speed", default="0.25", help="simulated seconds per wall second, or auto (0.25)")
     add("--loss", type=float, help="the share of messages that are lost (drawn: 0, 0.003 or 0.02)")
     add("--out", type=Path, help="a new folder to keep (a temporary one, kept only if something is wrong)")
     add("--judge", type=Path, metavar="RECORD", help="start nothing, and judge this record.jsonl again")

@@ -27,7 +27,7 @@ class Trouble(Exception):
 
 
 class Cluster:
-    def __init__(self, folder: Path, hosts: int, speed: float) -> None:
+    def __init__(self, folder: Path, hosts: int, speed: str) -> None:
         self.folder, self.count, self.speed = folder, hosts, speed
         self.out = folder / "run"
         self.homes = [self.out] if hosts == 1 else [self.out / f"host-{rank}" for rank in range(hosts)]
@@ -54,7 +54,7 @@ class Cluster:
 
     async def up(self) -> None:
         """Starts every host that is not running, and waits until all of them are."""
-        scenario, options = self.folder / "scenario", ["--out", str(self.out), "--speed", str(self.speed)]
+        scenario, options = self.folder / "scenario", ["--out", str(self.out), "--speed", self.speed]
         if self.count == 1:
             await self._run("up", *([] if self.out.exists() else [scenario]), *options)
             return

@@ -17,7 +17,7 @@ APPS = ("red", "blue")
 
 
 async def observe(
-    folder: Path, seed: int, seconds: float, hosts: int, speed: float, loss: float | None
+    folder: Path, seed: int, seconds: float, hosts: int, speed: str, loss: float | None
 ) -> Message:
     """Leaves the record in `folder`, and returns the summary of swapchain's own audit."""
     rng = random.Random(seed)

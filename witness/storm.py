@@ -17,7 +17,7 @@ ROUND = ["kill", "kill", "moment", "pause", "pause", "partition", "partition", "
 ROUND += ["wipe", "wipe", "rollback", "rollback", "blackout"]
 SIGNALS = ["SIGKILL relays", "SIGKILL sites", "SIGSTOP relays", "SIGSTOP sites"]
 SIGNALS += ["SIGKILL fork server", "SIGSTOP fork server"]
-SETTLING_S = 0.5  # simulated, for routes to be in use again after the last fault
+SETTLING_MS = 500  # simulated, for routes to be in use again after the last fault
 MOMENTS = {
     "after_swap": RELAYS,
     "between_commits": RELAYS,
@@ -54,11 +54,13 @@ class Storm:
 
     async def _wipe_in_sequence(self, rng: random.Random) -> None:
         """Two sites of one host are wiped, each once the other is whole. Then that host is replaced."""
-        nodes = (await self.cluster.status())["nodes"]
+        status = await self.cluster.status()
+        nodes = status["nodes"]
         couples = list(itertools.permutations([site for site in SITES if site != DISTANT], 2))
         together = [(a, b) for a, b in couples if nodes[a]["machine"] == nodes[b]["machine"]]
         sites = rng.choice(together or couples)
-        await asyncio.sleep(SETTLING_S / self.cluster.speed)
+        while (await self.cluster.status())["time_ms"] < status["time_ms"] + SETTLING_MS:
+            await asyncio.sleep(0.2)
         await self._reconciled(SITES)
         for site in sites:
             program = self.programs[site]
