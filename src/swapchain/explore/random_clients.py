@@ -19,16 +19,17 @@ def submit(world: Scenario, ask: Ask, key: str) -> wire.Submit:
     return wire.Submit(peer, key, ask.kind, ask.pairs, deadline, hold, min_fidelity=ask.min_fidelity)
 
 
-def draw_steps(dice: Random, world: Scenario, duration: float, healed: float) -> list[Step]:
+def draw_steps(dice: Random, world: Scenario, duration: float, healed: float, requests: int) -> list[Step]:
     """Requests come within `duration`. Their keys come again until just after the last fault has `healed`."""
     steps: list[Step] = []
     unit, sites = tempo(world), [node.name for node in world.nodes if node.endpoint]
     fade = world.hardware.fade_ms
     # Greedy chains that block each other go on trying until they fade, which on short links costs much CPU time.
     sizes = (1, 3) if world.protocol.scheduler == "greedy" and fade > 5 * unit else (1, 3, 10, 40, 40)
-    for number in range(dice.choice((0, 1, 2, 4, 4, 8))):
+    for number in range(requests):
         ask, at = draw_ask(dice, world), dice.uniform(0, duration)
         ask = replace(ask, pairs=dice.choice(sizes), hold_ms=min(ask.hold_ms, unit / 3))
+        ask = usually(dice, replace(ask, min_fidelity=0), ask)  # so that few are refused
         if dice.random() < 0.3:  # likely to pass while pairs are under way
             ask = replace(ask, deadline_ms=tidy(unit * dice.uniform(0.3, 2.5)))
         site, command = world.nodes[ask.src].name, submit(world, ask, f"k{number}")

@@ -13,7 +13,7 @@ from swapchain.explore.case import Case, Script, Step
 from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
-from swapchain.explore.worlds import draw_load, draw_network, tempo, tidy
+from swapchain.explore.worlds import draw_load, draw_network, tempo, tidy, usually
 from swapchain.gateway.wire import Submit
 from swapchain.scenario.load import with_overrides
 from swapchain.scenario.model import Fault, Scenario
@@ -37,7 +37,9 @@ def draw_case(seed: int) -> Case:
     dice = Random(seed)
     world, (kind,) = draw_network(dice), dice.choices(list(_KINDS), list(_KINDS.values()))
     if kind == "no fault":
-        world = replace(world, channel=replace(world.channel, loss=0.0))
+        # The two ends of a `leased` pair open it at different times, so a cancel can fall between.
+        protocol = usually(dice, world.protocol, replace(world.protocol, commit="leased"), share=0.5)
+        world = replace(world, channel=replace(world.channel, loss=0.0), protocol=protocol)
     elif kind == "lost commits":
         world = with_long_leases(dice, world)
     duration = tidy(tempo(world) * dice.choice((4, 8, 16)))
@@ -53,7 +55,7 @@ def draw_case(seed: int) -> Case:
     ends = [fault.at_ms + (fault.for_ms or 0) + fault.by_ms for fault in faults]
     ends += [full.at_ms + full.for_ms for full in script.full_disks]
     healed = max([duration, *ends, *(step.at_ms for step in steps)])
-    steps = steps or draw_steps(dice, world, duration, healed)
+    steps = steps or draw_steps(dice, world, duration, healed, dice.choice((0, 2, 4, 8)) if faults else 12)
     scenario = replace(
         world, name=f"schedule-{seed}", seed=seed, duration_ms=duration, demand=tuple(demand),
         arrivals=tuple(arrivals), faults=faults,

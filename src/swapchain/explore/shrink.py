@@ -41,14 +41,18 @@ def _simpler_cases(case: Case) -> Iterator[Case]:
     for field in ("steps", "full_disks"):
         yield from (Case(scenario, replace(script, **{field: f})) for f in _fewer(getattr(script, field)))
     for simpler in _simpler(scenario):
-        if script.sites() <= {node.name for node in simpler.nodes}:
+        if simpler.links and script.sites() <= {node.name for node in simpler.nodes}:
             yield Case(simpler, script)
 
 
 def _simpler(scenario: Scenario) -> Iterator[Scenario]:
     for field in ("faults", "arrivals", "demand"):
         yield from (replace(scenario, **{field: fewer}) for fewer in _fewer(getattr(scenario, field)))
-    yield from (_without_node(scenario, node) for node in range(len(scenario.nodes)))
+    for node in range(
+        len(scenario.nodes)
+    ):  # a change of the map changes all luck, so other seeds are tried too
+        for smaller in dict.fromkeys(_without_node(s, node) for s in (scenario, _bypassed(scenario, node))):
+            yield from (replace(smaller, seed=seed) for seed in dict.fromkeys((scenario.seed, 1, 2)))
     yield from (replace(scenario, links=fewer) for fewer in _fewer(scenario.links) if fewer)
     if scenario.demand and scenario.duration_ms > 0.01:
         yield replace(scenario, duration_ms=tidy(scenario.duration_ms * 0.6))
@@ -84,6 +88,17 @@ def _milder(fault: Fault) -> Iterator[Fault]:
         yield replace(fault, do="kill", to_ms=0)
 
 
+def _bypassed(scenario: Scenario, node: int) -> Scenario:
+    """With a link from the node's first neighbour to each of its others."""
+    own = {k.a + k.b - node: k for k in scenario.links if node in (k.a, k.b)}
+    joined = {(min(k.a, k.b), max(k.a, k.b)) for k in scenario.links}
+    first = min(own, default=node)
+    added = [
+        replace(k, a=first, b=far) for far, k in own.items() if far != first and (first, far) not in joined
+    ]
+    return replace(scenario, links=(*scenario.links, *added))
+
+
 def _without_node(scenario: Scenario, gone: int) -> Scenario:
     def moved(node: int) -> int:
         return node - (node > gone)
@@ -110,4 +125,4 @@ def _without_node(scenario: Scenario, gone: int) -> Scenario:
         demand=rows(scenario.demand), arrivals=rows(scenario.arrivals), pinned=(),
         faults=tuple(fault for fault in faults if fault.nodes or fault.links),
     )  # fmt: skip
-    return smaller if links else scenario
+    return smaller
