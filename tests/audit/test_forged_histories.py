@@ -101,9 +101,9 @@ def test_a_finding_names_the_pair_the_nodes_and_the_time(run):
 
 
 def rewrite(run, names, forge):
-    """Forge stream 0 of beech and clover's ledger, on these ends' disks."""
+    """Forge stream 0 of beech's ledger with the last site named, on these ends' disks."""
     for name in names:
-        peer = run.number("beech") + run.number("clover") - run.number(name)
+        peer = run.number("beech") + run.number(names[-1]) - run.number(name)
         with closing(Store(run.disk(run.number(name)))) as store:
             stream = fold(store.frames())[peer][0]
             forge(stream, [i for i, entry in enumerate(stream) if isinstance(entry, e.Delivered)])
@@ -126,6 +126,27 @@ def deliver_one_too_many(stream, pairs):
     stream.append(stream[pairs[0]])
 
 
+def void_a_pair_that_opened(stream, pairs):
+    at = next(at for at in pairs if stream[at].grade != e.MEASURED)
+    stream[at] = e.Void(stream[at].chain, stream[at].request)
+
+
+def void_a_measured_pair(stream, pairs):
+    at = next(at for at in pairs if stream[at].grade == e.MEASURED)
+    stream[at] = e.Void(stream[at].chain, stream[at].request)
+
+
+def end_a_request_without_a_verdict(stream, pairs):
+    at = next(at for at in pairs if stream[at].grade != e.MEASURED)
+    stream[at] = e.Ended(stream[at].request, e.FAILED, e.CANCELLED)
+
+
+def end_a_request_before_the_verdict(stream, pairs):
+    pair = next(stream[at] for at in pairs if stream[at].grade != e.MEASURED)
+    end_a_request_without_a_verdict(stream, pairs)
+    stream.append(e.Void(pair.chain, pair.request))
+
+
 def enter_a_request_twice(stream, pairs):
     stream.append(next(entry for entry in stream if isinstance(entry, e.Request)))
 
@@ -140,6 +161,10 @@ def enter_a_request_twice(stream, pairs):
         (["beech", "clover"], void_a_delivered_pair, "outcome", "both delivered and void"),
         (["beech", "clover"], deliver_one_too_many, "outcome", "follows request"),
         (["beech", "clover"], enter_a_request_twice, "outcome", "entered twice"),
+        (["beech", "clover"], void_a_pair_that_opened, "outcome", "neither end has crashed"),
+        (["beech", "clover"], end_a_request_without_a_verdict, "outcome", "ended before it had a verdict"),
+        (["beech", "clover"], end_a_request_before_the_verdict, "outcome", "ended before it had a verdict"),
+        (["beech", "dogwood"], void_a_measured_pair, "outcome", "neither end missed it"),
     ],
 )
 def test_a_forged_ledger_is_noticed(run, monkeypatch, disks, forge, heading, words):

@@ -63,6 +63,10 @@ class Chains:
     def locate(self, rank: Rows, nodes: Rows, peers: Rows, attempts: Rows) -> Rows:
         return find(self._keys, _key(rank, self.world.sides(nodes, peers), attempts))
 
+    def halves_of(self, rank: int) -> Rows:
+        start, stop = np.searchsorted(self.rank, [rank, rank + 1])
+        return self.halves[start:stop]
+
     def murky(self, surveys: list[Survey]) -> Rows:
         """For each chain: did it touch a node at a time that the node's trace leaves out?"""
         murky = np.zeros(len(self.ids), bool)

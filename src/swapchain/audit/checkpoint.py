@@ -4,7 +4,7 @@ A round runs the first two phases on the records since the round before. Chains 
 wait for the next round. A ledger can tell of a pair any time later, so the third phase waits for the last.
 
     audit/checkpoint   where each trace has been read to, and what was found so far
-    audit/N/           round N's `told` and `ends`, packed, and, for the latest round, its waiting chains
+    audit/N/           round N's `told`, `ends` and `misses`, packed, and, for the latest round, its waiting chains
 """
 
 import fcntl
@@ -20,7 +20,7 @@ from msgspec import Struct
 
 from swapchain.audit.exchange import FileExchange
 from swapchain.audit.phases import Auditor, Buckets
-from swapchain.audit.rows import ACT, END, NEVER, Rows, pick
+from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, pick
 from swapchain.audit.tally import Tally
 from swapchain.audit.traces import Survey
 from swapchain.audit.world import World
@@ -28,8 +28,8 @@ from swapchain.errors import BadInput
 from swapchain.formats.entries import ID_NODES
 from swapchain.scenario.model import micros
 
-FORMAT: Final = 1
-KEPT: Final = {"told": ACT.itemsize, "ends": END.itemsize}
+FORMAT: Final = 2  # format 1 has no `misses`, and needs none
+KEPT: Final = {"told": ACT.itemsize, "ends": END.itemsize, "misses": MISS.itemsize}
 WAITING: Final = {"halves": "halves-waiting", "acts": "acts-waiting"}
 
 

@@ -1,13 +1,32 @@
-"""What, other than a bug, can leave work unfinished: loss, lateness and faults."""
+"""What, other than a bug, can leave work unfinished or make two ends differ: loss, lateness and faults."""
 
+from functools import cached_property
+from typing import Final
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from swapchain.audit.findings import Findings, ms
+from swapchain.audit.reach import delays_from, delays_to
+from swapchain.audit.rows import NEVER, Rows
 from swapchain.audit.world import World
+from swapchain.scenario.model import Fault, micros
+
+# When a fault held a directed link. A node that it held is a link from that node to itself.
+_HOLD: Final = np.dtype([("start", "<i8"), ("stop", "<i8"), ("tail", "<i8"), ("head", "<i8")])
+_AFTERMATH: Final = 10  # times the lesser of `fade_ms` and 50 link delays
 
 
-def message_trouble(world: World) -> str:
-    """Why any message of the run may have been lost or late, in words. Empty if none was."""
+class _LiveFaults(Struct):
+    """`faults/live.json`."""
+
+    faults: dict[int, Fault] = {}
+
+
+def machine_trouble(world: World) -> str:
+    """How the real machines may have lost or delayed a message, in words. Empty if they did not."""
     facts = world.facts
-    if world.scenario.channel.loss:
-        return "the channel loses messages"
     if world.header.engine == "sim":
         return ""  # only a logged pause makes a message late there
     if facts is None or facts.late_messages:
@@ -21,4 +40,76 @@ def drain_trouble(world: World) -> str:
         return "a link was still slowed"
     if any(event.fault < 0 for event in world.faults):
         return "nodes really crashed or stopped"
-    return message_trouble(world)
+    return "the channel loses messages" if world.scenario.channel.loss else machine_trouble(world)
+
+
+def check_faults_fired_once(world: World, findings: Findings) -> None:
+    """A host may log again that a fault still holds a node, but may not wipe twice or start an ended fault anew."""
+    spent: dict[tuple[int, int], int] = {}  # by fault and node: when it did its work
+    for event in world.faults if world.strict else ():
+        for node in event.nodes if not event.links and event.fault >= 0 else ():
+            before = spent.get((event.fault, node), NEVER)
+            if not event.undone and before < event.time:
+                what = f"fault {event.fault} ({event.do}) was carried out on {world.name(node)}"
+                findings.add("outcome", event.time, f"{what} again at {ms(event.time)}")
+            if event.undone or event.do in ("wipe", "rollback"):
+                spent.setdefault((event.fault, node), event.time)
+
+
+class FaultMap:
+    """Where and when faults were in force."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._from: dict[int, Rows] = {}
+        self._to: dict[int, Rows] = {}
+        # For so long after a fault, a node may still take one of its links for dead.
+        self._aftermath = _AFTERMATH * max(min(world.fade, 50 * int(world.delay_in.max(initial=0))), 1000)
+        # A host logs a signal once it has taken effect, and a real crash when it has noticed it.
+        self._log_error = self._aftermath if world.header.engine == "run" else 0
+
+    def on_nodes(self, nodes: list[int], start: int, stop: int) -> bool:
+        """Did a fault hold one of these nodes, or a link between two of them, in that time?"""
+        holds = self._during(start, stop)
+        return bool(len(holds) and (np.isin(holds["tail"], nodes) & np.isin(holds["head"], nodes)).any())
+
+    def on_a_route(self, source: int, target: int, sent: int, due: int) -> bool:
+        """Did a fault hold, or had it just held, any route by which a message could have arrived in time?"""
+        holds = self._during(sent - self._aftermath, due)
+        if not len(holds):
+            return False
+        if source not in self._from:
+            self._from[source] = delays_from(self._world, source).astype(np.int64)
+        if target not in self._to:
+            self._to[target] = delays_to(self._world, target)
+        transit = ~self._world.endpoint
+        transit[[source, target]] = True
+        tail, head = holds["tail"], holds["head"]
+        in_time = self._from[source][tail] + self._to[target][head] <= due - sent
+        return bool((in_time & transit[tail] & transit[head]).any())
+
+    def _during(self, start: int, stop: int) -> Rows:
+        holds, error = self._holds, self._log_error + self._world.clock_error
+        during: Rows = holds[(holds["start"] <= stop + error) & (holds["stop"] >= start - error)]
+        return during
+
+    @cached_property
+    def _holds(self) -> Rows:
+        # A relay that waits to die after a swap holds back its results from the fault's own time on.
+        starts = {
+            (number, node, node): micros(fault.at_ms)
+            for number, fault in self._given().items()
+            if fault.when == "after_swap"
+            for node in fault.nodes
+        }
+        stops = {}
+        for event in self._world.faults:
+            for tail, head in event.links or zip(event.nodes, event.nodes, strict=True):
+                starts.setdefault((event.fault, tail, head), event.time)
+                stops[event.fault, tail, head] = event.time if event.undone else NEVER
+        return np.array([(start, stops.get(key, NEVER), *key[1:]) for key, start in starts.items()], _HOLD)
+
+    def _given(self) -> dict[int, Fault]:
+        file = self._world.folder.path / "faults" / "live.json"
+        live = msgspec.json.decode(file.read_bytes(), type=_LiveFaults).faults if file.exists() else {}
+        return dict(enumerate(self._world.scenario.faults)) | live

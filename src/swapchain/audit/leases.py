@@ -5,9 +5,10 @@ from collections.abc import Callable
 import numpy as np
 
 from swapchain.audit.chains import Chains
+from swapchain.audit.disturbances import FaultMap
 from swapchain.audit.findings import Findings, Heading, ms
 from swapchain.audit.reach import Reach
-from swapchain.audit.rows import ACT, END, NEVER, Rows, find, pick
+from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, find, pick
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
 
@@ -223,6 +224,25 @@ class Ends:
         spread = np.full(len(self._chains.halves), missing, values.dtype)
         spread[self.at] = values
         return spread
+
+    def misses(self, faults: FaultMap) -> Rows:
+        """`MISS` rows, for the `keep` pairs that opened at the other end only and the `measure` pairs that may have."""
+        error, expiry, commit = self._world.clock_error, self.lease["value"], self.commit["time"]
+        far_commit = self._far(commit)
+        late = self.measured & (commit >= expiry - error) & (np.minimum(commit, far_commit) < NEVER)
+        unopened = ~self.opened & (self._far(self.open["time"]) < NEVER)
+        heard = (self.lease["flags"] == LEASED) & (commit < expiry - 2 * error)
+        rows = []
+        for i in np.flatnonzero(self.clear & (self.lease["time"] < NEVER) & (late | unopened)).tolist():
+            chain, node, far = int(self.half["chain"][i]), int(self.half["node"][i]), int(self.far[i])
+            halves = self._chains.halves_of(self._chains.rank[self.at[i]])
+            nodes = [node] if heard[i] else halves["node"].tolist()
+            faulted = faults.on_nodes(nodes, halves["loaded"].min(), expiry[i]) or (
+                # A confirm is not bound to the chain's own route.
+                self.lease["flags"][i] == CONFIRMED and faults.on_a_route(far, node, far_commit[i], expiry[i])
+            )
+            rows.append((chain, node, far, expiry[i], heard[i], faulted))
+        return np.array(rows, MISS)
 
     def truth(self) -> Rows:
         """`END` rows, to hold the ledgers against."""

@@ -1,34 +1,15 @@
 """Holds one ledger's pairs against what the hardware did, and lays out its requests and pairs as rows."""
 
 from math import nan
-from typing import Any, NamedTuple
+from typing import Any
 
+from swapchain.audit.disturbances import drain_trouble
 from swapchain.audit.findings import Heading, ms
-from swapchain.audit.rows import NEVER, NONE, REFUSED
+from swapchain.audit.rows import NEVER, NONE, REFUSED, End
 from swapchain.audit.stories import Placed, Stories, Story
 from swapchain.audit.tellings import Tellings, corrected
+from swapchain.audit.verdicts import Verdicts
 from swapchain.formats import entries as e
-
-
-class End(NamedTuple):
-    """An `END` row."""
-
-    chain: int
-    node: int
-    far: int
-    request: int
-    grade: int
-    joined: bool
-    hops: int
-    loaded: int
-    opened: int
-    expiry: int
-    correction: int
-    basis: int
-    bit: int
-    ceiling: float
-    fidelity: float
-
 
 _BASES = {number: name for name, number in e.BASES.items()}
 _UNSEEN = End(0, 0, 0, 0, 0, False, 0, NONE, NEVER, NONE, 0, 0, 0, nan, nan)
@@ -39,9 +20,12 @@ class Pairs:
         self._stories, self._tellings, self._ledger = stories, tellings, stories.ledger
         self._ends = [{end.chain: end for end in ends if end.node == node} for node in self._ledger.nodes]
         opened = {end.chain for end in ends if end.opened < NEVER}
+        # A late commit may shorten the hold. Only where nothing at all was lost or late is all of it owed.
+        world = self._ledger.world
+        self._on_time = not (world.faults or world.scenario.faults or drain_trouble(world))
         self._chains = sorted(opened | stories.delivered.keys() | stories.voided.keys())
 
-    def check(self, drained: bool) -> list[tuple[Any, ...]]:
+    def check(self, drained: bool, verdicts: Verdicts) -> list[tuple[Any, ...]]:
         """Returns the `PAIR` rows."""
         rows = []
         for chain in self._chains:
@@ -52,6 +36,8 @@ class Pairs:
                     self._check_open(end, side, must_void=drained and placed is None)
                 if placed:
                     self._check_delivered(placed, end, side)
+            if not placed and self._ledger.world.strict:
+                verdicts.check(chain, both)
             rows.append(self._row(chain, both, placed))
         return rows
 
@@ -73,13 +59,14 @@ class Pairs:
             wrong("outcome", f"had been told its outcome at {ms(story.told[side])}")
         elif end.expiry > story.entry.deadline:
             wrong("outcome", f"its lease ran past the deadline of {ms(story.entry.deadline)}")
+        elif self._on_time and end.opened + story.entry.hold > end.expiry:
+            wrong("use", f"less than the hold of {ms(story.entry.hold)} was left of its lease")
         elif story.entry.measure or (story.entry.confirmed and end.grade != e.CONFIRMED):
             wrong("use", f"that does not take a {e.GRADES[end.grade]} pair")
         stayed_up = not survey.gaps and survey.boots[-1] <= end.opened
         if must_void and stayed_up and end.chain not in self._tellings.voided[side]:
             but = "was told neither that it was delivered nor that it was void"
-            _, agreed = self._stories.voided.get(end.chain, (0, NEVER))
-            self._tellings.report_untold("outcome", side, agreed, words(but))
+            self._tellings.report_untold("outcome", side, self._stories.voided_at(end.chain), words(but))
 
     def _check_delivered(self, placed: Placed, end: End, side: int) -> None:
         entry = placed.entry
@@ -102,11 +89,13 @@ class Pairs:
             wrong("physics", f"the hardware gave bit {end.bit} in basis {end.basis}, against {entry}")
         elif asked and measured and not (asked.measure and _BASES.get(end.basis, "?") in asked.bases):
             wrong("outcome", f"it was measured in basis {end.basis}, which its request did not ask for")
-        elif end.joined and side == 0:
+        elif end.joined and (side == 0 or self._ledger.world.strict):
             least = asked.min_fidelity if asked else 0
-            if entry.correction != end.correction:
+            least = max(least, self._ledger.world.least_fidelity.get(story.client, 0) if story else 0)
+            claimed = 0 if side else entry.fidelity  # the ledger has the sequencer's claim
+            if entry.correction != end.correction and side == 0:
                 wrong("physics", f"the swaps give correction {end.correction}, not {entry.correction}")
-            elif max(entry.fidelity, least) > end.ceiling:
+            elif max(claimed, least) > end.ceiling:
                 words = f"{entry.fidelity:.5f} was claimed and {least:.5f} asked for"
                 wrong("physics", f"its fidelity was at most {end.ceiling:.5f}, where {words}")
 

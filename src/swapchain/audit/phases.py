@@ -1,10 +1,10 @@
 """The audit's three phases. Within a phase, calls are independent: any process on any machine may make one.
 
     map_nodes       reads some nodes' traces and disks   writes  halves, acts | told, disks | reach
-    reduce_chains   reads halves, acts and reach         writes  ends
-    reduce_ledgers  reads told, disks and ends
+    reduce_chains   reads halves, acts and reach         writes  ends, misses
+    reduce_ledgers  reads told, disks, ends and misses
 
-`halves` and `acts` are bucketed by chain, and `told`, `disks` and `ends` by ledger; `reach` has one bucket.
+`halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger; `reach` has one bucket.
 Both reducers also need every node's `Survey`, which the first phase returns.
 """
 
@@ -18,18 +18,34 @@ import numpy as np
 from msgspec import Struct
 
 from swapchain.audit.chains import Chains
+from swapchain.audit.disturbances import FaultMap
 from swapchain.audit.exchange import Exchange, Scatter
 from swapchain.audit.findings import Findings
 from swapchain.audit.leases import Ends
 from swapchain.audit.ledgers import Copy, Ledger, read_disk
 from swapchain.audit.memories import Stretch
-from swapchain.audit.pairs import End, Pairs, request_row
+from swapchain.audit.pairs import Pairs, request_row
 from swapchain.audit.reach import Reach, delays_to, row_type
-from swapchain.audit.rows import ACT, END, HALF, NEVER, PAIR, RECORD, REQUEST, Rows, as_acts, one_of, pick
+from swapchain.audit.rows import (
+    ACT,
+    END,
+    HALF,
+    MISS,
+    NEVER,
+    PAIR,
+    RECORD,
+    REQUEST,
+    End,
+    Rows,
+    as_acts,
+    one_of,
+    pick,
+)
 from swapchain.audit.stories import Stories
 from swapchain.audit.tally import Tally
 from swapchain.audit.tellings import Tellings
 from swapchain.audit.traces import Survey, read_chunks
+from swapchain.audit.verdicts import Miss, Verdicts
 from swapchain.audit.world import World
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
@@ -72,6 +88,7 @@ def _ledger_keys(nodes: Rows, peers: Rows) -> Rows:
 class Auditor:
     def __init__(self, world: World, exchange: Exchange, buckets: Buckets) -> None:
         self.world, self.exchange, self.buckets = world, exchange, buckets
+        self._faults = FaultMap(world)
         self.until = NEVER  # no later record is read; only the audit of a live run sets it
         self.keep_rows = False  # whether tallies carry the tables of requests and pairs
 
@@ -161,15 +178,22 @@ class Auditor:
         ends.check()
         tally.add("uses_before_result", ends.uses_before_result())
         tally.stranded = chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
-        truth, out = ends.truth(), Scatter(self.exchange, "ends", str(bucket))
-        out.add(truth, self.buckets.of_ledgers(truth["node"], truth["far"]))
-        out.flush()
+        self._to_ledgers("ends", bucket, ends.truth())
+        if self.world.strict:
+            self._to_ledgers("misses", bucket, ends.misses(self._faults))
         return tally
+
+    def _to_ledgers(self, table: str, source: int, rows: Rows) -> None:
+        out = Scatter(self.exchange, table, str(source))
+        out.add(rows, self.buckets.of_ledgers(rows["node"], rows["far"]))
+        out.flush()
 
     def reduce_ledgers(self, bucket: int, surveys: list[Survey]) -> Tally:
         tally, requests, pairs = Tally(), [], []
         told = _by_ledger(self.exchange.rows("told", bucket, ACT), "b")
         ends = _by_ledger(self.exchange.rows("ends", bucket, END), "far")
+        misses = _by_ledger(self.exchange.rows("misses", bucket, MISS), "far")
+        resumed = max((seal for s in surveys for seal in s.seals if seal < s.last_time), default=-NEVER)
         copies = defaultdict(list)
         for copy in msgspec.json.Decoder(Copy).decode_lines(self.exchange.read("disks", bucket)):
             copies[min(copy.node, copy.peer) * ID_NODES + max(copy.node, copy.peer)].append(copy)
@@ -179,7 +203,10 @@ class Auditor:
             acts = told[key].tolist() if key in told else []
             ledger = Ledger(self.world, (surveys[low], surveys[high]), copies[key], acts, tally.findings)
             drained = self.world.drained and not self.world.separated(low, high, vanished)
-            rows = _check_ledger(ledger, acts, ends[key].tolist() if key in ends else [], drained)
+            missed = list(map(Miss._make, misses[key].tolist())) if key in misses else []
+            rows = self._check_ledger(
+                ledger, acts, ends[key].tolist() if key in ends else [], missed, drained, resumed
+            )
             requests.append(rows[0].tobytes())
             pairs.append(rows[1].tobytes())
         all_requests, all_pairs = b"".join(requests), b"".join(pairs)
@@ -190,21 +217,29 @@ class Auditor:
             tally.requests, tally.pairs = [all_requests], [all_pairs]
         return tally
 
+    def _check_ledger(
+        self,
+        ledger: Ledger,
+        acts: list[Any],
+        ends: list[Any],
+        misses: list[Miss],
+        drained: bool,
+        resumed: int,
+    ) -> tuple[Rows, Rows]:
+        ledger.check_disks(drained)
+        stories = Stories(ledger)
+        tellings = Tellings(stories, acts)
+        if drained:
+            tellings.check_complete()
+        verdicts = Verdicts(tellings, stories, misses, self._faults, resumed)
+        pairs = Pairs(stories, tellings, list(map(End._make, ends))).check(drained, verdicts)
+        ledger.skip("requests and pairs that were lost with both ends' disks", len(tellings.gone))
+        requests = [request_row(story, ledger.nodes) for story in stories.requests.values()]
+        return np.array(requests, REQUEST), np.array(pairs, PAIR)
+
 
 def _by_ledger(rows: Rows, peer: str) -> dict[int, Rows]:
     keys = _ledger_keys(rows["node"], rows[peer])
     order = np.argsort(keys, kind="stable")
     ledgers, starts = np.unique(keys[order], return_index=True)
     return dict(zip(ledgers.tolist(), np.split(rows.take(order), starts)[1:], strict=True))
-
-
-def _check_ledger(ledger: Ledger, acts: list[Any], ends: list[Any], drained: bool) -> tuple[Rows, Rows]:
-    ledger.check_disks(drained)
-    stories = Stories(ledger)
-    tellings = Tellings(stories, acts)
-    if drained:
-        tellings.check_complete()
-    pairs = Pairs(stories, tellings, list(map(End._make, ends))).check(drained)
-    ledger.skip("requests and pairs that were lost with both ends' disks", len(tellings.gone))
-    requests = [request_row(story, ledger.nodes) for story in stories.requests.values()]
-    return np.array(requests, REQUEST), np.array(pairs, PAIR)

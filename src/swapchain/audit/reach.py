@@ -21,7 +21,17 @@ _BEYOND: Final = 1.25  # times the delay from the farthest peer
 
 def delays_to(world: World, end: int, peers: Collection[int] | None = None) -> Rows:
     """By node. With `peers`, nodes that lie well beyond all of them are left out, as negative."""
-    senders, endpoint = world.senders, world.endpoint.tolist()
+    return _search(world, world.senders, end, peers)
+
+
+def delays_from(world: World, end: int) -> Rows:
+    return _search(world, world.receivers, end, None)
+
+
+def _search(
+    world: World, neighbours: list[list[tuple[int, int]]], end: int, peers: Collection[int] | None
+) -> Rows:
+    endpoint = world.endpoint.tolist()
     missing = set(peers or ())
     limit = inf if missing or peers is None else 0.0
     found: dict[int, int] = {}
@@ -35,10 +45,10 @@ def delays_to(world: World, end: int, peers: Collection[int] | None = None) -> R
             missing.remove(node)
             limit = inf if missing else _BEYOND * delay
         if node == end or not endpoint[node]:
-            for sender, hop in senders[node]:
-                if sender not in found:
-                    heappush(queue, (delay + hop, sender))
-    delays = np.full(len(senders), _NOT_SEARCHED if queue else UNREACHABLE, np.int32)
+            for neighbour, hop in neighbours[node]:
+                if neighbour not in found:
+                    heappush(queue, (delay + hop, neighbour))
+    delays = np.full(len(neighbours), _NOT_SEARCHED if queue else UNREACHABLE, np.int32)
     delays[list(found)] = list(found.values())
     return delays
 

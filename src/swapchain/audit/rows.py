@@ -4,7 +4,7 @@ Times are true simulated microseconds. Between phases, a thing that did not happ
 that plain comparisons work; in `REQUEST` and `PAIR` it has NONE.
 """
 
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -60,6 +60,39 @@ END: Final = np.dtype(
         ("bit", "u1"),
         ("ceiling", "<f8"),  # the highest fidelity that this end could honestly claim
         ("fidelity", "<f8"),
+    ]
+)
+
+
+class End(NamedTuple):
+    """An `END` row."""
+
+    chain: int
+    node: int
+    far: int
+    request: int
+    grade: int
+    joined: bool
+    hops: int
+    loaded: int
+    opened: int
+    expiry: int
+    correction: int
+    basis: int
+    bit: int
+    ceiling: float
+    fidelity: float
+
+
+# An end that leased a pair and did not take it up, although the other end did or may have.
+MISS: Final = np.dtype(
+    [
+        ("chain", "<i8"),
+        ("node", "<u2"),
+        ("far", "<u2"),
+        ("expiry", "<i8"),
+        ("heard", "?"),  # it had all that it needed in time, so no lost message can be the cause
+        ("faulted", "?"),  # a fault was where and when it could be the cause
     ]
 )
 

@@ -23,6 +23,7 @@ class Story:
     outcome: int = e.OPEN
     reason: int = 0
     settled: int = NEVER  # when its outcome was on both disks
+    last_entry: int = NEVER  # the place in the sequencer's stream of the entry that ended it
 
     # From the traces.
     client: int = OUTSIDE
@@ -45,6 +46,7 @@ class Placed(NamedTuple):
 class Voided(NamedTuple):
     request: int
     agreed: int
+    place: int  # in the sequencer's stream
 
 
 class Stories:
@@ -59,16 +61,20 @@ class Stories:
                 if isinstance(entry, e.Request):
                     self._request(entry, origin, agreed)
         position = 0
-        for entry, agreed in zip(ledger.streams[0], ledger.agreed[0], strict=True):
+        for index, (entry, agreed) in enumerate(zip(ledger.streams[0], ledger.agreed[0], strict=True)):
             if isinstance(entry, e.Delivered):
-                self._delivered(Placed(entry, position, agreed))
+                self._delivered(Placed(entry, position, agreed), index)
                 position += 1
             elif isinstance(entry, e.Void):
-                self.voided.setdefault(entry.chain, Voided(entry.request, agreed))
+                self.voided.setdefault(entry.chain, Voided(entry.request, agreed, index))
             elif isinstance(entry, e.Ended):
-                self._ended(entry, agreed)
+                self._ended(entry, agreed, index)
         for chain in self.voided.keys() & self.delivered.keys():
             ledger.report("outcome", self.voided[chain].agreed, f"pair {chain} is both delivered and void")
+
+    def voided_at(self, chain: int) -> int:
+        """When the pair's `Void` was on both disks."""
+        return self.voided[chain].agreed if chain in self.voided else NEVER
 
     def _request(self, entry: e.Request, origin: int, agreed: int) -> None:
         if entry.id in self.requests:
@@ -95,7 +101,7 @@ class Stories:
             return None
         return story
 
-    def _delivered(self, placed: Placed) -> None:
+    def _delivered(self, placed: Placed, index: int) -> None:
         chain = placed.entry.chain
         if self.delivered.setdefault(chain, placed) is not placed:
             self.ledger.report("order", placed.agreed, f"pair {chain} is delivered at two places")
@@ -103,12 +109,13 @@ class Stories:
         if story and story.entry:
             story.pairs += 1
             if story.pairs == story.entry.pairs:
-                story.outcome, story.settled = e.DELIVERED, placed.agreed
+                story.outcome, story.settled, story.last_entry = e.DELIVERED, placed.agreed, index
 
-    def _ended(self, entry: e.Ended, agreed: int) -> None:
+    def _ended(self, entry: e.Ended, agreed: int, index: int) -> None:
         story = self._open(entry.request, agreed, "a second outcome")
         if not (story and story.entry):
             return
         story.outcome, story.reason, story.settled = entry.outcome, entry.reason, agreed
+        story.last_entry = index
         if entry.outcome != e.EXPIRED and not (entry.outcome == e.FAILED and entry.reason):
             self.ledger.report("outcome", agreed, f"{entry} is neither an expiry nor a failure with a reason")

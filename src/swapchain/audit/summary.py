@@ -9,7 +9,8 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from swapchain.audit.findings import HEADINGS, Heading, ms
+from swapchain.audit.disturbances import check_faults_fired_once
+from swapchain.audit.findings import HEADINGS, Findings, Heading, ms
 from swapchain.audit.rows import NEVER, Rows
 from swapchain.audit.tally import WAIT, Tally
 from swapchain.audit.traces import Survey
@@ -123,7 +124,9 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
     rate = sum(share.delivered for share in by_kind.values()) / seconds
     served = _served(world, surveys, tally, window)
     late_share = facts.late_messages / max(facts.messages, 1)
-    findings = tally.findings
+    findings = Findings()
+    findings.merge(tally.findings)
+    check_faults_fired_once(world, findings)
     return Summary(
         scenario=world.scenario.name,
         engine=world.header.engine,

@@ -21,7 +21,7 @@ class Tellings:
         self._stories, self._ledger = stories, stories.ledger
         self._requests, self._clock_error = stories.requests, stories.ledger.world.clock_error
         self._handed: tuple[set[int], set[int]] = set(), set()
-        self.voided: tuple[set[int], set[int]] = set(), set()
+        self.voided: tuple[dict[int, int], dict[int, int]] = {}, {}  # when each end was first told
         self.gone: set[int] = set()  # requests and pairs that were told of, and then lost with both disks
         self._places = [(0, -1), (0, -1)]  # each end's life, and the last position that it was told in it
         self._retellings: Counter[tuple[int, int, int]] = Counter()
@@ -129,6 +129,8 @@ class Tellings:
             wrong("order", f"the ledger has it at place {placed.position}")
         elif time < placed.agreed:
             wrong("outcome", self._early(placed.agreed))
+        elif story and story.outcome_life[end] == life and not story.repeats:
+            wrong("outcome", f"had been told at {ms(story.told[end])} that its request had ended")
         elif placed.entry.grade == e.MEASURED:
             entry = placed.entry
             basis, bit = entry.bases[end], corrected(entry.bits, entry.bases, entry.correction)[end]
@@ -136,8 +138,8 @@ class Tellings:
                 wrong("physics", f"got bit {flags & 1} in basis {flags >> 1}, not {bit} in basis {basis}")
 
     def _void(self, act: Act, end: int) -> None:
-        self.voided[end].add(act[1])
-        _, agreed = self._stories.voided.get(act[1], (0, NEVER))
+        self.voided[end].setdefault(act[1], act[TIME])
+        agreed = self._stories.voided_at(act[1])
         if act[TIME] < agreed:
             self._wrong("outcome", act, f"pair {act[1]} was void", self._early(agreed))
 

@@ -11,6 +11,7 @@ from swapchain.audit.rows import NEVER, Rows, find
 from swapchain.audit.traces import Survey
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import FaultEvent, RunFolder
+from swapchain.formats.records import FIRST_ARRIVAL
 from swapchain.scenario.model import micros
 
 _DEADLY: Final = ("kill", "wipe", "rollback")
@@ -30,6 +31,8 @@ class World:
     def __init__(self, folder: RunFolder) -> None:
         self.folder = folder
         self.header = folder.header()
+        # Format 1 predates the rules on verdicts, on faults that fire twice and on the scenario's least fidelity.
+        self.strict = self.header.format >= 2
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()
@@ -80,10 +83,28 @@ class World:
     @cached_property
     def senders(self) -> list[list[tuple[int, int]]]:
         """For each node, its neighbours and their messages' delays to it."""
-        senders: list[list[tuple[int, int]]] = [[] for _ in self.names]
-        for here, there, delay in np.column_stack([self._here, self._there, self.delay_in]).tolist():
-            senders[here].append((there, delay))
-        return senders
+        return self._neighbours(self._here, self._there)
+
+    @cached_property
+    def receivers(self) -> list[list[tuple[int, int]]]:
+        """For each node, its neighbours and its messages' delays to them."""
+        return self._neighbours(self._there, self._here)
+
+    def _neighbours(self, nodes: Rows, others: Rows) -> list[list[tuple[int, int]]]:
+        neighbours: list[list[tuple[int, int]]] = [[] for _ in self.names]
+        for node, other, delay in np.column_stack([nodes, others, self.delay_in]).tolist():
+            neighbours[node].append((other, delay))
+        return neighbours
+
+    @cached_property
+    def least_fidelity(self) -> dict[int, float]:
+        """The scenario's `min_fidelity` for each built-in client, by its number in SUBMIT."""
+        scenario = self.scenario
+        closed = [row.ask.min_fidelity for row in scenario.demand for _ in range(row.clients)]
+        arrivals = {
+            FIRST_ARRIVAL - number: row.ask.min_fidelity for number, row in enumerate(scenario.arrivals)
+        }
+        return dict(enumerate(closed)) | arrivals if self.strict else {}
 
     @cached_property
     def deaths(self) -> list[tuple[int, int]]:

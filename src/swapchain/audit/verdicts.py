@@ -1,0 +1,121 @@
+"""Holds a ledger's undelivered pairs to two rules: the ends never differ by choice, and each pair gets a verdict."""
+
+from typing import Final, NamedTuple
+
+from swapchain.audit.disturbances import FaultMap, machine_trouble
+from swapchain.audit.findings import Heading, ms
+from swapchain.audit.rows import NEVER, End
+from swapchain.audit.stories import Stories, Story, Voided
+from swapchain.audit.tellings import Tellings
+from swapchain.formats import entries as e
+
+_STAMP_LEAD: Final = 1000  # the most by which the stamp in an identity can be ahead of its node's clock
+
+
+class Miss(NamedTuple):
+    """A `MISS` row."""
+
+    chain: int
+    node: int
+    far: int
+    expiry: int
+    heard: bool
+    faulted: bool
+
+
+class Verdicts:
+    """Of two values, the first is the sequencer's."""
+
+    def __init__(
+        self, tellings: Tellings, stories: Stories, misses: list[Miss], faults: FaultMap, resumed: int
+    ) -> None:
+        """`resumed` is when a host last took up its folder again."""
+        self._stories, self._tellings, self._ledger = stories, tellings, stories.ledger
+        self._world = world = stories.ledger.world
+        self._misses, self._faults = {miss.chain: miss for miss in misses}, faults
+        # A host that stops cuts chains short with no fault in its log, and may lose its count of late messages.
+        self._punctual_from = resumed if world.drained and not machine_trouble(world) else NEVER
+
+    def check(self, chain: int, both: tuple[End, End]) -> None:
+        """For a pair that is not delivered, and that opened at some end or is void."""
+        planned = chain // e.ID_NODES - _STAMP_LEAD - self._world.clock_error
+        if planned <= self._ledger.lost_at:
+            return
+        void, miss = self._stories.voided.get(chain), self._misses.get(chain)
+        opened = [end for end in both if end.opened < NEVER]
+        if miss:
+            self._check_miss(miss, planned, "opened" if opened else "is void, and had its commit")
+        elif void and len(opened) != 1:
+            self._check_void(chain, both, planned, void)
+        story = self._stories.requests.get(opened[0].request) if opened else None
+        if story and story.last_entry < NEVER:
+            self._check_verdict(chain, both, planned, story, void)
+
+    def _report(self, heading: Heading, chain: int, time: int, words: str) -> None:
+        self._ledger.report(heading, time, f"pair {chain} {words}")
+
+    def _restarted(self, side: int, after: int, by: int = NEVER) -> bool:
+        """Whether this end may have lost what it had in memory in that time."""
+        survey = self._ledger.surveys[side]
+        lost = any(start <= by and after <= stop for start, stop in survey.gaps)
+        return lost or any(after <= boot <= by for boot in survey.boots[1:])
+
+    def _check_miss(self, miss: Miss, planned: int, happened: str) -> None:
+        lossy = self._world.scenario.channel.loss > 0 and not miss.heard
+        if miss.faulted or lossy or planned <= self._punctual_from:
+            return
+        here, there = self._world.name(miss.node), self._world.name(miss.far)
+        but = f"{here} had its commit in time" if miss.heard else "no fault, loss or late message explains it"
+        self._report(
+            "use", miss.chain, miss.expiry, f"{happened} at {there} only, by {ms(miss.expiry)}, but {but}"
+        )
+
+    def _check_void(self, chain: int, both: tuple[End, End], planned: int, void: Voided) -> None:
+        """Both ends heard enough, or neither did."""
+        since = [planned if end.opened == NEVER else end.opened for end in both]
+        if any(self._restarted(side, since[side], void.agreed) for side in (0, 1)):
+            return
+        if both[0].opened < NEVER:
+            self._report(
+                "outcome",
+                chain,
+                void.agreed,
+                "opened at both ends and is void, but neither end has crashed since",
+            )
+            return
+        # An end records nothing when it takes up a measured pair, so a pause or a stall may have come between.
+        measured = [end for end in both if end.grade == e.MEASURED]
+        if measured and (
+            planned <= self._punctual_from
+            or not all(end.joined for end in measured)
+            or self._faults.on_nodes(list(self._ledger.nodes), planned, measured[0].expiry)
+        ):
+            return
+        self._report(
+            "outcome", chain, void.agreed, "is void, but neither end missed it, or has crashed since"
+        )
+
+    def _check_verdict(
+        self, chain: int, both: tuple[End, End], planned: int, story: Story, void: Voided | None
+    ) -> None:
+        if void is None or void.place > story.last_entry:
+            if not all(
+                self._restarted(side, end.opened) for side, end in enumerate(both) if end.opened < NEVER
+            ):
+                self._report(
+                    "outcome",
+                    chain,
+                    story.settled,
+                    f"opened, but request {story.id} ended before it had a verdict",
+                )
+            return
+        for side, node in enumerate(self._ledger.nodes):
+            told = self._tellings.voided[side].get(chain, NEVER)
+            if story.told[side] < told and not self._restarted(side, planned):
+                who = self._world.name(node)
+                self._report(
+                    "outcome",
+                    chain,
+                    story.settled,
+                    f"is void, but {who} was told that request {story.id} had ended first",
+                )

@@ -1,0 +1,167 @@
+"""A pair may open at one end only, or be void, only where a fault, a loss or a late message can be the cause."""
+
+from contextlib import closing
+from itertools import permutations
+
+import numpy as np
+import pytest
+from msgspec import json
+from msgspec.structs import replace
+
+from swapchain.audit import live
+from swapchain.audit.check import audit, audit_tables
+from swapchain.formats import entries as e
+from swapchain.formats import records as r
+from swapchain.formats.folder import FaultEvent
+from swapchain.storage.store import Store, fold
+
+UNEXPLAINED = "no fault, loss or late message explains it"
+
+
+@pytest.fixture(autouse=True)
+def show_all(monkeypatch):
+    monkeypatch.setattr("swapchain.audit.findings.SHOWN", 10_000)
+
+
+def says(run, words):
+    return any(words in finding for findings in audit(run).findings.values() for finding in findings)
+
+
+def set_scenario(run, **changes):
+    (run.path / "scenario.json").write_bytes(json.encode(replace(run.scenario(), **changes)))
+
+
+def hold(run, do, name, start, stop, number=0):
+    run.log_faults(
+        [FaultEvent(time, number, do, time == stop, (run.number(name),)) for time in (start, stop)]
+    )
+
+
+def withhold(run, *kinds):
+    """Void a late pair of beech, n2, n3, n4 and clover, and take these records of it from clover. Returns its time."""
+    records = run.read("clover")
+    opening = records[(records["kind"] == r.OPEN) & (records["b"] == run.number("beech"))][-20]
+    run.write("clover", records[(records["id"] != opening["id"]) | ~np.isin(records["kind"], kinds)])
+    for here, there in permutations([run.number("beech"), run.number("clover")]):
+        with closing(Store(run.disk(here))) as store:
+            stream = fold(store.frames())[there][0]
+            at = next(at for at, entry in enumerate(stream) if getattr(entry, "chain", 0) == opening["id"])
+            stream[at] = e.Void(stream[at].chain, stream[at].request)
+            store.append(1 << 40, [e.Frame(there, 0, 0, stream)])
+    return int(opening["time"])
+
+
+@pytest.mark.parametrize("commit", ["leased", "confirmed"])
+def test_only_a_fault_near_the_pair_in_space_and_time_excuses_it(demo, commit):
+    run = demo(f"protocol.commit={commit}", "duration_ms=1200", "hardware.fade_ms=25")
+    at = withhold(run, r.OPEN, r.COMMIT) if commit == "leased" else withhold(run, r.OPEN)
+    assert says(run, UNEXPLAINED)
+    hold(run, "kill", "n4", 0, 1000, 0)  # long before
+    hold(run, "kill", "n4", at + 100_000, at + 200_000, 1)  # after the lease
+    hold(run, "kill", "fern", at - 1000, at, 2)  # a site carries no transit
+    # A lease keeps to the chain, and a confirm to routes that are quick enough.
+    far = run.number("s3")
+    set_scenario(
+        run,
+        links=tuple(
+            replace(k, delay_ab_ms=20, delay_ba_ms=20) if far in (k.a, k.b) else k
+            for k in run.scenario().links
+        ),
+    )
+    hold(run, "kill", "s3" if commit == "confirmed" else "n5", at - 1000, at, 3)
+    assert says(run, UNEXPLAINED)
+    hold(run, "pause", "n4", at - 1000, at, 4)
+    assert not says(run, UNEXPLAINED)
+
+
+def test_a_fault_beside_the_chain_can_stop_a_confirm(run):
+    at = withhold(run, r.OPEN)
+    hold(run, "kill", "n5", at - 1000, at)
+    assert not says(run, UNEXPLAINED)
+
+
+@pytest.mark.parametrize("facts", [{"late_messages": 1}, {"machines": 2}, {"interrupted": True}])
+def test_the_real_machines_can_excuse_a_pair(run, facts):
+    withhold(run, r.OPEN)
+    run.set_header(engine="run")
+    assert says(run, UNEXPLAINED)
+    run.set_facts(**facts)
+    assert not says(run, UNEXPLAINED)
+
+
+def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo):
+    run = demo("protocol.commit=leased", "channel.loss=0.001")
+    at = withhold(run, r.OPEN)
+    hold(run, "kill", "n4", at - 1000, at)
+    assert says(run, "clover had its commit in time")
+    hold(run, "pause", "clover", at - 1000, at + 1000, 1)
+    assert not says(run, "had its commit in time")
+
+
+@pytest.fixture
+def lossy(demo):
+    run = demo("channel.loss=0.1", "protocol.second_route=never", "duration_ms=1500", "hardware.fade_ms=25")
+    pairs = audit_tables(run).pairs
+    assert pairs["one_sided"].any() and (pairs["void"] & (pairs["grade"] == e.MEASURED)).any()
+    return run
+
+
+def test_the_pairs_that_loss_splits_are_violations_without_the_loss(lossy):
+    assert audit(lossy).exit_status == 0
+    set_scenario(lossy, channel=replace(lossy.scenario().channel, loss=0.0))
+    found = audit(lossy).findings["use"]
+    assert sum(" opened at " in words for words in found) == audit(lossy).pairs_one_sided
+    assert any("is void, and had its commit at" in words for words in found)
+    live.advance(lossy, 20_000_000)
+    assert audit(lossy).findings["use"] == found
+
+
+def test_a_folder_of_format_1_is_not_held_to_later_rules(run):
+    withhold(run, r.OPEN)
+    hold(run, "wipe", "fern", 800_000, 900_000)
+    hold(run, "wipe", "fern", 950_000, 990_000)
+    run.set_header(format=1)
+    assert not says(run, UNEXPLAINED) and not says(run, "again at")
+
+
+def test_the_end_that_missed_a_pair_hears_its_verdict_too(lossy):
+    pairs = audit_tables(lossy).pairs
+    pair = pairs[pairs["one_sided"]][0]
+    name = lossy.scenario().nodes[pair["ends"][pair["opened"].argmin()]].name
+    records = lossy.read(name)
+    lossy.write(name, records[(records["id"] != pair["chain"]) | (records["kind"] != r.VOID)])
+    assert says(lossy, f"pair {pair['chain']} is void, but {name} was told that request")
+
+
+def test_a_pair_is_delivered_before_its_request_ends(run):
+    records = run.read("clover")
+    at = np.flatnonzero((records["kind"][:-1] == r.DELIVER) & (records["kind"][1:] == r.OUTCOME))[3]
+    records[[at, at + 1]] = records[[at + 1, at]]
+    run.write("clover", records)
+    assert says(run, "that its request had ended")
+
+
+@pytest.mark.parametrize(
+    ("do", "again", "twice"), [("wipe", 150, True), ("kill", 150, False), ("kill", 300, True)]
+)
+def test_a_fault_is_not_carried_out_twice(run, do, again, twice):
+    """The second log is another host's, or a replaced one's, which may go on holding a node."""
+    hold(run, do, "fern", 800_100, 800_200)
+    run.log_faults([FaultEvent(800_000 + again, 0, do, False, (run.number("fern"),))], host=1)
+    assert says(run, f"fault 0 ({do}) was carried out on fern again") == twice
+
+
+def test_the_whole_hold_is_owed_where_nothing_was_late(run):
+    records = run.read("clover")
+    at = np.flatnonzero(records["kind"] == r.OPEN)[5]
+    records["value"][(records["kind"] == r.LEASE) & (records["id"] == records["id"][at])] = records["time"][
+        at
+    ]
+    run.write("clover", records)
+    assert says(run, "less than the hold")
+
+
+def test_a_delivered_pair_meets_the_scenarios_min_fidelity(run):
+    demand = run.scenario().demand
+    set_scenario(run, demand=tuple(replace(row, ask=replace(row.ask, min_fidelity=0.97)) for row in demand))
+    assert says(run, "0.97000 asked for")
