@@ -13,6 +13,7 @@ from swapchain.audit.check import audit
 from swapchain.cli.main import app
 from swapchain.formats import records as r
 from swapchain.formats.folder import FaultEvent
+from swapchain.report.results import Run
 from swapchain.storage.store import Store
 
 CUT_OFF = 'fault=[{at_ms = 300, do = "partition", nodes = ["clover"]}]'
@@ -130,6 +131,16 @@ def test_a_missing_trace_starves_no_client(run):
     os.truncate(run.trace(run.number("aspen")), 3200)
     summary = audit(run)
     assert summary.starved_clients == 0 and summary.slowest_client_per_sim_s > 0
+
+
+def test_a_window_that_never_began_has_no_rates(run):
+    run.set_facts(load_stopped=50_000)  # as `down` does, here before the warm-up's end at 100 ms
+    printed = CliRunner().invoke(app, ["check", str(run.path)])
+    assert printed.exit_code == 0 and "never began" in printed.output
+    s = audit(run)
+    assert (s.window_ms, s.delivered_per_sim_s, s.delivered_per_wall_s) == (None, None, None)
+    assert (s.starved_clients, s.slowest_client_per_sim_s, s.by_hops) == (0, None, {})
+    assert "<svg" in Run(run.path).report().read_text()
 
 
 def test_the_window_of_a_killed_run_ends_with_its_last_record(run):

@@ -67,9 +67,9 @@ class Summary(Struct, kw_only=True):
     pairs_one_sided: int
     uses_before_result: int
     peak_stranded_endpoints: int
-    window_ms: tuple[float, float]
-    delivered_per_sim_s: float
-    delivered_per_wall_s: float
+    window_ms: tuple[float, float] | None  # None, like the rates, if the run ended during its warm-up
+    delivered_per_sim_s: float | None
+    delivered_per_wall_s: float | None
     wait_ms: Waits
     by_hops: dict[str, HopShare]
     by_kind: dict[str, Share]
@@ -142,9 +142,9 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
         reasons={key[7:]: int(n) for key, n in sorted(tally.sums.items()) if key.startswith("reason/")},
         refusal_notes=facts.refusal_notes,
         peak_stranded_endpoints=_peak(tally.stranded),
-        window_ms=(start / 1000, stop / 1000),
-        delivered_per_sim_s=rate,
-        delivered_per_wall_s=rate * facts.speed,
+        window_ms=(start / 1000, stop / 1000) if start < stop else None,
+        delivered_per_sim_s=rate if start < stop else None,
+        delivered_per_wall_s=rate * facts.speed if start < stop else None,
         wait_ms=Waits(*(_percentile(waits["ms"], p) for p in (50, 99, 100))),
         by_hops=by_hops,
         by_kind=by_kind,
