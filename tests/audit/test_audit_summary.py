@@ -8,6 +8,7 @@ import pytest
 from typer.testing import CliRunner
 
 from swapchain.audit.check import audit, audit_tables
+from swapchain.audit.rows import RECORD
 from swapchain.audit.traces import chain_records
 from swapchain.cli.main import app
 from swapchain.cli.summary import finish
@@ -100,6 +101,19 @@ def test_real_crashes_are_not_counted_as_faults_that_fired(run):
     )
     run.set_facts(node_errors=["ZeroDivisionError"])
     assert audit(run).exit_status == 3
+
+
+def test_a_refusal_that_a_crash_kept_from_its_client_does_not_count(demo):
+    run = demo('fault=[{at_ms = 300, do = "kill", nodes = ["beech"], for_ms = 50}]')
+    records, before = run.read("beech"), audit(run)
+    boot = np.flatnonzero(records["kind"] == r.BOOT)[1]
+    again = boot + np.flatnonzero(records["kind"][boot:] == r.SUBMIT)[0]
+    refusal = np.array(
+        [(300_000, records["id"][again], 0, 0, records["b"][again], e.OVERLOADED, 0, r.REFUSE)], RECORD
+    )
+    run.write("beech", np.insert(records, boot, refusal))
+    after = audit(run)
+    assert (after.exit_status, after.refused, after.delivered) == (0, before.refused, before.delivered)
 
 
 def test_late_messages_and_refusals_are_spelled_out(demo, capsys):

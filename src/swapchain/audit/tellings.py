@@ -73,6 +73,8 @@ class Tellings:
 
     def _refuse(self, act: Act, end: int) -> None:
         story, reason = self._story(act[1], end), act[5]
+        if story.submit_life > act[LIFE]:
+            return  # the site died as it refused, so its client asked again
         if story.entry and story.accepted < NEVER:
             self._wrong("outcome", act, f"request {story.id} was refused", "it is in the ledger")
             return
