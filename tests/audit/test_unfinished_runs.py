@@ -65,6 +65,7 @@ def test_a_request_that_is_stuck_for_no_reason_breaks_a_promise(stuck):
     ("facts", "words"),
     [
         ({"late_messages": 5}, "handled messages late"),
+        ({"disk_full": True}, "the disk was full"),
         ({"machines": 2}, "between the machines"),
         ({"interrupted": True}, "when the run was stopped"),
     ],

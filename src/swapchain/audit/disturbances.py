@@ -38,6 +38,8 @@ def drain_trouble(world: World) -> str:
     """Why the drain may have given up on two sites that could still reach each other. Empty if it had no cause."""
     if any(event.do == "slow" for event in world.lasting):
         return "a link was still slowed"
+    if world.facts and world.facts.disk_full:
+        return "the disk was full"
     if any(event.fault < 0 for event in world.faults):
         return "nodes really crashed or stopped"
     return "the channel loses messages" if world.scenario.channel.loss else machine_trouble(world)
