@@ -95,7 +95,7 @@ class Outcome(Struct):
 class Rows(Struct, tag=True):
     """Answered with what the host's part of the audit has left in this bucket."""
 
-    table: Literal["halves", "acts", "told", "disks", "reach", "ends"]
+    table: Literal["halves", "acts", "told", "disks", "reach", "ends", "misses"]
     bucket: int
 
 
