@@ -52,7 +52,7 @@ def extend(file: int, size: int) -> None:
 
 def allocate(file: int, size: int) -> bool:
     """`extend`, if there is room for that."""
-    return _succeeds(lambda: extend(file, size))
+    return succeeds(lambda: extend(file, size))
 
 
 def overwrite_in_place(folder: Path) -> None:
@@ -102,7 +102,7 @@ def has_room(folder: Path) -> bool:
             extend(spare.fileno(), _ENOUGH)
 
     waiting, _flags[_WAITING] = _flags[_WAITING], False
-    return _succeeds(probe) and not waiting
+    return succeeds(probe) and not waiting
 
 
 def with_reserve(write: Callable[[], _T]) -> _T:
@@ -134,7 +134,8 @@ def announced_full() -> bool:
     return bool(_flags[_FULL])
 
 
-def _succeeds(write: Callable[[], None]) -> bool:
+def succeeds(write: Callable[[], None]) -> bool:
+    """False if there was no room for it."""
     try:
         write()
     except OSError as error:

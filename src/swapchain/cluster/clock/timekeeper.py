@@ -12,6 +12,7 @@ from typing import Final
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.mark import HighWaterMark
 from swapchain.protocol.ports import NEVER
+from swapchain.storage.space import succeeds
 
 # All in wall seconds.
 _MARK_AHEAD: Final = 2.0
@@ -92,7 +93,9 @@ class Timekeeper:
         limit = min(quiet_until + lead, stop - 1, edge - 1, paced)
         limit = max(limit, min(self._skip_to, stop - 1, edge - 1), bounds.limit())
         if limit >= self.mark.time:
-            self.mark.write(limit + lead + int(_MARK_AHEAD * min(speed or self.speed(), 1e4) * 1e6))
+            ahead = limit + lead + int(_MARK_AHEAD * min(speed or self.speed(), 1e4) * 1e6)
+            if not succeeds(lambda: self.mark.write(ahead)):  # time stands still until there is room
+                limit = max(self.mark.time - 1, bounds.limit())
         bounds.set_limit(limit)
 
         if bounds.complete() and reached <= limit < paced:  # nothing was due, so there is nothing to wait for
