@@ -58,7 +58,7 @@ class Draft:
         return best
 
     def _first_guess(self, plain: Timing) -> Timing:
-        """Good links take the cheapest tries unless that is noisy: a second round packs better than a second memory."""
+        """Good links take the cheapest tries unless that is noisy: rounds pack better than width."""
         if min([hop.chance for hop in plain.hops]) >= _GOOD_LINK:
             cheapest = self._fill(plain, 1.0, 0.0)
             if cheapest.utility > 0.9 * plain.utility:
@@ -69,7 +69,7 @@ class Draft:
         """Let each link's rounds take up to this share of the time that its halves have to spare."""
         network = self.network
         spare = [int(share * (network.lifetime - self.terms.slack - need)) for need in plain.needs]
-        return self.time(choose_hops(network, self.spans, plain.overhead, spare, storage_loss))
+        return self.time(choose_hops(network, plain.hops, plain.overhead, spare, storage_loss))
 
     def _cleaned(self, plain: Timing) -> Timing:
         """Make rounds dearer until the pair has its fidelity, so that the links that gain least give up theirs."""

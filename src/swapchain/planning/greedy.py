@@ -53,7 +53,7 @@ class GreedyDraft(Draft):
     def _widened(self, first: Timing, rounds: list[int]) -> Timing:
         """Load several memories at once only where the rounds give fewer tries than a link is worth."""
         spare = [(rounds[i] - 1) * hop.period for i, hop in enumerate(first.hops)]
-        worth = choose_hops(self.network, self.spans, first.overhead, spare, self.network.storage_loss)
+        worth = choose_hops(self.network, first.hops, first.overhead, spare, self.network.storage_loss)
         hops: list[Hop] = []
         for i, hop in enumerate(worth):
             width = -(-hop.rounds * hop.width // rounds[i])

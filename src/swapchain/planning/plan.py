@@ -36,7 +36,7 @@ class Plan:
         self.cost = timing.cost  # memory time of one chain; each node's counts as a share of all its memories
         self.cost_per_pair = self.cost / max(self.chance, 1e-12)
         self.utility = timing.utility
-        self.cost_per_utility = self.cost_per_pair / self.utility  # what routes are ranked by
+        self.cost_per_utility = timing.cost_per_utility()
         self.storage_utility: float = timing.decay**UTILITY_EXPONENT  # the share that storage leaves
         self.slack = timing.slack
         self.needed = network.lifetime - timing.slack  # the longest that any half must last

@@ -118,9 +118,10 @@ class Planner:
         return [self.draft(path, terms).best() for path in paths]
 
     def _cheapest(self, timings: list[Timing]) -> list[Plan]:
-        plans = [Plan(self.network, timing) for timing in timings if timing.fits]
-        plans.sort(key=lambda plan: plan.cost_per_utility)
-        return [plan for plan in plans if plan.cost_per_utility <= _DEAREST * plans[0].cost_per_utility]
+        fitting = [timing for timing in timings if timing.fits]
+        fitting.sort(key=lambda timing: timing.cost_per_utility())
+        dearest = _DEAREST * fitting[0].cost_per_utility() if fitting else 0.0
+        return [Plan(self.network, timing) for timing in fitting if timing.cost_per_utility() <= dearest]
 
     def _refusal(self, timings: list[Timing]) -> Offer:
         nearest = timings[0]

@@ -144,8 +144,9 @@ def _typical_cost(network: Network) -> float:
         return 1.0
     spans.sort(key=lambda span: span.out + span.back)
     sample = [spans[len(spans) * i // (_SAMPLE + 1)] for i in range(_SAMPLE)]
-    plain = sum(Hop(network, span, 1, 1).cost for span in sample)
-    hops = choose_hops(network, sample, plain / 2, [network.lifetime] * len(sample), 0.0)
+    singles = [Hop(network, span, 1, 1) for span in sample]
+    plain = sum(hop.cost for hop in singles)
+    hops = choose_hops(network, singles, plain / 2, [network.lifetime] * len(sample), 0.0)
     return plain / 2 + sum(hop.cost for hop in hops)
 
 

@@ -84,6 +84,10 @@ class Timing:
             times[i + 1] += self.kept(i, i + 1) + (hop.width - 1) * hop.right
         return times
 
+    def cost_per_utility(self) -> float:
+        """What routes are ranked by."""
+        return self.cost / max(self.chance, 1e-12) / self.utility
+
     def beats(self, other: "Timing") -> bool:
         """Of two that fit, the cheaper for its utility wins. Of two that do not, the one that comes nearer."""
         if self.fits or other.fits:

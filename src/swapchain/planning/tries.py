@@ -51,14 +51,15 @@ def link_chance(span: Span, tries: int) -> float:
 
 
 def choose_hops(
-    network: Network, spans: list[Span], fixed_cost: float, longest: list[int], storage_loss: float
+    network: Network, singles: list[Hop], fixed_cost: float, longest: list[int], storage_loss: float
 ) -> list[Hop]:
     """The best tries for a chain that costs `fixed_cost` besides them. Link i's rounds may add `longest[i]`.
 
+    `singles` are its links with one try each.
     The best tries depend on the chain's cost, which depends on the tries. Each pass can only improve on the last,
     but may settle on a lean chain where a lavish one is better, or the reverse. So there are several first guesses.
     """
-    best = [Hop(network, span, 1, 1) for span in spans]
+    best, spans = singles, [hop.span for hop in singles]
     leanest = cost = _cost(best, fixed_cost)
     least = 1e300
     for guess in _GUESSES:
