@@ -77,3 +77,14 @@ SNDlib, had links too slow to join any two sites, and at first got no demand at 
 a run says why nothing is delivered.
 
 What graph files taught us later is in [importing-graphs.md](importing-graphs.md).
+
+## Headings with a hash, and times that are rounded
+
+Skipping every heading that starts with `#` was a silent misread after all: people write `# memories` for "number of
+memories", and NumPy writes its whole header as `# name,role`. Always reading such a column would be as wrong for
+someone who switched `# link_success` off, as the docs had told them to. So since 9704135 a count or a required column is
+read, another known column or a near miss is refused with both remedies, and the rest is skipped with a note. The same
+search found two more silent drops: a heading of symbols only, such as `%`, and a first column with no heading that held data.
+
+A delay of 0.0004 ms was simulated as 0.001 without a word. Refusing it would break scenarios that the docs allowed, and
+would leave 0.0015, which is a third off and is 300 m of fibre. Any time that rounding changes by more than 1% now gets a note.
