@@ -70,6 +70,9 @@ sites kept to a crowded first route. And weighing storage moved the 3% of links 
 on two, of which a full relay loads only one. The p99 wait is still about 1% above 2da377c's, which is as much as
 the seeds differ among themselves. Planning all of its rows takes 6.31 billion instructions, against 6.35 at 2da377c.
 
+Poor links do pay. In `benchmarks/swap_orders.py`, the mesh with link success 0.2 went from 879 ± 68 to 830 ± 72 requests a
+second, and its p99 wait from 2,252 to 2,542 ms. On that benchmark's line, the same link success gained about 0.015 of fidelity.
+
 ## A better memory
 
 The property that can hold is about utility for its cost, not about fidelity alone: from a fade of 20 ms to 50 above, the
