@@ -59,9 +59,10 @@ def test_a_long_ledger_comes_back_whole_over_a_lossy_channel(tmp_path, site):
 
 
 def test_a_letter_from_before_a_wipe_does_not_land_on_a_reused_place(tmp_path):
+    """The letter reaches b at 19 ms: after a's next life has asked, and before that life's era takes place 0."""
     faults = [
-        'at_ms = 0, do = "slow", links = [["a", "r1"]], by_ms = 300, for_ms = 4',
-        'at_ms = 5, do = "wipe", nodes = ["a"], for_ms = 1',
+        'at_ms = 0, do = "slow", links = [["a", "r1"]], by_ms = 12, for_ms = 4',
+        'at_ms = 5, do = "wipe", nodes = ["a"], for_ms = 3',
     ]
     run = audited(network(line(1), *SURE, requests=one(1), faults=faults), tmp_path)
     assert ledger(run.folder, A) == ledger(run.folder, B)

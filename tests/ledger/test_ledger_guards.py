@@ -117,6 +117,10 @@ GUARDS = {
         "a_letter_from_an_earlier_life_does_not_land_on_a_reused_place",
         "ledger", "if boot < self._peer_boot:", "if False:",
     ),
+    "the boot fence, in a whole network": guard(
+        "faults/test_ledger_faults.py::test_a_letter_from_before_a_wipe_does_not_land_on_a_reused_place",
+        "ledger", "if boot < self._peer_boot:", "if False:",
+    ),
     "the to_boot fence": scripted(
         "an_answer_to_an_earlier_life_does_not_pass_for_an_answer_to_this_one",
         "ledger", "if letter.to_boot != self._kit.boot:", "if False:",
