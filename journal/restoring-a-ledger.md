@@ -41,7 +41,25 @@ restart, at 1% loss, over 120 runs with 2 s of traffic before the wipe.
 Quick retries at all times were not tried. They need every letter acknowledged at once, which adds messages to runs
 with no fault. With 20 s of traffic the final code gives a median of 179 ms and a worst of 289 ms in 100 runs.
 
-@SLACK@
+## Slack in `amnesia`
+
+The table gives the time from a restart, or from the end of the partition, until the last of that site's ledgers is
+whole on its disk: the worst of the three plain disk losses, and the one inside the partition. The next loss of a disk
+comes at least 700 ms later. These are 30 seeds in `sim`, and 15 for 2da377c.
+
+| Loss on each hop | 2da377c | Fetching | Retries at least once a `patience` (6ac28b4) |
+|---|---|---|---|
+| 0.5%, as shipped | 383, 477 | 97, 336 | 97, 220 |
+| 2% | 2 runs failed the audit; 763 | 268, 476 | 268, 293 |
+| 5% | | 325, 764 | 325, 373 |
+
+After the partition, most of the wait was for the next retry, which had backed off to four beats.
+
+Slack alone did not save `run amnesia --speed 0.5`, six at once on three cores of a busy machine: 8 of 30 runs still
+lost entries. In one such run, the traces of a site and both its relays are empty for 400 ms of simulated time, and
+most others fall silent for as long. No protocol restores a ledger through nodes that stand still while the clock runs on.
+Once `run` kept time by shared bounds (f923900), the same 30 runs lost nothing. The 20 s wipe under `run`, over real
+sockets, then gave its new request after 173 ms.
 
 ## Memory
 
