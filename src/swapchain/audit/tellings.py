@@ -120,7 +120,7 @@ class Tellings:
         story = self._requests.get(request)
         asked_again = story is not None and story.repeats > 0 and chain in self._handed[end]
         last_life, last = self._places[end]
-        if not asked_again:
+        if not asked_again or (life, position) == (last_life, last + 1):
             self._places[end] = life, position
             if life == last_life and position != last + 1:
                 wrong("order", f"the one before was at place {last}")
