@@ -42,7 +42,6 @@ INTERPRETED = [
     "**/__init__.py",
     "planning/timetable.py",
     "protocol/ledger_messages.py",
-    "protocol/mail.py",
 ]
 
 

@@ -3,6 +3,7 @@
 from contextlib import closing
 
 from faults.rig import SURE, A, B, audited, line, network, one
+from msgspec import msgpack
 
 from swapchain.audit.check import audit
 from swapchain.engines.load import Load, clients_by_site
@@ -112,7 +113,7 @@ def test_a_request_that_was_lost_with_both_disks_does_not_inherit_its_old_verdic
     assert [type(entry) for entry in verdicts] == [Delivered]
 
     planner, disk = Planner(Network(scenario)), SimDisk(tmp_path / "kept.db")
-    disk.write(0, [Frame(B, 0, 0, verdicts)])
+    disk.write(0, msgpack.encode([Frame(B, 0, 0, verdicts)]))
     disk.done()
     lockstep, notes = Lockstep(planner), memoryview(bytearray(8)).cast("q")
     notes[0] = request.id  # the client still waits, and sends its request again

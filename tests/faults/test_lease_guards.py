@@ -183,7 +183,7 @@ GUARDS = {
     "the follower acts on a cancel": seen(
         "a_cancel_at_the_follower_stops_a_lease",
         "settle",
-        "self.jobs[entry.request].closing = True",
+        "self.jobs[cancel.request].closing = True",
         "pass",
     ),
     # A sent lease decides
@@ -319,7 +319,7 @@ GUARDS = {
     "a restarted follower counts its reports": seen(
         "a_restarted_follower_counts_its_reported_pairs",
         "settle",
-        "self.bookings[entry.chain] = self._booker.adopt(now, job)",
+        "job.add_booking(report.chain, self._booker.adopt(now, job))",
         "pass",
     ),
 }

@@ -10,6 +10,7 @@ from swapchain.engines.sim import simulate
 from swapchain.formats import records
 from swapchain.formats.entries import UNREACHABLE, Delivered, Era, Frame, Request
 from swapchain.formats.folder import RunFolder
+from swapchain.protocol.packed import pack
 from swapchain.protocol.ports import World
 from swapchain.protocol.stream import Stream
 from swapchain.scenario.model import Ask
@@ -43,7 +44,7 @@ def test_a_rollback_reaches_back_past_a_wipe(tmp_path):
 def test_a_stream_takes_entries_in_any_order_and_any_number_of_times():
     stream, entries = Stream(World(), B, 0, {}), [Era(boot) for boot in range(6)]
     for first, end in ((4, 6), (2, 5), (4, 6), (0, 1), (0, 2), (1, 3)):
-        stream.accept(first, entries[first:end])
+        stream.accept(first, [pack(entry) for entry in entries[first:end]])
     assert stream.between(0, stream.length) == entries
 
 

@@ -4,6 +4,7 @@ from heapq import heappop, heappush
 from itertools import count
 
 from faults.rig import SURE, A, B, line, network
+from librt.strings import BytesWriter
 
 from swapchain.engines.load import Load
 from swapchain.engines.lockstep import LocalStation, Lockstep
@@ -14,6 +15,7 @@ from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.protocol.ledger import Ledger
 from swapchain.protocol.mail import decode_mail, encode_mail
+from swapchain.protocol.packed import pack, write_array_head
 from swapchain.protocol.ports import NEVER
 from swapchain.storage.traces import BufferedTrace
 
@@ -33,7 +35,7 @@ def describe(letter, sender):
     """A letter in words. a[0:2] is the first two entries of a's stream."""
     words = [STAGES[letter.stage], f"has {span(1 - sender, 0, letter.copy)}"]
     if letter.entries:
-        words.append(f"sends {' '.join(map(name, letter.entries))} at {letter.first}")
+        words.append(f"sends {' '.join(name(packed.entry()) for packed in letter.entries)} at {letter.first}")
     if repair := letter.repair:
         if repair.fetches:
             words.append("fetches " + " ".join(span(f.stream, f.first, f.end) for f in repair.fetches))
@@ -69,14 +71,17 @@ class End:
 
     def append(self, *keys):
         for key in keys:
-            self.ledger.append(Request(0, str(key), 0, False, 1, 0, 0), True)
+            self.ledger.append(pack(Request(0, str(key), 0, False, 1, 0, 0)), True)
         return self
 
     def begin_write(self):
         """Returns the lengths that the write will make durable, or None if there is nothing to write."""
         own, copy = self.ledger.own, self.ledger.copy
-        if frames := [stream.frame() for stream in (own, copy) if stream.unwritten()]:
-            self.disk.write(self.ends.now, frames)
+        if count := self.ledger.unwritten_frames():
+            frames = BytesWriter()
+            write_array_head(frames, count)
+            self.ledger.write_frames(frames)
+            self.disk.write(self.ends.now, frames.getvalue())
             return own.length, copy.length
 
     def end_write(self, lengths):

@@ -4,6 +4,7 @@ from faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES, Cancel, Delivered, Ended, Opened, Request, Void
+from swapchain.protocol.packed import pack
 from swapchain.protocol.ports import World
 from swapchain.protocol.replay import Replay
 from swapchain.protocol.stream import Stream
@@ -43,7 +44,7 @@ def replay(verdicts, reports):
     """The order in which two streams are gone through, and what is left unanswered."""
     streams = Stream(World(), B, 0, {}), Stream(World(), B, 1, {})
     for stream, entries in zip(streams, (verdicts, reports), strict=True):
-        stream.accept(0, entries)
+        stream.accept(0, [pack(entry) for entry in entries])
         stream.told = stream.length
     merged = Replay(*streams, A)
     return [entry for _, _, entry in merged.entries()], merged.unanswered()

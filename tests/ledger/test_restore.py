@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from faults.rig import SURE, A, B, Run, audited, line, network
+from msgspec import msgpack
 
 from swapchain.engines.sim import Simulation
 from swapchain.formats import records
@@ -17,7 +18,6 @@ from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.protocol.ledger_messages import Chunk, Fetch
-from swapchain.protocol.mail import encode_mail
 from swapchain.protocol.restore import CHUNK
 from swapchain.scenario.model import Ask
 from swapchain.storage.store import Store
@@ -123,7 +123,7 @@ def test_a_restore_slows_down_to_what_a_small_buffer_takes(ends, a, b):
 def test_the_largest_chunk_fits_a_message():
     huge = 2**62
     request = Request(huge, "k" * 64, huge, True, huge, huge, huge, True, 0.5, "XYZ", 65535)
-    assert len(encode_mail(Chunk(Fetch(1, huge, huge, huge), [request] * CHUNK))) < 40_000
+    assert len(msgpack.encode(Chunk(Fetch(1, huge, huge, huge), [request] * CHUNK))) < 40_000
 
 
 def test_restored_entries_wait_for_no_group_commit(tmp_path):

@@ -10,6 +10,8 @@ from threading import Event, Thread
 from time import sleep
 from typing import Final
 
+from msgspec.msgpack import decode
+
 from swapchain.engines.station import Disk
 from swapchain.formats.entries import Entry, Frame
 from swapchain.protocol.ports import Outlines
@@ -37,11 +39,11 @@ class RealDisk(Disk):
         self._failing = False
         Thread(target=self._work, daemon=True).start()
 
-    def write(self, time: int, frames: list[Frame]) -> None:
+    def write(self, time: int, frames: bytes) -> None:
         self._tried.clear()
         self._done.clear()
         self._mirror_is_late = False
-        self._writes.put((time, frames))
+        self._writes.put((time, decode(frames, type=list[Frame])))
 
     def done(self) -> bool:
         return self._done.is_set()

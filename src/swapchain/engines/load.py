@@ -29,9 +29,7 @@ class Client:
         self.min_fidelity: float = ask.min_fidelity
         self.start = start
         self.stop = stop
-
-    def key(self) -> str:
-        return f"#{self.number}"
+        self.key = f"#{number}"
 
 
 def clients_by_site(scenario: Scenario) -> dict[int, list[Client]]:
@@ -110,7 +108,7 @@ class Load(Alarm):
                 records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
             )
             request = Request(
-                identity, client.key(), identity, client.measure, client.pairs, now + client.patience,
+                identity, client.key, identity, client.measure, client.pairs, now + client.patience,
                 client.hold, False, client.min_fidelity,
             )  # fmt: skip
             endpoint.submit(now, client.peer, request)
@@ -128,7 +126,7 @@ class Load(Alarm):
             self.ask(now, index)
         elif pause == 0:
             client = self._clients[index]
-            self._attached().account(client.peer).forget(client.key())
+            self._attached().account(client.peer).forget(client.key)
 
     def use(self, now: int, pair: Pair) -> None:
         """Measure at once, in a basis that both ends derive from the identity, so that errors can be counted."""

@@ -4,13 +4,15 @@ from contextlib import closing
 from pathlib import Path
 from typing import Final
 
+from librt.strings import BytesWriter, read_i64_le, write_i64_le
+
 from swapchain.engines.station import Disk
-from swapchain.formats.entries import Entry, Frame
+from swapchain.formats.entries import Entry
 from swapchain.protocol.ports import Outlines
 from swapchain.storage.index import Index
-from swapchain.storage.store import Store
+from swapchain.storage.store import Store, Write
 
-_SAVE_EVERY: Final = 2048  # entries
+_SAVE_EVERY: Final = 1 << 17  # bytes
 
 
 class SimDisk(Disk):
@@ -18,14 +20,12 @@ class SimDisk(Disk):
         self.full = False  # while it is, no write becomes durable
         self._path = path
         self._index = Index()
-        self._unsaved = 0  # entries
-        self._under_way: list[tuple[int, list[Frame]]] = []
-        self._durable: list[tuple[int, list[Frame]]] = []  # and not in the file yet
+        self._time = 0
+        self._under_way: bytes | None = None
+        self._durable = BytesWriter()  # the time, length and frames of each write that is not in the file yet
 
-    def write(self, time: int, frames: list[Frame]) -> None:
-        self._under_way = [(time, frames)]
-        for frame in frames:
-            self._unsaved += len(frame.entries)
+    def write(self, time: int, frames: bytes) -> None:
+        self._time, self._under_way = time, frames
 
     def failing(self) -> bool:
         return self.full
@@ -33,9 +33,12 @@ class SimDisk(Disk):
     def done(self) -> bool:
         if self.full:
             return False
-        self._durable += self._under_way
-        self._under_way = []
-        if self._unsaved >= _SAVE_EVERY:
+        frames, self._under_way = self._under_way, None
+        if frames is not None:
+            write_i64_le(self._durable, self._time)
+            write_i64_le(self._durable, len(frames))
+            self._durable.write(frames)
+        if len(self._durable) >= _SAVE_EVERY:
             self.save()
         return True
 
@@ -50,7 +53,7 @@ class SimDisk(Disk):
     def crash(self, write_survives: bool) -> None:
         if write_survives:
             self.done()
-        self._under_way = []
+        self._under_way = None
 
     def roll_back(self, time: int, now: int) -> None:
         with closing(self._open()) as store:
@@ -62,6 +65,12 @@ class SimDisk(Disk):
 
     def _open(self) -> Store:
         store = Store(self._path, durable=False)
-        store.extend(self._durable)
-        self._durable, self._unsaved = [], 0
+        writes: list[Write] = []
+        unsaved, at = self._durable.getvalue(), 0
+        while at < len(unsaved):
+            end = at + 16 + int(read_i64_le(unsaved, at + 8))
+            writes.append((read_i64_le(unsaved, at), unsaved[at + 16 : end]))
+            at = end
+        store.overwrite(store.last()[0], writes)
+        self._durable.truncate(0)
         return store

@@ -3,19 +3,21 @@
 All that they send and are told goes into the trace first, for the auditor.
 """
 
-from typing import Protocol
+from typing import Protocol, cast
 
 from swapchain.engines.load import Load
 from swapchain.formats import records
-from swapchain.formats.entries import DELIVERED, ID_NODES, MEASURED, REASONS, Delivered, Request
+from swapchain.formats.entries import DELIVERED, REASONS, Delivered, Request
 from swapchain.hardware.device import parity
 from swapchain.hardware.trace import Trace
 from swapchain.protocol.endpoint import Endpoint
+from swapchain.protocol.job import Job
+from swapchain.protocol.packed import Packed
 from swapchain.protocol.ports import Applications, Pair
 
 
 class Listener(Protocol):
-    """Outside clients' stand-in. It hears the calls of `Applications` that concern requests with serial 0."""
+    """Outside clients' stand-in. It hears what `Applications` are told of requests with serial 0."""
 
     def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None: ...
     def accepted(self, now: int, peer: int, request: Request) -> None: ...
@@ -56,41 +58,41 @@ class Site(Applications):
         elif self.listener is not None:
             self.listener.refused(now, peer, request, reason, retry, note)
 
-    def accepted(self, now: int, peer: int, request: Request) -> None:
-        self._trace.record(records.ACCEPT, request.id, 0, 0, peer)
-        if self.listener is not None and not request.serial:
-            self.listener.accepted(now, peer, request)
+    def accepted(self, now: int, job: Job) -> None:
+        self._trace.record(records.ACCEPT, job.id, 0, 0, job.peer)
+        if not job.serial and self.listener is not None:
+            self.listener.accepted(now, job.peer, job.request)
 
     def opened(self, now: int, pair: Pair) -> None:
         claim, flags = int(pair.fidelity * records.FIDELITY_UNIT), pair.correction + 4 * pair.grade
-        self._trace.record(records.OPEN, pair.chain, pair.request.id, pair.memory, pair.peer, claim, flags)
-        if pair.request.serial:
+        self._trace.record(records.OPEN, pair.chain, pair.job.id, pair.memory, pair.peer, claim, flags)
+        if pair.job.serial:
             self.load.use(now, pair)
         elif self.listener is not None:
             self.listener.opened(now, pair)
 
-    def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
-        basis, bit = result(pair, self._me > peer) if pair.grade == MEASURED else (0, 0)
+    def delivered(self, now: int, job: Job, pair: Packed, position: int) -> None:
+        peer = job.peer
+        basis, bit = (0, 0) if job.bases is None else result(cast(Delivered, pair.entry()), self._me > peer)
         self._trace.record(
-            records.DELIVER, pair.chain, request.id, position & 0xFFFF, peer, position >> 16, bit + 2 * basis
+            records.DELIVER, pair.chain, job.id, position & 0xFFFF, peer, position >> 16, bit + 2 * basis
         )
-        if self.listener is not None and not request.serial:
-            self.listener.delivered(now, peer, request, pair, position)
+        if not job.serial and self.listener is not None:
+            self.listener.delivered(now, peer, job.request, cast(Delivered, pair.entry()), position)
 
     def voided(self, now: int, peer: int, request: int, chain: int) -> None:
         self._trace.record(records.VOID, chain, request, 0, peer)
         if self.listener is not None:
             self.listener.voided(now, peer, request, chain)
 
-    def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None:
-        identity: int = request.id
-        self._trace.record(records.OUTCOME, identity, 0, 0, peer, reason, outcome)
-        if outcome == DELIVERED and identity % ID_NODES == self._me:
+    def ended(self, now: int, job: Job) -> None:
+        self._trace.record(records.OUTCOME, job.id, 0, 0, job.peer, job.reason, job.outcome)
+        if job.outcome == DELIVERED and job.mine:
             self.delivered_requests += 1
-        if request.serial:
-            self.load.on_answer(now, identity, 0)
-        elif self.listener is not None:
-            self.listener.ended(now, peer, request, outcome, reason)
+        if job.serial and job.mine:
+            self.load.on_answer(now, job.id, 0)
+        elif not job.serial and self.listener is not None:
+            self.listener.ended(now, job.peer, job.request, job.outcome, job.reason)
 
     def caught_up(self, now: int, peer: int) -> None:
         if self.listener is not None:

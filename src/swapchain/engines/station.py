@@ -10,7 +10,7 @@ from swapchain.engines.agenda import OWN, Agenda
 from swapchain.engines.site import Site
 from swapchain.engines.traps import Trap, make_trap
 from swapchain.formats import records
-from swapchain.formats.entries import Entry, Frame
+from swapchain.formats.entries import Entry
 from swapchain.hardware.chance import mix, mix_wide, offset, threshold
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
@@ -43,7 +43,7 @@ class Wire(Port):
 class Disk:
     """An endpoint's disk, as an engine provides it."""
 
-    def write(self, time: int, frames: list[Frame]) -> None:
+    def write(self, time: int, frames: bytes) -> None:
         raise NotImplementedError
 
     def done(self) -> bool:
@@ -188,7 +188,7 @@ class Station(World):
             alarm.due = NEVER
             self._agenda.cancel(alarm.slot)
 
-    def write(self, frames: list[Frame]) -> None:
+    def write(self, frames: bytes) -> None:
         assert self._write is not None
         if self.trap is not None:
             self.trap.before_effect()
@@ -218,7 +218,7 @@ class _Write(Alarm):
         self._duration = duration
         self._poll = poll
 
-    def begin(self, frames: list[Frame]) -> None:
+    def begin(self, frames: bytes) -> None:
         self.disk.write(self._station.now, frames)
         self._station.wake(self, self._station.clock() + self._duration)
 

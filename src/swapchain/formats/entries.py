@@ -48,14 +48,23 @@ LEASED: Final = 0
 CONFIRMED: Final = 1
 MEASURED: Final = 2
 
+# The tag of each kind of entry, which is the first field of its MessagePack array.
+ERA_TAG: Final = 0
+REQUEST_TAG: Final = 1
+OPENED_TAG: Final = 2
+CANCEL_TAG: Final = 3
+DELIVERED_TAG: Final = 4
+VOID_TAG: Final = 5
+ENDED_TAG: Final = 6
 
-class Era(Struct, array_like=True, gc=False, tag=0):
+
+class Era(Struct, array_like=True, gc=False, tag=ERA_TAG):
     """The stream's author restarted. Lets two copies of a stream find where they part."""
 
     boot: int
 
 
-class Request(Struct, array_like=True, gc=False, tag=1):
+class Request(Struct, array_like=True, gc=False, tag=REQUEST_TAG):
     """A request, in the stream of the site where it was submitted."""
 
     id: int
@@ -71,7 +80,7 @@ class Request(Struct, array_like=True, gc=False, tag=1):
     planner: int = -1  # the end that books its chains; the protocol fills this in
 
 
-class Opened(Struct, array_like=True, gc=False, tag=2):
+class Opened(Struct, array_like=True, gc=False, tag=OPENED_TAG):
     """The follower opened a pair or, for `measure`, has measured its half and has the commit."""
 
     chain: int
@@ -80,14 +89,14 @@ class Opened(Struct, array_like=True, gc=False, tag=2):
     bit: int
 
 
-class Cancel(Struct, array_like=True, gc=False, tag=3):
+class Cancel(Struct, array_like=True, gc=False, tag=CANCEL_TAG):
     """An end wants a request to fail. The sequencer ends it once its pairs have their verdicts."""
 
     request: int
     reason: int
 
 
-class Delivered(Struct, array_like=True, gc=False, tag=4):
+class Delivered(Struct, array_like=True, gc=False, tag=DELIVERED_TAG):
     """A pair opened at both ends. Its position is the number of `Delivered` entries before it.
 
     A request's last pair also ends it as delivered. Bits are as measured: the follower's application
@@ -103,14 +112,14 @@ class Delivered(Struct, array_like=True, gc=False, tag=4):
     bits: tuple[int, int]
 
 
-class Void(Struct, array_like=True, gc=False, tag=5):
+class Void(Struct, array_like=True, gc=False, tag=VOID_TAG):
     """A pair that opened at some end, or may have, does not count."""
 
     chain: int
     request: int
 
 
-class Ended(Struct, array_like=True, gc=False, tag=6):
+class Ended(Struct, array_like=True, gc=False, tag=ENDED_TAG):
     """A request expired or failed."""
 
     request: int

@@ -53,7 +53,7 @@ class Feed:
         self._publish(topic, status, None)
 
     def opened(self, now: int, pair: Pair) -> None:
-        topic, status = self.history.unfinished[str(pair.request.id)]
+        topic, status = self.history.unfinished[str(pair.job.id)]
         event = Opened(
             status.request, status.peer, str(pair.chain), GRADES[pair.grade], now / 1000,
             pair.closes / 1000, GATES[pair.correction], pair.fidelity,

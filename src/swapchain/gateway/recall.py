@@ -11,6 +11,8 @@ from swapchain.engines.site import Site
 from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Void
 from swapchain.gateway.feed import Feed
 from swapchain.protocol.account import Account
+from swapchain.protocol.job import Job
+from swapchain.protocol.packed import pack
 from swapchain.protocol.replay import Replay
 from swapchain.protocol.stream import Stream
 from swapchain.storage.space import extend
@@ -37,36 +39,37 @@ def recall(now: int, account: Account, site: Site, feed: Feed, bookmark: int) ->
     """Call this when the account has just `caught_up`. It reads the ledger from the disk, a part at a time."""
     peer, ledger, me = account.peer, account.ledger, account.kit.me
     told = _pairs_told(ledger.own if me < peer else ledger.copy, bookmark)
-    requests: dict[int, Request] = {}  # the open ones, and the pairs that each is owed
+    jobs: dict[int, Job] = {}  # the open ones, and the pairs that each is owed
     owed: dict[int, int] = {}
-    delivered_in_this_life, position, telling = site.delivered_requests, 0, False
+    position, telling = 0, False
     for _, _, entry in Replay(ledger.own, ledger.copy, me).entries():
         if isinstance(entry, Request):
-            requests[entry.id], owed[entry.id] = entry, entry.pairs
+            jobs[entry.id], owed[entry.id] = Job(peer, entry, pack(entry).data, False, 0), entry.pairs
             if not entry.serial:
-                site.accepted(now, peer, entry)
-        elif isinstance(entry, (Delivered, Void, Ended)) and (request := requests.get(entry.request)):
-            outside = not request.serial
+                site.accepted(now, jobs[entry.id])
+        elif isinstance(entry, (Delivered, Void, Ended)) and (job := jobs.get(entry.request)):
+            outside = not job.serial
             if isinstance(entry, Delivered):
                 # A site hears of pairs without a gap, so from the first outside pair that it has not been told
                 # of, it is told of the built-in clients' too.
                 telling = telling or (outside and position >= told)
                 if telling:
-                    site.delivered(now, peer, request, entry, position)
+                    pair = pack(entry)
+                    pair.chain = entry.chain
+                    site.delivered(now, job, pair, position)
                 elif outside:
                     feed.delivered(entry, position, me > peer)
-                owed[request.id] -= 1
+                owed[job.id] -= 1
             elif isinstance(entry, Void) and outside:
-                site.voided(now, peer, request.id, entry.chain)
-            if isinstance(entry, Ended) or not owed[request.id]:
-                del requests[request.id], owed[request.id]
+                site.voided(now, peer, job.id, entry.chain)
+            if isinstance(entry, Ended) or not owed[job.id]:
+                del jobs[job.id], owed[job.id]
                 if outside:
-                    outcome, reason = (
+                    job.outcome, job.reason = (
                         (entry.outcome, entry.reason) if isinstance(entry, Ended) else (DELIVERED, 0)
                     )
-                    site.ended(now, peer, request, outcome, reason)
+                    site.ended(now, job)
         position += isinstance(entry, Delivered)
-    site.delivered_requests = delivered_in_this_life
 
 
 def _pairs_told(verdicts: Stream, bookmark: int) -> int:

@@ -112,7 +112,7 @@ class Gateway:
         self._desk.on_accepted(peer, request, topic.app, status.incoming)
 
     def opened(self, now: int, pair: Pair) -> None:
-        app = wire.app_of(pair.request.key)
+        app = wire.app_of(pair.job.request.key)
         self._pairs.offer(pair, app)
         self._feed.opened(now, pair)
         if any(connection.app == app and not connection.closed for connection in self._connections):

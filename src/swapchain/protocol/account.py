@@ -4,16 +4,36 @@ An entry changes this end's picture as soon as it is appended or arrives. The ap
 from the `Teller`, once it is on both disks.
 """
 
-from typing import Final
+from typing import Final, cast
 
-from swapchain.formats.entries import DELIVERED, OPEN, Cancel, Delivered, Ended, Entry, Opened, Request, Void
+from librt.vecs import append, pop, vec
+from mypy_extensions import i64
+
+from swapchain.formats.entries import (
+    CANCEL_TAG,
+    DELIVERED,
+    DELIVERED_TAG,
+    ENDED_TAG,
+    ERA_TAG,
+    OPEN,
+    OPENED_TAG,
+    REQUEST_TAG,
+    Cancel,
+    Delivered,
+    Ended,
+    Entry,
+    Opened,
+    Request,
+    Void,
+)
 from swapchain.protocol.admission import Admission
-from swapchain.protocol.booker import Booker, Booking
+from swapchain.protocol.booker import Booker
 from swapchain.protocol.half import Half
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import READY, Ledger
-from swapchain.protocol.ledger_messages import Letter
+from swapchain.protocol.mail import Letter
+from swapchain.protocol.packed import Packed, pack
 from swapchain.protocol.ports import Alarm, Applications
 from swapchain.protocol.replay import Replay
 from swapchain.protocol.teller import Teller
@@ -21,11 +41,24 @@ from swapchain.protocol.teller import Teller
 _KEYS_KEPT: Final = 100_000  # of ended requests, in each ledger
 
 
+class Touched:
+    """The accounts that an event has touched, as a linked list."""
+
+    def __init__(self) -> None:
+        self.last: Account | None = None
+
+    def pop(self) -> "Account | None":
+        account = self.last
+        if account is not None:
+            self.last, account.next_touched, account.touched = account.next_touched, None, False
+        return account
+
+
 class Account(Alarm):
     """`Sequencer` and `Follower` add each end's own share in settling."""
 
     def __init__(
-        self, kit: Kit, ledger: Ledger, booker: Booker, applications: Applications, due: list["Account"]
+        self, kit: Kit, ledger: Ledger, booker: Booker, applications: Applications, due: "Touched"
     ) -> None:
         super().__init__()
         self.kit = kit
@@ -33,23 +66,28 @@ class Account(Alarm):
         self.peer = ledger.peer
         self.ready = ledger.stage == READY
         self.jobs: dict[int, Job] = {}  # until their outcome has been told
-        self.bookings: dict[int, Booking] = {}  # by chain: this end's, until they are settled
         self.held: dict[tuple[str, int], Request] = {}  # by key and serial, until the ledger is reconciled
         self.orphans: set[int] = set()  # requests that old verdicts name, but that were lost with both disks
         self.admission = Admission(kit.network)
         self.teller = Teller(self.peer, self.jobs, applications)
         self.touched = False
+        self.next_touched: Account | None = None
+        self.unwritten = False  # it waits for the writer's next group
+        self.writing = (
+            0,
+            0,
+        )  # the lengths of its stream and its copy, as the write under way will leave them
         self._booker = booker
         self._due = due
         self._by_key: dict[str, Job] = {}
-        self._unstored: list[Job] = []
+        self._unstored = vec[Job]()
         self._read = 0  # entries of the copy that have been taken in
 
     def touch(self) -> None:
         """Ask the endpoint to look here for writes and letters when this event is done."""
         if not self.touched:
             self.touched = True
-            self._due.append(self)
+            self.next_touched, self._due.last = self._due.last, self
 
     def ring(self, now: int) -> None:
         self.touch()
@@ -68,11 +106,14 @@ class Account(Alarm):
         """A client that has its outcome promises not to send this key again."""
         self._by_key.pop(key, None)
 
-    def append(self, now: int, entry: Entry, urgent: bool = False) -> None:
-        index = self.ledger.own.length
-        self.ledger.append(entry, urgent)
+    def append(self, now: int, entry: Entry, urgent: bool = False, job: Job | None = None) -> Packed:
+        """A verdict may come with its `job`, which then need not be looked up."""
+        index, packed = self.ledger.own.length, pack(entry)
+        packed.job = job
+        self.ledger.append(packed, urgent)
         self.touch()
-        self._take_in(now, entry, True, index)
+        self._take_in(now, packed, entry, True, index)
+        return packed
 
     def on_letter(self, now: int, letter: Letter) -> None:
         self.ledger.on_letter(now, letter)
@@ -84,11 +125,12 @@ class Account(Alarm):
         copy = self.ledger.copy
         while self._read < copy.length:
             self._read += 1
-            self._take_in(now, copy.at(self._read - 1), False, self._read - 1)
+            packed = copy.at(self._read - 1)
+            self._take_in(now, packed, packed.entry(), False, self._read - 1)
         self._tell(now)
 
-    def on_stored(self, now: int, own: int, copy: int) -> None:
-        self.ledger.on_stored(now, own, copy)
+    def on_stored(self, now: int) -> None:
+        self.ledger.on_stored(now, self.writing[0], self.writing[1])
         self.touch()
         if self.ready:
             self._start_stored(now)
@@ -100,9 +142,6 @@ class Account(Alarm):
 
     def on_miss(self, now: int, half: Half) -> None:
         """A chain is over and has not opened here, so it can never be delivered."""
-        booking = self.bookings.pop(half.chain, None)
-        if booking is not None:
-            self._booker.enqueue(booking)
 
     def fail(self, now: int, job: Job, reason: int) -> None:
         raise NotImplementedError
@@ -110,68 +149,84 @@ class Account(Alarm):
     def on_request(self, now: int, job: Job) -> None:
         """A request has entered the ledger."""
 
-    def on_report(self, now: int, entry: Opened | Cancel) -> None:
-        """An entry that the follower wrote for the sequencer."""
+    def on_report(self, now: int, report: Opened) -> None:
+        """The follower has opened a pair."""
 
-    def on_replayed(self, now: int, unanswered: list[Opened | Cancel]) -> None:
-        """The ledger is reconciled, and holds these reports with no verdict."""
+    def on_cancel(self, now: int, cancel: Cancel) -> None:
+        raise NotImplementedError
 
-    def _take_in(self, now: int, entry: Entry, mine: bool, index: int) -> None:
-        if isinstance(entry, Request):
-            self._open_job(now, entry, mine, index)
-            self._unstored.append(self.jobs[entry.id])
-        elif isinstance(entry, (Opened, Cancel)):
-            self.on_report(now, entry)
-        elif isinstance(entry, (Delivered, Void, Ended)):
-            self._verdict(now, entry)
+    def on_unanswered(self, now: int, report: Opened) -> None:
+        """The ledger is reconciled, and holds this report with no verdict."""
+        raise NotImplementedError
 
-    def _open_job(self, now: int, request: Request, mine: bool, index: int) -> None:
-        job = Job(self.peer, request, mine, index)
+    def _take_in(self, now: int, packed: Packed, entry: Entry, mine: bool, index: int) -> None:
+        if packed.tag == REQUEST_TAG:
+            self._unstored = append(
+                self._unstored, self._open_job(now, packed, cast(Request, entry), mine, index)
+            )
+        elif packed.tag == OPENED_TAG:
+            self.on_report(now, cast(Opened, entry))
+        elif packed.tag == CANCEL_TAG:
+            self.on_cancel(now, cast(Cancel, entry))
+        elif packed.tag != ERA_TAG:
+            self._verdict(now, packed, entry)
+
+    def _open_job(self, now: int, packed: Packed, request: Request, mine: bool, index: int) -> Job:
+        job = packed.job = Job(self.peer, request, packed.data, mine, index)
         self.jobs[job.id] = job
         self.admission.on_request(now)
         self.on_request(now, job)
         if mine:
-            self._remember_key(job)
+            self._remember_key(request.key, job)
+        return job
 
-    def _remember_key(self, job: Job) -> None:
+    def _remember_key(self, key: str, job: Job) -> None:
         """The table is in order of submission. Now and then, it forgets the oldest of the ended requests."""
-        self._by_key.pop(job.request.key, None)
-        self._by_key[job.request.key] = job
+        self._by_key.pop(key, None)
+        self._by_key[key] = job
         if len(self._by_key) > 2 * _KEYS_KEPT + len(self.jobs):
             known = list(self._by_key.items())
             unfinished = [item for item in known[:-_KEYS_KEPT] if not item[1].told_outcome]
             self._by_key = dict(unfinished + known[-_KEYS_KEPT:])
 
-    def _verdict(self, now: int, entry: Delivered | Void | Ended) -> None:
-        job = self.jobs.get(entry.request)
-        booking = None if isinstance(entry, Ended) else self.bookings.pop(entry.chain, None)
+    def _verdict(self, now: int, packed: Packed, entry: Entry) -> None:
+        if packed.job is None:
+            packed.job = self.jobs.get(cast(Delivered | Void | Ended, entry).request)
+        if packed.tag != ENDED_TAG:
+            packed.chain = cast(Delivered | Void, entry).chain
+        job = packed.job
         if job is None or job.outcome != OPEN:
             return
-        if isinstance(entry, Ended):
-            job.outcome, job.reason = entry.outcome, entry.reason
-            self.admission.on_ended()
-            for chain in [chain for chain, other in self.bookings.items() if other.job is job]:
-                del self.bookings[chain]
-        elif isinstance(entry, Delivered):
+        booking = job.take_booking(packed.chain)
+        if packed.tag == DELIVERED_TAG:
             job.delivered += 1
             self.admission.on_pair(now)
             if job.delivered == job.pairs:
-                job.outcome = DELIVERED
-                self.admission.on_ended()
+                self._end(job, DELIVERED, 0)
             if booking is not None:
                 self._booker.on_delivered(now, booking)
+        elif packed.tag == ENDED_TAG:
+            ended = cast(Ended, entry)
+            self._end(job, ended.outcome, ended.reason)
         elif booking is not None:
             self._booker.enqueue(booking)
 
+    def _end(self, job: Job, outcome: int, reason: int) -> None:
+        job.outcome, job.reason = outcome, reason
+        job.drop_bookings()
+        self.admission.on_ended()
+
     def _start_stored(self, now: int) -> None:
-        waiting: list[Job] = []
+        waiting: i64 = 0
         for job in self._unstored:
             job.durable = job.index < (self.ledger.own if job.mine else self.ledger.copy).durable
             if not job.durable:
-                waiting.append(job)
-            elif job.request.planner == self.kit.me:
+                self._unstored[waiting] = job
+                waiting += 1
+            elif job.planner == self.kit.me:
                 self._booker.top_up(now, job)
-        self._unstored = waiting
+        while len(self._unstored) > waiting:
+            self._unstored, _ = pop(self._unstored)
 
     def _tell(self, now: int) -> None:
         ledger = self.ledger
@@ -187,17 +242,22 @@ class Account(Alarm):
         replay = Replay(ledger.own, ledger.copy, self.kit.me)
         for stream, index, entry in replay.entries():
             if isinstance(entry, Request):
-                self._open_job(now, entry, stream is ledger.own, index)
+                self._open_job(now, pack(entry), entry, stream is ledger.own, index)
             elif isinstance(entry, (Delivered, Ended)):
                 if entry.request not in self.jobs:
                     self.orphans.add(entry.request)
-                self._verdict(now, entry)
-                self.teller.verdict(now, entry, False)
-        self._unstored = list(self.jobs.values())
+                packed = pack(entry)
+                self._verdict(now, packed, entry)
+                self.teller.verdict(now, packed, False)
+        self._unstored = vec[Job](self.jobs.values())
         for job in self.jobs.values():
             job.told_accepted = True
         self.ready = True
         self.admission.reset(now)
-        self.on_replayed(now, replay.unanswered())
+        for report in replay.unanswered():
+            if isinstance(report, Cancel):
+                self.on_cancel(now, report)
+            else:
+                self.on_unanswered(now, report)
         self._start_stored(now)
         self.teller.caught_up(now)

@@ -8,6 +8,8 @@ first served, with a head start for routes that take long, so that all of a busy
 from heapq import heappop, heappush
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from swapchain.formats.entries import Request
 from swapchain.hardware.chance import mix_wide
 from swapchain.planning.planner import Need, Planner
@@ -27,6 +29,7 @@ _OLDEST: Final = 60  # beats; a request's age counts up to this
 _STUBBORN: Final = 6  # declines of one booking
 
 
+@mypyc_attr(acyclic=True)
 class Booking:
     """One wanted chain: first in the queue, then on its way."""
 
@@ -41,6 +44,8 @@ class Booking:
         self.lane: Lane | None = None
         self.soonest = 0  # the start that it would have had in an empty network
         self.start = 0
+        self.chain = 0
+        self.next: Booking | None = None  # among its job's
         self._declines = 0
 
     def scatter(self, chain: int, length: int) -> int:
@@ -55,7 +60,6 @@ class Booking:
 class Booker(Alarm):
     def __init__(self, kit: Kit, planner: Planner, detours: Detours, identities: Identities) -> None:
         super().__init__()
-        self.peer_backlogs: dict[int, int] = {}  # as their letters give them
         self.window = Window(kit.network.memories[kit.me]) if kit.network.greedy else None
         self.detours = detours
         self._kit = kit
@@ -85,7 +89,7 @@ class Booker(Alarm):
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
         while job.wants_pairs() and job.chains < min(job.pairs - job.delivered, _MOST_CHAINS):
-            flow = self.flow(job.peer, job.request)
+            flow = self._flow_of(job)
             if not flow.offer.plans:
                 return
             job.chains += 1
@@ -93,7 +97,7 @@ class Booker(Alarm):
 
     def adopt(self, now: int, job: Job) -> Booking:
         """A booking for a chain that an earlier life of this end booked, and that still awaits its verdict."""
-        booking = Booking(job, self.flow(job.peer, job.request), now)
+        booking = Booking(job, self._flow_of(job), now)
         booking.first_booked = now
         job.chains += 1
         return booking
@@ -143,6 +147,11 @@ class Booker(Alarm):
         if self._stranded:
             self._kit.world.wake_by(self, self._stranded_until)
         return None
+
+    def _flow_of(self, job: Job) -> Flow:
+        if job.flow is None:
+            job.flow = self.flow(job.peer, job.request)
+        return job.flow
 
     def _last_call(self, booking: Booking) -> int:
         """A pair that opens later than this would be at risk of opening at one end only, as its lease ends."""

@@ -14,7 +14,7 @@ from swapchain.formats.entries import (
 )
 from swapchain.planning.planner import Planner
 from swapchain.planning.routes import touches
-from swapchain.protocol.account import Account
+from swapchain.protocol.account import Account, Touched
 from swapchain.protocol.booker import Booker
 from swapchain.protocol.detours import Detours
 from swapchain.protocol.flow import Flow
@@ -23,8 +23,7 @@ from swapchain.protocol.identity import Identities, stamp_of
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import Ledger
-from swapchain.protocol.ledger_messages import Letter
-from swapchain.protocol.mail import Blocked, decode_mail, encode_mail
+from swapchain.protocol.mail import Blocked, Letter, decode_mail, encode_mail
 from swapchain.protocol.messages import Book, post_along
 from swapchain.protocol.node import Node
 from swapchain.protocol.part import Part
@@ -51,7 +50,7 @@ class Endpoint(Node):
         self._planner = planner
         self._writer = Writer(kit)
         self._steward = Steward(self)
-        self._touched: list[Account] = []
+        self._touched = Touched()
         self._downloads: set[Download] = set()
         if kit.boot:  # an empty disk names no peers, so every site is asked
             on_disk = kit.world.outlines()
@@ -71,11 +70,13 @@ class Endpoint(Node):
         known = account.find(request.key)
         if not account.ready:
             self._hold(now, account, request)
-        elif known is not None and known.request.serial == request.serial:
+        elif known is not None and known.serial == request.serial:
             account.teller.repeat(now, known)
         elif not self._refuse(now, account, flow, request):
             request.planner = self._choose_planner(now, account, flow)
-            account.append(now, request)
+            job = account.append(now, request).job
+            assert job is not None
+            job.flow = flow
 
     def cancel(self, now: int, job: Job) -> None:
         """The request fails as `cancelled`, unless it ends otherwise first. Its leases are kept."""
@@ -113,9 +114,7 @@ class Endpoint(Node):
     def flush(self, now: int) -> None:
         while (booking := self.booker.next(now)) is not None:
             self._steward.book(now, booking)
-        while self._touched:
-            account = self._touched.pop()
-            account.touched = False
+        while (account := self._touched.pop()) is not None:
             while (letter := account.ledger.next_letter(now, self.booker.backlog(now))) is not None:
                 doubt = letter.again or account.ledger.unheard
                 self.forward(now, post_along(self.detours.path(account.peer), encode_mail(letter), doubt))
@@ -135,9 +134,9 @@ class Endpoint(Node):
         content = decode_mail(mail)
         if isinstance(content, Letter):
             account = self.account(sender)
-            self.booker.peer_backlogs[sender] = content.backlog
+            was_ready = account.ready
             account.on_letter(now, content)
-            if account.ready and account.held:
+            if account.ready and not was_ready:
                 held, account.held = account.held, {}
                 for request in held.values():
                     self.submit(now, sender, request)
@@ -210,7 +209,5 @@ class Endpoint(Node):
     def _choose_planner(self, now: int, account: Account, flow: Flow) -> int:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is."""
         me, peer = self.kit.me, account.peer
-        busier = (
-            self.booker.peer_backlogs.get(peer, 0) > self.booker.backlog(now) + self.kit.network.beat // 2
-        )
+        busier = account.ledger.peer_backlog > self.booker.backlog(now) + self.kit.network.beat // 2
         return peer if busier and self._planner.offer(peer, me, flow.need).plans else me

@@ -69,6 +69,7 @@ class Half(Part):
         self.peer = row.nodes[0] if row.place else row.nodes[-1]
         self.closes = expiry - row.closes_early  # no use from then on
         self.job: Job | None = None  # known once the half is leased
+        self.planned: Job | None = None  # the same from the start, at the end that booked the chain
         self.opened = False
         self.aborted = False
         self.correction = -1
@@ -155,7 +156,8 @@ class Half(Part):
         kit, side = self.kit, self.ahead
         memory = side.memory
         if self.row.grade == MEASURED:
-            bases: str = job.request.bases
+            bases = job.bases
+            assert bases is not None
             self.basis = BASES[bases[kit.bank.device.pick(memory, len(bases))]]
             self.bit = kit.bank.measure(side.take(), self.chain, self.basis, kit.me > self.peer)
             self._own_stored = now - side.loaded

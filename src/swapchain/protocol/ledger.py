@@ -20,9 +20,13 @@ delayed entry could land on a place that a wiped author has filled anew.
 
 from typing import Final
 
-from swapchain.formats.entries import Entry, Era
+from librt.strings import BytesWriter
+
+from swapchain.formats.entries import Era
 from swapchain.protocol.kit import Kit
-from swapchain.protocol.ledger_messages import Chunk, Fetch, Letter, Outline, Repair
+from swapchain.protocol.ledger_messages import Chunk, Fetch, Outline, Repair
+from swapchain.protocol.mail import Letter
+from swapchain.protocol.packed import Packed, pack
 from swapchain.protocol.ports import NEVER, Outlines
 from swapchain.protocol.restore import Download
 from swapchain.protocol.stream import Stream, outlives
@@ -53,7 +57,9 @@ class Ledger:
         self.acknowledged = 0 if fresh else _UNKNOWN
         self.waiting_since = NEVER  # for an answer to what was sent
         self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
+        self.peer_backlog = 0  # as its latest letter gave it
         self._kit = kit
+        self._boot = kit.boot
         self._peer_boot = 0
         self._peer_stage = READY if fresh else ASKING
         self._all_downloads = downloads  # the endpoint's
@@ -78,7 +84,7 @@ class Ledger:
         self._reply_at = NEVER if fresh else 0
         self._retry_at = NEVER
 
-    def append(self, entry: Entry, urgent: bool) -> None:
+    def append(self, entry: Packed, urgent: bool) -> None:
         self.own.append(entry)
         if urgent:
             self._urgent_until = self.own.length
@@ -102,6 +108,15 @@ class Ledger:
         self.own.trim(self.own.told)
         self.copy.trim(self.copy.told)
 
+    def unwritten_frames(self) -> int:
+        return int(self.own.unwritten()) + int(self.copy.unwritten())
+
+    def write_frames(self, out: BytesWriter) -> None:
+        if self.own.unwritten():
+            self.own.write_frame(out)
+        if self.copy.unwritten():
+            self.copy.write_frame(out)
+
     def on_stored(self, now: int, own: int, copy: int) -> None:
         self.own.durable, self.copy.durable = own, copy
         if self.stage == RESTORING:
@@ -113,13 +128,13 @@ class Ledger:
             )
 
     def on_letter(self, now: int, letter: Letter) -> None:
-        boot: int = letter.boot
+        boot, self.peer_backlog = letter.boot, letter.backlog
         if boot < self._peer_boot:
             return
         if boot > self._peer_boot:
             self._fence(boot)
         news, self._latest = letter.number > self._latest, max(self._latest, letter.number)
-        if letter.to_boot != self._kit.boot:
+        if letter.to_boot != self._boot:
             self._reply_at = now if news else self._reply_at
             return
         if self.reconciling():
@@ -175,8 +190,8 @@ class Ledger:
         again, self._complaint = self._retrying() or self._complaint, False
         self._letters += 1
         return Letter(
-            self._kit.boot, self._peer_boot, self._letters, self.stage, self.copy.durable, first,
-            self.own.between(first, end), repair, urgent, again, backlog,
+            self._boot, self._peer_boot, self._letters, self.stage, self.copy.durable, first,
+            self.own.packed(first, end), repair, urgent, again, backlog,
         )  # fmt: skip
 
     def _expecting(self) -> bool:
@@ -203,6 +218,8 @@ class Ledger:
         expecting = self._expecting()
         self._retry_at = now + self._timeout(now) if expecting else NEVER
         self.waiting_since = now if expecting else NEVER
+        if self.stage != RESTORING:
+            return
         for download in self._downloads:
             if (fetch := download.oldest()) is not None:
                 self._retry_at = min(self._retry_at, max(now, fetch.asked + self._fetch_timeout()))
@@ -255,14 +272,14 @@ class Ledger:
             self._answered(now)
         if all(download.complete() for download in self._downloads):
             self._close_downloads()
-            self.append(Era(self._kit.boot), True)
+            self.append(pack(Era(self._boot)), True)
             self.stage, self._retry_at = MARKING, now + self._timeout(now)
 
     def _plan_reply(self, now: int, letter: Letter, news: bool) -> None:
         self.unheard = letter.again
         if self._retry_at != NEVER and not self._expecting():
             self._answered(now)
-        end: int = letter.first + len(letter.entries)
+        end = letter.first + len(letter.entries)
         if letter.entries and end > self.copy.durable:
             if letter.urgent or letter.again:
                 self._hurry_until = max(self._hurry_until, end)

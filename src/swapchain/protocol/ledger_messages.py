@@ -1,4 +1,4 @@
-"""What the two ends of a ledger say to each other."""
+"""What the two ends of a ledger add to their letters while they reconcile."""
 
 from msgspec import Struct
 
@@ -34,19 +34,3 @@ class Repair(Struct, array_like=True, gc=False):
     outlines: tuple[Outline, Outline] | None  # of the same two streams, for a receiver that is `ASKING`
     fetches: list[Fetch]
     chunk: Chunk | None
-
-
-class Letter(Struct, array_like=True, gc=False, tag=0):
-    """Keeps the two copies of a ledger equal."""
-
-    boot: int  # the sender's start time
-    to_boot: int  # the receiver's, as far as the sender knows
-    number: int  # counts the sender's letters, so that a duplicate is not answered again
-    stage: int  # how far the sender has reconciled
-    copy: int  # how much of the receiver's stream is on the sender's disk
-    first: int
-    entries: list[Entry]  # of the sender's stream, and on its disk
-    repair: Repair | None
-    urgent: bool  # someone is waiting for the answer
-    again: bool  # the sender has waited in vain
-    backlog: int  # how long requests wait for a chain at the sender

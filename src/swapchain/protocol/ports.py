@@ -5,8 +5,12 @@ All times are readings of the node's own clock, in microseconds.
 
 from typing import Final
 
-from swapchain.formats.entries import Delivered, Entry, Frame, Request
+from mypy_extensions import mypyc_attr
+
+from swapchain.formats.entries import Entry, Request
+from swapchain.protocol.job import Job
 from swapchain.protocol.messages import Message
+from swapchain.protocol.packed import Packed
 
 NEVER: Final = 1 << 61
 
@@ -47,8 +51,11 @@ class World:
         """Ring the alarm at that time or, after a pause, later. This replaces its earlier deadline."""
         raise NotImplementedError
 
-    def write(self, frames: list[Frame]) -> None:
-        """Start a durable write. The engine calls `Endpoint.stored` when it is done, and until then gets no other."""
+    def write(self, frames: bytes) -> None:
+        """Start a durable write of an encoded list of `Frame`.
+
+        The engine calls `Endpoint.stored` when it is done, and until then gets no other.
+        """
         raise NotImplementedError
 
     def outlines(self) -> Outlines:
@@ -65,16 +72,17 @@ class World:
             self.wake(alarm, at)
 
 
+@mypyc_attr(acyclic=True)
 class Pair:
     """An open `keep` pair, as an application sees it. It can be used from `opens` until before `closes`."""
 
     def __init__(
-        self, chain: int, peer: int, request: Request, grade: int, opens: int, closes: int, correction: int,
+        self, chain: int, peer: int, job: Job, grade: int, opens: int, closes: int, correction: int,
         fidelity: float, memory: int,
     ) -> None:  # fmt: skip
         self.chain = chain
         self.peer = peer
-        self.request = request
+        self.job = job
         self.grade = grade
         self.opens = opens
         self.closes = closes
@@ -90,19 +98,19 @@ class Applications:
         """`retry` is how long to wait before asking again, or 0 for never."""
         raise NotImplementedError
 
-    def accepted(self, now: int, peer: int, request: Request) -> None:
+    def accepted(self, now: int, job: Job) -> None:
         raise NotImplementedError
 
     def opened(self, now: int, pair: Pair) -> None:
         raise NotImplementedError
 
-    def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
+    def delivered(self, now: int, job: Job, pair: Packed, position: int) -> None:
         raise NotImplementedError
 
     def voided(self, now: int, peer: int, request: int, chain: int) -> None:
         raise NotImplementedError
 
-    def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None:
+    def ended(self, now: int, job: Job) -> None:
         raise NotImplementedError
 
     def caught_up(self, now: int, peer: int) -> None:

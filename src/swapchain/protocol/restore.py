@@ -8,6 +8,7 @@ from typing import Final
 
 from swapchain.formats.entries import Entry
 from swapchain.protocol.ledger_messages import Chunk, Fetch
+from swapchain.protocol.packed import pack
 from swapchain.protocol.stream import Stream
 
 CHUNK: Final = 256  # entries; with the longest keys, a chunk is under 40,000 bytes
@@ -51,7 +52,7 @@ class Download:
         self._early[first] = chunk.entries
         while self._early and min(self._early) <= self.stream.length:
             first = min(self._early)
-            self.stream.accept(first, self._early.pop(first))
+            self.stream.accept(first, [pack(entry) for entry in self._early.pop(first)])
         if self.complete():
             self.close()
 

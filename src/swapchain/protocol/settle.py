@@ -14,7 +14,7 @@ follower for a watermark, which does.
 """
 
 from swapchain.formats.entries import EXPIRED, FAILED, OPEN, Cancel, Delivered, Ended, Opened, Void
-from swapchain.protocol.account import Account
+from swapchain.protocol.account import Account, Touched
 from swapchain.protocol.booker import Booker
 from swapchain.protocol.half import Half
 from swapchain.protocol.identity import stamp_of
@@ -34,17 +34,15 @@ class Follower(Account):
         if not job.closing:
             self.append(now, Cancel(job.id, reason))
 
-    def on_report(self, now: int, entry: Opened | Cancel) -> None:
-        if isinstance(entry, Cancel) and entry.request in self.jobs:
-            self.jobs[entry.request].closing = True
+    def on_cancel(self, now: int, cancel: Cancel) -> None:
+        if cancel.request in self.jobs:
+            self.jobs[cancel.request].closing = True
 
-    def on_replayed(self, now: int, unanswered: list[Opened | Cancel]) -> None:
+    def on_unanswered(self, now: int, report: Opened) -> None:
         """A reported pair may yet be delivered, so no other chain may be booked in its place."""
-        for entry in unanswered:
-            self.on_report(now, entry)
-            job = self.jobs.get(entry.request)
-            if isinstance(entry, Opened) and job is not None and job.request.planner == self.kit.me:
-                self.bookings[entry.chain] = self._booker.adopt(now, job)
+        job = self.jobs.get(report.request)
+        if job is not None and job.planner == self.kit.me:
+            job.add_booking(report.chain, self._booker.adopt(now, job))
 
     def on_poll(self, now: int) -> None:
         if self.ready:
@@ -55,7 +53,7 @@ class Sequencer(Account):
     """A pair is delivered when it has opened here and the follower has reported it, in either order."""
 
     def __init__(
-        self, kit: Kit, ledger: Ledger, booker: Booker, applications: Applications, due: list[Account],
+        self, kit: Kit, ledger: Ledger, booker: Booker, applications: Applications, due: Touched,
         parts: dict[int, Part],
     ) -> None:  # fmt: skip
         super().__init__(kit, ledger, booker, applications, due)
@@ -85,30 +83,30 @@ class Sequencer(Account):
         self._on_decided(now, half)
 
     def on_miss(self, now: int, half: Half) -> None:
-        super().on_miss(now, half)
         if half.job is not None and half.aborted:
             self._release(now, half.job)
         elif half.job is not None:
             self._on_decided(now, half)
 
-    def on_report(self, now: int, entry: Opened | Cancel) -> None:
-        if isinstance(entry, Cancel):
-            job = self.jobs.get(entry.request)
-            if job is not None:
-                self._close(now, job, entry.reason)
-            return
-        chain: int = entry.chain
-        half, part = self._unreported.pop(chain, None), self._parts.get(chain)
-        if half is not None:
-            self._judge(now, half, entry)
-        elif isinstance(part, Half) and part.contributed and not part.over:
-            self._reported[chain] = entry
-        else:  # this end has restarted, and cannot know whether the pair opened here
-            self.append(now, Void(chain, entry.request), True)
+    def on_cancel(self, now: int, cancel: Cancel) -> None:
+        job = self.jobs.get(cancel.request)
+        if job is not None:
+            self._close(now, job, cancel.reason)
 
-    def on_replayed(self, now: int, unanswered: list[Opened | Cancel]) -> None:
-        for entry in unanswered:
-            self.on_report(now, entry)
+    def on_report(self, now: int, report: Opened) -> None:
+        chain: int = report.chain
+        half = self._unreported.pop(chain, None)
+        if half is not None:
+            self._judge(now, half, report)
+            return
+        part = self._parts.get(chain)
+        if isinstance(part, Half) and part.contributed and not part.over:
+            self._reported[chain] = report
+        else:  # this end has restarted, and cannot know whether the pair opened here
+            self.append(now, Void(chain, report.request), True)
+
+    def on_unanswered(self, now: int, report: Opened) -> None:
+        self.on_report(now, report)
 
     def on_watermark(self, now: int, watermark: Watermark) -> None:
         self._apply_watermark()
@@ -140,7 +138,7 @@ class Sequencer(Account):
                 self._judge_replaced(now, job)
             bases, bits = (half.basis, report.basis), (half.bit, report.bit)
             pair = Delivered(half.chain, job.id, half.row.grade, half.correction, half.fidelity, bases, bits)
-            self.append(now, pair, job.mine or job.request.serial == 0)
+            self.append(now, pair, job.mine or job.serial == 0, job)
         elif report is not None or half.opened or self._report_may_be_lost(half):
             self.append(now, Void(half.chain, half.request), True)
         self._release(now, job)

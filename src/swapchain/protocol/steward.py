@@ -7,7 +7,7 @@ from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.protocol.booker import Booking
 from swapchain.protocol.half import Half, Owner
 from swapchain.protocol.job import Job
-from swapchain.protocol.mail import Confirm, Poll, Query, Watermark, encode_mail
+from swapchain.protocol.mail import Confirm, Mail, Query, Watermark, encode_mail
 from swapchain.protocol.messages import Book, post_along
 from swapchain.protocol.ports import Pair
 from swapchain.protocol.settle import Follower, Sequencer
@@ -37,7 +37,8 @@ class Steward(Owner):
         half = Half(kit, row, endpoint.identities.take(now), booking.start, expiry, job.id, self)
         endpoint.tidy(now)
         half.begin()
-        account.bookings[half.chain] = booking
+        half.planned = job
+        job.add_booking(half.chain, booking)
         if endpoint.booker.window is not None:
             endpoint.booker.window.enter(half.chain, lane.plan)
         letter = account.ledger.next_letter(now, endpoint.booker.backlog(now), True)
@@ -63,7 +64,7 @@ class Steward(Owner):
             for half in awaiting:
                 half.on_linked(now)
 
-    def on_mail(self, now: int, sender: int, mail: Confirm | Query | Poll | Watermark) -> None:
+    def on_mail(self, now: int, sender: int, mail: Mail) -> None:
         if isinstance(mail, Confirm):
             half = self.parts.get(mail.chain)
             if isinstance(half, Half):
@@ -82,7 +83,9 @@ class Steward(Owner):
     # What a half asks
 
     def job(self, half: Half) -> Job | None:
-        job = self._endpoint.account(half.peer).jobs.get(half.request)
+        job = half.planned
+        if job is None or job.told_outcome:
+            job = self._endpoint.account(half.peer).jobs.get(half.request)
         return job if job is not None and job.durable else None
 
     def await_job(self, half: Half) -> None:
@@ -114,7 +117,7 @@ class Steward(Owner):
         account.teller.accepted(now, job)
         if row.grade != MEASURED:
             pair = Pair(
-                half.chain, half.peer, job.request, row.grade, min(now, half.start + row.opens), half.closes,
+                half.chain, half.peer, job, row.grade, min(now, half.start + row.opens), half.closes,
                 half.correction, half.fidelity, half.ahead.memory,
             )  # fmt: skip
             self._endpoint.applications.opened(now, pair)
@@ -122,7 +125,7 @@ class Steward(Owner):
 
     def on_miss(self, now: int, half: Half, cause: int, hint: int) -> None:
         account = self._endpoint.account(half.peer)
-        booking = account.bookings.get(half.chain)
+        booking = None if half.planned is None else half.planned.take_booking(half.chain)
         if booking is not None and cause in (records.DECLINED, records.NO_HERALD):
             hint += booking.scatter(half.chain, half.row.opens + half.row.hold) if hint else 0
             self._endpoint.booker.on_declined(now, booking, hint)
@@ -133,6 +136,8 @@ class Steward(Owner):
             account.ledger.complain(now)
             account.touch()
         self._leave_window(half, cause)
+        if booking is not None:
+            self._endpoint.booker.enqueue(booking)
         account.on_miss(now, half)
 
     def _leave_window(self, half: Half, cause: int) -> None:

@@ -1,14 +1,21 @@
 """One end's view of one append-only stream of a ledger. Only the recent part stays in memory."""
 
 from collections.abc import Iterator
-from typing import Final
+from typing import Final, cast
 
-from swapchain.formats.entries import Entry, Era, Frame
+from librt.strings import BytesWriter
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from swapchain.formats.entries import ERA_TAG, Entry, Era
 from swapchain.protocol.ledger_messages import Outline
+from swapchain.protocol.packed import Packed, pack, write_frame_head
 from swapchain.protocol.ports import Outlines, World
 
 _MOST_EARLY: Final = 256
 _PER_READ: Final = 4096  # entries
+_SMALLEST_RING: Final = 4
+_LARGE_RING: Final = 256  # one of this size is given back when it is empty
 
 
 def outlives(stream: Outline, copy: Outline) -> bool:
@@ -30,23 +37,27 @@ class Stream:
         self.length = length
         self.durable = length
         self.told = 0  # entries that the applications have heard of
+        self._written = length  # handed to the disk
+        self._ring = _empty_ring(_SMALLEST_RING)  # from `base` on, each at its index modulo the size
+        self._cut = False
+        self._early: dict[int, list[Packed]] | None = None
         self.eras = eras
         self._world = world
-        self._entries: list[Entry] = []
-        self._written = self.length  # handed to the disk
-        self._cut = False
-        self._early: dict[int, list[Entry]] = {}
 
-    def at(self, index: int) -> Entry:
-        return self._entries[index - self.base]
+    def at(self, index: i64) -> Packed:
+        entry = self._ring[index & len(self._ring) - 1]
+        assert entry is not None
+        return entry
+
+    def packed(self, first: int, end: int) -> list[Packed]:
+        if first < min(end, self.base):
+            return [pack(entry) for entry in self.between(first, end)]
+        return [self.at(index) for index in range(first, end)]
 
     def between(self, first: int, end: int) -> list[Entry]:
-        if first >= end:
-            return []
-        if first >= self.base:
-            return self._entries[first - self.base : end - self.base]
-        old = self._world.read(self.peer, self.number, first, min(end, self.base))
-        return old + self.between(self.base, end)
+        stored = min(end, self.base)
+        old = self._world.read(self.peer, self.number, first, stored) if first < stored else []
+        return old + [self.at(index).entry() for index in range(max(first, self.base), min(end, self.length))]
 
     def scan(self, end: int) -> Iterator[Entry]:
         """The entries before `end`, of which only a few are in memory at a time."""
@@ -56,16 +67,19 @@ class Stream:
     def outline(self) -> Outline:
         return Outline(self.length, self.eras.copy())
 
-    def append(self, entry: Entry) -> None:
-        if isinstance(entry, Era):
-            self.eras[self.length] = entry.boot
-        self._entries.append(entry)
+    def append(self, entry: Packed) -> None:
+        if entry.tag == ERA_TAG:
+            self.eras[self.length] = cast(Era, entry.entry()).boot
+        if self.length - self.base == len(self._ring):
+            self._grow()
+        self._ring[self.length & len(self._ring) - 1] = entry
         self.length += 1
 
-    def accept(self, first: int, entries: list[Entry]) -> None:
+    def accept(self, first: int, entries: list[Packed]) -> None:
         """Take in entries from the other end. Those that have overtaken others wait for them."""
         if first > self.length:
-            if entries and len(self._early) < _MOST_EARLY:
+            if entries and len(self._early or {}) < _MOST_EARLY:
+                self._early = self._early or {}
                 self._early[first] = entries
             return
         for index in range(self.length - first, len(entries)):
@@ -73,12 +87,13 @@ class Stream:
         while self._early:
             first = min(self._early)
             if first > self.length:
-                break
+                return
             for entry in self._early.pop(first)[self.length - first :]:
                 self.append(entry)
+        self.forget_early()
 
     def forget_early(self) -> None:
-        self._early.clear()
+        self._early = None
 
     def align(self, other: Outline) -> None:
         """Cut off any branch that the other end's version has left behind.
@@ -90,20 +105,32 @@ class Stream:
         if forks:
             self.length = self.durable = self._written = min(forks)
             self.base = min(self.base, self.length)
-            del self._entries[self.length - self.base :]
             self.eras = {index: boot for index, boot in self.eras.items() if index < self.length}
             self._cut = True
 
     def unwritten(self) -> bool:
         return self._written < self.length or self._cut
 
-    def frame(self) -> Frame:
-        """What has not been handed to the disk yet."""
+    def write_frame(self, out: BytesWriter) -> None:
+        """Encode a `Frame` of what has not been handed to the disk yet."""
         first, self._written, self._cut = self._written, self.length, False
-        return Frame(self.peer, self.number, first, self.between(first, self.length))
+        write_frame_head(out, self.peer, self.number, first, self.length - first)
+        for index in range(first, self.length):
+            out.write(self.at(index).data)
 
     def trim(self, needed_from: int) -> None:
-        spare = min(needed_from, self.durable) - self.base
-        if spare >= 16:
-            del self._entries[:spare]
-            self.base += spare
+        while self.base < min(needed_from, self.durable):
+            self._ring[self.base & len(self._ring) - 1] = None
+            self.base += 1
+        if self.base == self.length and len(self._ring) >= _LARGE_RING:
+            self._ring = _empty_ring(_SMALLEST_RING)
+
+    def _grow(self) -> None:
+        ring = _empty_ring(2 * len(self._ring))
+        for index in range(self.base, self.length):
+            ring[index & len(ring) - 1] = self.at(index)
+        self._ring = ring
+
+
+def _empty_ring(size: i64) -> vec[Packed | None]:
+    return vec[Packed | None]([None] * size)

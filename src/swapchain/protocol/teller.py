@@ -1,7 +1,10 @@
 """Tells a site's applications what one ledger holds, in its order, and only once it is on both disks."""
 
-from swapchain.formats.entries import Delivered, Ended, Request, Void
+from typing import cast
+
+from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, REQUEST_TAG, VOID_TAG, Void
 from swapchain.protocol.job import Job
+from swapchain.protocol.packed import Packed
 from swapchain.protocol.ports import Applications
 from swapchain.protocol.stream import Stream
 
@@ -20,46 +23,46 @@ class Teller:
         while stream.told < agreed:
             entry = stream.at(stream.told)
             stream.told += 1
-            if isinstance(entry, Request):
-                job = self._jobs.get(entry.id)
-                if job is not None:
-                    self.accepted(now, job)
-            elif isinstance(entry, Void):
-                self._applications.voided(now, self._peer, entry.request, entry.chain)
-            elif isinstance(entry, (Delivered, Ended)):
+            if entry.tag == REQUEST_TAG:
+                if entry.job is not None:
+                    self.accepted(now, entry.job)
+            elif entry.tag == DELIVERED_TAG or entry.tag == ENDED_TAG:
                 self.verdict(now, entry, True)
+            elif entry.tag == VOID_TAG:
+                void = cast(Void, entry.entry())
+                self._applications.voided(now, self._peer, void.request, void.chain)
 
     def accepted(self, now: int, job: Job) -> None:
         if not job.told_accepted:
             job.told_accepted = True
-            self._applications.accepted(now, self._peer, job.request)
+            self._applications.accepted(now, job)
 
-    def verdict(self, now: int, entry: Delivered | Ended, aloud: bool) -> None:
-        """A verdict from before a restart is counted, but not told `aloud`."""
+    def verdict(self, now: int, entry: Packed, aloud: bool) -> None:
+        """A `Delivered` or an `Ended`. One from before a restart is counted, but not told `aloud`."""
         position = self._position
-        if isinstance(entry, Delivered):
+        delivered, job = entry.tag == DELIVERED_TAG, entry.job
+        if delivered:
             self._position += 1
-        job = self._jobs.get(entry.request)
-        if job is None:
+        if job is None or job.told_outcome:
             return
         if aloud:
             self.accepted(now, job)
-        if isinstance(entry, Delivered):
+        if delivered:
             job.told_pairs += 1
             if aloud:
-                self._applications.delivered(now, self._peer, job.request, entry, position)
-        if isinstance(entry, Ended) or job.told_pairs == job.pairs:
+                self._applications.delivered(now, job, entry, position)
+        if not delivered or job.told_pairs == job.pairs:
             job.told_accepted = job.told_outcome = True
-            del self._jobs[job.id]
+            self._jobs.pop(job.id, None)
             if aloud:
-                self._applications.ended(now, self._peer, job.request, job.outcome, job.reason)
+                self._applications.ended(now, job)
 
     def repeat(self, now: int, job: Job) -> None:
         """For a client that has sent its key again."""
         if job.told_accepted:
-            self._applications.accepted(now, self._peer, job.request)
+            self._applications.accepted(now, job)
         if job.told_outcome:
-            self._applications.ended(now, self._peer, job.request, job.outcome, job.reason)
+            self._applications.ended(now, job)
 
     def caught_up(self, now: int) -> None:
         self._applications.caught_up(now, self._peer)

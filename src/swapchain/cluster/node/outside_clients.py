@@ -126,7 +126,7 @@ class _Cancel(Alarm):
     def ring(self, now: int) -> None:
         for account in self._endpoint.accounts.values():
             for job in list(account.jobs.values()) if account.ready else []:
-                if not job.request.serial and job.id not in self._cancelled:
+                if not job.serial and job.id not in self._cancelled:
                     self._cancelled.add(job.id)
                     self._endpoint.cancel(now, job)
         self._runtime.wake(self, now + self._endpoint.kit.network.beat)

@@ -1,0 +1,50 @@
+"""The protocol's own encoders: of mail, and of the frames that a disk stores."""
+
+import pytest
+from librt.strings import BytesWriter
+from msgspec import msgpack
+
+from swapchain.formats.entries import Frame, Void
+from swapchain.protocol.ledger_messages import Fetch, Repair
+from swapchain.protocol.mail import Blocked, Confirm, Letter, Poll, Query, Watermark, decode_mail, encode_mail
+from swapchain.protocol.packed import pack
+from swapchain.protocol.ports import World
+from swapchain.protocol.stream import Stream
+
+HUGE = 2**60
+
+
+@pytest.mark.parametrize("first", [0, 127, 128, 65_535, 65_536, 2**40])
+@pytest.mark.parametrize("count", [1, 15, 16, 70_000])
+def test_a_streams_frame_is_what_a_store_reads(first, count):
+    stream, entries = Stream(World(), 300, 1, {(300, 1): (first, {})}), [Void(n, HUGE) for n in range(count)]
+    stream.accept(first, [pack(entry) for entry in entries])
+    out = BytesWriter()
+    stream.write_frame(out)
+    assert msgpack.decode(out.getvalue(), type=Frame) == Frame(300, 1, first, entries)
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields"),
+    [
+        (Confirm, {"chain": HUGE, "correction": 3, "stored": -41_000}),
+        (Blocked, {"path": (65_535, 0, 7)}),
+        (Query, {"chain": HUGE}),
+        (Poll, {}),
+        (Watermark, {"time": HUGE, "length": 9}),
+    ],
+)
+def test_mail_arrives_as_it_was_sent(kind, fields):
+    mail = decode_mail(encode_mail(kind(**fields)))
+    assert (type(mail), {name: getattr(mail, name) for name in fields}) == (kind, fields)
+
+
+@pytest.mark.parametrize("repair", [None, Repair(1, 2, None, [Fetch(0, 1, 2, 3)], None)])
+@pytest.mark.parametrize("urgent", [False, True])
+def test_a_letter_arrives_as_it_was_sent(repair, urgent):
+    fields = {"boot": HUGE, "to_boot": 2, "number": 4, "stage": 3, "copy": 5, "first": 6, "backlog": 7}
+    fields |= {"repair": repair, "urgent": urgent, "again": not urgent}
+    entries = [Void(1, 2), Void(HUGE, 4)]
+    letter = decode_mail(encode_mail(Letter(entries=[pack(entry) for entry in entries], **fields)))
+    assert {name: getattr(letter, name) for name in fields} == fields
+    assert [packed.entry() for packed in letter.entries] == entries
