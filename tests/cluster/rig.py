@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import signal
+import stat
 import subprocess
 import sys
 import time
@@ -121,6 +122,25 @@ def open_files(pid):
     with suppress(OSError):  # it may close one, or exit, at any moment
         return [link.readlink() for link in Path(f"/proc/{pid}/fd").iterdir()]
     return []
+
+
+def is_worker(pid):
+    """A child that is no fork server has its channel to the host as its standard input."""
+    with suppress(OSError):
+        return os.readlink(f"/proc/{pid}/fd/0").startswith("socket:")
+
+
+def appender_of(rig):
+    """The process that has a lap of the write log open for writing only."""
+
+    def find():
+        for pid in rig.processes():
+            with suppress(OSError):
+                for link in Path(f"/proc/{pid}/fd").iterdir():
+                    if link.readlink().name.startswith("log-") and not link.lstat().st_mode & stat.S_IRUSR:
+                        return pid
+
+    return until(find, "the appender has begun a lap")
 
 
 def state_of(pid):

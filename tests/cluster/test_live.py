@@ -7,7 +7,7 @@ import socket
 import stat
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, state_of, until
+from cluster.rig import FOREVER, appender_of, assert_clean, state_of, until
 
 from swapchain.audit.traces import read_chunks
 from swapchain.client import Refusal, connect
@@ -115,17 +115,16 @@ def test_after_a_power_cut_the_lost_ends_of_traces_are_unchecked(rig):
 
 def test_a_full_disk_refuses_with_a_reason_and_loses_nothing(rig):
     rig.do("up", "--out", rig.out, *FOREVER)
-    status = rig.deliver(50)
-    number, pid = list(status["nodes"]).index("clover"), status["nodes"]["clover"]["pid"]
-    log = rig.out / "disks" / f"{number}.db-wal"
-    room = until(lambda: (size := log.stat().st_size) > 500_000 and size, "the log has outgrown the trace")
-    resource.prlimit(pid, resource.RLIMIT_FSIZE, (room, resource.RLIM_INFINITY))
-    rig.deliver(50)  # by the other sites
+    rig.deliver(50)
+    unlimited, pid = resource.RLIM_INFINITY, appender_of(rig)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, unlimited))
+    waited = rig.status()["time_ms"] + 100
+    rig.wait_for(lambda status: status["time_ms"] > waited, "time has gone on")
     with connect(rig.out, "clover") as site, pytest.raises(Refusal) as refusal:
         site.submit("beech")
     assert refusal.value.reason == "disk_full"
-    resource.prlimit(pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY, resource.RLIM_INFINITY))
-    until(lambda: log.stat().st_size > room, "the site writes again")
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+    rig.deliver(50)
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     assert rig.summary()["reasons"]["disk_full"] >= 1

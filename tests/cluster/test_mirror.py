@@ -28,7 +28,7 @@ def vaults(tmp_path):
 def write(store, mirror, time):
     frames = [Frame(NEARBY, 0, 0, [Era(time)])]
     store.append(time, frames)
-    mirror.after_write(time, frames)
+    mirror.catch_up()
 
 
 def restored(path, vaults):
@@ -39,7 +39,7 @@ def restored(path, vaults):
 
 def test_the_next_machine_gets_the_whole_disk_when_a_mirror_fails(tmp_path, vaults):
     disk = tmp_path / "disk"
-    with closing(Store(disk)) as store, closing(Mirror(disk, SITE, {NEARBY}, vaults, KEY)) as mirror:
+    with closing(Store(disk)) as store, closing(Mirror(Store(disk), SITE, vaults, KEY)) as mirror:
         write(store, mirror, 1)
         with closing(Line.call(vaults[0], KEY, 60)) as usurper:  # the first vault now turns the mirror away
             usurper.ask(Attach(SITE), Held)
@@ -55,14 +55,14 @@ def test_a_mirror_follows_a_disk_that_was_rolled_back(tmp_path, vaults):
             store.roll_back(1, times[0])
             for time in times:  # a life that died before its mirror had these
                 store.append(time, [Frame(NEARBY, 0, 0, [Era(time)])])
-        Mirror(disk, SITE, {NEARBY}, vaults[:1], KEY).close()
+        Mirror(Store(disk), SITE, vaults[:1], KEY).close()
     assert restored(tmp_path / "new", vaults) == [1, 5, 6, 7]
 
 
 def test_a_disk_that_is_newer_than_its_mirrors_is_left_alone(tmp_path, vaults):
     disk = tmp_path / "disk"
     with closing(Store(disk)) as store:
-        with closing(Mirror(disk, SITE, {NEARBY}, vaults, KEY)) as mirror:
+        with closing(Mirror(Store(disk), SITE, vaults, KEY)) as mirror:
             write(store, mirror, 1)
         store.append(2, [Frame(9, 0, 0, [Era(2)])])
     assert restored(disk, vaults) == [1, 2]

@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, parent_of, state_of, until
+from cluster.rig import FOREVER, assert_clean, is_worker, parent_of, state_of, until
 
 from swapchain.cluster import crashes
 from swapchain.formats.folder import RunFolder
@@ -30,7 +30,9 @@ def real_events(rig):
 
 def standby_of(rig, server):
     nodes = {node["pid"] for node in rig.status()["nodes"].values()}
-    return until(lambda: [p for p in rig.children_of(server) if p not in nodes], "one stands by")[0]
+    return until(
+        lambda: [p for p in rig.children_of(server) if p not in nodes and not is_worker(p)], "one stands by"
+    )[0]
 
 
 @pytest.mark.parametrize("command", ["run", "up"])

@@ -4,6 +4,7 @@ import sqlite3
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import closing
+from functools import lru_cache
 from itertools import islice
 from pathlib import Path
 from typing import Final
@@ -19,6 +20,7 @@ from swapchain.audit.world import World
 from swapchain.formats import records as r
 from swapchain.formats.entries import Entry, Era, Frame
 from swapchain.storage.store import Store, Streams, fold
+from swapchain.storage.write_log import LogReader
 
 # An `ACT` row as a tuple. The checks on ledgers follow one request at a time, in plain Python.
 Act = tuple[int, int, int, int, int, int, int, int, int, int, int, int]
@@ -44,13 +46,19 @@ def read_disk(path: Path, survey: Survey) -> Iterator[list[Copy]]:
     survey.disk = path.exists()
     if not survey.disk:
         return
+    logged = _write_log(path.parent).read_site(survey.node)
     try:
-        with closing(Store(path, read_only=True)) as store:
+        with closing(Store(path, read_only=True, logged=logged)) as store:
             frames = store.frames()
             while batch := list(islice(frames, _BATCH)):
                 yield _by_peer(survey.node, batch)
     except (sqlite3.DatabaseError, msgspec.DecodeError):
         survey.disk = False
+
+
+@lru_cache(1)  # so that the log is gone through once, and not for each site
+def _write_log(disks: Path) -> LogReader:
+    return LogReader(disks)
 
 
 def _by_peer(node: int, frames: list[Frame]) -> list[Copy]:

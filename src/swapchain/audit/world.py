@@ -32,7 +32,7 @@ class World:
         self.folder = folder
         self.header = folder.header()
         # Format 1 predates the rules on verdicts, on faults that fire twice and on the scenario's least fidelity.
-        self.strict = self.header.format >= 2
+        self.strict = (self.header.first_format or self.header.format) >= 2
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()

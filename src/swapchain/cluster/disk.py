@@ -1,94 +1,71 @@
-"""An endpoint's real disk. A thread does the writing, so that the node goes on while the disk syncs."""
+"""An endpoint's real disk. It hands each write to the machine's write log, and the node goes on while that syncs."""
 
-import os
-import sqlite3
-import traceback
-from collections.abc import Callable
+from collections import deque
 from pathlib import Path
-from queue import SimpleQueue
-from threading import Event, Thread
 from time import sleep
 from typing import Final
 
-from msgspec.msgpack import decode
+from msgspec import msgpack
+from mypy_extensions import i64
 
+from swapchain.cluster.writes.slots import Slots
 from swapchain.engines.station import Disk
-from swapchain.formats.entries import Entry, Frame
+from swapchain.formats.entries import Entry
 from swapchain.protocol.ports import Outlines
 from swapchain.storage.index import Index
 from swapchain.storage.space import when_there_is_room
-from swapchain.storage.store import Store
+from swapchain.storage.store import NumberedWrite, Store
+from swapchain.storage.write_log import LogReader
 
-_RETRY: Final = 0.05  # wall seconds
-_MIRROR_PATIENCE: Final = 1.0  # wall seconds
+_encode: Final = msgpack.Encoder().encode
 
 
 class RealDisk(Disk):
-    """`mirror` is called in the thread after each write, which counts as done only when that returns."""
+    """It only reads the site's own file, and remembers the writes that have not been moved there yet."""
 
-    def __init__(self, path: Path, mirror: Callable[[int, list[Frame]], None] | None) -> None:
+    def __init__(self, path: Path, site: int, slots: Slots) -> None:
         self._path = path
-        self._store = when_there_is_room(lambda: Store(path))  # the thread's alone
-        self._reading: Store | None = None  # the node's, from its first read on
+        self._site = site
+        self._slots = slots
+        self._slot: i64 = slots.of[site]
         self._index = Index()
-        self._mirror = mirror
-        self._tried = Event()  # the last write is on this machine's disk, or has failed
-        self._done = Event()
-        self._mirror_is_late = False
-        self._writes: SimpleQueue[tuple[int, list[Frame]]] = SimpleQueue()
-        self._failing = False
-        Thread(target=self._work, daemon=True).start()
+        self._unmoved: deque[NumberedWrite] = deque()
+        self._moved: i64 = 0
+        while not slots.durable(self._slot):  # the last life's last write
+            slots.wake_appender()
+            sleep(0.001)
+        logged = LogReader(path.parent).read_site(site)
+        self._store = when_there_is_room(self.open)
+        self._count, following = self._store.following(logged)
+        self._unmoved.extend(following)
+
+    def open(self) -> Store:
+        """A connection that sees every write so far, for any one thread."""
+        return Store(self._path, logged=self._unmoved)
 
     def write(self, time: int, frames: bytes) -> None:
-        self._tried.clear()
-        self._done.clear()
-        self._mirror_is_late = False
-        self._writes.put((time, decode(frames, type=list[Frame])))
+        self._count += 1
+        write = self._site, self._count, time, frames
+        self._slots.hand_over(self._slot, time, _encode(write))
+        self._unmoved.append(write)
+        moved = self._slots.moved(self._slot)
+        if moved != self._moved:
+            self._moved = moved
+            while self._unmoved and self._unmoved[0][1] <= moved:
+                self._unmoved.popleft()
 
     def done(self) -> bool:
-        return self._done.is_set()
+        return self._slots.durable(self._slot)
 
     def wait(self) -> None:
-        """Until the last write is done, however slow the disk is. A failing disk or a lost mirror is not waited for."""
-        self._tried.wait()
-        if not self._failing and not self._mirror_is_late:
-            self._mirror_is_late = not self._done.wait(_MIRROR_PATIENCE)
+        """Until the last write is done, however slow the disk is. A failing disk is not waited for."""
+        self._slots.wait(self._slot)
 
     def failing(self) -> bool:
-        return self._failing
+        return self._slots.failing() and not self._slots.durable(self._slot)
 
     def outlines(self) -> Outlines:
-        return self._index.outlines(self._reader())
+        return self._index.outlines(self._store)
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
-        return self._index.read(self._reader(), peer, stream, first, end)
-
-    def _reader(self) -> Store:
-        if self._reading is None:
-            self._reading = Store(self._path)
-        return self._reading
-
-    def _work(self) -> None:
-        try:
-            while True:
-                time, frames = self._writes.get()
-                self._append(time, frames)
-                if self._mirror is not None:
-                    self._mirror(time, frames)
-                self._done.set()
-        except Exception:  # a node whose writes never end would look merely slow
-            traceback.print_exc()
-            os._exit(1)
-
-    def _append(self, time: int, frames: list[Frame]) -> None:
-        while True:
-            try:
-                self._store.append(time, frames)
-            except sqlite3.OperationalError:
-                self._failing = True
-                self._tried.set()
-                sleep(_RETRY)
-            else:
-                self._failing = False
-                self._tried.set()
-                return
+        return self._index.read(self._store, peer, stream, first, end)

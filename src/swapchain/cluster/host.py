@@ -24,13 +24,15 @@ from swapchain.cluster.home import Directory, occupy, write_directory
 from swapchain.cluster.injector import Injector
 from swapchain.cluster.meeting import align, gather, identity, mend
 from swapchain.cluster.mirror import restore
-from swapchain.cluster.mirror_supervisor import MirrorSupervisor
 from swapchain.cluster.net.bridge import Bridge
 from swapchain.cluster.node.main import work
 from swapchain.cluster.nursery import Nursery
+from swapchain.cluster.orders import KeepMirrors
 from swapchain.cluster.premises import Premises
 from swapchain.cluster.reception import Reception
 from swapchain.cluster.space_watch import SpaceWatch
+from swapchain.cluster.supervisor import Supervisor
+from swapchain.cluster.writes.service import WriteLogService
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import EngineFacts
 from swapchain.protocol.ports import NEVER
@@ -64,8 +66,9 @@ class Host:
         )
         self._lock = RLock()  # for the brood, the injector and the conductor
         self._brood = Brood(premises, self._nursery, time)
-        self._mirrors = MirrorSupervisor(self._nursery)
-        self._injector = Injector(premises, self._brood, time)
+        self._mirrors = Supervisor(self._nursery, KeepMirrors(), "the mirror server")
+        self._write_log = WriteLogService(premises.folder, premises.slots, self._nursery)
+        self._injector = Injector(premises, self._brood, time, self._write_log)
         self._gossip = Gossip(
             brief.rank, premises.hosts, premises.key_for("beats"), identity(brief, premises.placement), time
         )
@@ -128,6 +131,7 @@ class Host:
         gather(self._brief, self._gossip, lambda: self._gossip.standing.interrupted)
         fresh = align(self._gossip, self._time)
         self._gossip.standing.phase = "starting"
+        self._write_log.recover()
         if not fresh:
             disks = {site: premises.folder.disk(site) for site in premises.clients}
             try:
@@ -143,6 +147,7 @@ class Host:
 
     def _start(self, fresh: bool) -> None:
         brood, gossip = self._brood, self._gossip
+        self._write_log.start()
         with self._lock:
             self._injector.start_nodes(fresh)
         starting = set(brood.booting)
@@ -196,6 +201,7 @@ class Host:
             facts.end = self._time.stop()
             facts.peak_memory_mb = max(facts.peak_memory_mb, brood.memory_mb())
             brood.kill(list(brood.alive))
+        self._write_log.stop()
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda node: seal(folder.trace(node), facts.end), self._premises.places))
             # Closing a ledger moves its log into its file. That takes room, and can be done without.
@@ -205,7 +211,7 @@ class Host:
         facts.speed, facts.refusal_notes = self._time.measured_speed(), brood.refusal_notes
         real = self._injector.real
         facts.node_crashes = real.crashes
-        facts.node_errors = [*real.errors.values(), *filter(None, [self._mirrors.error])]
+        facts.node_errors = [*real.errors.values(), *self._mirrors.errors, *self._write_log.errors()]
         facts.load_stopped = self._conductor.load_stopped
         facts.messages, facts.late_messages = brood.total(board.MESSAGES), brood.total(board.LATE)
         facts.cpu_s = self._nursery.cpu_s + usage.ru_utime + usage.ru_stime

@@ -6,7 +6,6 @@ trusted for faults that began before this host did: see `_without_lasting_harm`.
 """
 
 import sqlite3
-from contextlib import closing
 from time import monotonic
 
 from msgspec import json
@@ -19,19 +18,21 @@ from swapchain.cluster.crashes import RealFaults
 from swapchain.cluster.fault_log import FaultLog
 from swapchain.cluster.orders import Faults
 from swapchain.cluster.premises import Premises
+from swapchain.cluster.writes.service import WriteLogService
 from swapchain.engines.faults import Holds, Schedule, disk_kept_until, on_links, span_of
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import FaultEvent
 from swapchain.scenario.model import Fault, micros
 from swapchain.storage.files import write_durably
 from swapchain.storage.space import announced_full, is_no_room
-from swapchain.storage.store import Store
 
 _LINKS = -1  # stands for the nodes of a fault on links, which takes hold and lets go as a whole
 
 
 class Injector:
-    def __init__(self, premises: Premises, brood: Brood, time: Timekeeper) -> None:
+    def __init__(
+        self, premises: Premises, brood: Brood, time: Timekeeper, write_log: WriteLogService
+    ) -> None:
         network = premises.planner.network
         self._file = premises.folder.path / "faults" / "live.json"
         self.book = (
@@ -46,6 +47,7 @@ class Injector:
         self._premises = premises
         self._brood = brood
         self._time = time
+        self._write_log = write_log
         self._holds = Holds(network)
         self._held: set[tuple[int, int]] = set()  # a fault, and a node that it holds now
         self._fired: set[tuple[int, int]] = set()
@@ -215,8 +217,7 @@ class Injector:
         while self._rollbacks and not announced_full():
             site, kept, time = self._rollbacks[0]
             try:
-                with closing(Store(self._premises.folder.disk(site))) as store:
-                    store.roll_back(kept, time)
+                self._write_log.roll_back(site, kept, time)
             except (OSError, sqlite3.Error) as error:
                 if not is_no_room(error):
                     raise

@@ -13,7 +13,6 @@ from typing import Final
 
 from swapchain.cluster.line import Address, Line
 from swapchain.cluster.vault import BATCH, Attach, Fetch, Held, Inquire, Keep
-from swapchain.formats.entries import Frame
 from swapchain.storage.store import Store, Write
 
 _PATIENCE: Final = 1.0  # wall seconds, before the next machine is tried
@@ -21,12 +20,11 @@ _CHECK_EVERY: Final = 1.0
 
 
 class Mirror:
-    """`vaults` are the other machines', in the order in which they are tried."""
+    """It takes over `store`. `vaults` are the other machines', in the order in which they are tried."""
 
-    def __init__(self, path: Path, site: int, nearby: set[int], vaults: list[Address], key: bytes) -> None:
-        self._store = Store(path)
+    def __init__(self, store: Store, site: int, vaults: list[Address], key: bytes) -> None:
+        self._store = store
         self._site = site
-        self._nearby = nearby
         self._vaults = cycle(vaults)
         self._key = key
         self._lock = Lock()
@@ -43,10 +41,6 @@ class Mirror:
         self._store.close()
         if self._line is not None:
             self._line.close()
-
-    def after_write(self, time: int, frames: list[Frame]) -> None:
-        if any(frame.peer in self._nearby for frame in frames):
-            self.catch_up()
 
     def catch_up(self) -> None:
         """Returns once some other machine has all that is on the disk."""

@@ -46,6 +46,16 @@ class KeepMirrors(Struct, tag=True):
     """The first order to the process that serves the `vault`."""
 
 
+class AppendWrites(Struct, tag=True):
+    """The first order to the write log's `appender`."""
+
+    lap_size: int  # bytes
+
+
+class MoveWrites(Struct, tag=True):
+    """The first order to the write log's `mover`."""
+
+
 class Done(Struct, tag=True):
     result: bytes = b""
 
@@ -69,7 +79,7 @@ class Crashed(Struct, tag=True):
     words: str
 
 
-Order = Live | Faults | StopAsking | Audit | AuditStep | AuditPast | KeepMirrors
+Order = Live | Faults | StopAsking | Audit | AuditStep | AuditPast | KeepMirrors | AppendWrites | MoveWrites
 Report = Ready | Refusals | Dying | Done | Crashed
 
 _decode = msgpack.Decoder(Order | Report).decode

@@ -14,6 +14,7 @@ from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.line import Address
 from swapchain.cluster.machines import resolve
 from swapchain.cluster.net.inboxes import Inboxes
+from swapchain.cluster.writes.slots import Slots
 from swapchain.engines.load import clients_by_site
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import RunFolder
@@ -41,6 +42,7 @@ class Premises:
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         self.bounds = Bounds(self.planner.network, mine)
+        self.slots = Slots(list(self.clients))
         self.inboxes = Inboxes(len(mine) + 1)  # the last is the bridge's
 
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:

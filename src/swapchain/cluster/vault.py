@@ -2,7 +2,7 @@
 
 import socket
 import sqlite3
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from queue import SimpleQueue
 from threading import Thread
@@ -92,7 +92,8 @@ class Vault:
             return {site: self._held(site).time for site in request.sites}
         if isinstance(request, Fetch):
             query = "SELECT time, frames FROM writes WHERE site = ? AND place >= ? ORDER BY place"
-            return up_to(BATCH, self._db.execute(query, (request.site, request.count)))
+            with closing(self._db.execute(query, (request.site, request.count))) as later:
+                return up_to(BATCH, later)
         site = request.site
         if isinstance(request, Attach):
             self._speakers[site] = line

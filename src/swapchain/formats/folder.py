@@ -6,21 +6,23 @@ from typing import Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from swapchain import __version__
 from swapchain.errors import BadInput
 from swapchain.scenario.model import Action, Scenario
 from swapchain.storage.files import append_lines, whole_lines, write_durably
 
-FORMAT = 2  # a folder that is resumed keeps the format that it was made with
+FORMAT = 2
 
 
-class Header(Struct):
+class Header(Struct, omit_defaults=True):
     """`run.json`: written before any node starts."""
 
     format: int
     version: str
     engine: Literal["run", "sim"]
+    first_format: int | None = None  # if the folder was made with an older one, and has been resumed since
 
 
 class FaultEvent(Struct):
@@ -61,6 +63,7 @@ class EngineFacts(Struct):
 class RunFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
+        self.disks = path / "disks"
 
     @classmethod
     def create(cls, path: Path, scenario: Scenario, engine: Literal["run", "sim"]) -> "RunFolder":
@@ -81,6 +84,14 @@ class RunFolder:
             raise BadInput(f"{file}: has format {header.format}, from swapchain {header.version}; upgrade")
         return header
 
+    def raise_format(self) -> None:
+        """Before an older folder is used again."""
+        if (header := self.header()).format < FORMAT:
+            raised = replace(
+                header, format=FORMAT, version=__version__, first_format=header.first_format or header.format
+            )
+            write_durably(self.path / "run.json", msgspec.json.encode(raised))
+
     def scenario(self) -> Scenario:
         self.header()
         return msgspec.json.decode((self.path / "scenario.json").read_bytes(), type=Scenario)
@@ -93,7 +104,7 @@ class RunFolder:
         return self.path / "traces" / f"{node}.clients"
 
     def disk(self, node: int) -> Path:
-        return self.path / "disks" / f"{node}.db"
+        return self.disks / f"{node}.db"
 
     def fault_log(self, host: int) -> Path:
         return self.path / "faults" / f"{host}.jsonl"

@@ -16,6 +16,7 @@ from swapchain.audit.check import Tables, audit_tables
 from swapchain.audit.rows import PAIR, REQUEST
 from swapchain.audit.summary import Summary
 from swapchain.formats.folder import RunFolder
+from swapchain.storage.write_log import lap_file
 
 FILE: Final = "tables.npz"
 _EVIDENCE: Final = ("run.json", "scenario.json", "engine.json", "faults/*", "audit/**/*")
@@ -57,6 +58,7 @@ def _fingerprint(folder: RunFolder) -> str:
         files.append(folder.trace(number))
         if node.endpoint:  # SQLite may keep a log beside a disk
             files += [disk := folder.disk(number), disk.with_name(f"{disk.name}-wal")]
+            files += [lap_file(disk.parent, 0), lap_file(disk.parent, 1)]
     for file in files:
         with suppress(FileNotFoundError):
             status = file.stat()

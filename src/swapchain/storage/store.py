@@ -2,8 +2,9 @@
 
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator
-from contextlib import closing, suppress
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 import msgspec
@@ -29,6 +30,7 @@ _decode_packed = msgspec.msgpack.Decoder(list[_PackedFrame]).decode
 _decode_entries = msgspec.msgpack.Decoder(list[Entry]).decode
 
 Write = tuple[int, bytes]  # its time, and its frames as they are stored
+NumberedWrite = tuple[int, int, int, bytes]  # its site, its number there from 1 on, and the same two
 Streams = tuple[list[Entry], list[Entry]]
 
 
@@ -40,25 +42,50 @@ def fold(frames: Iterable[Frame]) -> dict[int, Streams]:
     return ledgers
 
 
-def up_to(size: int, rows: sqlite3.Cursor) -> list[Write]:
+def peers_in(frames: bytes) -> list[int]:
+    """Whose ledgers a write adds to."""
+    return [frame.peer for frame in _decode_packed(frames)]
+
+
+def up_to(size: int, rows: Iterable[Write]) -> list[Write]:
     """A query's first writes, until they add up to `size` bytes. A write of restored entries can be megabytes."""
     writes: list[Write] = []
-    with closing(rows):
-        while size > 0 and (write := rows.fetchone()):
-            writes.append(write)
-            size -= len(write[1])
+    for write in rows:
+        writes.append(write)
+        size -= len(write[1])
+        if size <= 0:
+            break
     return writes
+
+
+def _following(count: int, time: int, logged: Iterable[NumberedWrite]) -> Iterator[NumberedWrite]:
+    """Those that carry on after so many writes, of which the last had this time.
+
+    The others are repeats, or belong to a disk that has been deleted or replaced.
+    """
+    for write in logged:
+        if write[1] == count + 1 and write[2] >= time:
+            count, time = write[1:3]
+            yield write
 
 
 class Store:
     """One connection to a disk, for one thread at a time. Opening a missing file gives an empty disk.
 
     Only `sim`'s own disks may do without `durable`. The last connection moves the log into the file as it closes,
-    unless it is `read_only`.
+    unless it is `read_only`. `logged` are the site's writes in the write log, which are read as part of the disk.
+    Another thread may add to them, and take away those that the file holds.
     """
 
-    def __init__(self, path: Path, durable: bool = True, read_only: bool = False) -> None:
+    def __init__(
+        self,
+        path: Path,
+        durable: bool = True,
+        read_only: bool = False,
+        logged: Collection[NumberedWrite] = (),
+    ) -> None:
         self._path = path
+        self._logged = logged
         log = path.with_name(f"{path.name}-wal")
         if durable and not read_only:
             # A writer that was killed before its sync leaves a commit that can be read, but is not on the disk.
@@ -109,29 +136,40 @@ class Store:
 
     def frames_after(self, count: int) -> Iterator[tuple[int, list[Frame]]]:
         """The number and the frames of each write after the first so many."""
-        query = "SELECT rowid, frames FROM writes WHERE rowid > ? ORDER BY rowid"
-        for number, blob in self._db.execute(query, (count,)):
+        for number, _, blob in self._rows(count):
             yield number, _decode(blob)
 
     def entries(self, peer: int, stream: int, first_write: int, last_write: int) -> list[Entry]:
         """All that these writes hold of one stream. Other streams' entries are not decoded."""
-        query = "SELECT frames FROM writes WHERE rowid BETWEEN ? AND ? ORDER BY rowid"
         entries: list[Entry] = []
-        for (blob,) in self._db.execute(query, (first_write, last_write)):
+        for _, _, blob in islice(self._rows(first_write - 1), last_write - first_write + 1):
             for frame in _decode_packed(blob):
                 if frame.peer == peer and frame.stream == stream:
                     entries += _decode_entries(frame.entries)
         return entries
 
     def last(self) -> tuple[int, int]:
-        """The number of writes, and the time of the last."""
+        """The number of writes in the file, and the time of the last."""
         query = "SELECT rowid, time FROM writes ORDER BY rowid DESC LIMIT 1"
         return self._db.execute(query).fetchone() or (0, -1)
 
     def writes(self, after: int, size: int) -> list[Write]:
         """For a mirror: the writes that follow the first so many, until they add up to `size` bytes."""
-        query = "SELECT time, frames FROM writes WHERE rowid > ? ORDER BY rowid"
-        return up_to(size, self._db.execute(query, (after,)))
+        return up_to(size, (row[1:] for row in self._rows(after)))
+
+    def following(self, logged: list[NumberedWrite]) -> tuple[int, list[NumberedWrite]]:
+        """The number of writes with those of the write log that follow on from the file's, and those."""
+        count, time = self.last()
+        writes = list(_following(count, time, logged))
+        return count + len(writes), writes
+
+    def take_in(self, logged: list[NumberedWrite]) -> int:
+        """Add those that follow on, all or none. Returns the number of writes."""
+        with self._db:
+            self._db.execute("BEGIN")
+            count, writes = self.following(logged)
+            self._db.executemany("INSERT INTO writes VALUES (?, ?)", [write[2:] for write in writes])
+        return count
 
     def overwrite(self, after: int, writes: list[Write]) -> None:
         """Keep the first so many writes, and put these in place of the rest, all or none."""
@@ -152,6 +190,14 @@ class Store:
         first = min((at for at in faults if at > time), default=now)
         writes = msgspec.msgpack.decode(self._path.with_suffix(f".until-{first}").read_bytes())
         self.overwrite(0, [write for write in writes if write[0] <= time])
+
+    def _rows(self, after: int) -> Iterator[tuple[int, int, bytes]]:
+        """The number, the time and the frames of each write after the first so many."""
+        logged = list(self._logged)  # before the file is read: a write may move there at any moment
+        count, time = self.last()
+        query = "SELECT rowid, time, frames FROM writes WHERE rowid > ? AND rowid <= ? ORDER BY rowid"
+        yield from self._db.execute(query, (after, count))
+        yield from (write[1:] for write in _following(count, time, logged) if write[1] > after)
 
     def close(self) -> None:
         self._db.close()

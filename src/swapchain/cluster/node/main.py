@@ -8,12 +8,13 @@ from socket import SOCK_STREAM
 
 from swapchain.cluster import board
 from swapchain.cluster.disk import RealDisk
-from swapchain.cluster.mirror import Mirror
+from swapchain.cluster.mirrored_disk import MirroredDisk
 from swapchain.cluster.node.host_link import HostLink
 from swapchain.cluster.node.loop import take_turns
 from swapchain.cluster.node.outside_clients import HOLD, OutsideClients
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.orders import (
+    AppendWrites,
     Audit,
     AuditPast,
     AuditStep,
@@ -22,10 +23,13 @@ from swapchain.cluster.orders import (
     Dying,
     KeepMirrors,
     Live,
+    MoveWrites,
     Ready,
 )
 from swapchain.cluster.premises import Premises
 from swapchain.cluster.vault import Vault
+from swapchain.cluster.writes.appender import Appender
+from swapchain.cluster.writes.mover import move_laps
 from swapchain.engines.load import Load
 from swapchain.engines.site import Site
 from swapchain.engines.traps import Died
@@ -43,6 +47,12 @@ def work(premises: Premises, channel: Channel) -> None:
         Vault(premises.folder.path / "mirrors.db", listener, premises.key_for("mirrors"))
         channel.send(Done())
         channel.receive()
+    elif isinstance(order, AppendWrites):
+        channel.send(Done())
+        Appender(premises.folder.disks, premises.slots, order.lap_size).run()
+    elif isinstance(order, MoveWrites):
+        channel.send(Done())
+        move_laps(premises.folder, premises.slots)
     elif isinstance(order, Audit | AuditStep | AuditPast):
         from swapchain.cluster.assize import carry_out  # with NumPy, which no node needs
 
@@ -102,10 +112,8 @@ def _runtime(premises: Premises, order: Live) -> SocketRuntime:
 def _disk(premises: Premises, me: int) -> RealDisk:
     path, vaults = premises.folder.disk(me), premises.vaults()
     if not vaults:
-        return RealDisk(path, None)
-    return RealDisk(
-        path, Mirror(path, me, set(premises.clients), vaults, premises.key_for("mirrors")).after_write
-    )
+        return RealDisk(path, me, premises.slots)
+    return MirroredDisk(path, me, premises.slots, vaults, premises.key_for("mirrors"))
 
 
 def _make_endpoint(premises: Premises, order: Live, runtime: SocketRuntime) -> None:

@@ -1,0 +1,64 @@
+"""The process that appends all pending writes to the write log, syncs once, and tells their sites."""
+
+from pathlib import Path
+from time import sleep
+from typing import Final
+
+from swapchain.cluster.writes.slots import Slots
+from swapchain.storage.write_log import LapWriter
+
+_RETRY: Final = 0.05  # wall seconds
+
+
+class Appender:
+    """It starts a new lap, and another after each error. So nothing is ever put behind a batch that may not be on
+    the disk, and a failed sync is not tried again: its writes are still in their slots, and are written anew.
+    """
+
+    def __init__(self, disks: Path, slots: Slots, lap_size: int) -> None:
+        self._disks = disks
+        self._slots = slots
+        self._lap_size = lap_size
+        self._lap: LapWriter | None = None
+
+    def run(self) -> None:
+        self._slots.wake_sites()  # the last appender may have died before it could
+        while True:
+            if not self.step():
+                self._slots.await_news()
+
+    def step(self) -> bool:
+        """Try to make the pending writes durable. False if that has to wait for a site or for the mover."""
+        slots = self._slots
+        pending = slots.pending()
+        if not len(pending):
+            return False
+        writes = [slots.write_in(slot) for slot in pending]
+        try:
+            lap = self._lap_for(sum([len(write) for write in writes]))
+            if lap is None:
+                if slots.mover_failing():
+                    slots.fail()
+                return False
+            lap.append(writes)
+        except OSError:
+            self._end_lap()
+            slots.fail()
+            sleep(_RETRY)
+        else:
+            slots.acknowledge(pending)
+        return True
+
+    def _lap_for(self, size: int) -> LapWriter | None:
+        """A batch that is longer than a lap gets one to itself, and lengthens the file."""
+        if self._lap is not None and self._lap.fits(size, self._lap_size):
+            return self._lap
+        self._end_lap()
+        if number := self._slots.begin_lap():
+            self._lap = LapWriter(self._disks, number)
+        return self._lap
+
+    def _end_lap(self) -> None:
+        lap, self._lap = self._lap, None
+        if lap is not None:
+            lap.close()

@@ -1,0 +1,35 @@
+"""The process that moves each finished lap of the write log into the sites' own files, to free its space."""
+
+import sqlite3
+from time import sleep
+from typing import Final
+
+from swapchain.cluster.writes.slots import Slots
+from swapchain.formats.folder import RunFolder
+from swapchain.storage import write_log
+from swapchain.storage.space import is_no_room
+
+_RETRY: Final = 0.05  # wall seconds
+
+
+def move_laps(folder: RunFolder, slots: Slots) -> None:
+    slots.wake_appender()  # the last mover may have died before it could
+    while True:
+        if not move_lap(folder, slots):
+            sleep(_RETRY)
+
+
+def move_lap(folder: RunFolder, slots: Slots) -> bool:
+    """Waits for the next. False if it must be tried again. Moving a write twice does no harm."""
+    lap, moved = slots.await_lap(), False
+    try:
+        with write_log.lock(folder.disks):
+            for site, writes in write_log.LogReader(folder.disks, range(lap, lap + 1)).read().items():
+                slots.set_moved(slots.of[site], write_log.move(folder.disk(site), writes))
+        moved = True
+    except (OSError, sqlite3.OperationalError) as error:
+        if isinstance(error, OSError) and not is_no_room(error):
+            raise
+    finally:
+        slots.end_move(moved)
+    return moved

@@ -1,0 +1,55 @@
+"""A host's part in the write log: it makes and removes the log, runs its two processes, and rolls disks back."""
+
+import sqlite3
+from functools import partial
+
+from swapchain.cluster.nursery import Nursery
+from swapchain.cluster.orders import AppendWrites, MoveWrites
+from swapchain.cluster.supervisor import Supervisor
+from swapchain.cluster.writes.slots import Slots
+from swapchain.formats.folder import RunFolder
+from swapchain.storage import write_log
+from swapchain.storage.space import is_no_room
+
+_LAP_FOR_EACH_SITE = 256 << 10  # bytes. Moving a lap costs a commit for each site, however little it wrote
+_LONGEST_LAP = 32 << 20
+
+
+class WriteLogService:
+    def __init__(self, folder: RunFolder, slots: Slots, nursery: Nursery) -> None:
+        self._folder = folder
+        self._slots = slots
+        self._lap_size = min(_LAP_FOR_EACH_SITE * len(slots.of), _LONGEST_LAP)
+        self._appender = Supervisor(nursery, AppendWrites(self._lap_size), "the write log's appender")
+        self._mover = Supervisor(nursery, MoveWrites(), "the write log's mover")
+        self._remove = partial(write_log.remove, folder.disks, folder.disk)
+
+    def recover(self) -> None:
+        """Before anything else touches the disks: take in the log that a killed host has left."""
+        self._remove()
+
+    def start(self) -> None:
+        self._folder.raise_format()  # an older swapchain would overlook the log
+        write_log.create(self._folder.disks, self._lap_size)
+        self._appender.start()
+        self._mover.start()
+
+    def roll_back(self, site: int, time: int, now: int) -> None:
+        """The site must be dead."""
+        slot = self._slots.of[site]
+        with write_log.lock(self._folder.disks, self._mover.resume):
+            self._slots.set_moved(slot, 0)
+            write_log.roll_back(self._folder.disk(site), site, self._slots.last_time(slot), time, now)
+
+    def stop(self) -> None:
+        """The sites must be dead. On a full disk the log stays, and whoever reads the disks reads it too."""
+        self._appender.stop()
+        self._mover.stop()
+        try:
+            self._remove()
+        except (OSError, sqlite3.Error) as error:
+            if not is_no_room(error):
+                raise
+
+    def errors(self) -> list[str]:
+        return [*self._appender.errors, *self._mover.errors]

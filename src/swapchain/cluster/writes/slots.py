@@ -1,0 +1,189 @@
+"""The shared memory through which sites hand their writes to the appender, and learn that they are durable.
+
+A site has one slot, and one write under way at most. It fills the slot and then raises its count of *handed* writes.
+The appender raises the site's count of *durable* writes to that, once it has synced. Each cell has one writer and
+there is no lock, so a process may be killed or stopped at any instruction: a slot that is half filled was never
+handed over, and one that was handed over stays as it is until it is durable.
+"""
+
+import mmap
+import os
+from typing import Final
+
+from librt.vecs import append, vec
+from mypy_extensions import i64
+
+from swapchain.cluster import _native
+from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells
+from swapchain.storage.space import when_there_is_room
+
+_fence: Final = _native.fence
+_post: Final = _native.post
+_await_post: Final = _native.await_post
+
+_ROOM: Final = 1 << 16  # bytes of a slot. A longer write goes through a file in memory
+
+# The head
+_APPENDER: Final = 0  # a semaphore
+_MOVER: Final = 8  # another
+_FAILING: Final = 16  # writes cannot be made durable just now
+_LAP: Final = 17  # the one that is being written; the first is 1
+_MOVED_LAP: Final = 18
+_MOVER_FAILING: Final = 19
+_HANDED: Final = 24  # a cell for each slot, side by side, so that the appender reads little
+
+# A row for each slot, which starts with the site's semaphore
+_WAITING: Final = SEMAPHORE
+_SIZE: Final = SEMAPHORE + 1
+_TIME: Final = SEMAPHORE + 2  # of its last write
+_MOVED: Final = SEMAPHORE + 3  # how many writes the site's own file holds, at least
+_ROW: Final = 8
+
+
+class Slots:
+    """Make it before forking."""
+
+    def __init__(self, sites: list[int]) -> None:
+        self.of = {site: slot for slot, site in enumerate(sites)}
+        self._count: i64 = len(sites)
+        column = (len(sites) + 7) // 8 * 8
+        shared = SharedCells(_HANDED + 2 * column + _ROW * len(sites))
+        self._cells = shared.cells
+        self._address: i64 = shared.address
+        self._head: i64 = shared.first
+        self._handed: i64 = shared.first + _HANDED
+        self._durable: i64 = shared.first + _HANDED + column
+        self._rows: i64 = shared.first + _HANDED + 2 * column
+        self._bytes = mmap.mmap(-1, _ROOM * max(len(sites), 1))
+        self._long = [os.memfd_create("long write") for _ in sites]
+        shared.make_semaphore(self._head + _APPENDER)
+        shared.make_semaphore(self._head + _MOVER)
+        for slot in range(self._count):
+            shared.make_semaphore(self._rows + _ROW * slot)
+            self._cells[self._rows + _ROW * slot + _TIME] = -1
+
+    # What a site does
+
+    def hand_over(self, slot: i64, time: i64, write: bytes) -> None:
+        """Its last write must be `durable`."""
+        cells, row = self._cells, self._rows + _ROW * slot
+        size: i64 = len(write)
+        if cells[row + _SIZE] > _ROOM:
+            os.ftruncate(self._long[slot], 0)
+        cells[row + _SIZE], cells[row + _TIME] = size, time
+        if size <= _ROOM:
+            self._bytes[_ROOM * slot : _ROOM * slot + size] = write
+        else:
+            _fill(self._long[slot], write)
+        _fence()
+        cells[self._handed + slot] += 1
+        self.wake_appender()
+
+    def durable(self, slot: i64) -> bool:
+        return self._cells[self._durable + slot] == self._cells[self._handed + slot]
+
+    def failing(self) -> bool:
+        return self._cells[self._head + _FAILING] != 0
+
+    def wait(self, slot: i64) -> None:
+        """Until the last write is durable, or writes are failing."""
+        cells, row = self._cells, self._rows + _ROW * slot
+        cells[row + _WAITING] = 1
+        _fence()
+        while not self.durable(slot) and not self.failing():
+            _await_post(self._address + 8 * row)
+        cells[row + _WAITING] = 0
+
+    def moved(self, slot: i64) -> i64:
+        return self._cells[self._rows + _ROW * slot + _MOVED]
+
+    def wake_appender(self) -> None:
+        """This makes a system call only if it sleeps."""
+        _post(self._address + 8 * (self._head + _APPENDER))
+
+    # What the appender does
+
+    def await_news(self) -> None:
+        _await_post(self._address + 8 * (self._head + _APPENDER))
+
+    def pending(self) -> vec[i64]:
+        cells, slots = self._cells, vec[i64]()
+        for slot in range(self._count):
+            if cells[self._handed + slot] != cells[self._durable + slot]:
+                slots = append(slots, slot)
+        _fence()
+        return slots
+
+    def write_in(self, slot: i64) -> bytes:
+        size = self._cells[self._rows + _ROW * slot + _SIZE]
+        if size > _ROOM:
+            return os.pread(self._long[slot], size, 0)
+        return self._bytes[_ROOM * slot : _ROOM * slot + size]
+
+    def acknowledge(self, slots: vec[i64]) -> None:
+        """These pending writes are durable."""
+        cells = self._cells
+        for slot in slots:
+            cells[self._durable + slot] += 1
+        if cells[self._head + _FAILING]:
+            cells[self._head + _FAILING] = 0
+        _fence()
+        for slot in slots:
+            self._wake(slot)
+
+    def fail(self) -> None:
+        self._cells[self._head + _FAILING] = 1
+        self.wake_sites()
+
+    def wake_sites(self) -> None:
+        _fence()
+        for slot in range(self._count):
+            self._wake(slot)
+
+    def begin_lap(self) -> i64:
+        """Returns its number, or 0 if its file still holds a lap that has not been moved."""
+        cells = self._cells
+        lap = cells[self._head + _LAP] + 1
+        if cells[self._head + _MOVED_LAP] >= lap - 2:
+            cells[self._head + _LAP] = lap
+        _post(self._address + 8 * (self._head + _MOVER))
+        return lap if cells[self._head + _LAP] == lap else 0
+
+    def mover_failing(self) -> bool:
+        return self._cells[self._head + _MOVER_FAILING] != 0
+
+    def _wake(self, slot: i64) -> None:
+        row = self._rows + _ROW * slot
+        if self._cells[row + _WAITING]:
+            _post(self._address + 8 * row)
+
+    # What the mover and the host do
+
+    def await_lap(self) -> i64:
+        """The next lap to move, once it is over."""
+        cells = self._cells
+        while cells[self._head + _MOVED_LAP] + 1 >= cells[self._head + _LAP]:
+            _await_post(self._address + 8 * (self._head + _MOVER))
+        return cells[self._head + _MOVED_LAP] + 1
+
+    def end_move(self, moved: bool) -> None:
+        self._cells[self._head + _MOVER_FAILING] = 0 if moved else 1
+        if moved:
+            self._cells[self._head + _MOVED_LAP] += 1
+        self.wake_appender()
+
+    def set_moved(self, slot: i64, count: i64) -> None:
+        """Only for the holder of the log's lock."""
+        self._cells[self._rows + _ROW * slot + _MOVED] = count
+
+    def last_time(self, slot: i64) -> i64:
+        return self._cells[self._rows + _ROW * slot + _TIME]
+
+
+def _fill(file: int, write: bytes) -> None:
+    def fill() -> None:
+        written = 0
+        while written < len(write):
+            written += os.pwrite(file, write[written:], written)
+
+    when_there_is_room(fill)

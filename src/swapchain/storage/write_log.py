@@ -1,0 +1,220 @@
+"""A machine's write log: its sites' latest writes, which are durable here before they are in the sites' own files.
+
+A site's disk is its `Store`, followed by the log's writes that follow on from it. The log is two files of zeros,
+`disks/log-0` and `disks/log-1`, which are overwritten from the start in turn. Each such pass is a *lap*. A lap is a
+row of batches. A batch has a head and a list of `NumberedWrite`s, and shares no block with another, so a torn one
+harms no earlier one. A lap ends before the first batch that has a wrong checksum or belongs to another lap.
+
+A rollback cannot take writes out of the log. It *cuts* them off: `disks/log-cuts` has, for each such site, the time
+up to which the log's writes no longer count.
+"""
+
+import fcntl
+import os
+import secrets
+import struct
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from time import sleep
+from typing import Final
+from zlib import crc32
+
+from msgspec import json, msgpack
+
+from swapchain.errors import BadInput
+from swapchain.storage.files import sync, write_durably
+from swapchain.storage.space import with_reserve
+from swapchain.storage.store import NumberedWrite, Store
+
+FORMAT: Final = 1
+BLOCK: Final = 4096  # bytes
+
+_MAGIC: Final = b"swapwlog"
+# The magic, the format, the lap's number, the lap's random salt, and the size and checksum of what follows.
+_HEAD: Final = struct.Struct("<8sIQIQI")
+_LIST: Final = struct.Struct(">BI")  # how MessagePack starts a long list
+_ZEROS: Final = bytes(BLOCK)
+
+_decode: Final = msgpack.Decoder(list[NumberedWrite]).decode
+
+
+def lap_file(disks: Path, lap: int) -> Path:
+    return disks / f"log-{lap % 2}"
+
+
+def cuts_file(disks: Path) -> Path:
+    return disks / "log-cuts"
+
+
+def create(disks: Path, size: int) -> None:
+    """Make an empty log. Its blocks are written now, so that a later sync has no metadata to write."""
+    for lap in (0, 1):
+        with lap_file(disks, lap).open("xb", buffering=BLOCK) as file:
+            for _ in range(size // BLOCK):  # larger writes would make larger pages in the kernel's cache
+                file.write(_ZEROS)
+        sync(lap_file(disks, lap))
+    sync(disks)
+
+
+class LapWriter:
+    """Overwrites the lap before the last, which must have been moved. After an error, it must not be used again."""
+
+    def __init__(self, disks: Path, lap: int) -> None:
+        self._size = 0  # bytes so far
+        self._lap = lap
+        self._salt = secrets.randbits(32)  # so that no bytes left in the file can pass for a batch
+        self._file = os.open(lap_file(disks, lap), os.O_WRONLY)
+
+    def fits(self, size: int, lap_size: int) -> bool:
+        """Whether writes of this size in all would end within so many bytes."""
+        return self._size + _HEAD.size + _LIST.size + size <= lap_size
+
+    def append(self, writes: list[bytes]) -> None:
+        """Each is an encoded `NumberedWrite`. They are durable when this returns."""
+        body = _LIST.pack(0xDD, len(writes)) + b"".join(writes)
+        head = _HEAD.pack(_MAGIC, FORMAT, self._lap, self._salt, len(body), _sum(body, self._lap, self._salt))
+        rest = b"".join((head, body, _ZEROS[: -(len(head) + len(body)) % BLOCK]))
+        while rest:
+            written = os.pwrite(self._file, rest, self._size)
+            self._size += written
+            rest = rest[written:]
+        os.fdatasync(self._file)
+
+    def close(self) -> None:
+        os.close(self._file)
+
+
+class _LapReader:
+    """What one of the two files holds. It can follow a file that is being written."""
+
+    def __init__(self, path: Path) -> None:
+        self.identity = (-1, 0)  # the lap's number and salt
+        self.writes: dict[int, list[NumberedWrite]] = defaultdict(list)  # by site
+        self._path = path
+        self._size = 0
+
+    def catch_up(self) -> None:
+        try:
+            file = os.open(self._path, os.O_RDONLY)
+        except FileNotFoundError:
+            return self._start((-1, 0))
+        try:
+            end = os.fstat(file).st_size
+            identity, _ = self._batch(file, 0, end)
+            if identity != self.identity:
+                self._start(identity)
+            while (batch := self._batch(file, self._size, end))[1] and batch[0] == identity:
+                for write in _decode(batch[1]):
+                    self.writes[write[0]].append(write)
+                self._size += -(-(_HEAD.size + len(batch[1])) // BLOCK) * BLOCK
+        finally:
+            os.close(file)
+
+    def _start(self, identity: tuple[int, int]) -> None:
+        self.identity, self._size = identity, 0
+        self.writes.clear()
+
+    def _batch(self, file: int, offset: int, end: int) -> tuple[tuple[int, int], bytes]:
+        """Its lap's identity and its body, which is empty if there is no whole batch here."""
+        head = os.pread(file, _HEAD.size, offset).ljust(_HEAD.size, b"\0")
+        magic, version, lap, salt, size, checksum = _HEAD.unpack(head)
+        if magic == _MAGIC and version > FORMAT and not offset:
+            raise BadInput(
+                f"{self._path}: has write log format {version}, newer than this swapchain's {FORMAT}; upgrade"
+            )
+        if magic == _MAGIC and size <= end:
+            body = os.pread(file, size, offset + _HEAD.size)
+            if _sum(body, lap, salt) == checksum:
+                return (lap, salt), body
+        return (-1, 0), b""
+
+
+class LogReader:
+    """Reads these laps, or else the whole log. Read a site's writes first and its `Store` afterwards: they may move."""
+
+    def __init__(self, disks: Path, laps: range = range(2)) -> None:
+        self._disks = disks
+        self._laps = [_LapReader(lap_file(disks, lap)) for lap in laps]
+
+    def read(self) -> dict[int, list[NumberedWrite]]:
+        """By site, what the log holds now."""
+        laps, cuts = self._catch_up(), _read_cuts(self._disks)
+        sites = {site for lap in laps for site in lap.writes}
+        return {site: writes for site in sorted(sites) if (writes := _after(cuts, site, laps))}
+
+    def read_site(self, site: int) -> list[NumberedWrite]:
+        laps = self._catch_up()
+        return _after(_read_cuts(self._disks), site, laps)
+
+    def _catch_up(self) -> list[_LapReader]:
+        for lap in self._laps:
+            lap.catch_up()
+        return sorted(self._laps, key=lambda lap: lap.identity)
+
+
+def move(disk: Path, writes: list[NumberedWrite]) -> int:
+    """Make these of the log's writes durable in a site's own file. Returns how many writes that holds."""
+    with closing(Store(disk)) as store:
+        return store.take_in(writes)
+
+
+def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> None:
+    """`Store.roll_back` for a dead site, whose last write began at `last_time`. Hold the `lock`."""
+    disks = disk.parent
+    move(disk, LogReader(disks).read_site(site))
+    cuts = _read_cuts(disks)
+    write_durably(cuts_file(disks), json.encode(cuts | {site: max(last_time, cuts.get(site, -1))}))
+    with closing(Store(disk)) as store:
+        store.roll_back(time, now)
+
+
+def remove(disks: Path, disk_of: Callable[[int], Path]) -> None:
+    """Move all of a log that nobody is writing, if there is one, and delete it."""
+    writes = LogReader(disks).read()
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda site: with_reserve(partial(move, disk_of(site), writes[site])), writes))
+    for file in (lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)):  # the cuts must outlast the laps
+        with suppress(FileNotFoundError):
+            file.unlink()
+            sync(disks)
+
+
+@contextmanager
+def lock(disks: Path, meanwhile: Callable[[], None] = lambda: None) -> Iterator[None]:
+    """Keeps a rollback and the moving of a lap apart. Otherwise writes could be moved after they were cut off."""
+    file = os.open(lap_file(disks, 0), os.O_RDWR)
+    try:
+        while not _try_lock(file):
+            meanwhile()
+            sleep(0.002)
+        yield
+    finally:
+        os.close(file)
+
+
+def _try_lock(file: int) -> bool:
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def _sum(body: bytes, lap: int, salt: int) -> int:
+    return crc32(body, (lap + salt) & 0xFFFFFFFF)
+
+
+def _read_cuts(disks: Path) -> dict[int, int]:
+    try:
+        return json.decode(cuts_file(disks).read_bytes(), type=dict[int, int])
+    except FileNotFoundError:
+        return {}
+
+
+def _after(cuts: dict[int, int], site: int, laps: list[_LapReader]) -> list[NumberedWrite]:
+    cut = cuts.get(site, -1)
+    return [write for lap in laps for write in lap.writes.get(site, ()) if write[2] > cut]
