@@ -1,0 +1,313 @@
+"""The write log, one step at a time, with a crash or an error at each kind of point."""
+
+import errno
+import fcntl
+import os
+import random
+import sqlite3
+import struct
+from contextlib import closing
+
+import pytest
+from msgspec import msgpack
+
+from swapchain.audit.ledgers import read_disk
+from swapchain.audit.traces import Survey
+from swapchain.cluster.disk import RealDisk
+from swapchain.cluster.writes.appender import Appender
+from swapchain.cluster.writes.mover import move_lap
+from swapchain.cluster.writes.slots import Slots
+from swapchain.errors import BadInput
+from swapchain.formats.entries import Era, Frame
+from swapchain.formats.folder import RunFolder
+from swapchain.storage import write_log
+from swapchain.storage.store import Store
+from swapchain.storage.write_log import BLOCK
+
+A, B, PEER = 3, 5, 9
+LAP = 4 * BLOCK  # so a lap has four small batches
+
+
+class Machine:
+    """Two sites. A write adds entries that name its time, so a disk reads as a list of times."""
+
+    def __init__(self, path):
+        self.folder = RunFolder(path)
+        self.folder.disks.mkdir()
+        write_log.create(self.folder.disks, LAP)
+        self.slots = Slots([A, B])
+        self.time = 0
+        self.disks, self.lengths = {}, {}
+        self.restart_appender()
+        self.restart(A)
+        self.restart(B)
+
+    def restart_appender(self):
+        self.appender = Appender(self.folder.disks, self.slots, LAP)
+
+    def restart(self, site):
+        disk = self.disks[site] = RealDisk(self.folder.disk(site), site, self.slots)
+        self.lengths[site] = disk.outlines().get((PEER, 0), (0,))[0]
+
+    def hand_over(self, site, entries=1):
+        self.time += 1
+        self.disks[site].write(
+            self.time, msgpack.encode([Frame(PEER, 0, self.lengths[site], [Era(self.time)] * entries)])
+        )
+        self.lengths[site] += entries
+
+    def settle(self):
+        while not all(disk.done() for disk in self.disks.values()):
+            if not self.appender.step():
+                assert self.move()
+
+    def write(self, site, count=1):
+        for _ in range(count):
+            self.hand_over(site)
+            self.settle()
+
+    def move(self):
+        return move_lap(self.folder, self.slots)
+
+    def roll_back(self, site, time):
+        self.time += 1
+        slot = self.slots.of[site]
+        self.slots.set_moved(slot, 0)
+        write_log.roll_back(self.folder.disk(site), site, self.slots.last_time(slot), time, self.time)
+
+    def log(self, lap):
+        return write_log.lap_file(self.folder.disks, lap)
+
+    def seen(self, site):
+        length = self.lengths[site]
+        return [entry.boot for entry in self.disks[site].read(PEER, 0, 0, length)] if length else []
+
+    def audited(self, site):
+        batches = read_disk(self.folder.disk(site), Survey(site))
+        return [e.boot for copies in batches for copy in copies for f in copy.frames for e in f.entries]
+
+    def in_file(self, site):
+        with closing(Store(self.folder.disk(site))) as store:
+            return [entry.boot for frame in store.frames() for entry in frame.entries]
+
+    def assert_holds(self, site, times):
+        """For the audit, for a restarted site, and for a cluster that resumes. It ends the log."""
+        assert self.audited(site) == times
+        self.restart(site)
+        assert self.seen(site) == times
+        write_log.remove(self.folder.disks, self.folder.disk)
+        assert self.in_file(site) == times
+        assert not list(self.folder.disks.glob("log-*"))
+
+
+@pytest.fixture
+def machine(tmp_path):
+    return Machine(tmp_path)
+
+
+def overwrite(path, offset, content):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(content)
+
+
+def test_no_write_is_done_before_its_sync_and_one_sync_serves_all(machine, monkeypatch):
+    at_syncs = []
+
+    def sync(file):
+        at_syncs.append([(machine.audited(site), machine.disks[site].done()) for site in (A, B)])
+
+    monkeypatch.setattr(os, "fdatasync", sync)
+    machine.hand_over(A)
+    machine.hand_over(B)
+    machine.appender.step()
+    assert at_syncs == [[([1], False), ([2], False)]]
+    assert machine.disks[A].done() and machine.disks[B].done()
+
+
+def test_a_failed_sync_is_not_tried_again_and_its_writes_are_written_anew(machine, monkeypatch):
+    def lose_the_batch(file):
+        os.pwrite(file, bytes(BLOCK), BLOCK)
+        monkeypatch.undo()  # as on Linux, the next sync reports success
+        raise OSError(errno.EIO, "lost")
+
+    machine.write(A)
+    monkeypatch.setattr(os, "fdatasync", lose_the_batch)
+    machine.hand_over(A)
+    machine.appender.step()
+    machine.disks[A].wait()
+    assert machine.disks[A].failing() and not machine.disks[A].done()
+    assert not machine.disks[B].failing()
+    machine.write(B)
+    assert not machine.disks[A].failing()
+    machine.write(A)
+    machine.assert_holds(A, [1, 2, 4])
+
+
+def test_an_appender_that_dies_after_writing_leaves_no_write_twice(machine, monkeypatch):
+    def die(file):
+        raise SystemExit
+
+    machine.write(A)
+    machine.hand_over(A)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(os, "fdatasync", die)
+        machine.appender.step()
+    assert not machine.disks[A].done()
+    machine.restart_appender()
+    machine.settle()
+    machine.write(A)
+    machine.assert_holds(A, [1, 2, 3])
+
+
+@pytest.mark.parametrize("sectors", range(1, 15))
+def test_a_torn_batch_is_left_out_whole(machine, sectors):
+    """Each bit of `sectors` says whether one of the batch's four reached the disk. An older lap lies under it."""
+    machine.write(A, 10)
+    before = machine.log(1).read_bytes()
+    machine.hand_over(A, 600)
+    machine.settle()
+    for sector in range(4):
+        if not sectors >> sector & 1:
+            offset = 2 * BLOCK + 512 * sector
+            overwrite(machine.log(1), offset, before[offset : offset + 512])
+    machine.assert_holds(A, list(range(1, 11)))
+
+
+@pytest.mark.parametrize("byte", range(0, 48, 3))
+def test_a_batch_with_one_wrong_byte_is_left_out(machine, byte):
+    machine.write(A, 2)
+    overwrite(machine.log(1), BLOCK + byte, bytes([machine.log(1).read_bytes()[BLOCK + byte] ^ 0x55]))
+    machine.assert_holds(A, [1, 2] if 8 <= byte < 12 else [1])  # only a lap's first batch gives its format
+
+
+def test_what_is_left_of_an_earlier_lap_is_not_read(machine):
+    machine.write(A, 9)  # the third lap has one batch, and three of the first lie behind it
+    assert [write[1] for write in write_log.LogReader(machine.folder.disks).read_site(A)] == [5, 6, 7, 8, 9]
+
+
+def test_a_new_lap_whose_first_block_never_arrived_leaves_the_old_one(machine):
+    machine.write(A, 8)
+    before = machine.log(1).read_bytes()
+    machine.hand_over(A, 2000)
+    machine.settle()
+    overwrite(machine.log(1), 0, before[:BLOCK])
+    machine.assert_holds(A, list(range(1, 9)))
+
+
+def test_a_lap_is_overwritten_only_once_it_has_been_moved(machine):
+    machine.write(A, 8)
+    machine.hand_over(A)
+    assert not machine.appender.step() and machine.in_file(A) == []
+    assert not machine.disks[A].done() and not machine.disks[A].failing()
+    machine.move()
+    assert machine.in_file(A) == [1, 2, 3, 4]
+    machine.assert_holds(B, [])
+    assert machine.in_file(A) == list(range(1, 9))
+
+
+def test_a_move_that_fails_half_way_is_made_again(machine, monkeypatch):
+    def only_the_first(disk, writes, move=write_log.move):
+        if disk != machine.folder.disk(A):
+            raise sqlite3.OperationalError("database or disk is full")
+        return move(disk, writes)
+
+    for site in (A, B) * 4:
+        machine.write(site)
+    machine.hand_over(B)
+    with monkeypatch.context() as patch:
+        patch.setattr(write_log, "move", only_the_first)
+        assert not machine.move()
+    assert not machine.appender.step() and machine.disks[B].failing()
+    assert (machine.in_file(A), machine.in_file(B)) == ([1, 3], [])
+    machine.settle()
+    machine.assert_holds(B, [2, 4, 6, 8, 9])
+    assert machine.in_file(A) == [1, 3, 5, 7]
+
+
+@pytest.mark.parametrize("writes", [2, 6, 10])
+@pytest.mark.parametrize("kept", [-1, 1])
+@pytest.mark.parametrize("later", [0, 1, 9])
+def test_no_write_comes_back_after_a_wipe_or_a_rollback(machine, writes, kept, later):
+    machine.write(A, writes)
+    machine.hand_over(A)  # and the site dies
+    machine.roll_back(A, kept)
+    machine.settle()
+    machine.restart(A)
+    first = machine.time + 1
+    machine.write(A, later)
+    machine.assert_holds(A, [1] * (kept == 1) + list(range(first, first + later)))
+
+
+def test_a_rollback_to_before_a_wipe_has_the_writes_that_were_only_in_the_log(machine):
+    machine.write(A, 3)
+    machine.roll_back(A, -1)
+    machine.roll_back(A, 2)
+    machine.assert_holds(A, [1, 2])
+
+
+def test_the_mover_holds_the_lock_that_a_rollback_takes(machine, monkeypatch):
+    def move(disk, writes):
+        with machine.log(0).open() as file, pytest.raises(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return len(writes)
+
+    machine.write(A, 5)
+    monkeypatch.setattr(write_log, "move", move)
+    assert machine.move() and machine.slots.moved(machine.slots.of[A]) == 4
+
+
+def test_a_deleted_file_is_an_empty_disk_whatever_the_log_holds(machine):
+    machine.write(A, 10)
+    for file in machine.folder.disks.glob(f"{A}.db*"):
+        file.unlink()
+    machine.restart(A)
+    machine.write(A, 4)
+    machine.assert_holds(A, [11, 12, 13, 14])
+
+
+def test_a_write_may_be_longer_than_a_slot_and_a_lap(machine):
+    machine.write(A)
+    for entries in (700_000, 30_000):
+        machine.hand_over(A, entries)
+        machine.write(B)
+    machine.write(A)
+    with closing(machine.disks[A].open()) as store:
+        assert [(time, len(msgpack.decode(frames)[0][3])) for time, frames in store.writes(0, 1 << 30)] == [
+            (1, 1), (2, 700_000), (4, 30_000), (6, 1),
+        ]  # fmt: skip
+    assert machine.audited(A) == [1] + [2] * 700_000 + [4] * 30_000 + [6]
+
+
+def test_the_log_stays_the_same_size_and_sites_learn_what_has_moved(machine):
+    machine.write(A, 50)
+    assert [machine.log(lap).stat().st_size for lap in (0, 1)] == [LAP, LAP]
+    assert machine.slots.moved(machine.slots.of[A]) == len(machine.in_file(A)) == 44
+    assert machine.seen(A) == list(range(1, 51))
+
+
+def test_a_log_of_a_newer_format_is_refused(machine):
+    machine.write(A)
+    overwrite(machine.log(1), 8, struct.pack("<I", write_log.FORMAT + 1))
+    with pytest.raises(BadInput, match="write log format 2"):
+        write_log.remove(machine.folder.disks, machine.folder.disk)
+    assert machine.log(1).exists()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_any_mix_of_writes_restarts_and_rollbacks(machine, seed):
+    dice, times = random.Random(seed), {A: [], B: []}
+    for _ in range(120):
+        site, roll = dice.choice((A, B)), dice.random()
+        if roll < 0.7:
+            machine.write(site)
+            times[site].append(machine.time)
+        elif roll < 0.8:
+            machine.restart_appender()
+        else:
+            if roll > 0.95:
+                machine.roll_back(site, -1)
+                times[site] = []
+            machine.restart(site)
+        assert machine.seen(site) == machine.audited(site) == times[site]
+    machine.assert_holds(A, times[A])
