@@ -229,7 +229,6 @@ GUARDS = {
         "half",
         "if self.correction >= 0 and self._c",
         "if self._c",
-        error="struct.error",  # correction -1
     ),
     "an end keeps asking": seen(
         "a_lost_commit_is_asked_for", "half", "now + max(gap, network.margin)", "wake"

@@ -65,7 +65,7 @@ GUARDS = {
     ),
     "mark each life with an era": scripted(
         "an_old_disk_does_not_bring_back_an_entry_that_a_later_life_answered_without",
-        "ledger", "self.append(Era(self._kit.boot), True)", "self.acknowledged = _UNKNOWN",
+        "ledger", "self.append(pack(Era(self._boot)), True)", "self.acknowledged = _UNKNOWN",
     ),
     "wait until the era is agreed": scripted(
         "an_end_is_not_ready_until_its_era_is_on_both_disks",
@@ -123,7 +123,7 @@ GUARDS = {
     ),
     "the to_boot fence": scripted(
         "an_answer_to_an_earlier_life_does_not_pass_for_an_answer_to_this_one",
-        "ledger", "if letter.to_boot != self._kit.boot:", "if False:",
+        "ledger", "if letter.to_boot != self._boot:", "if False:",
     ),
     "forget an earlier life's stage": scripted(
         "a_restarted_end_asks_and_then_marks_its_era",
