@@ -67,7 +67,10 @@ class Network:
 
     def crossing(self, path: Path) -> int:
         """The longest that a message takes along a path."""
-        return sum([span.out + self.jitter for span in self.along(path)])
+        delay = 0
+        for i in range(len(path) - 1):
+            delay += self.spans[path[i]][path[i + 1]].out + self.jitter
+        return delay
 
     def widest(self, node: int) -> int:
         """The most memories that one link of a chain may load here. A relay has two links to serve."""

@@ -5,7 +5,7 @@ from typing import Final
 
 from swapchain.planning import search
 from swapchain.planning.network import UTILITY_EXPONENT, Avoid, Network, Path, Span
-from swapchain.planning.search import Graph, Tree
+from swapchain.planning.search import Graph, Steering, Tree
 from swapchain.planning.tries import Hop, choose_hop, choose_hops
 
 __all__ = ["Avoid", "Path", "Router", "touches"]
@@ -16,9 +16,12 @@ _BACK: Final = 1  # and towards it
 _COST: Final = 2  # what it adds to the memory time per pair, or takes from the pair's utility
 _NOISE: Final = 3  # what it takes from the fidelity
 _TRIP: Final = 4  # both delays
+_CHAIN_OUT: Final = 5  # the first two again, but only of links that a chain can use
+_CHAIN_BACK: Final = 6
 
 _DIVERSE_ROUTES: Final = 4
 _MOST_TREES: Final = 512
+_TREE_NODES: Final = 1 << 22  # in all trees together, each of which has arrays over the whole network
 _PER_HOP: Final = 1 / 1024  # of a microsecond: among equally quick paths, the fewest hops win
 _SAMPLE: Final = 7  # links in the made-up route that sets the price of a failure
 
@@ -27,14 +30,10 @@ class Router:
     def __init__(self, network: Network) -> None:
         self._network = network
         self._failure_cost = _typical_cost(network)
-        self._graphs: dict[int, Graph] = {}
-        self._delays = [
-            [
-                (s.far, float(s.out + network.jitter), float(s.back + network.jitter))
-                for s in self._quantum(node)
-            ]
-            for node in range(len(network.spans))
-        ]
+        # Every site needs these three. Made now, they are shared by the processes that are forked later.
+        self._graphs = {metric: self._weigh(metric) for metric in (_OUT, _BACK, _COST)}
+        self._steering = Steering(len(network.spans))
+        self._most_trees = min(_MOST_TREES, _TREE_NODES // len(network.spans))
         self._trees: dict[tuple[int, int], Tree] = {}
         self._fastest: dict[tuple[int, int], Path] = {}
 
@@ -63,7 +62,7 @@ class Router:
         tolls = _suspects(avoid, tree.reach(dst))
         paths: list[Path] = []
         for _ in range(_DIVERSE_ROUTES):
-            path = search.steer(tree, self._graph(_COST), dst, tolls, avoid)
+            path = self._steering.steer(tree, self._graph(_COST), dst, tolls, avoid)
             if not path:
                 break
             if path not in paths:
@@ -75,7 +74,8 @@ class Router:
     def tightest(self, src: int, dst: int, confirms: tuple[int, int], avoid: Avoid) -> Path:
         """The path on which the ends keep their halves for the shortest time, whatever it costs the relays."""
         trees = self._tree(src, _OUT), self._tree(src, _BACK)
-        return search.balanced(trees, self._delays, dst, (confirms[1], confirms[0]), avoid)
+        delays = self._graph(_CHAIN_OUT), self._graph(_CHAIN_BACK)
+        return search.balanced(trees, delays, dst, (confirms[1], confirms[0]), avoid)
 
     def shortest(self, src: int, dst: int, avoid: Avoid) -> Path:
         """The path with the quickest round trip, which is what an end waits for under some orders."""
@@ -88,14 +88,14 @@ class Router:
     def _steer(self, src: int, dst: int, metric: int, avoid: Avoid) -> Path:
         tree = self._tree(src, metric)
         reverse = self._graph(_BACK if metric == _OUT else _OUT if metric == _BACK else metric)
-        return search.steer(tree, reverse, dst, _suspects(avoid, tree.reach(dst)), avoid)
+        return self._steering.steer(tree, reverse, dst, _suspects(avoid, tree.reach(dst)), avoid)
 
     def _tree(self, root: int, metric: int) -> Tree:
         tree = self._trees.get((root, metric))
         if tree is None:
-            if len(self._trees) >= _MOST_TREES:
+            if len(self._trees) >= self._most_trees:
                 del self._trees[next(iter(self._trees))]
-            tree = self._trees[root, metric] = Tree(self._graph(metric), self._network.is_endpoint, root)
+            tree = self._trees[root, metric] = Tree(self._graph(metric), root)
         return tree
 
     def _graph(self, metric: int) -> Graph:
@@ -105,16 +105,18 @@ class Router:
 
     def _weigh(self, metric: int) -> Graph:
         network = self._network
-        graph: Graph = []
+        links: list[list[tuple[int, float]]] = []
         for node, neighbours in enumerate(network.spans):
             spans = list(neighbours.values()) if metric in (_OUT, _BACK) else self._quantum(node)
-            graph.append([(span.far, self._weight(span, metric)) for span in spans])
-        return graph
+            links.append([(span.far, self._weight(span, metric)) for span in spans])
+        return Graph(links, network.is_endpoint)
 
     def _weight(self, span: Span, metric: int) -> float:
         network = self._network
         if metric in (_OUT, _BACK):
             return (span.out if metric == _OUT else span.back) + network.jitter + _PER_HOP
+        if metric in (_CHAIN_OUT, _CHAIN_BACK):
+            return float((span.out if metric == _CHAIN_OUT else span.back) + network.jitter)
         round_trip = span.out + span.back + 2 * network.jitter
         if metric == _TRIP:
             return round_trip + _PER_HOP

@@ -8,6 +8,8 @@ waiting, and `storage_loss` is what each microsecond of that adds to the sum.
 from math import exp, log
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from swapchain.planning.network import Network, Span
 from swapchain.planning.timetable import Tries
 
@@ -17,6 +19,7 @@ _PACKING: Final = 4  # a booking as wide as a node's memories would waste so man
 _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of its cost with single tries
 
 
+@mypyc_attr(acyclic=True)
 class Hop:
     """One link of a route, with its tries. Times are microseconds, and allow for jitter and clock error."""
 
