@@ -32,9 +32,8 @@ def stand_in_for_ssh(rig, login):
 
 def test_a_greeting_with_no_newline_does_not_hide_a_host(rig):
     options = stand_in_for_ssh(rig, r"printf 'Welcome {to} the lab\033[0m'; printf ' \377' >&2")
-    rig.do("up", *options, *FOREVER)
-    assert rig.deliver()["phase"] == "running"
-    rig.do("down", rig.out)
+    launcher = rig.start("run", *options, *FOREVER, "--speed", "0.1")
+    assert "s simulated" in launcher.stdout.readline()  # it shows progress only of hosts that have shown up
 
 
 def test_a_greeting_with_no_newline_does_not_hide_a_hosts_complaint(rig):
