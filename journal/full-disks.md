@@ -64,7 +64,7 @@ room, filled again, took the cluster down and resumed it. These were single runs
 
 On btrfs those deaths fall at the very write that clears a built-in client's note, just after its refusal has gone into
 the trace. The client then sends the request again, and the audit called its acceptance a broken promise. That
-happened in 3 or 4 of about 35 runs. A `kill -9` can hit the same gap.
+happened in 3 or 4 of about 35 runs. A `kill -9` can hit the same gap. `117124c` mended it.
 
 ## Long paths
 

@@ -1,7 +1,9 @@
 """A file system that really fills, under each command."""
 
 import asyncio
+import os
 import resource
+import signal
 
 import pytest
 from cluster.rig import FOREVER, assert_clean, until
@@ -51,11 +53,11 @@ def test_a_cluster_waits_out_a_full_disk_and_loses_nothing(small):
         assert_plain(small.do("status", small.out))
         assert site.submit("beech", "before", kind="measure", pairs=5).outcome == "delivered"
 
-    small.do("fault", small.out, "kill", "aspen", "n3")
-    small.wait_for(lambda status: status["nodes"]["aspen"]["state"] == "down", "the site is dead")
+    # Once a trace has run out, time stands still and an injected fault waits. A real death does not.
+    os.kill(pid := small.status()["nodes"]["aspen"]["pid"], signal.SIGKILL)
+    small.wait_for(lambda status: status["nodes"]["aspen"]["pid"] not in (pid, None), "the site is restarted")
     small.fill()
-    small.do("fault", small.out, "heal")
-    assert {node["state"] for node in small.status()["nodes"].values()} == {"up"}
+    small.do("fault", small.out, "kill", "beech", "n3", "--for-ms", "20")
 
     small.make_room()
     until(lambda: not small.status()["disk_full"], "the host sees the room")
@@ -65,7 +67,7 @@ def test_a_cluster_waits_out_a_full_disk_and_loses_nothing(small):
         assert len(pairs_of(site, submit(site, "during", 3))) == 3
     small.do("down", small.out)
     assert_clean(small.summary())
-    assert (small.summary()["node_crashes"], small.summary()["faults_fired"]) == (0, 1)
+    assert (small.summary()["node_crashes"], small.summary()["faults_fired"]) == (1, 1)
     assert "has room again" in small.log() and "Traceback" not in small.log()
 
 
