@@ -1,0 +1,86 @@
+# Exploring with outside clients
+
+## The problem
+
+At 2da377c the explorer passed 100,000 schedules, and yet a cancel made the two ends differ with no fault at all. It had
+no outside clients, so it had no cancels. It also passed with the ledger's `to_boot` fence removed, and with the rule that a
+restarted node ignores old chains removed. And its only judge was the auditor, for which a one-sided pair was always legal.
+
+## Choices
+
+**The real gateway, on a Unix socket.** Three ways to get outside clients into `sim`:
+
+| Way | Against it |
+|---|---|
+| Call `Endpoint.submit` and `cancel` from a small listener | Keys, cursors and the replay after a restart live in the gateway. They would go untested, or be written twice. |
+| The gateway on loopback TCP, unchanged | The kernel may defer delivery, so a case would not replay. Not tried. |
+| The gateway on a Unix socket (72ce90e) | Six lines of hooks. Delivery is immediate, and a test shows that two runs give the same lines. |
+
+The third was built. Its first finding (below) was in the gateway's replay, which the first way would not have run. The
+client is an alarm of its site, because a station runs ahead of the others by a link's delay and so cannot be polled from
+outside in time to use a pair.
+
+**A script beside the scenario.** A schedule used to be an ordinary scenario, which `sim` could replay. Cancels and full
+disks could have become scenario keys, but then `run` would have had to support them too, for no user's benefit. So they are
+in `script.json`, as the client protocol's own messages, and `explore --replay` runs both.
+
+**A void pair needs a cause.** The checks look for one among the faults, with the exact times that `sim` gives. The same goes
+for a lost ledger, which used to be excused whenever the auditor said that both disks were gone. Now the second disk must
+have been lost before the first site had answered its client about that ledger again.
+
+**Probes retry.** On a lossy channel, a probe that was refused as `unreachable` used to be excused. One refusal is indeed
+legal, since three lost pings look like a cut. But a client can ask again, so the probe now does, until its deadline.
+
+## Making it find things
+
+Each row is a one-line change to the protocol. The counts are failing schedules, from seed 0, as the generator then was.
+
+| Change | First generator | What helped | After |
+|---|---|---|---|
+| None: the protocol of 2da377c | 3 of 400 one-sided with no fault, 67 void though opened at both ends, 7 with no verdict | | |
+| A cancel stops a leased half | Found late: 41 s of search, against about 10 for the others | Faultless schedules have twelve requests, and half are `leased` | 4 of 150 |
+| No `to_boot` fence | 2 of 300 | The sequence runs more often where there is no other fault | 5 of 200 |
+| Old chains are answered | 3 of 100 | | |
+| An end never asks again | 0 of 400 | Schedules of their own | 7 of 150 |
+| A late commit is withheld | 0 of 150 | The same | 2 of 150 |
+
+**The fence needs two restarts.** A stale letter to an earlier life does no harm unless it says how much to restore. So the
+peer's *first answer* to life 2 must be held up, life 2 must go on and write, and life 3 must get that answer before any fresh
+one. In `sim`, a message on its last link dies with its receiver, so the delay must be on an earlier link. The sequence
+works out when that answer leaves, and slows one link for those microseconds. "First generator" above already has it.
+
+**Old chains cannot be caught by a promise.** I looked for a broken promise and could not construct one. A booking is also
+ignored once its first load is due, and before then no earlier life can have contributed. So the Rule is a second line of
+defence, and the explorer checks it as stated: no load and no abort in a trace may name a chain from before that life.
+
+**Lost commits took three tries.** Thirty brief cuts at random times found nothing in 150 schedules: most had under three
+outside `keep` pairs, and none of those lost its last message. Eight requests, each with a cut aimed by its timetable, gave 1 in
+150, because the first cut marked the link down and the other requests were refused. Twelve, spaced ten beats apart, work.
+
+**Shrinking left 14 of 16 nodes.** Any change of the map changes all luck, and a relay on the only route cannot just be
+dropped. It now also bypasses a relay, and tries three seeds for each smaller map. Both planted bugs of the test then shrink to five nodes or fewer.
+
+## What it got wrong
+
+- `restoring` failed once with a clock error of 20 ms. The ledger was back. The client's question was queued behind a
+  `submit`, for which a new life has no identity until twice the clock error has passed. The limit now allows for that.
+- Two of 500 schedules were `endless` when interpreted. One had 40 greedy chains on links of microseconds, where a blocked
+  chain goes on trying until it fades: 94,000 heralds in 10 simulated ms. The other had holds of 66 ms in a calendar with
+  slots of microseconds. Both are costs of the product and not stalls. Outside clients now avoid them; built-in ones do not.
+
+## The outside check
+
+**A crash is ruled out by a connection.** "Delivered unless an end crashed" needs to know of crashes, and a `when` fault
+fires at a time that no client is told. But a connection that heard both a pair's opening and its request's end proves that
+its site lived through. That needs no knowledge of the faults at all.
+
+**The calm comes first.** After faults, lateness and blocked links linger for an unknown time. Before any, `status` shows
+whether a single message was late.
+
+**The fork server is the parent of a node that was just restarted.** After one fork server has died, the parent of an older
+node is the host, and killing that is another fault.
+
+On 2da377c, `--seed 1 --seconds 30 --hosts 3 --speed 0.1 --loss 0` broke eight checks. `calm` had 282 void events. `verdicts`
+had 271 pairs that were void after opening at both sites, and 213 with no verdict. `survived` failed for each SIGKILL. The host that
+was replaced after two wipes lost its ledger, which broke `durable`, `keys`, `order`, `resuming` and `outcome`. The product's
+own audit of that run found no violation.
