@@ -92,7 +92,7 @@ class Cluster:
 
     def kill(self) -> None:
         """Sends SIGKILL to every process of this cluster, and waits until they are gone."""
-        while pids := self.processes():
+        while pids := self._processes():
             for pid in pids:
                 with suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
@@ -101,9 +101,9 @@ class Cluster:
             self.hosts.popitem()[1].wait()
 
     def hosts_alive(self) -> bool:
-        return bool(self.processes()) and all(host.poll() is None for host in self.hosts.values())
+        return bool(self._processes()) and all(host.poll() is None for host in self.hosts.values())
 
-    def processes(self) -> list[int]:
+    def _processes(self) -> list[int]:
         """`up` detaches its host, so look among our own descendants: see `adopt_orphans`."""
         found, parents = [], [os.getpid()]
         while parents:

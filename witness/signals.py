@@ -32,11 +32,9 @@ class Signals:
         """The fork server is the parent of a node that has just been restarted. It must be able to do so again."""
         if not await self.kill([node]):
             return False
-        servers = []
-        for pid in await self._pids([node]):
-            with suppress(OSError):  # a fault has killed the node meanwhile
-                servers.append(int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1]))
-        pids = await self._pids([node])
+        pids, servers = await self._pids([node]), []
+        with suppress(OSError):  # a fault has killed the node meanwhile
+            servers = [_parent(pid) for pid in pids]
         self._send(servers, number)
         self._send(pids, signal.SIGKILL)
         if number == signal.SIGSTOP:
@@ -61,7 +59,24 @@ class Signals:
             with suppress(ProcessLookupError):
                 process = os.pidfd_open(pid)  # from here on, the number cannot pass to another process
                 try:
-                    if pid in self.cluster.processes():
+                    if _is_descendant(pid):
                         signal.pidfd_send_signal(process, number)
                 finally:
                     os.close(process)
+
+
+def _parent(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
+def _is_descendant(pid: int) -> bool:
+    """Goes up and not down, because a list of children misses those whose parent is just dying."""
+    ancestor = pid
+    while ancestor > 1:
+        try:
+            ancestor = _parent(ancestor)
+        except OSError:  # it has ended; if that was an ancestor, the process has a new one by now
+            return ancestor != pid and _is_descendant(pid)
+        if ancestor == os.getpid():
+            return True
+    return False

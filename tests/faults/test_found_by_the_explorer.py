@@ -11,8 +11,11 @@ from swapchain.engines.lockstep import LocalStation, Lockstep
 from swapchain.engines.sim import simulate
 from swapchain.engines.simdisk import SimDisk
 from swapchain.engines.site import Site
+from swapchain.explore.case import Case, Script, Step
+from swapchain.explore.trial import judge
 from swapchain.formats import records
 from swapchain.formats.entries import Delivered, Frame, Request
+from swapchain.gateway.wire import Submit
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.scenario.model import Ask
@@ -132,3 +135,15 @@ def test_greedy_serves_a_request_whose_deadline_is_shorter_than_a_memorys_life(t
     settings = ("protocol.scheduler=greedy", "hardware.fade_ms=2000", "hardware.link_success=0.3")
     requests = one(deadline_ms=300) + one(deadline_ms=300, kind="measure")
     assert audited(network(line(2, 0.01), *settings, requests=requests), tmp_path).summary.delivered == 2
+
+
+def test_pairs_that_are_told_again_after_a_loss_of_both_disks_leave_no_gap_for_the_auditor(tmp_path):
+    """Outside pairs lie before and after those of a built-in request that was sent twice. The last ones are lost."""
+    faults = [
+        'at_ms = 103, do = "kill", nodes = ["b"], for_ms = 1',
+        'at_ms = 700, do = "rollback", nodes = ["a", "b"], to_ms = 550, for_ms = 1',
+    ]
+    scenario = network(line(1), *SURE, requests=[(Ask(B, A, pairs=3), 100)], faults=faults)
+    steps = tuple(Step(at, "a", Submit("b", f"at {at}")) for at in (1, 400, 600))
+    verdict = judge(Case(scenario, Script(steps)))
+    assert verdict.failures == () and "ledger: lost with both disks" in verdict.reached
