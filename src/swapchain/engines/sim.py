@@ -9,6 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from swapchain.compiled import is_compiled
+from swapchain.engines._allocator import keep_together
 from swapchain.engines.faults import (
     KILLS,
     Drain,
@@ -37,7 +38,11 @@ def simulate(scenario: Scenario, out: Path, progress: Progress | None = None) ->
     """Run a scenario until all is settled, into a new run folder."""
     planner = Planner(Network(scenario))
     folder = RunFolder.create(out, scenario, "sim")
-    Simulation(planner, folder).run(progress)
+    keep_together(True)
+    try:
+        Simulation(planner, folder).run(progress)
+    finally:
+        keep_together(False)
     return folder
 
 

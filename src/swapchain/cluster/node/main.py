@@ -30,6 +30,7 @@ from swapchain.cluster.premises import Premises
 from swapchain.cluster.vault import Vault
 from swapchain.cluster.writes.appender import Appender
 from swapchain.cluster.writes.mover import move_laps
+from swapchain.engines._allocator import keep_together
 from swapchain.engines.load import Load
 from swapchain.engines.site import Site
 from swapchain.engines.traps import Died
@@ -62,6 +63,7 @@ def work(premises: Premises, channel: Channel) -> None:
 def live(premises: Premises, order: Live, channel: Channel) -> None:
     me, terms = order.node, premises.brief.terms
     gc.disable()  # the protocol breaks its own cycles
+    keep_together(True)
     with suppress(PermissionError):  # a node that wakes does not interrupt one that is at work
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     runtime = _runtime(premises, order)

@@ -1,0 +1,101 @@
+/* An allocator for Python's objects that keeps them close together. _allocator.py documents it. */
+
+#include <Python.h>
+#include <sys/mman.h>
+
+enum { STEP = 16, FINE = 1024, COARSE = 512, LARGEST = 16 << 10, HUGE_PAGE = 2 << 20 };
+static const size_t REGION = (size_t)4 << 30;
+
+/* A block is one word that holds its size, then the object. A free block's object is a pointer to the next one. */
+typedef struct {
+    char *unused;
+    char *limit; /* of new blocks; NULL while the allocator is switched off */
+    PyMemAllocatorEx usual;
+    void *free[LARGEST / STEP + 1]; /* by size */
+} Region;
+
+static Region *the_region;
+
+static int holds(Region *region, void *object) { return (uintptr_t)object - (uintptr_t)region < REGION; }
+static size_t *size_of(void *object) { return (size_t *)object - 1; }
+
+static void *allocate(void *context, size_t wanted) {
+    Region *region = context;
+    if (wanted <= LARGEST - sizeof(size_t) && region->limit) {
+        size_t step = wanted < FINE ? STEP : COARSE, size = (wanted + sizeof(size_t) + step - 1) & -step;
+        void **object = region->free[size / STEP];
+        if (object) {
+            region->free[size / STEP] = *object;
+            return object;
+        }
+        if (region->unused + size <= region->limit) {
+            object = (void **)region->unused;
+            region->unused += size;
+            *size_of(object) = size;
+            return object;
+        }
+    }
+    return region->usual.malloc(region->usual.ctx, wanted);
+}
+
+static void release(void *context, void *object) {
+    Region *region = context;
+    if (!holds(region, object)) return region->usual.free(region->usual.ctx, object);
+    void **list = &region->free[*size_of(object) / STEP];
+    *(void **)object = *list;
+    *list = object;
+}
+
+static void *allocate_zeroed(void *context, size_t count, size_t each) {
+    Region *region = context;
+    if (count * each > LARGEST) return region->usual.calloc(region->usual.ctx, count, each);
+    void *object = allocate(context, count * each); /* Python has checked that the product fits */
+    return object ? memset(object, 0, count * each) : NULL;
+}
+
+static void *resize(void *context, void *object, size_t wanted) {
+    Region *region = context;
+    if (!object) return allocate(context, wanted);
+    if (!holds(region, object)) return region->usual.realloc(region->usual.ctx, object, wanted);
+    size_t room = *size_of(object) - sizeof(size_t);
+    if (wanted <= room && 2 * wanted + STEP >= room) return object;
+    void *moved = allocate(context, wanted);
+    if (moved) {
+        memcpy(moved, object, wanted < room ? wanted : room);
+        release(context, object);
+    }
+    return moved;
+}
+
+/* Debugging hooks, and the builds of Python without its lock, give the two domains different allocators. */
+static Region *install(void) {
+    PyMemAllocatorEx objects, buffers;
+    PyMem_GetAllocator(PYMEM_DOMAIN_OBJ, &objects);
+    PyMem_GetAllocator(PYMEM_DOMAIN_MEM, &buffers);
+    if (memcmp(&objects, &buffers, sizeof objects)) return NULL;
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+    char *mapping = mmap(NULL, REGION + 2 * HUGE_PAGE, PROT_READ | PROT_WRITE, flags, -1, 0);
+    if (mapping == MAP_FAILED) return NULL;
+    char *start = mapping + -(uintptr_t)mapping % HUGE_PAGE;
+    madvise(start, REGION, MADV_HUGEPAGE);
+    /* Processes that all began at the same offset in a huge page would compete for the same few cache sets. */
+    Region *region = (Region *)(start + (size_t)getpid() * 0x9E3779B1u % (HUGE_PAGE / 2) / 64 * 64);
+    region->usual = objects;
+    region->unused = (char *)region + (sizeof *region / STEP + 2) * STEP;
+    PyMemAllocatorEx ours = {region, allocate, allocate_zeroed, resize, release};
+    PyMem_SetAllocator(PYMEM_DOMAIN_OBJ, &ours);
+    PyMem_SetAllocator(PYMEM_DOMAIN_MEM, &ours);
+    return region;
+}
+
+static PyObject *keep_together(PyObject *self, PyObject *on) {
+    if (on == Py_True && !the_region) the_region = install();
+    if (the_region) the_region->limit = on == Py_True ? (char *)the_region + REGION : NULL;
+    return PyBool_FromLong(the_region && the_region->limit);
+}
+
+static PyMethodDef functions[] = {{"keep_together", keep_together, METH_O, NULL}, {NULL}};
+
+static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_allocator", NULL, -1, functions};
+
+PyMODINIT_FUNC PyInit__allocator(void) { return PyModule_Create(&module); }
