@@ -9,6 +9,8 @@ from heapq import heappop, heappush
 from itertools import count
 
 from faults.rig import SURE, line, network
+from librt.vecs import vec
+from mypy_extensions import i64
 
 from swapchain.engines.load import Load
 from swapchain.engines.lockstep import LocalStation, Lockstep
@@ -58,10 +60,7 @@ def play(transcript, folder):
 
 
 def _trace():
-    trace = Trace()
-    trace.size = 1 << 20
-    trace.page = bytearray(trace.size)
-    return trace
+    return Trace(vec[i64]([0] * (1 << 14)))
 
 
 def _kind(message):
@@ -234,7 +233,7 @@ class Script:
         station.node.flush(station.clock())
         trace = station.trace
         for _, identity, value, _, _, cause, flags, kind in records.RECORD.iter_unpack(
-            trace.page[: trace.used]
+            memoryview(trace.page)[: trace.used]
         ):
             if kind in _ACTS:
                 self._say(name, _ACTS[kind], identity)

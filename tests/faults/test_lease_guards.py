@@ -116,7 +116,7 @@ GUARDS = {
         "side",
         " and kit.bank.has_room()",
         "",
-        error="struct.error",  # memory -1
+        error="OverflowError",  # memory -1
     ),
     # At most once
     "a booked chain is not booked again": seen(

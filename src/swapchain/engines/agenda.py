@@ -6,9 +6,10 @@ an integer at each comparison; this touches only the array, and never looks at a
 
 from typing import Final
 
-from librt.vecs import append, pop, vec
+from librt.vecs import append, vec
 from mypy_extensions import i64
 
+from swapchain.protocol.messages import Event
 from swapchain.protocol.ports import NEVER
 
 OWN: Final = -1  # the sender of an alarm
@@ -22,38 +23,29 @@ _SERIALS: Final = (1 << _SENDER_SHIFT - _SERIAL_SHIFT) - 1
 
 
 class Agenda:
+    """Beyond the heap's end, the array holds the slots that are free, in the places of tickets."""
+
     def __init__(self) -> None:
         self.next_due: i64 = NEVER
         self.sender: i64 = 0  # of the event last taken
-        self._heap = vec[i64]()
         self._size: i64 = 0  # words in use
-        self._events: list[object] = []  # by slot
-        self._free = vec[i64]()
         self._serial: i64 = 0
+        self._heap = vec[i64]()
+        self._events = vec[Event | None]()  # by slot
 
-    def add(self, due: i64, sender: i64, event: object) -> i64:
+    def add(self, due: i64, sender: i64, event: Event | None) -> i64:
         """Returns the event's slot, by which it can be cancelled until it is taken."""
-        slot: i64 = len(self._events)
-        if len(self._free):
-            self._free, slot = pop(self._free)
-            self._events[slot] = event
-        else:
-            self._events.append(event)
-            self._heap = append(append(self._heap, 0), 0)
+        at = self._size
+        if at == len(self._heap):
+            self._heap = append(append(self._heap, 0), len(self._events))
+            self._events = append(self._events, None)
+        slot = self._heap[at + 1]
+        self._events[slot] = event
+        self._size = at + 2
         self._serial = self._serial + 1 & _SERIALS
-        ticket = sender + 1 << _SENDER_SHIFT | self._serial << _SERIAL_SHIFT | slot
-        heap, at = self._heap, self._size
-        self._size += 2
-        while at:
-            parent = at - 2 >> 2 << 1
-            if _before(heap[parent], heap[parent + 1], due, ticket):
-                break
-            heap[at] = heap[parent]
-            heap[at + 1] = heap[parent + 1]
-            at = parent
-        heap[at] = due
-        heap[at + 1] = ticket
-        self.next_due = heap[0]
+        self._rise(at, due, sender + 1 << _SENDER_SHIFT | self._serial << _SERIAL_SHIFT | slot)
+        if due < self.next_due:
+            self.next_due = due
         return slot
 
     def cancel(self, slot: i64) -> None:
@@ -69,29 +61,35 @@ class Agenda:
         while self._size and self._events[self._heap[1] & _SLOTS] is None:
             self.take()
 
-    def take(self) -> object:
+    def take(self) -> Event | None:
         """The event that is due at `next_due`, or None if it was cancelled."""
-        heap = self._heap
-        slot = heap[1] & _SLOTS
-        self.sender = (heap[1] >> _SENDER_SHIFT) - 1
+        slot = self._heap[1] & _SLOTS
+        self.sender = (self._heap[1] >> _SENDER_SHIFT) - 1
+        event = self._events[slot]
+        self._events[slot] = None
         size = self._size = self._size - 2
-        due, ticket = heap[size], heap[size + 1]
         at: i64 = 0
+        # The gap sinks to the bottom, by arithmetic: a branch here would be mispredicted half the time.
         while (child := 2 * at + 2) < size:
-            if child + 2 < size and _before(heap[child + 2], heap[child + 3], heap[child], heap[child + 1]):
-                child += 2
-            if _before(due, ticket, heap[child], heap[child + 1]):
-                break
-            heap[at] = heap[child]
-            heap[at + 1] = heap[child + 1]
+            ahead = self._heap[child + 2] - self._heap[child] or self._heap[child + 3] - self._heap[child + 1]
+            child += ahead >> 63 & 2
+            self._heap[at] = self._heap[child]
+            self._heap[at + 1] = self._heap[child + 1]
             at = child
-        heap[at] = due
-        heap[at + 1] = ticket
-        self.next_due = heap[0] if size else NEVER
-        event, self._events[slot] = self._events[slot], None
-        self._free = append(self._free, slot)
+        if at < size:
+            self._rise(at, self._heap[size], self._heap[size + 1])
+        self._heap[size + 1] = slot
+        self.next_due = self._heap[0] if size else NEVER
         return event
 
-
-def _before(due: i64, ticket: i64, other_due: i64, other_ticket: i64) -> bool:
-    return due < other_due or (due == other_due and ticket < other_ticket)
+    def _rise(self, at: i64, due: i64, ticket: i64) -> None:
+        """Put an entry into the gap at this place, or as far above it as it belongs."""
+        while at:
+            parent = at - 2 >> 2 << 1
+            if (self._heap[parent] - due or self._heap[parent + 1] - ticket) < 0:
+                break
+            self._heap[at] = self._heap[parent]
+            self._heap[at + 1] = self._heap[parent + 1]
+            at = parent
+        self._heap[at] = due
+        self._heap[at + 1] = ticket

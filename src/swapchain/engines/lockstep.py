@@ -1,5 +1,7 @@
 """All the stations of a network in one process, in exact virtual time."""
 
+from typing import Final
+
 from librt.vecs import vec
 from mypy_extensions import i64
 
@@ -22,21 +24,23 @@ class Lockstep:
         spans = planner.network.spans
         self.stations: list[LocalStation | None] = [None] * len(spans)  # None while a node is dead
         self.paused = [False] * len(spans)
-        self._lookahead = [min([span.back for span in near.values()], default=1) for near in spans]
-        self._next_turn = vec[i64]([NEVER] * len(spans))
-        self._turns = Agenda()
+        self._lookahead: Final = vec[i64](
+            [min([span.back for span in near.values()], default=1) for near in spans]
+        )
+        self._next_turn: Final = vec[i64]([NEVER] * len(spans))
+        self._turns: Final = Agenda()
 
-    def wake(self, node: int, due: int) -> None:
+    def wake(self, node: i64, due: i64) -> None:
         if due < self._next_turn[node]:
             self._next_turn[node] = due
             self._turns.add(due, node, None)
 
-    def run(self, until: int) -> int:
+    def run(self, until: i64) -> int:
         """Handle every event before this time. Returns early with the number of a node that `Died`, else -1."""
         turns = self._turns
-        while (due := int(turns.next_due)) < until:
+        while (due := turns.next_due) < until:
             turns.take()
-            node = int(turns.sender)
+            node = turns.sender
             if due != self._next_turn[node]:
                 continue
             self._next_turn[node] = NEVER
@@ -53,10 +57,10 @@ class Lockstep:
 
 class LocalStation(Station):
     def __init__(self, lockstep: Lockstep, planner: Planner, me: int, boot: int, trace: Trace) -> None:
-        self._lockstep = lockstep
+        self._lockstep: Final = lockstep
         super().__init__(planner, me, boot, trace)
 
-    def transmit(self, wire: Wire, due: int, message: Message) -> None:
+    def transmit(self, wire: Wire, due: i64, message: Message) -> None:
         far = self._lockstep.stations[wire.neighbour]
         if far is not None:
             far.deliver(self.me, due, message)

@@ -6,12 +6,14 @@ the host's clock. Stamps are true simulated time in microseconds; the protocol i
 
 from typing import Final, cast
 
+from mypy_extensions import i64
+
 from swapchain.engines.agenda import OWN, Agenda
 from swapchain.engines.site import Site
 from swapchain.engines.traps import Trap, make_trap
 from swapchain.formats import records
 from swapchain.formats.entries import Entry
-from swapchain.hardware.chance import mix, mix_wide, offset, threshold
+from swapchain.hardware.chance import mix, mix_wide, offset, seed_hash, threshold
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
@@ -29,10 +31,10 @@ _CHANNEL: Final = 102
 class Wire(Port):
     def __init__(self, station: "Station", number: int, neighbour: int, delay: int) -> None:
         super().__init__(neighbour)
-        self.station = station
-        self.number = number  # among the node's links
-        self.delay = delay
-        self.slowed = 0
+        self.station: Final = station
+        self.number: i64 = number  # among the node's links
+        self.delay: i64 = delay
+        self.slowed: i64 = 0
         self.mute = False  # what we send is lost
         self.deaf = False  # what the neighbour sends is lost
 
@@ -65,27 +67,31 @@ class Disk:
 class Station(World):
     """An engine adds `transmit`. `boot` is 0 for a folder's first start, and otherwise the time of this one."""
 
+    # Declared here, these lie next to the other fields that every event reads.
+    node: Node
+    _noisy: bool
+
     def __init__(self, planner: Planner, me: int, boot: int, trace: Trace) -> None:
         network = planner.network
         scenario = network.scenario
-        seed = mix(mix_wide(0, scenario.seed), me)
-        self.me = me
-        self.now = boot
+        seed = mix(seed_hash(scenario.seed), me)
+        self.me: Final[i64] = me
+        self.now: i64 = boot
         self.skew = offset(mix(seed, _CLOCK), network.error)
-        self.trace = trace
-        self.wires = {s.far: Wire(self, n, s.far, s.out) for n, s in enumerate(network.spans[me].values())}
-        self.messages = 0
-        self.late_messages = 0
-        self.site: Site | None = None
+        self.messages: i64 = 0
+        self.late_messages: i64 = 0
+        self.trace: Final = trace
         self.trap: Trap | None = None
-        self._planner = planner
-        self._agenda = Agenda()
+        self._agenda: Final = Agenda()
         self._deaf = False  # on any link
-        self._count = 0
+        self.wires = {s.far: Wire(self, n, s.far, s.out) for n, s in enumerate(network.spans[me].values())}
+        self.site: Site | None = None
+        self._planner = planner
+        self._count: i64 = 0
         self._chance = mix_wide(mix(seed, _CHANNEL), boot)
-        self._loss = threshold(scenario.channel.loss)
-        self._duplicate = threshold(scenario.channel.duplicate)
-        self._jitter = network.jitter
+        self._loss: i64 = threshold(scenario.channel.loss)
+        self._duplicate: i64 = threshold(scenario.channel.duplicate)
+        self._jitter: i64 = network.jitter
         self._noisy = self._loss + self._duplicate + self._jitter > 0
         self._write: _Write | None = None
 
@@ -102,7 +108,7 @@ class Station(World):
         site.attach(self.clock(), self._write.endpoint)
         self.node.flush(self.clock())
 
-    def transmit(self, wire: Wire, due: int, message: Message) -> None:
+    def transmit(self, wire: Wire, due: i64, message: Message) -> None:
         """Get a message to the neighbour's `deliver`."""
         raise NotImplementedError
 
@@ -112,21 +118,21 @@ class Station(World):
     def clock(self) -> int:
         return self.now + self.skew
 
-    def next_due(self) -> int:
+    def next_due(self) -> i64:
         self._agenda.skip_cancelled()
         return self._agenda.next_due
 
-    def hears(self, neighbour: int) -> bool:
+    def hears(self, neighbour: i64) -> bool:
         return not self._deaf or not self.wires[neighbour].deaf
 
-    def deliver(self, sender: int, due: int, message: object) -> None:
+    def deliver(self, sender: i64, due: i64, message: Message) -> None:
         self._agenda.add(due, sender, message)
 
-    def advance(self, until: int) -> None:
+    def advance(self, until: i64) -> None:
         """Handle every event that is due by then. One whose stamp has been passed is handled at the present."""
         agenda, node = self._agenda, self.node
-        while (due := int(agenda.next_due)) <= until:
-            event, sender = agenda.take(), int(agenda.sender)
+        while (due := agenda.next_due) <= until:
+            event, sender = agenda.take(), agenda.sender
             if event is None or (sender != OWN and not self.hears(sender)):
                 continue
             if sender == OWN:
@@ -143,7 +149,7 @@ class Station(World):
             if self.trap is not None:
                 self.trap.after_step()
 
-    def move_to(self, time: int) -> None:
+    def move_to(self, time: i64) -> None:
         """Make this the present. What was due before it and is not done yet will be late."""
         if time > self.now:
             self.now = self.trace.now = time
@@ -179,7 +185,7 @@ class Station(World):
             for _ in range(2 if self._draw() < self._duplicate else 1):
                 self.transmit(wire, due + self._draw() % (self._jitter + 1), message)
 
-    def wake(self, alarm: Alarm, at: int) -> None:
+    def wake(self, alarm: Alarm, at: i64) -> None:
         self.cancel(alarm)
         alarm.due, alarm.slot = at, self._agenda.add(at - self.skew, OWN, alarm)
 
@@ -202,7 +208,7 @@ class Station(World):
         assert self._write is not None
         return self._write.disk.read(peer, stream, first, end)
 
-    def _draw(self) -> int:
+    def _draw(self) -> i64:
         self._count += 1
         return mix_wide(self._chance, self._count)
 

@@ -20,9 +20,14 @@ def mix(state: i64, value: i64) -> i64:
     return x ^ x >> 15
 
 
-def mix_wide(state: int, value: int) -> int:
-    """Fold a number below 2**64 into a hash."""
+def mix_wide(state: i64, value: i64) -> i64:
+    """Fold a number below 2**63 into a hash."""
     return mix(mix(state, value & _MASK), value >> 32 & _MASK)
+
+
+def seed_hash(seed: int) -> i64:
+    """A seed may be of any size. Its lowest 64 bits count."""
+    return mix(mix(0, seed & _MASK), seed >> 32 & _MASK)
 
 
 def threshold(probability: float) -> int:
@@ -30,6 +35,6 @@ def threshold(probability: float) -> int:
     return round(probability * RANGE)
 
 
-def offset(draw: int, bound: int) -> int:
+def offset(draw: i64, bound: i64) -> i64:
     """A hash as a whole number from -bound to bound."""
     return draw % (2 * bound + 1) - bound

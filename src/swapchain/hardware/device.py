@@ -8,8 +8,11 @@ half that has faded, or never was one, gives bits of its own.
 from math import exp
 from typing import Final
 
+from librt.vecs import vec
+from mypy_extensions import i64, mypyc_attr
+
 from swapchain.formats import records
-from swapchain.hardware.chance import RANGE, mix, mix_wide, offset, threshold
+from swapchain.hardware.chance import RANGE, mix, mix_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
 from swapchain.scenario.model import Link, Scenario, micros
 
@@ -25,45 +28,47 @@ _INPUT: Final = 8
 _Y: Final = 3
 
 
-def parity(bits: int) -> int:
+def parity(bits: i64) -> i64:
     return (bits ^ bits >> 1) & 1
 
 
+@mypyc_attr(acyclic=True)
 class Fibre:
-    def __init__(self, link: Link, me: int) -> None:
+    def __init__(self, link: Link, me: i64) -> None:
         low, high = min(link.a, link.b), max(link.a, link.b)
-        self.neighbour: int = low + high - me
-        self.name: int = low << 16 | high
-        self.success = threshold(link.success)
+        self.neighbour: i64 = low + high - me
+        self.name: i64 = low << 16 | high
+        self.success: i64 = threshold(link.success)
         self.werner = (4 * link.fidelity - 1) / 3 if me == low else 1.0  # noise strikes one side only
 
 
+@mypyc_attr(acyclic=True)
 class _Memory:
     def __init__(self) -> None:
         self.good = False
-        self.attempt = 0
-        self.shared = 0  # a hash that the other side of the link has too
-        self.own = 0  # a hash that it has not
+        self.attempt: i64 = 0
+        self.shared: i64 = 0  # a hash that the other side of the link has too
+        self.own: i64 = 0  # a hash that it has not
         self.werner = 1.0
-        self.loaded = 0
-        self.fades = 0
+        self.loaded: i64 = 0
+        self.fades: i64 = 0
 
 
 class Device:
-    def __init__(self, scenario: Scenario, me: int, links: list[Link], trace: Trace) -> None:
+    def __init__(self, scenario: Scenario, me: i64, links: list[Link], trace: Trace) -> None:
         hardware = scenario.hardware
-        self.swaps = 0
+        self.swaps: i64 = 0
         self._me = me
-        self._trace = trace
-        self._seed = mix_wide(0, scenario.seed)
-        self._fade = micros(hardware.fade_ms)
-        self._spread = micros(hardware.fade_spread_ms)
+        self._trace: Final = trace
+        self._seed = seed_hash(scenario.seed)
+        self._fade: i64 = micros(hardware.fade_ms)
+        self._spread: i64 = micros(hardware.fade_spread_ms)
         self._coherence = hardware.coherence_ms * 1000.0
-        self._swap_success = threshold(hardware.swap_success)
+        self._swap_success: i64 = threshold(hardware.swap_success)
         self.fibres = {link.a + link.b - me: Fibre(link, me) for link in links}
-        self._memories = [_Memory() for _ in range(scenario.nodes[me].memories)]
+        self._memories: Final = vec[_Memory]([_Memory() for _ in range(scenario.nodes[me].memories)])
 
-    def load(self, memory: int, chain: int, fibre: Fibre, attempt: int) -> None:
+    def load(self, memory: i64, chain: i64, fibre: Fibre, attempt: i64) -> None:
         half, now = self._memories[memory], self._trace.now
         shared = mix(mix(mix_wide(self._seed, chain), fibre.name), attempt)
         own = mix(shared, self._me + 256)
@@ -73,14 +78,14 @@ class Device:
         half.good, half.attempt, half.shared, half.own = good, attempt, shared, own
         half.werner, half.loaded, half.fades = fibre.werner, now, fades
 
-    def attempt(self, memory: int) -> int:
+    def attempt(self, memory: i64) -> i64:
         return self._memories[memory].attempt
 
-    def succeeded(self, memory: int) -> bool:
+    def succeeded(self, memory: i64) -> bool:
         """Whether the try in this memory worked. Ask only once the other side's herald has come."""
         return self._memories[memory].good
 
-    def swap(self, left: int, right: int, chain: int) -> int:
+    def swap(self, left: i64, right: i64, chain: i64) -> i64:
         """A Bell measurement of two halves. Returns its outcome, or -1 if it failed."""
         worked = mix(self._memories[left].own, _SWAP) < self._swap_success
         outcome = self._consume(left) ^ self._consume(right)
@@ -88,12 +93,12 @@ class Device:
         self.swaps += 1
         return outcome if worked else -1
 
-    def measure(self, memory: int, chain: int, basis: int, follower: bool) -> int:
+    def measure(self, memory: i64, chain: i64, basis: i64, follower: bool) -> i64:
         bit = parity(self._consume(memory) & basis) ^ (1 if follower and basis == _Y else 0)
         self._trace.record(records.MEASURE, chain, 0, memory, basis, 0, bit)
         return bit
 
-    def teleport(self, memory: int, chain: int, basis: int, bit: int, follower: bool) -> int:
+    def teleport(self, memory: i64, chain: i64, basis: i64, bit: i64, follower: bool) -> i64:
         """Bell-measure a half with a fresh eigenstate of `basis`. The far end corrects by the outcome."""
         wanted = bit ^ (1 if basis == _Y and not follower else 0)
         state = mix(self._memories[memory].own, _INPUT) & 3
@@ -103,19 +108,19 @@ class Device:
         self._trace.record(records.TELEPORT, chain, bit, memory, basis, 0, outcome)
         return outcome
 
-    def release(self, memory: int, chain: int) -> None:
+    def release(self, memory: i64, chain: i64) -> None:
         self._trace.record(records.RELEASE, chain, 0, memory)
         self._memories[memory].good = False
 
-    def pick(self, memory: int, choices: int) -> int:
+    def pick(self, memory: i64, choices: i64) -> i64:
         """A private random choice, for the basis in which to measure this half."""
         return mix(self._memories[memory].own, _BASIS) % choices
 
-    def _consume(self, memory: int) -> int:
+    def _consume(self, memory: i64) -> i64:
         """Empty a memory, and return its hidden bits as noise and time have left them."""
         half, now = self._memories[memory], self._trace.now
         alive = half.good and now < half.fades
         half.good = False
-        intact = half.werner * exp((half.loaded - now) / self._coherence) if alive else 0.0
+        intact = half.werner * exp(float(half.loaded - now) / self._coherence) if alive else 0.0
         bits = mix(half.shared, _BITS) & 3
-        return bits if mix(half.own, _NOISE) < int(intact * RANGE) else bits ^ mix(half.own, _PAULI) & 3
+        return bits if mix(half.own, _NOISE) < i64(intact * RANGE) else bits ^ mix(half.own, _PAULI) & 3

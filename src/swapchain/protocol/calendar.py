@@ -6,12 +6,13 @@ It is an efficiency. Safety rests on the bank alone. A chain starts on the edge 
 from typing import Final
 
 from librt.vecs import vec
-from mypy_extensions import i16, i64
+from mypy_extensions import i16, i64, mypyc_attr
 
 _FEWEST_SLOTS: Final = 1 << 10  # the ring doubles whenever a booking lies beyond it
 _MOST_SLOTS: Final = 1 << 22
 
 
+@mypyc_attr(acyclic=True)
 class Claims:
     """What a chain needs of one node, from stays given as (from, until, memories) in time since its start."""
 
@@ -25,12 +26,13 @@ class Claims:
                 edges[i + 1],
                 sum([count for first, end, count in spans if first <= edges[i] < end]),
             ]
-        self.layers = vec[i64](layers)  # first slot, end slot and count of stretches that do not overlap
+        # The first slot, end slot and count of stretches that do not overlap.
+        self.layers: Final = vec[i64](layers)
 
 
 class Calendar:
     def __init__(self, memories: int, slot: int) -> None:
-        self.reach = _MOST_SLOTS * slot  # how far ahead it can go
+        self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
         self._memories: i64 = memories
         self._leeway: i64 = memories // 8
         self._slot: i64 = slot

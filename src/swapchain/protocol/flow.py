@@ -24,6 +24,7 @@ class Lane:
         self._network = kit.network
         self._router = router
         self._wire = plan.wire
+        self.table_id = 0  # the first chain that was booked with this `wire`, if any
         self._spares_wanted: bool = kit.network.scenario.protocol.second_route != "never"
         self._spares: tuple[Path, Path] = ((), ())
         self._avoided: Avoid = frozenset()  # when they were found
@@ -39,6 +40,7 @@ class Lane:
             if self._avoid is None or self._outdated(avoid):
                 table = with_spares(self._network, self._router, self.plan.table, avoid)
                 self._wire, self._spares, self._avoided = timetable.encode(table), table.spares, avoid
+                self.table_id = 0
                 self.row.spare_loop = spare_loop(table, False)
             self._avoid = avoid
         return self._wire

@@ -16,6 +16,7 @@ from typing import Final
 
 from swapchain.formats import records
 from swapchain.formats.entries import BASES, CONFIRMED, MEASURED
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.mail import Confirm
@@ -29,7 +30,7 @@ _QUERIES: Final = 16  # about so many fit in what is left of a window
 class Owner:
     """What a half needs of the endpoint that it lives in."""
 
-    def __init__(self, parts: dict[int, Part]) -> None:
+    def __init__(self, parts: IdentityMap[Part]) -> None:
         self.parts = parts
 
     def job(self, half: "Half") -> Job | None:

@@ -1,12 +1,15 @@
 """What the parts of one node share."""
 
+from typing import Final
+
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
 from swapchain.protocol.bank import Bank
 from swapchain.protocol.calendar import Calendar
 from swapchain.protocol.identity import LOAN
-from swapchain.protocol.ports import World
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.ports import Port, World
 from swapchain.protocol.watch import Watch
 
 
@@ -16,15 +19,17 @@ class Kit:
     def __init__(
         self, network: Network, me: int, boot: int, world: World, device: Device, trace: Trace
     ) -> None:
-        self.network = network
+        self.network: Final = network
         self.me = me
         self.boot = boot
-        self.world = world
-        self.trace = trace
-        self.bank = Bank(device, network.memories[me])
+        self.world: Final = world
+        self.trace: Final = trace
+        self.bank: Final = Bank(device, network.memories[me])
         self.slot = max(network.slot, network.error // 2)  # finer than the clocks, it would only cost time
-        self.calendar = Calendar(network.memories[me], self.slot)
-        self.ports = {other: world.port(other) for other in network.spans[me]}
+        self.calendar: Final = Calendar(network.memories[me], self.slot)
+        self.ports: Final = IdentityMap[Port]()
+        for other in network.spans[me]:
+            self.ports[other] = world.port(other)
         self.watches = {other: Watch(world, network, me, other) for other in network.spans[me]}
         # An identity with an earlier stamp may have been known to, or made by, an earlier life of this node.
         self.first_stamp = boot + LOAN + 2 * network.error + 1 if boot else 1

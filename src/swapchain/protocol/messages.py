@@ -1,90 +1,104 @@
 """Everything that a node says to a neighbour. Times are readings of the cluster clock, in microseconds."""
 
+from typing import Final
+
 from librt.strings import BytesWriter, read_u16_le, write_u16_le
+from mypy_extensions import i64, mypyc_attr
 
 
-class Message:
+@mypyc_attr(acyclic=True)
+class Event:
+    """What a node's queue holds: a message or an alarm."""
+
+
+@mypyc_attr(acyclic=True)
+class Message(Event):
     """Never changed once it is sent."""
 
 
-class ChainMessage(Message):
-    def __init__(self, chain: int) -> None:
-        self.chain = chain
-
-
-class Book(ChainMessage):
+@mypyc_attr(acyclic=True)
+class Book(Message):
     """Asks each node of a route in turn to take part in a chain."""
 
     def __init__(
-        self, chain: int, table: bytes, start: int, expiry: int, request: int, urgent: bool, mail: bytes
-    ) -> None:
-        super().__init__(chain)
-        self.table = table  # the timetable
-        self.start = start
-        self.expiry = expiry
-        self.request = request
-        self.urgent = urgent  # its request has waited long, so it may overbook
-        self.mail = mail  # rides along to the far end, even if the booking is declined; may be empty
+        self, chain: i64, table_id: i64, table: bytes, start: i64, expiry: i64, request: i64, urgent: bool,
+        mail: bytes,
+    ) -> None:  # fmt: skip
+        self.chain: Final = chain
+        self.table_id: Final = table_id  # the first chain that had this timetable
+        self.table: Final = table  # the timetable, which a node reads only if `table_id` is new to it
+        self.start: Final = start
+        self.expiry: Final = expiry
+        self.request: Final = request
+        self.mail: Final = mail  # rides along to the far end, even if the booking is declined; may be empty
+        self.urgent: Final = urgent  # its request has waited long, so it may overbook
 
 
-class Herald(ChainMessage):
+@mypyc_attr(acyclic=True)
+class Herald(Message):
     """My side of our link loaded so many memories in this round."""
 
-    def __init__(self, chain: int, round: int, count: int) -> None:
-        super().__init__(chain)
-        self.round = round
-        self.count = count
+    def __init__(self, chain: i64, round: i64, count: i64) -> None:
+        self.chain: Final = chain
+        self.round: Final = round
+        self.count: Final = count
 
 
-class Lease(ChainMessage):
+@mypyc_attr(acyclic=True)
+class Lease(Message):
     """One end's lease, with the results of every swap that it has passed. Past its gate, it is the commit."""
 
-    def __init__(self, chain: int, attempt: int, correction: int, stored: int) -> None:
-        super().__init__(chain)
-        self.attempt = attempt  # the try that the sender used on our link
-        self.correction = correction
-        self.stored = stored  # storage time so far, for the fidelity
+    def __init__(self, chain: i64, attempt: i64, correction: i64, stored: i64) -> None:
+        self.chain: Final = chain
+        self.attempt: Final = attempt  # the try that the sender used on our link
+        self.correction: Final = correction
+        self.stored: Final = stored  # storage time so far, for the fidelity
 
 
-class Abort(ChainMessage):
+@mypyc_attr(acyclic=True)
+class Abort(Message):
     """Some node will never contribute to this chain, so no commit can exist."""
 
-    def __init__(self, chain: int, cause: int, hint: int) -> None:
-        super().__init__(chain)
-        self.cause = cause
-        self.hint = hint  # if the booking was declined: a start that would have suited
+    def __init__(self, chain: i64, cause: i64, hint: i64) -> None:
+        self.chain: Final = chain
+        self.cause: Final = cause
+        self.hint: Final = hint  # if the booking was declined: a start that would have suited
 
 
+@mypyc_attr(acyclic=True)
 class Ping(Message):
-    def __init__(self, sent: int, echo: bool) -> None:
-        self.sent = sent
-        self.echo = echo
+    def __init__(self, sent: i64, echo: bool) -> None:
+        self.sent: Final = sent
+        self.echo: Final = echo
 
 
+@mypyc_attr(acyclic=True)
 class Post(Message):
-    """Carries mail to an endpoint. `place` says where on its route the node is that has it now."""
+    """Carries mail to an endpoint. `place` says where on its route the node is that has it now, up to `last`."""
 
-    def __init__(self, route: bytes, place: int, mail: bytes, doubt: bool) -> None:
-        self.route = route  # node numbers, two bytes each
-        self.place = place
-        self.mail = mail
-        self.doubt = doubt  # the sender has had no answer: each node on the way checks its next link
+    def __init__(self, body: bytes, place: i64, last: i64, doubt: bool) -> None:
+        self.body: Final = body  # the route's node numbers, two bytes each, and then the mail
+        self.place: Final = place
+        self.last: Final = last
+        self.doubt: Final = doubt  # the sender has had no answer: each node on the way checks its next link
 
-    def node(self, place: int) -> int:
-        return int(read_u16_le(self.route, 2 * place))
+    @property
+    def mail(self) -> bytes:
+        return self.body[2 * self.last + 2 :]
+
+    def node(self, place: i64) -> i64:
+        return i64(read_u16_le(self.body, 2 * place))
 
     def path_to_next(self) -> tuple[int, ...]:
         return tuple([self.node(place) for place in range(self.place + 2)])
 
-    def arrived(self) -> bool:
-        return 2 * self.place + 2 == len(self.route)
-
     def passed_on(self) -> "Post":
-        return Post(self.route, self.place + 1, self.mail, self.doubt)
+        return Post(self.body, self.place + 1, self.last, self.doubt)
 
 
 def post_along(path: tuple[int, ...], mail: bytes, doubt: bool = False, place: int = 0) -> Post:
-    route = BytesWriter()
+    body = BytesWriter()
     for node in path:
-        write_u16_le(route, node)
-    return Post(route.getvalue(), place, mail, doubt)
+        write_u16_le(body, node)
+    body.write(mail)
+    return Post(body.getvalue(), place, len(path) - 1, doubt)

@@ -2,15 +2,17 @@
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.planning import timetable
 from swapchain.protocol.detours import report_blocked
 from swapchain.protocol.identity import stamp_of
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.messages import (
     Abort,
     Book,
-    ChainMessage,
     Herald,
     Lease,
     Message,
@@ -27,34 +29,33 @@ _MOST_ROWS: Final = 4096
 
 class Node:
     def __init__(self, kit: Kit) -> None:
-        self.kit = kit
-        self.parts: dict[int, Part] = {}
+        self.kit: Final = kit
+        self.parts: Final = IdentityMap[Part]()
         self._tidy_at = 0
-        self._rows: dict[bytes, Row] = {}
+        self._rows = IdentityMap[Row]()
         self.first_stamp = kit.first_stamp
         for watch in kit.watches.values():
             watch.on_down = self._on_down
 
     def receive(self, now: int, sender: int, message: Message) -> None:
         if isinstance(message, Post):
-            if not message.arrived():
+            if message.place < message.last:
                 self.forward(now, message)
-            elif message.mail:
-                self.on_mail(now, message.node(0), message.mail)
+            elif mail := message.mail:
+                self.on_mail(now, message.node(0), mail)
+        elif isinstance(message, Herald):
+            if (part := self._live_part(message.chain)) is not None:
+                part.side(sender).on_herald(now, message)
+        elif isinstance(message, Lease):
+            if (part := self._live_part(message.chain)) is not None:
+                part.on_lease(now, sender, message)
         elif isinstance(message, Book):
             self._on_book(now, message)
+        elif isinstance(message, Abort):
+            if (part := self._live_part(message.chain)) is not None:
+                part.on_abort(now, sender, message)
         elif isinstance(message, Ping):
             self.kit.watches[sender].on_ping(now, message)
-        elif isinstance(message, ChainMessage):
-            part = self.parts.get(message.chain)
-            if part is None or part.over:
-                return
-            if isinstance(message, Herald):
-                part.side(sender).on_herald(now, message)
-            elif isinstance(message, Lease):
-                part.on_lease(now, sender, message)
-            elif isinstance(message, Abort):
-                part.on_abort(now, sender, message)
 
     def flush(self, now: int) -> None:
         """Called after each event, to send together what it left to send."""
@@ -68,14 +69,6 @@ class Node:
 
     def make_part(self, row: Row, book: Book) -> Part:
         return Swap(self.kit, row, book.chain, book.start, book.expiry, self.parts)
-
-    def row(self, table: bytes) -> Row:
-        row = self._rows.get(table)
-        if row is None:
-            if len(self._rows) >= _MOST_ROWS:
-                self._rows.clear()
-            row = self._rows[table] = Row(self.kit, timetable.decode(table))
-        return row
 
     def tidy(self, now: int) -> None:
         """Now and then, drop the parts that were kept on file, or whose last message never came."""
@@ -100,6 +93,18 @@ class Node:
         """The last link of a path, which is this node's, is down."""
         report_blocked(self.kit, path)
 
+    def _live_part(self, chain: i64) -> Part | None:
+        part = self.parts.get(chain)
+        return None if part is None or part.over else part
+
+    def _row(self, book: Book) -> Row:
+        row = self._rows.get(book.table_id)
+        if row is None:
+            if len(self._rows) >= _MOST_ROWS:
+                self._rows = IdentityMap[Row]()
+            row = self._rows[book.table_id] = Row(self.kit, timetable.decode(book.table))
+        return row
+
     def _on_down(self, now: int, neighbour: int) -> None:
         """Give up the chains that are booked over a dead link, and tell the ends on this side of it at once."""
         paths = self.kit.watches[neighbour].askers.copy()
@@ -111,14 +116,14 @@ class Node:
                 paths[nodes[0]] = nodes[: place + 2]
         for path in paths.values():
             self.report_blocked(now, path)
-        for part in list(self.parts.values()):  # the aborts go second, so that no retry takes the same route
+        for part in self.parts.values():  # the aborts go second, so that no retry takes the same route
             if neighbour in (part.row.previous, part.row.ahead.port.neighbour):
                 part.fail(now, records.UNWANTED)
 
     def _on_book(self, now: int, book: Book) -> None:
         """A booking that may be a repeat gets no answer: this life or the last may have contributed to its chain."""
-        row = self.row(book.table)
-        chain: int = book.chain
+        row = self._row(book)
+        chain = book.chain
         new = (
             now < book.start + row.first_load
             and stamp_of(chain) >= self.first_stamp
@@ -137,7 +142,7 @@ class Node:
         """Take the booking, or decline it with the first start that would do."""
         self.tidy(now)
         kit, part = self.kit, self.make_part(row, book)
-        start: int = kit.calendar.earliest(now, row.claims, max(part.start, kit.usable_from), book.urgent)
+        start = kit.calendar.earliest(now, row.claims, max(part.start, kit.usable_from), book.urgent)
         if row.ahead.port.down and not row.last:
             self.report_blocked(now, row.nodes[: row.place + 2])
         elif start == part.start and start < now + kit.calendar.reach:

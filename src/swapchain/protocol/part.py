@@ -1,6 +1,11 @@
 """A node's part in one chain: what relays and ends have in common, which is making link pairs and aborting."""
 
+from typing import Final
+
+from mypy_extensions import i64
+
 from swapchain.formats import records
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.messages import Abort, Lease
 from swapchain.protocol.row import Row
@@ -11,18 +16,18 @@ class Part(Chain):
     """`behind` is the link towards the planner and `ahead` the other. At an end, both are its one link."""
 
     def __init__(
-        self, kit: Kit, row: Row, chain: int, start: int, expiry: int, parts: dict[int, "Part"]
+        self, kit: Kit, row: Row, chain: i64, start: i64, expiry: i64, parts: IdentityMap["Part"]
     ) -> None:
         super().__init__(kit, chain, start)
-        self.row = row
-        self.expiry = expiry
+        self.row: Final = row
+        self.expiry: Final = expiry
         # A repeated booking must not start the chain again, and none can once the first load is past.
         self.filed_until = start + row.first_load
         self.contributed = False  # its lease or swap result has left, so it may no longer abort
         self.over = False
-        self.behind = Side(row.behind)
-        self.ahead = self.behind if row.ahead is row.behind else Side(row.ahead)
-        self._parts = parts
+        self.behind: Final = Side(row.behind)
+        self.ahead: Final = self.behind if row.ahead is row.behind else Side(row.ahead)
+        self._parts: Final = parts
         parts[chain] = self
 
     def begin(self) -> None:
@@ -31,10 +36,10 @@ class Part(Chain):
         if self.ahead is not self.behind:
             self.ahead.begin(self)
 
-    def side(self, neighbour: int) -> Side:
+    def side(self, neighbour: i64) -> Side:
         return self.behind if self.row.previous == neighbour else self.ahead
 
-    def too_late(self, now: int) -> bool:
+    def too_late(self, now: i64) -> bool:
         """Whether a lease or a swap at this time might reach only one end before a deadline closes the window."""
         return self.row.notice > 0 and now + self.row.notice > self.expiry
 

@@ -5,11 +5,11 @@ All times are readings of the node's own clock, in microseconds.
 
 from typing import Final
 
-from mypy_extensions import mypyc_attr
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats.entries import Entry, Request
 from swapchain.protocol.job import Job
-from swapchain.protocol.messages import Message
+from swapchain.protocol.messages import Event, Message
 from swapchain.protocol.packed import Packed
 
 NEVER: Final = 1 << 61
@@ -18,12 +18,12 @@ NEVER: Final = 1 << 61
 Outlines = dict[tuple[int, int], tuple[int, dict[int, int]]]
 
 
-class Alarm:
+class Alarm(Event):
     """Something with a next deadline. Only the `World` sets its fields."""
 
     def __init__(self) -> None:
-        self.due = NEVER
-        self.slot = -1
+        self.due: i64 = NEVER
+        self.slot: i64 = -1
 
     def ring(self, now: int) -> None:
         raise NotImplementedError
@@ -33,7 +33,7 @@ class Port:
     """This node's end of a link."""
 
     def __init__(self, neighbour: int) -> None:
-        self.neighbour = neighbour
+        self.neighbour: Final[i64] = neighbour
         self.down = False  # as far as the protocol can tell
 
     def send(self, message: Message) -> None:
@@ -47,7 +47,7 @@ class World:
     def cancel(self, alarm: Alarm) -> None:
         raise NotImplementedError
 
-    def wake(self, alarm: Alarm, at: int) -> None:
+    def wake(self, alarm: Alarm, at: i64) -> None:
         """Ring the alarm at that time or, after a pause, later. This replaces its earlier deadline."""
         raise NotImplementedError
 

@@ -1,5 +1,9 @@
 """One node's row of a timetable, unpacked once and used for every chain on that route."""
 
+from typing import Final
+
+from mypy_extensions import i64
+
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import Network
 from swapchain.planning.timetable import Timetable
@@ -13,18 +17,18 @@ class Leg:
     def __init__(self, kit: Kit, table: Timetable, place: int, link: int) -> None:
         network, tries = kit.network, table.tries[link]
         neighbour = table.nodes[link if link < place else link + 1]
-        self.port = kit.ports[neighbour]
-        self.fibre = kit.bank.device.fibres[neighbour]
-        self.load: int = table.loads[link]
-        self.rounds: int = tries.rounds
-        self.period: int = tries.period
-        self.width: int = tries.width
+        self.port: Final = kit.ports[neighbour]
+        self.fibre: Final = kit.bank.device.fibres[neighbour]
+        self.load: i64 = table.loads[link]
+        self.rounds: i64 = tries.rounds
+        self.period: i64 = tries.period
+        self.width: i64 = tries.width
         # An end that loses a try loses its whole wait for the commit, so it books all of them.
-        self.firm: int = tries.firm if 0 < place < len(table.tries) and not network.greedy else tries.width
+        self.firm: i64 = tries.firm if 0 < place < len(table.tries) and not network.greedy else tries.width
         # How long after a load the other side's herald has come, at the latest.
-        self.herald = network.spans[kit.me][neighbour].back + network.jitter + 2 * network.error
+        self.herald: i64 = network.spans[kit.me][neighbour].back + network.jitter + 2 * network.error
         self.timeout = self.herald + network.grace
-        self.lifetime = network.lifetime
+        self.lifetime: i64 = network.lifetime
         self.gate: bool = place == table.gates[0 if link < place else 1]
         # The route of a second commit is written from the planner on, so that the planner hears of a dead link on it.
         spare = table.spares[0 if link < place else 1] if self.gate else ()
@@ -34,15 +38,20 @@ class Leg:
 class Row:
     """`behind` is the leg towards the planner and `ahead` the other. At an end, both are its one leg."""
 
+    # Declared here, these lie next to the other fields that a relay reads for each chain.
+    claims: Claims
+    most_stored: i64
+    notice: i64
+
     def __init__(self, kit: Kit, table: Timetable) -> None:
         place, hops = table.nodes.index(kit.me), len(table.tries)
         legs = [Leg(kit, table, place, link) for link in (place - 1, place) if 0 <= link < hops]
-        self.behind = legs[0]
-        self.ahead = legs[-1]
-        self.previous: int = table.nodes[place - 1] if place else -1
+        self.behind: Final = legs[0]
+        self.ahead: Final = legs[-1]
+        self.previous: i64 = table.nodes[place - 1] if place else -1
         self.last: bool = place == hops
-        self.first_load = min([leg.load for leg in legs])
-        self.swap: int = table.ready[place] if table.wait_to_swap else 0
+        self.first_load: i64 = min([leg.load for leg in legs])
+        self.swap: i64 = table.ready[place] if table.wait_to_swap else 0
         self.place: int = place
         self.nodes: tuple[int, ...] = table.nodes
         # At an end: the route as it leads to the other end, and a message's delay along it.
@@ -59,7 +68,7 @@ class Row:
         self.expires: int = table.expires
         self.werner: float = table.werner
         # Halves that were stored for longer, added up, could leave the pair below the fidelity that was asked for.
-        self.most_stored: int = table.planned_storage(place) + table.leeway
+        self.most_stored = table.planned_storage(place) + table.leeway
         # How long before the expiry the window closes. A measured half has no memory to outlast.
         self.closes_early: int = 0 if table.grade == MEASURED else kit.network.error
         # A deadline can end a greedy lease before the timetable does. The node must act `notice` before the expiry.

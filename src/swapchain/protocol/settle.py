@@ -18,6 +18,7 @@ from swapchain.protocol.account import Account, Touched
 from swapchain.protocol.booker import Booker
 from swapchain.protocol.half import Half
 from swapchain.protocol.identity import stamp_of
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import Ledger
@@ -54,7 +55,7 @@ class Sequencer(Account):
 
     def __init__(
         self, kit: Kit, ledger: Ledger, booker: Booker, applications: Applications, due: Touched,
-        parts: dict[int, Part],
+        parts: IdentityMap[Part],
     ) -> None:  # fmt: skip
         super().__init__(kit, ledger, booker, applications, due)
         self._parts = parts

@@ -1,5 +1,9 @@
 """Making one link pair: this node's side of the tries on one link of a chain."""
 
+from typing import Final
+
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.messages import Herald, Lease
@@ -10,11 +14,11 @@ from swapchain.protocol.row import Leg
 class Chain(Alarm):
     """What a side works for."""
 
-    def __init__(self, kit: Kit, chain: int, start: int) -> None:
+    def __init__(self, kit: Kit, chain: i64, start: i64) -> None:
         super().__init__()
-        self.kit = kit
-        self.chain = chain
-        self.start = start
+        self.kit: Final = kit
+        self.chain: Final = chain
+        self.start: Final = start
 
     def on_linked(self, now: int) -> None:
         """A side has a heralded half."""
@@ -30,17 +34,17 @@ class Side(Alarm):
 
     def __init__(self, leg: Leg) -> None:
         super().__init__()
-        self.leg = leg
-        self.memory = -1  # the heralded half, until it is consumed
-        self.attempt = -1
-        self.loaded = 0
+        self.leg: Final = leg
+        self.memory: i64 = -1  # the heralded half, until it is consumed
+        self.attempt: i64 = -1
+        self.loaded: i64 = 0
         self.lease: Lease | None = None  # what has come in by this side
         self._owner: Chain | None = None
-        self._round = 0
+        self._round: i64 = 0
+        self._trying: i64 = -1  # the memories being tried, as a batch of the bank's
+        self._heard_round: i64 = -1
+        self._heard_count: i64 = 0
         self._waiting = False
-        self._trying = -1  # the memories being tried, as a batch of the bank's
-        self._heard_round = -1
-        self._heard_count = 0
 
     def begin(self, owner: Chain) -> None:
         self._owner = owner
@@ -62,11 +66,11 @@ class Side(Alarm):
             self._heard_round, self._heard_count = herald.round, herald.count
             self._resolve(now, self._owner)
 
-    def fresh(self, now: int) -> bool:
+    def fresh(self, now: i64) -> bool:
         """Whether the half cannot have faded yet."""
         return now < self.loaded + self.leg.lifetime
 
-    def take(self) -> int:
+    def take(self) -> i64:
         """Hand over the half, to be consumed."""
         memory, self.memory = self.memory, -1
         return memory
@@ -79,9 +83,9 @@ class Side(Alarm):
             if self.memory >= 0:
                 owner.kit.bank.release(self.take(), owner.chain)
 
-    def _load(self, now: int, owner: Chain) -> None:
+    def _load(self, now: i64, owner: Chain) -> None:
         kit, leg = owner.kit, self.leg
-        count = 0
+        count: i64 = 0
         while count < leg.width and kit.bank.has_room():
             if count >= leg.firm and not kit.calendar.squeeze_in(now, now + leg.herald):
                 break
@@ -109,7 +113,7 @@ class Side(Alarm):
         else:
             owner.fail(now, records.LINK_FAILED, leg.port.neighbour)
 
-    def _choose(self, owner: Chain, shared: int) -> None:
+    def _choose(self, owner: Chain, shared: i64) -> None:
         """Keep the first try that worked among those numbered below `shared`, and release the others."""
         bank = owner.kit.bank
         while self._trying >= 0:  # from the last try back to the first

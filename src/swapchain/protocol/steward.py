@@ -44,16 +44,10 @@ class Steward(Owner):
         letter = account.ledger.next_letter(now, endpoint.booker.backlog(now), True)
         mail = b"" if letter is None else encode_mail(letter)
         account.touch()
+        table = lane.wire(endpoint.detours.avoid)
+        lane.table_id = lane.table_id or half.chain
         row.ahead.port.send(
-            Book(
-                half.chain,
-                lane.wire(endpoint.detours.avoid),
-                half.start,
-                expiry,
-                job.id,
-                booking.urgent,
-                mail,
-            )
+            Book(half.chain, lane.table_id, table, half.start, expiry, job.id, booking.urgent, mail)
         )
         if row.ahead.port.down:
             endpoint.report_blocked(now, row.nodes[:2])

@@ -1,7 +1,10 @@
 """A relay's part in a chain: swap once both halves are heralded, then add the result to each passing lease."""
 
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.protocol.detours import report_blocked
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.mail import Confirm, encode_mail
 from swapchain.protocol.messages import Lease, post_along
@@ -12,11 +15,11 @@ from swapchain.protocol.side import Side
 
 class Swap(Part):
     def __init__(
-        self, kit: Kit, row: Row, chain: int, start: int, expiry: int, parts: dict[int, Part]
+        self, kit: Kit, row: Row, chain: i64, start: i64, expiry: i64, parts: IdentityMap[Part]
     ) -> None:
         super().__init__(kit, row, chain, start, expiry, parts)
-        self._outcome = -1
-        self._stored = 0
+        self._outcome: i64 = -1
+        self._stored: i64 = 0
         self._passed_ahead = False
         self._passed_behind = False
 

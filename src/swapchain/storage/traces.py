@@ -1,14 +1,17 @@
 """Trace files: buffered for `sim`, and memory-mapped for `run`, where a record must survive SIGKILL."""
 
-import mmap
 import os
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Final
 
+from librt.vecs import vec
+from mypy_extensions import i64
+
 from swapchain.formats.records import RECORD, SEAL, SIZE
 from swapchain.hardware.trace import Trace
+from swapchain.storage.mapped_cells import MappedCells
 from swapchain.storage.space import allocate, extend, when_there_is_room, with_reserve
 
 _BUFFER: Final = 1 << 14
@@ -18,14 +21,12 @@ _SPARE: Final = 1 << 18
 
 class BufferedTrace(Trace):
     def __init__(self, path: Path) -> None:
-        super().__init__()
+        super().__init__(vec[i64]([0] * (_BUFFER // 8)))
         self._path = path
-        self.page = bytearray(_BUFFER)
-        self.size = _BUFFER
 
     def turn_page(self) -> None:
         with open(self._path, "ab") as file:
-            file.write(self.page[: self.used])
+            file.write(memoryview(self.page)[: self.used])
         self.used = 0
 
 
@@ -37,14 +38,16 @@ class MappedTrace(Trace):
     """
 
     def __init__(self, path: Path, with_spare_room: bool = False) -> None:
-        super().__init__()
+        window = MappedCells(_WINDOW // 8)
+        super().__init__(window.cells)
+        self._window = window
         self.while_waiting: Callable[[], None] = lambda: None
         self._with_spare_room = with_spare_room
         self._file: int = when_there_is_room(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
         length = _length(self._file)
         self._offset = length - length % _WINDOW - _WINDOW
         self.turn_page()
-        self.used = length % _WINDOW
+        self.used += length % _WINDOW // 8
 
     def turn_page(self) -> None:
         self._offset += _WINDOW
@@ -53,8 +56,8 @@ class MappedTrace(Trace):
         # With its blocks allocated, a full disk shows here and never as a SIGBUS at a later record.
         # One record more leaves room for the seal.
         when_there_is_room(partial(extend, self._file, self._offset + _WINDOW + SIZE), self.while_waiting)
-        self.page = mmap.mmap(self._file, _WINDOW, offset=self._offset)
-        self.used, self.size = 0, _WINDOW
+        self._window.map(self._file, self._offset)
+        self.used, self.end = self._window.first, self._window.first + _WINDOW // 8
 
 
 def seal(path: Path, time: int, lost: bool = False) -> None:

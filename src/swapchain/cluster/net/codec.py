@@ -30,11 +30,11 @@ def write_message(out: BytesWriter, due: i64, message: Message) -> None:
         _write(out, due, _LEASE, message.chain, message.attempt, message.correction)
         write_i64_le(out, message.stored)
     elif isinstance(message, Post):
-        _write(out, due, _POST, len(message.mail), len(message.route), 2 * message.place + int(message.doubt))
-        out.write(message.route)
-        out.write(message.mail)
+        _write(out, due, _POST, len(message.body), message.last, 2 * message.place + i64(message.doubt))
+        out.write(message.body)
     elif isinstance(message, Book):
         _write(out, due, _BOOK, message.chain, len(message.mail), int(message.urgent))
+        write_i64_le(out, message.table_id)
         write_i64_le(out, message.start)
         write_i64_le(out, message.expiry)
         write_i64_le(out, message.request)
@@ -48,12 +48,12 @@ def write_message(out: BytesWriter, due: i64, message: Message) -> None:
         _write(out, due, _PING, message.sent, int(message.echo), 0)
 
 
-def _write(out: BytesWriter, due: i64, kind: int, wide: i64, first: int, second: int) -> None:
+def _write(out: BytesWriter, due: i64, kind: i64, wide: i64, first: i64, second: i64) -> None:
     """Every message starts with the same fields: one wide and two narrow."""
     write_i64_le(out, due << 3 | kind)
     write_i64_le(out, wide)
-    write_u16_le(out, first)
-    write_u16_le(out, second)
+    write_u16_le(out, int(first))
+    write_u16_le(out, int(second))
 
 
 class Reader:
@@ -75,19 +75,18 @@ class Reader:
             self._batch = b""
             return None
         stamp, wide = read_i64_le(batch, at), read_i64_le(batch, at + 8)
-        first, second = int(read_u16_le(batch, at + 16)), int(read_u16_le(batch, at + 18))
+        first, second = i64(read_u16_le(batch, at + 16)), i64(read_u16_le(batch, at + 18))
         self.due, kind, self._at = stamp >> 3, stamp & 7, at + 20
         if kind == _HERALD:
             return Herald(wide, first, second)
         if kind == _LEASE:
             return Lease(wide, first, second, self._number())
         if kind == _POST:
-            return Post(self._bytes(first), second >> 1, self._bytes(wide), second & 1 == 1)
+            return Post(self._bytes(wide), second >> 1, first, second & 1 == 1)
         if kind == _BOOK:
-            start, expiry, request = self._number(), self._number(), self._number()
-            return Book(
-                wide, self._bytes(self._number()), start, expiry, request, second == 1, self._bytes(first)
-            )
+            table_id, start, expiry, request = self._number(), self._number(), self._number(), self._number()
+            table = self._bytes(self._number())
+            return Book(wide, table_id, table, start, expiry, request, second == 1, self._bytes(first))
         return Abort(wide, first, self._number()) if kind == _ABORT else Ping(wide, first == 1)
 
     def _number(self) -> i64:

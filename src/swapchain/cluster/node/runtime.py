@@ -52,12 +52,12 @@ class SocketRuntime(Station):
         self._boot: i64 = boot
         super().__init__(planner, me, boot, trace)
 
-    def transmit(self, wire: Wire, due: int, message: Message) -> None:
+    def transmit(self, wire: Wire, due: i64, message: Message) -> None:
         neighbour = self._neighbours[wire.number]
         if neighbour.first_due == NEVER:
             write_head(neighbour.batch, neighbour.link)
             self._filling.append(wire)
-        neighbour.first_due = min(neighbour.first_due, i64(due))
+        neighbour.first_due = min(neighbour.first_due, due)
         write_message(neighbour.batch, due, message)
         if len(neighbour.batch) > _FULL:
             self.send_all()

@@ -1,0 +1,63 @@
+"""The containers that stand in for `dict` and `heapq` on the hot path, against those, and the allocator beneath."""
+
+import random
+from heapq import heappop, heappush
+
+import pytest
+
+from swapchain.compiled import is_compiled
+from swapchain.engines._allocator import keep_together
+from swapchain.engines.agenda import Agenda
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.messages import Ping
+from swapchain.protocol.ports import NEVER
+
+
+@pytest.mark.parametrize("count", [12, 300])
+def test_an_identity_map_acts_as_a_dict(count):
+    draw, ours, model = random.Random(1), IdentityMap(), {}
+    keys = [0, *(draw.getrandbits(draw.choice((8, 40, 61))) for _ in range(count))]
+    for step in range(5000):
+        key = draw.choice(keys)
+        assert (key in ours, ours.get(key), len(ours)) == (key in model, model.get(key), len(model))
+        if draw.random() < 0.5:
+            ours[key] = model[key] = step
+        elif key in model:
+            assert ours[key] == model.pop(key)
+            del ours[key]
+        else:
+            with pytest.raises(KeyError):
+                del ours[key]
+    assert ours.values() == [model[key] for key in sorted(model)]
+
+
+def test_an_agenda_gives_events_by_time_then_sender_then_arrival():
+    draw, agenda, model, slots = random.Random(2), Agenda(), [], {}
+    for step in range(8000):
+        if draw.random() < (0.6 if step % 2000 < 1000 else 0.3):
+            due, sender = draw.randrange(20), draw.randrange(-1, 3)
+            slots[step] = agenda.add(due, sender, Ping(step, False))
+            heappush(model, (due, sender, step))
+        elif slots and draw.random() < 0.1:
+            agenda.cancel(slots.pop(draw.choice(list(slots))))
+        elif model:
+            _, sender, added = heappop(model)
+            event = agenda.take()
+            assert agenda.sender == sender
+            assert event is None if slots.pop(added, None) is None else event.sent == added
+        assert agenda.next_due == (model[0][0] if model else NEVER)
+
+
+def test_objects_keep_their_contents_as_they_move_between_allocators():
+    draw, buffers = random.Random(3), [bytearray([n]) for n in range(100)]
+    try:
+        for step in range(4000):
+            assert keep_together(step % 500 < 400) == (is_compiled() and step % 500 < 400)
+            n, size = draw.randrange(100), draw.randrange(1, 2 << draw.randrange(16))
+            assert set(buffers[n]) == {n} and not any(bytes(size))
+            if step % 3:
+                buffers[n][1:] = bytes([n]) * size
+            else:
+                buffers[n] = bytearray([n]) * size
+    finally:
+        keep_together(False)
