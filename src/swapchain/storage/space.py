@@ -40,7 +40,9 @@ _WAITING: Final = 1  # set by any node that waits for room, and cleared by the h
 def is_no_room(error: BaseException) -> bool:
     if isinstance(error, OSError):
         return error.errno in _NO_ROOM
-    return getattr(error, "sqlite_errorcode", None) in _SQLITE_NO_ROOM
+    code = getattr(error, "sqlite_errorcode", None)
+    # SQLite does not say why it could not make a file, which on XFS takes room too.
+    return code in _SQLITE_NO_ROOM or (code == sqlite3.SQLITE_CANTOPEN and announced_full())
 
 
 def extend(file: int, size: int) -> None:
