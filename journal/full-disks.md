@@ -58,8 +58,8 @@ room, filled again, took the cluster down and resumed it. These were single runs
 
 | File system | Found | Now |
 |---|---|---|
-| XFS | `posix_fallocate` fails on a range that is allocated already, so a restarted site crashed. | A file is extended only past its length. No crash, and a clean audit. |
-| ext4 with 1 KB blocks | SQLite leaves holes in a new `-shm`, so the restarted site died of SIGBUS five times. | That counts as a crash and is restarted. The audit was clean. |
+| XFS | `posix_fallocate` fails on a range that is allocated already, so a restarted site crashed. Making a file takes room too, which SQLite reports only as "unable to open". | A file is extended only past its length, and a site waits to open one. No crash, and a clean audit. |
+| ext4 with 1 KB blocks | SQLite leaves holes in a new `-shm`, so the restarted site died of SIGBUS five times. A host that opens a ledger on such a full disk can die in the same way. | That counts as a crash and is restarted. The audit was clean. |
 | btrfs | It copies on write, so allocated room does not help: 66 nodes' deaths by SIGBUS, and the host died at its mark. | New folders are marked as by `chattr +C`, and time stands still while the mark cannot be written. The host stayed up in 11 of 11 runs. Mapped writes can still fail, so sites still die and are restarted: 3 to 8 times in the three runs where I counted. |
 
 On btrfs those deaths fall at the very write that clears a built-in client's note, just after its refusal has gone into
