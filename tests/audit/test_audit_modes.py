@@ -78,7 +78,7 @@ def test_two_machines_that_each_have_half_of_the_traces(rough, tmp_path):
 
 def test_small_chunks(rough, monkeypatch):
     whole = result(rough)
-    monkeypatch.setattr("swapchain.audit.ledgers._BATCH", 13)
+    monkeypatch.setattr("swapchain.audit.disks._BATCH", 13)
     monkeypatch.setattr("swapchain.audit.traces.CHUNK", 97)
     assert result(rough) == whole
 

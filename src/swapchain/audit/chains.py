@@ -7,13 +7,12 @@ import numpy as np
 
 from swapchain.audit.findings import Findings, ms
 from swapchain.audit.reach import Reach
-from swapchain.audit.rows import NEVER, Rows, find, one_of, pick
+from swapchain.audit.rows import NEVER, Index, Rows, distinct, find, firsts, one_of, pick, stable_order
 from swapchain.audit.traces import Survey
 from swapchain.audit.world import World
 from swapchain.formats import records as r
 
 _CONSUMES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT)
-_CHAIN_SHIFT: Final = 39
 
 
 @dataclass
@@ -41,17 +40,29 @@ class Chains:
             halves["loaded"],
             lambda i: f"{self.describe(i)} has no link: the two nodes are not neighbours",
         )
-        self.ids, rank = np.unique(halves["chain"], return_inverse=True)
-        keys = _key(rank, sides, halves["attempt"])
-        order = np.argsort(keys, kind="stable")[np.count_nonzero(sides < 0) :]
-        self.halves = halves = halves.take(order)
-        self._keys, self.rank, self.side = keys[order], rank[order], sides[order]
+        self.ids = distinct(chain := halves["chain"].copy())
+        self.ranks = Index(self.ids)
+        rank = self.ranks.find(chain)
+        keys = self._key(rank, sides, halves["attempt"])
+        order = stable_order(keys)[np.count_nonzero(sides < 0) :]
+        self.halves = halves.take(order)
+        self._keys, self.rank, self.side = keys.take(order), rank.take(order), sides.take(order)
+        # The fields that are read most, since NumPy is slow on those of packed rows.
+        self.node, self._loaded, self._ended, self._fate = (
+            self.halves[field].copy() for field in ("node", "loaded", "ended", "fate")
+        )
 
-        before = np.flatnonzero(self._keys[:-1] ^ 1 == self._keys[1:])
-        together = abs(halves["loaded"][before] - halves["loaded"][before + 1]) <= 2 * world.clock_error
-        made = before[together & halves["lucky"][before] & halves["lucky"][before + 1]]
-        self.across = np.full(len(halves), -1)
+        facing = self._keys[:-1] ^ 1 == self._keys[1:]
+        together, lucky = abs(np.diff(self._loaded)) <= 2 * world.clock_error, self.halves["lucky"].copy()
+        made = np.flatnonzero(facing & together & lucky[:-1] & lucky[1:])
+        self.across = np.full(len(order), -1)
         self.across[made], self.across[made + 1] = made + 1, made
+
+    def _key(self, rank: Rows, sides: Rows, attempts: Rows) -> Rows:
+        """Orders halves by chain, link, try and side. Negative where there is no such chain or link."""
+        link = rank << len(self.world.delay_in).bit_length() | sides >> 1
+        keys: Rows = link << 17 | attempts.astype(np.int64) << 1 | sides & 1
+        return keys
 
     def describe(self, i: int) -> str:
         half, name = self.halves[i], self.world.name
@@ -61,7 +72,7 @@ class Chains:
         )
 
     def locate(self, rank: Rows, nodes: Rows, peers: Rows, attempts: Rows) -> Rows:
-        return find(self._keys, _key(rank, self.world.sides(nodes, peers), attempts))
+        return find(self._keys, self._key(rank, self.world.sides(nodes, peers), attempts))
 
     def halves_of(self, rank: int) -> Rows:
         start, stop = np.searchsorted(self.rank, [rank, rank + 1])
@@ -92,12 +103,17 @@ class Chains:
             ),
         )
         # One identity is one path: two links at a relay and one at an endpoint, with one swap a relay.
-        visit = self.rank << 16 | halves["node"]
-        links = _distinct(visit << 16 | halves["peer"]) >> 16
-        at_ends = links[self.world.endpoint[links & 0xFFFF]]
+        visit = self.rank << 16 | self.node
+        on_link = np.cumsum(firsts(self._keys >> 17)) - 1
+        visits = np.full(
+            2 * (on_link[-1] + 1 if len(halves) else 0), -1
+        )  # of each side of each link of a chain
+        visits[2 * on_link + (self.side & 1)] = visit
+        links = _sorted(pick(visits, visits >= 0))
+        at_ends = pick(links, self.world.endpoint.take(links & 0xFFFF))
         self._reused(_repeated(links, 3), "on more than two links of")
         self._reused(_repeated(at_ends, 2), "on two links of")
-        self._reused(_repeated(np.sort(visit[halves["fate"] == r.SWAP]), 3), "for two swaps at")
+        self._reused(_repeated(_sorted(pick(visit, self._fate == r.SWAP)), 3), "for two swaps at")
         self._reused(at_ends[2:][at_ends[2:] >> 16 == at_ends[:-2] >> 16], "at a third endpoint,")
 
     def _reused(self, visits: Rows, how: str) -> None:
@@ -113,12 +129,11 @@ class Chains:
 
     def check_heralds(self, leased: Rows, murky: Rows) -> None:
         """A node acts on a half only when it can know that the link pair exists."""
-        halves = self.halves
-        acted = np.minimum(np.where(_CONSUMES[halves["fate"]], halves["ended"], NEVER), leased)
-        heralded = halves["loaded"][self.across] + self.world.delay_in[self.side]
+        acted = np.minimum(np.where(_CONSUMES.take(self._fate), self._ended, NEVER), leased)
+        heralded = self._loaded.take(self.across) + self.world.delay_in.take(self.side)
         self._findings.flag(
             "physics",
-            (acted < NEVER) & (self.across < 0) & ~murky[self.rank],
+            (acted < NEVER) & (self.across < 0) & ~murky.take(self.rank),
             acted,
             lambda i: f"{self.describe(i)} was acted on at {ms(acted[i])}, but that try made no link pair",
         )
@@ -135,35 +150,41 @@ class Chains:
     def walk(self, starts: Rows, reach: Reach) -> Paths:
         """Follow links and swaps from each start."""
         halves, world, count = self.halves, self.world, len(starts)
-        mate = np.full(len(halves), -1)
-        spliced = pick(halves, halves["spliced"])
-        mate[halves["spliced"]] = self.locate(
-            self.rank[halves["spliced"]], spliced["node"], spliced["mate_peer"], spliced["mate_attempt"]
+        node, across, result = self.node, self.across, halves["result"].copy()
+        mate, spliced = np.full(len(halves), -1), np.flatnonzero(halves["spliced"])
+        mate[spliced] = self.locate(
+            *(
+                values.take(spliced)
+                for values in (self.rank, node, halves["mate_peer"], halves["mate_attempt"])
+            )
         )
-        stored, ends = halves["ended"] - halves["loaded"], halves["node"][starts]
+        stored, ends = self._ended - self._loaded, node[starts]
         hops, correction, news = np.zeros((3, count), np.int64)
         paths = Paths(starts.copy(), np.zeros(count, bool), hops, correction, np.ones(count), news - NEVER)
-        going = np.flatnonzero(halves["fate"][starts] != r.SWAP)
+        going = np.flatnonzero(self._fate[starts] != r.SWAP)
+        here = starts[going]
         for _ in world.names:  # no path is longer, unless a reused identity has tied it into a loop
-            going = going[self.across[paths.last[going]] >= 0]
-            if not len(going):
+            onward = np.flatnonzero((here := across.take(here)) >= 0)
+            if not len(onward):
                 break
-            paths.last[going] = here = self.across[paths.last[going]]
+            going, here = going.take(onward), here.take(onward)
+            paths.last[going] = here
             paths.hops[going] += 1
-            paths.werner[going] *= world.werner[self.side[here]]
-            paths.whole[going] = world.endpoint[halves["node"][here]] & (halves["fate"][here] != r.SWAP)
-            going, here = going[mate[here] >= 0], here[mate[here] >= 0]
-            paths.last[going] = mate[here]
-            paths.correction[going] ^= halves["result"][here]
-            paths.werner[going] *= np.exp(-(stored[here] + stored[mate[here]]) / world.coherence)
-            heard = halves["ended"][here] + reach.delays(halves["node"][here], ends[going])
-            paths.news[going] = np.maximum(paths.news[going], heard)
+            paths.werner[going] *= world.werner.take(self.side.take(here))
+            paths.whole[going] = world.endpoint.take(node.take(here)) & (self._fate.take(here) != r.SWAP)
+            onward = np.flatnonzero(mate.take(here) >= 0)
+            going, swapped = going.take(onward), here.take(onward)
+            paths.last[going] = here = mate.take(swapped)
+            paths.correction[going] ^= result.take(swapped)
+            paths.werner[going] *= np.exp(-(stored.take(swapped) + stored.take(here)) / world.coherence)
+            heard = self._ended.take(swapped) + reach.delays(node.take(swapped), ends.take(going))
+            paths.news[going] = np.maximum(paths.news.take(going), heard)
         return paths
 
     def stranded(self, committed: Rows) -> list[tuple[int, int, int]]:
         """(endpoint, from, until) for each half held for a chain that a killed relay left unfinished."""
         halves, spans = self.halves, []
-        until = np.minimum(halves["ended"], halves["fades"])
+        until = np.minimum(self._ended, halves["fades"])
         for relay, died in self.world.deaths:
             if self.world.endpoint[relay]:
                 continue
@@ -174,18 +195,12 @@ class Chains:
         return spans
 
 
-def _key(rank: Rows, sides: Rows, attempts: Rows) -> Rows:
-    """Orders halves by chain, link, try and side. Negative where there is no such chain or link."""
-    keys: Rows = rank << _CHAIN_SHIFT | (sides >> 1) << 17 | attempts.astype(np.int64) << 1 | sides & 1
-    return keys
-
-
-def _distinct(values: Rows) -> Rows:
-    values = np.sort(values)
-    return np.concatenate([values[:1], values[1:][values[1:] != values[:-1]]])
+def _sorted(values: Rows) -> Rows:
+    """For values that are not negative. Narrow ones sort twice as fast."""
+    return np.sort(values.astype(np.min_scalar_type(values.max(initial=1 << 16)))).astype(np.int64)
 
 
 def _repeated(values: Rows, times: int) -> Rows:
     """Those of the sorted values that occur at least so many times."""
     later = values[times - 1 :]
-    return _distinct(later[later == values[: len(later)]])
+    return np.unique(later[later == values[: len(later)]])

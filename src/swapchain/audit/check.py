@@ -29,6 +29,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
 
 _RECORDS_A_WORKER: Final = 150_000  # with fewer, starting a process costs more than it saves
+_LARGE_BLOCK: Final = 31 << 20  # bytes
 _IN_MEMORY: Final = 2_000_000  # records
 
 
@@ -53,6 +54,10 @@ def audit_tables(folder: RunFolder, workers: int | None = None) -> Tables:
 def _audit(folder: RunFolder, workers: int | None, keep_rows: bool) -> Tables:
     started, world = monotonic(), World(folder)
     with ExitStack() as stack:
+        if gc.isenabled():  # the checks make no cycles, and a great many tuples for the collector to walk
+            gc.disable()
+            stack.callback(gc.enable)
+        np.empty(_LARGE_BLOCK, np.uint8)  # once glibc has freed one so large, it keeps smaller ones for reuse
         earlier = stack.enter_context(checkpoint_of(world))
         surveys, tally = earlier.surveys, earlier.tally
         records = sum(survey.read + unread(folder, survey) for survey in surveys)

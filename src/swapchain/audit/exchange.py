@@ -1,5 +1,6 @@
 """Where one phase of the audit leaves rows for the next, sorted into buckets."""
 
+import os
 from collections import defaultdict
 from pathlib import Path
 from typing import Final
@@ -35,9 +36,10 @@ class FileExchange(Exchange):
         self.path = path
 
     def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
-        folder = self.path / table / str(bucket)
-        folder.mkdir(parents=True, exist_ok=True)
-        with (folder / source).open("ab") as file:
+        folder = f"{self.path}/{table}/{bucket}"
+        if not os.path.isdir(folder):
+            os.makedirs(folder, exist_ok=True)
+        with open(f"{folder}/{source}", "ab") as file:
             file.write(data)
 
     def read(self, table: str, bucket: int) -> bytes:
@@ -49,22 +51,23 @@ class Scatter:
 
     def __init__(self, exchange: Exchange, table: str, source: str) -> None:
         self._exchange, self._table, self._source = exchange, table, source
-        self._rows: list[Rows] = []
-        self._buckets: list[Rows] = []
+        self._parts: dict[int, list[memoryview]] = defaultdict(list)
         self._size = 0
 
     def add(self, rows: Rows, buckets: Rows) -> None:
-        self._rows.append(rows.view(np.dtype((np.void, rows.itemsize))))  # plain bytes copy faster
-        self._buckets.append(buckets.astype(np.uint16))
+        """The rows are sorted into their buckets at once, while they are still in the processor's cache."""
+        data = rows.take(np.argsort(buckets.astype(np.uint16), kind="stable")).view(np.uint8).data
+        start = 0
+        for bucket, stop in enumerate((np.bincount(buckets).cumsum() * rows.itemsize).tolist()):
+            if stop > start:
+                self._parts[bucket].append(data[start:stop])
+                start = stop
         self._size += rows.nbytes
         if self._size >= _BUFFER:
             self.flush()
 
     def flush(self) -> None:
-        if self._size:
-            buckets = np.concatenate(self._buckets)
-            rows = np.concatenate(self._rows).take(np.argsort(buckets, kind="stable"))
-            for bucket, part in enumerate(np.split(rows, np.cumsum(np.bincount(buckets))[:-1])):
-                if len(part):
-                    self._exchange.write(self._table, bucket, self._source, part.tobytes())
-        self._rows, self._buckets, self._size = [], [], 0
+        for bucket, parts in self._parts.items():
+            self._exchange.write(self._table, bucket, self._source, b"".join(parts))
+        self._parts.clear()
+        self._size = 0

@@ -8,7 +8,7 @@ from swapchain.audit.chains import Chains
 from swapchain.audit.disturbances import FaultMap
 from swapchain.audit.findings import Findings, Heading, ms
 from swapchain.audit.reach import Reach
-from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, find, pick
+from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, find, join, pick, stable_order
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
 
@@ -21,18 +21,19 @@ class Ends:
 
     def __init__(self, chains: Chains, acts: Rows, reach: Reach, murky: Rows, findings: Findings) -> None:
         self._chains, self._world, self._findings = chains, chains.world, findings
-        acts = acts.take(np.argsort(acts["time"], kind="stable"))
-        rank = find(chains.ids, acts["id"])
+        acts = acts.take(stable_order(acts["time"]))
+        acts = acts.take(stable_order(acts["id"]))  # searches are much quicker for keys that come in order
+        rank = chains.ranks.find(acts["id"].copy())
         held = chains.locate(rank, acts["node"], acts["peer"], acts["attempt"])
         claims = (acts["kind"] != r.COMMIT) & (held >= 0)
-        self.at = at = np.unique(held[claims])
+        self.at = at = np.flatnonzero(np.bincount(held[claims]))
         self.half = chains.halves.take(at)
         self.lease = self._once(acts, held, claims & (acts["kind"] == r.LEASE), "leased")
         self.open = self._once(acts, held, claims & (acts["kind"] == r.OPEN), "opened")
         commits = acts["kind"] == r.COMMIT
         visits, first = np.unique((rank << 16 | acts["node"])[commits], return_index=True)
         found = find(visits, chains.rank[at] << 16 | self.half["node"])
-        self.commit = np.concatenate([pick(acts, commits).take(first), _NOTHING]).take(found)
+        self.commit = join([pick(acts, commits).take(first), _NOTHING]).take(found)
 
         self.opened = self.open["time"] < NEVER
         self.measured = (self.lease["flags"] == MEASURED) & ~self.opened
@@ -61,7 +62,7 @@ class Ends:
             ),
         )
         halves, first = np.unique(held, return_index=True)
-        return np.concatenate([acts.take(first), _NOTHING]).take(find(halves, self.at))
+        return join([acts.take(first), _NOTHING]).take(find(halves, self.at))
 
     def _far(self, values: Rows, missing: int = NEVER) -> Rows:
         """The values at each half's true other end."""

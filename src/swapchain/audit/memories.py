@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 
 from swapchain.audit.findings import Findings, Heading, ms
-from swapchain.audit.rows import HALF, NEVER, RECORD, Rows, as_acts, one_of, pick
+from swapchain.audit.rows import HALF, NEVER, RECORD, Rows, as_acts, firsts, join, one_of, pick
 from swapchain.audit.traces import Survey
 from swapchain.audit.world import World
 from swapchain.formats import records as r
@@ -18,6 +18,7 @@ from swapchain.formats.entries import MEASURED
 _EMPTIES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT, r.RELEASE)
 _CLAIMS: Final = one_of(r.LEASE, r.OPEN)
 _NAMES_A_MEMORY: Final = _EMPTIES | _CLAIMS | one_of(r.LOAD)
+_TOUCHES: Final = _NAMES_A_MEMORY.astype(np.intp) + one_of(r.SWAP)
 _VERBS: Final = {
     r.LOAD: "loaded",
     r.SWAP: "swapped",
@@ -39,7 +40,7 @@ class Stretch:
     def __init__(self, world: World, survey: Survey, chunk: Rows, findings: Findings) -> None:
         self._world, self._survey, self._findings = world, survey, findings
         self._count = world.scenario.nodes[survey.node].memories
-        self._sort(np.concatenate([self._carried(), self._within_bank(chunk)]))
+        self._sort(join([self._carried(), self._within_bank(chunk)]))
         self._follow()
 
     def _carried(self) -> Rows:
@@ -51,50 +52,57 @@ class Stretch:
         return empty
 
     def _within_bank(self, chunk: Rows) -> Rows:
-        memory = np.maximum(chunk["a"], chunk["b"] * (chunk["kind"] == r.SWAP))
-        beyond = _NAMES_A_MEMORY[chunk["kind"]] & (memory >= self._count)
+        kinds = chunk["kind"].copy()
+        memory = np.maximum(chunk["a"], chunk["b"] * (kinds == r.SWAP))
+        if memory.max(initial=0) < self._count:
+            return chunk
+        beyond = _NAMES_A_MEMORY.take(kinds) & (memory >= self._count)
         self._findings.flag(
             "memory",
             beyond,
             chunk["time"],
             lambda i: f"{self._act(chunk[i], memory[i])}, but has only {self._count} memories",
         )
-        return pick(chunk, ~beyond) if beyond.any() else chunk
+        return pick(chunk, ~beyond)
 
     def _sort(self, rows: Rows) -> None:
         """A *touch* is a record and one memory that it names. A swap makes two."""
-        named = np.flatnonzero(_NAMES_A_MEMORY[rows["kind"]])
-        swaps = np.flatnonzero(rows["kind"] == r.SWAP)
-        at = np.concatenate([named, swaps])
-        memory = np.concatenate([rows["a"][named], rows["b"][swaps]])
-        order = np.argsort(memory.astype(np.int64) << 32 | at, kind="stable")
+        kinds = rows["kind"].copy()
+        at = np.repeat(np.arange(len(rows)), _TOUCHES.take(kinds))
+        second = np.flatnonzero(at[1:] == at[:-1]) + 1
+        memory = rows["a"].take(at)
+        memory[second] = rows["b"].take(at[second])
+        order = np.argsort(memory, kind="stable")
         place = np.empty_like(order)
         place[order] = np.arange(len(order))
-        self._swapped = place[np.searchsorted(named, swaps)], place[len(named) :]
-        self._touches, self._memory = rows.take(at[order]), memory[order]
-        lives = np.cumsum(rows["kind"] == r.BOOT)
-        self._life, self._last_life = lives[at[order]], lives[-1]
+        self._swapped = place[second - 1], place[second]
+        self._at, self._memory = at.take(order), memory.take(order)
+        self._touches = rows.take(self._at)
+        self._boots = np.flatnonzero(kinds == r.BOOT)
 
     def _follow(self) -> None:
         touches = self._touches
-        is_load = touches["kind"] == r.LOAD
-        starts = np.flatnonzero(is_load)
-        self._half = half = np.cumsum(is_load) - 1
+        self._kind = kind = touches["kind"].copy()
+        self._starts = starts = np.flatnonzero(kind == r.LOAD)
+        self._half = half = np.repeat(np.arange(len(starts)), np.diff(starts, append=len(kind)))
         self._loads = loads = touches.take(starts)
-        empties = _EMPTIES[touches["kind"]]
-        so_far = np.cumsum(empties)
+        # Each half is present from its LOAD up to the first touch that empties it.
+        emptying = np.flatnonzero(_EMPTIES.take(kind))
         self._emptied = loads["flags"] & _EMPTIED > 0
-        self._present = (so_far - empties == so_far[starts][half]) & ~self._emptied[half]
-        self._fresh = touches["time"] < loads["value"][half]
-        self._known = (loads["flags"] & _UNKNOWN == 0)[half]
-        self._own = touches["id"] == loads["id"][half]
-        self._endings = np.flatnonzero(empties & self._present)
-        self._emptied[half[self._endings]] = True
+        emptied = half.take(emptying)
+        self._endings = emptying[firsts(emptied) & ~self._emptied.take(emptied)]
+        self._ended = half.take(self._endings)
+        until = np.where(self._emptied, -1, len(kind))
+        until[self._ended] = self._endings
+        self._emptied[self._ended] = True
+        self._present = np.arange(len(kind)) <= until.take(half)
+        self._fresh = touches["time"] < loads["value"].take(half)
+        self._own = touches["id"] == loads["id"].take(half)
         self._last = np.append(loads["a"][1:] != loads["a"][:-1], True)
-        self._born = self._life[starts] - (loads["flags"] & _INHERITED > 0)
+        self._born = np.searchsorted(self._boots, self._at.take(starts)) - (loads["flags"] & _INHERITED > 0)
 
     def check(self) -> None:
-        kind, present, fresh, own = self._touches["kind"], self._present, self._fresh, self._own
+        kind, present, fresh, own = self._kind, self._present, self._fresh, self._own
         acts = (kind != r.LOAD) & (kind != r.RELEASE)
         after_measuring = (kind == r.LEASE) & (self._touches["flags"] == MEASURED)
         needs_half = acts & ~after_measuring
@@ -103,7 +111,7 @@ class Stretch:
         self._flag("memory", needs_half & ~opens & own & ~present, "it was empty")
         self._flag("physics", needs_half & present & ~fresh, "its half faded at {fades}")
         self._flag("use", opens & ~(own & present & fresh), "it had no live half of that chain there")
-        other_try = self._touches["c"] != self._loads["c"][self._half]
+        other_try = self._touches["c"] != self._loads["c"].take(self._half)
         self._flag("memory", (kind == r.LEASE) & own & other_try, "the lease names another try")
 
         loads = self._loads
@@ -125,7 +133,9 @@ class Stretch:
             cause = but.format(held=held, fades=ms(load["value"]))
             return f"{self._act(self._touches[i], self._memory[i])}, but {cause}"
 
-        self._findings.flag(heading, wrong & self._known, self._touches["time"], words)
+        if wrong.any():
+            known = (self._loads["flags"] & _UNKNOWN == 0)[self._half]
+            self._findings.flag(heading, wrong & known, self._touches["time"], words)
 
     def _act(self, record: np.void, memory: int) -> str:
         who = self._world.name(self._survey.node)
@@ -135,7 +145,7 @@ class Stretch:
 
     def claims(self) -> Rows:
         """Each LEASE and OPEN, with the half that it is about."""
-        at = np.flatnonzero(_CLAIMS[self._touches["kind"]] & self._own)
+        at = np.flatnonzero(_CLAIMS.take(self._kind) & self._own)
         claims = as_acts(self._touches.take(at), self._survey.node)
         claims["peer"], claims["attempt"] = self._loads["b"][self._half[at]], self._loads["c"][self._half[at]]
         return claims
@@ -145,7 +155,7 @@ class Stretch:
         halves, loads = self._halves(), self._loads
         over = (halves["fate"] > 0) | (halves["fades"] < faded_by)
         carried = pick(loads, self._last)
-        flags = over * _REPORTED | self._emptied * _EMPTIED | (self._born < self._last_life) * _INHERITED
+        flags = over * _REPORTED | self._emptied * _EMPTIED | (self._born < len(self._boots)) * _INHERITED
         carried["flags"] |= flags[self._last].astype(np.uint8)
         self._survey.memories = carried.tobytes()
         halves = pick(halves, over & (loads["flags"] & _REPORTED == 0))
@@ -158,11 +168,14 @@ class Stretch:
         halves["chain"], halves["loaded"], halves["fades"] = loads["id"], loads["time"], loads["value"]
         halves["node"], halves["peer"], halves["attempt"] = self._survey.node, loads["b"], loads["c"]
         halves["lucky"] = loads["flags"] & 1
-        halves["ended"] = np.where(self._last, NEVER, np.roll(loads["time"], -1))
-        halves["fate"] = ~self._last * r.LOAD
-        endings, ended = touches.take(self._endings), half[self._endings]
+        # A half ends at the touch that empties it, or else at the next LOAD of its memory, if there is one.
+        at = np.append(self._starts[1:], 0)
+        at[self._ended] = self._endings
+        endings, held = touches.take(at), self._last.copy()
+        held[self._ended] = False
+        endings["time"][held], endings["kind"][held] = NEVER, 0
         for field, source in (("ended", "time"), ("fate", "kind"), ("result", "flags"), ("basis", "b")):
-            halves[field][ended] = endings[source]
+            halves[field] = endings[source]
 
         sound = self._present & self._fresh & self._own
         left, right = self._swapped

@@ -1,130 +1,162 @@
 """Holds one ledger's pairs against what the hardware did, and lays out its requests and pairs as rows."""
 
 from math import nan
-from typing import Any
+from typing import Final
 
 from swapchain.audit.disturbances import drain_trouble
+from swapchain.audit.ends import UNSEEN, End
 from swapchain.audit.findings import Heading, ms
-from swapchain.audit.rows import NEVER, NONE, REFUSED, End
+from swapchain.audit.rows import END, NEVER, NONE, PAIR, REFUSED, REQUEST, layout
 from swapchain.audit.stories import Placed, Stories, Story
 from swapchain.audit.tellings import Tellings, corrected
 from swapchain.audit.verdicts import Verdicts
 from swapchain.formats import entries as e
 
-_BASES = {number: name for name, number in e.BASES.items()}
-_UNSEEN = End(0, 0, 0, 0, 0, False, 0, NONE, NEVER, NONE, 0, 0, 0, nan, nan)
+_BASES: Final = {number: name for name, number in e.BASES.items()}
+_unpack_ends: Final = layout(END).iter_unpack
+_pack_pair: Final = layout(PAIR).pack
+_pack_request: Final = layout(REQUEST).pack
 
 
 class Pairs:
-    def __init__(self, stories: Stories, tellings: Tellings, ends: list[End]) -> None:
+    def __init__(self, stories: Stories, tellings: Tellings, ends: bytes) -> None:
         self._stories, self._tellings, self._ledger = stories, tellings, stories.ledger
-        self._ends = [{end.chain: end for end in ends if end.node == node} for node in self._ledger.nodes]
-        opened = {end.chain for end in ends if end.opened < NEVER}
+        world = stories.ledger.world
+        self._strict: bool = world.strict
+        self._least_fidelity: dict[int, float] = world.least_fidelity
         # A late commit may shorten the hold. Only where nothing at all was lost or late is all of it owed.
-        world = self._ledger.world
         self._on_time = not (world.faults or world.scenario.faults or drain_trouble(world))
-        self._chains = sorted(opened | stories.delivered.keys() | stories.voided.keys())
+        self._ends: list[dict[int, End]] = [{}, {}]
+        self._chains = stories.delivered.keys() | stories.voided.keys()
+        for row in _unpack_ends(ends):
+            end = End(row)
+            self._ends[0 if end.node == self._ledger.nodes[0] else 1][end.chain] = end
+            if end.opened < NEVER:
+                self._chains.add(end.chain)
 
-    def check(self, drained: bool, verdicts: Verdicts) -> list[tuple[Any, ...]]:
+    def check(self, drained: bool, verdicts: Verdicts) -> bytes:
         """Returns the `PAIR` rows."""
         rows = []
-        for chain in self._chains:
-            both = self._ends[0].get(chain, _UNSEEN), self._ends[1].get(chain, _UNSEEN)
+        for chain in sorted(self._chains):
+            first, second = self._ends[0].get(chain, UNSEEN), self._ends[1].get(chain, UNSEEN)
             placed = self._stories.delivered.get(chain)
-            for side, end in enumerate(both):
+            for side in range(2):
+                end = second if side else first
                 if end.opened < NEVER and end.opened > self._ledger.lost_at:
                     self._check_open(end, side, must_void=drained and placed is None)
-                if placed:
+                if placed is not None:
                     self._check_delivered(placed, end, side)
-            if not placed and self._ledger.world.strict:
-                verdicts.check(chain, both)
-            rows.append(self._row(chain, both, placed))
-        return rows
+            if placed is None and self._strict:
+                verdicts.check(chain, (first, second))
+            rows.append(self._row(chain, first, second, placed))
+        return b"".join(rows)
 
     def _check_open(self, end: End, side: int, must_void: bool) -> None:
-        story, survey = self._stories.requests.get(end.request), self._ledger.surveys[side]
-
-        def words(but: str) -> str:
-            what = f"{self._ledger.world.name(end.node)} opened pair {end.chain} at {ms(end.opened)}"
-            return f"{what} for request {end.request}, but {but}"
-
-        def wrong(heading: Heading, but: str) -> None:
-            self._ledger.report(heading, end.opened, words(but))
-
-        if story and story.submitted <= self._ledger.lost_at:
+        story = self._stories.requests.get(end.request)
+        if story is not None and story.submitted <= self._ledger.lost_at:
             return
-        if not (story and story.entry) or end.opened < story.accepted:
-            wrong("outcome", "that was not accepted yet")
+        if story is None or story.entry is None or end.opened < story.accepted:
+            self._wrong_open("outcome", end, "that was not accepted yet")
         elif end.opened > story.told[side]:
-            wrong("outcome", f"had been told its outcome at {ms(story.told[side])}")
+            self._wrong_open("outcome", end, f"had been told its outcome at {ms(story.told[side])}")
         elif end.expiry > story.entry.deadline:
-            wrong("outcome", f"its lease ran past the deadline of {ms(story.entry.deadline)}")
+            self._wrong_open("outcome", end, f"its lease ran past the deadline of {ms(story.entry.deadline)}")
         elif self._on_time and end.opened + story.entry.hold > end.expiry:
-            wrong("use", f"less than the hold of {ms(story.entry.hold)} was left of its lease")
-        elif story.entry.measure or (story.entry.confirmed and end.grade != e.CONFIRMED):
-            wrong("use", f"that does not take a {e.GRADES[end.grade]} pair")
-        stayed_up = not survey.gaps and survey.boots[-1] <= end.opened
-        if must_void and stayed_up and end.chain not in self._tellings.voided[side]:
-            but = "was told neither that it was delivered nor that it was void"
-            self._tellings.report_untold("outcome", side, self._stories.voided_at(end.chain), words(but))
+            self._wrong_open(
+                "use", end, f"less than the hold of {ms(story.entry.hold)} was left of its lease"
+            )
+        elif story.measure or (end.grade != e.CONFIRMED and story.entry.confirmed):
+            self._wrong_open("use", end, f"that does not take a {e.GRADES[end.grade]} pair")
+        if must_void and end.chain not in self._tellings.voided[side]:
+            survey = self._ledger.surveys[side]
+            if not survey.gaps and survey.boots[-1] <= end.opened:
+                words = self._of_open(end, "was told neither that it was delivered nor that it was void")
+                self._tellings.report_untold("outcome", side, self._stories.voided_at(end.chain), words)
+
+    def _wrong_open(self, heading: Heading, end: End, but: str) -> None:
+        self._ledger.report(heading, end.opened, self._of_open(end, but))
+
+    def _of_open(self, end: End, but: str) -> str:
+        what = f"{self._ledger.world.name(end.node)} opened pair {end.chain} at {ms(end.opened)}"
+        return f"{what} for request {end.request}, but {but}"
 
     def _check_delivered(self, placed: Placed, end: End, side: int) -> None:
-        entry = placed.entry
-
-        def wrong(heading: Heading, but: str) -> None:
+        if (wrong := self._fault_in(placed, end, side)) is not None:
             who = self._ledger.world.name(self._ledger.nodes[side])
-            when = min(placed.agreed, end.opened)
-            self._ledger.report(heading, when, f"pair {entry.chain} is delivered, but at {who} {but}")
+            words = f"pair {placed.entry.chain} is delivered, but at {who} {wrong[1]}"
+            self._ledger.report(wrong[0], min(placed.agreed, end.opened), words)
 
-        measured, story = entry.grade == e.MEASURED, self._stories.requests.get(entry.request)
-        asked = story.entry if story else None
-        if end is _UNSEEN:
-            if not self._ledger.surveys[side].gaps:
-                wrong(
-                    "use", "no half joined to the other end was measured" if measured else "it never opened"
-                )
-        elif end.grade != entry.grade or (not measured and end.request != entry.request):
-            wrong("outcome", f"it was a {e.GRADES[end.grade]} pair for request {end.request}")
-        elif measured and (end.basis, end.bit) != (entry.bases[side], entry.bits[side]):
-            wrong("physics", f"the hardware gave bit {end.bit} in basis {end.basis}, against {entry}")
-        elif asked and measured and not (asked.measure and _BASES.get(end.basis, "?") in asked.bases):
-            wrong("outcome", f"it was measured in basis {end.basis}, which its request did not ask for")
-        elif end.joined and (side == 0 or self._ledger.world.strict):
-            least = asked.min_fidelity if asked else 0
-            least = max(least, self._ledger.world.least_fidelity.get(story.client, 0) if story else 0)
-            claimed = 0 if side else entry.fidelity  # the ledger has the sequencer's claim
-            if entry.correction != end.correction and side == 0:
-                wrong("physics", f"the swaps give correction {end.correction}, not {entry.correction}")
-            elif max(claimed, least) > end.ceiling:
-                words = f"{entry.fidelity:.5f} was claimed and {least:.5f} asked for"
-                wrong("physics", f"its fidelity was at most {end.ceiling:.5f}, where {words}")
+    def _fault_in(self, placed: Placed, end: End, side: int) -> tuple[Heading, str] | None:
+        entry, measured = placed.entry, placed.grade == e.MEASURED
+        story = self._stories.requests.get(placed.request)
+        asked = None if story is None else story.entry
+        if end is UNSEEN:
+            but = "no half joined to the other end was measured" if measured else "it never opened"
+            return None if self._ledger.surveys[side].gaps else ("use", but)
+        if end.grade != placed.grade or (not measured and end.request != placed.request):
+            return "outcome", f"it was a {e.GRADES[end.grade]} pair for request {end.request}"
+        if measured and (end.basis != entry.bases[side] or end.bit != entry.bits[side]):
+            return "physics", f"the hardware gave bit {end.bit} in basis {end.basis}, against {entry}"
+        if (
+            measured
+            and asked is not None
+            and not (asked.measure and _BASES.get(end.basis, "?") in asked.bases)
+        ):
+            return "outcome", f"it was measured in basis {end.basis}, which its request did not ask for"
+        if not end.joined or (side and not self._strict):
+            return None
+        if side == 0 and entry.correction != end.correction:
+            return "physics", f"the swaps give correction {end.correction}, not {entry.correction}"
+        least = 0.0 if asked is None else asked.min_fidelity
+        least = max(least, 0.0 if story is None else self._least_fidelity.get(story.client, 0.0))
+        if least > end.ceiling or (
+            side == 0 and entry.fidelity > end.ceiling
+        ):  # the claim is the sequencer's
+            words = f"{entry.fidelity:.5f} was claimed and {least:.5f} asked for"
+            return "physics", f"its fidelity was at most {end.ceiling:.5f}, where {words}"
+        return None
 
-    def _row(self, chain: int, both: tuple[End, End], placed: Placed | None) -> tuple[Any, ...]:
-        first, second = both
-        seen = second if first is _UNSEEN else first
-        opened = [NONE if end.opened == NEVER else end.opened for end in both]
-        blind = any(end is _UNSEEN and s.gaps for end, s in zip(both, self._ledger.surveys, strict=True))
-        one_sided = opened.count(NONE) == 1 and not blind
-        request, grade, correction = seen.request, seen.grade, seen.correction
+    def _row(self, chain: int, first: End, second: End, placed: Placed | None) -> bytes:
+        seen, ledger, void = (
+            second if first is UNSEEN else first,
+            self._ledger,
+            self._stories.voided.get(chain),
+        )
+        one_sided = (first.opened == NEVER) != (second.opened == NEVER) and not (
+            (first is UNSEEN and ledger.surveys[0].gaps) or (second is UNSEEN and ledger.surveys[1].gaps)
+        )
+        request, grade, correction = (
+            seen.request if void is None else void.request,
+            seen.grade,
+            seen.correction,
+        )
         bases, bits = (first.basis, second.basis), (first.bit, second.bit)
         position, agreed, claimed = NONE, NONE, nan
-        if chain in self._stories.voided:
-            request = self._stories.voided[chain].request
-        if placed and placed.agreed < NEVER:
-            entry, position, agreed = placed
-            request, grade, correction, claimed = entry.request, entry.grade, entry.correction, entry.fidelity
+        if placed is not None and placed.agreed < NEVER:
+            entry, position, agreed = placed.entry, placed.position, placed.agreed
+            request, grade, correction, claimed = (
+                placed.request,
+                placed.grade,
+                entry.correction,
+                entry.fidelity,
+            )
             if grade == e.MEASURED:
                 bases, bits = entry.bases, entry.bits
-            if request in self._stories.requests:
-                self._stories.requests[request].hops = seen.hops
-        return (
-            chain, request, self._ledger.nodes, seen.hops, grade, position, chain in self._stories.voided,
-            one_sided, (first.loaded, second.loaded), opened, seen.expiry, agreed, seen.fidelity, claimed,
-            correction, bases, corrected(bits, bases, correction),
+            if (story := self._stories.requests.get(request)) is not None:
+                story.hops = seen.hops
+        bits = corrected(bits, bases, correction)
+        return _pack_pair(
+            chain, request, ledger.nodes[0], ledger.nodes[1], seen.hops, grade, position, void is not None,
+            one_sided, first.loaded, second.loaded, _or_none(first.opened), _or_none(second.opened),
+            seen.expiry, agreed, seen.fidelity, claimed, correction, bases[0], bases[1], bits[0], bits[1],
         )  # fmt: skip
 
 
-def request_row(story: Story, nodes: tuple[int, int]) -> tuple[Any, ...]:
+def request_rows(stories: Stories) -> bytes:
+    return b"".join([_request_row(story, stories.ledger.nodes) for story in stories.requests.values()])
+
+
+def _request_row(story: Story, nodes: tuple[int, int]) -> bytes:
     """A `REQUEST` row. An outcome that is on one disk only does not count yet."""
     outcome, reason, ended = e.OPEN, 0, NEVER
     if story.refused < NEVER:
@@ -133,8 +165,13 @@ def request_row(story: Story, nodes: tuple[int, int]) -> tuple[Any, ...]:
         told = story.told[story.origin]
         outcome, reason, ended = story.outcome, story.reason, told if told < NEVER else story.settled
     wait = ended - story.submitted if max(ended, story.submitted) < NEVER else NONE
-    times = [NONE if time == NEVER else time for time in (story.submitted, story.accepted, ended)]
-    return (
-        story.id, nodes[story.origin], nodes[1 - story.origin], story.client, story.measure,
-        story.entry.pairs if story.entry else 0, story.pairs, story.hops, *times, wait, outcome, reason,
+    source, target = (nodes[1], nodes[0]) if story.origin else nodes
+    return _pack_request(
+        story.id, source, target, story.client, story.measure, 0 if story.entry is None else story.entry.pairs,
+        story.pairs, story.hops, _or_none(story.submitted), _or_none(story.accepted), _or_none(ended), wait,
+        outcome, reason,
     )  # fmt: skip
+
+
+def _or_none(time: int) -> int:
+    return NONE if time == NEVER else time

@@ -8,23 +8,24 @@
 Both reducers also need every node's `Survey`, which the first phase returns.
 """
 
+import os
 from collections import defaultdict
 from collections.abc import Callable
 from functools import cached_property
-from typing import Any, Final
+from typing import Final
 
-import msgspec
 import numpy as np
 from msgspec import Struct
 
 from swapchain.audit.chains import Chains
+from swapchain.audit.disks import Copies, encode_frame, read_disk
 from swapchain.audit.disturbances import FaultMap
 from swapchain.audit.exchange import Exchange, Scatter
 from swapchain.audit.findings import Findings
 from swapchain.audit.leases import Ends
-from swapchain.audit.ledgers import Copy, Ledger, read_disk
+from swapchain.audit.ledgers import Ledger
 from swapchain.audit.memories import Stretch
-from swapchain.audit.pairs import Pairs, request_row
+from swapchain.audit.pairs import Pairs, request_rows
 from swapchain.audit.reach import Reach, delays_to, row_type
 from swapchain.audit.rows import (
     ACT,
@@ -35,11 +36,14 @@ from swapchain.audit.rows import (
     PAIR,
     RECORD,
     REQUEST,
-    End,
     Rows,
     as_acts,
+    firsts,
+    join,
+    layout,
     one_of,
     pick,
+    stable_order,
 )
 from swapchain.audit.stories import Stories
 from swapchain.audit.tally import Tally
@@ -51,6 +55,7 @@ from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 
 _TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME)
+_unpack_acts: Final = layout(ACT).iter_unpack
 _RECORDS_A_CHAIN_BUCKET: Final = 500_000
 _RECORDS_A_LEDGER_BUCKET: Final = 250_000
 
@@ -117,7 +122,7 @@ class Auditor:
             stretch = Stretch(self.world, survey, chunk, findings)
             stretch.check()
             claims, halves = stretch.claims(), stretch.close(faded_by)
-            peers.update(np.unique(claims["b"]).tolist())
+            peers.update(np.flatnonzero(np.bincount(claims["b"])).tolist())
             out["acts"].add(claims, self.buckets.of_chains(claims["id"]))
             out["halves"].add(halves, self.buckets.of_chains(halves["chain"]))
 
@@ -139,22 +144,26 @@ class Auditor:
         return peers
 
     def _map_words(self, survey: Survey, chunk: Rows, out: dict[str, Scatter]) -> None:
-        kinds = chunk["kind"]
+        kinds = chunk["kind"].copy()
         commits = as_acts(pick(chunk, kinds == r.COMMIT), survey.node)
         out["acts"].add(commits, self.buckets.of_chains(commits["id"]))
-        chosen = _TOLD[kinds]
-        told = as_acts(pick(chunk, chosen), survey.node)
-        told["life"] = len(survey.boots) + np.cumsum(kinds == r.BOOT)[chosen]
+        chosen = np.flatnonzero(_TOLD.take(kinds))
+        told = as_acts(chunk.take(chosen), survey.node)
+        told["life"] = len(survey.boots) + np.searchsorted(np.flatnonzero(kinds == r.BOOT), chosen)
         out["told"].add(told, self.buckets.of_ledgers(told["node"], told["b"]))
 
     def _map_disk(self, survey: Survey, source: str) -> None:
         if self.world.facts is None and self.world.header.engine == "sim":
             survey.disk = False  # a simulated disk is saved in batches, so a killed `sim` leaves it behind
             return
-        for copies in read_disk(self.world.folder.disk(survey.node), survey):
-            buckets = self.buckets.of_ledgers(np.array(survey.node), np.array([copy.peer for copy in copies]))
-            for copy, bucket in zip(copies, buckets.tolist(), strict=True):
-                self.exchange.write("disks", bucket, source, msgspec.json.encode(copy) + b"\n")
+        # One write for each bucket, since a file is opened for each.
+        for frames in read_disk(self.world.folder.disk(survey.node), survey):
+            buckets = self.buckets.of_ledgers(np.array(survey.node), np.array([f.peer for f in frames], int))
+            for bucket in np.unique(buckets).tolist():
+                data = b"".join(
+                    encode_frame(survey.node, frames[i]) for i in np.flatnonzero(buckets == bucket)
+                )
+                self.exchange.write("disks", bucket, source, data)
 
     @cached_property
     def _reach(self) -> Reach:
@@ -178,68 +187,58 @@ class Auditor:
         ends.check()
         tally.add("uses_before_result", ends.uses_before_result())
         tally.stranded = chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
-        self._to_ledgers("ends", bucket, ends.truth())
+        self._to_ledgers("ends", ends.truth())
         if self.world.strict:
-            self._to_ledgers("misses", bucket, ends.misses(self._faults))
+            self._to_ledgers("misses", ends.misses(self._faults))
         return tally
 
-    def _to_ledgers(self, table: str, source: int, rows: Rows) -> None:
-        out = Scatter(self.exchange, table, str(source))
+    def _to_ledgers(self, table: str, rows: Rows) -> None:
+        out = Scatter(self.exchange, table, str(os.getpid()))  # making a file costs more than adding to one
         out.add(rows, self.buckets.of_ledgers(rows["node"], rows["far"]))
         out.flush()
 
     def reduce_ledgers(self, bucket: int, surveys: list[Survey]) -> Tally:
-        tally, requests, pairs = Tally(), [], []
-        told = _by_ledger(self.exchange.rows("told", bucket, ACT), "b")
+        tally, requests, pairs, world = Tally(), [], [], self.world
+        told = self.exchange.rows("told", bucket, ACT)
+        synced, submitted = told["kind"] == r.SYNC, told["kind"] == r.SUBMIT
+        syncs = _by_ledger(pick(told, synced), "b")
+        acts = _by_ledger(join([pick(told, submitted), pick(told, ~synced & ~submitted)]), "b")
         ends = _by_ledger(self.exchange.rows("ends", bucket, END), "far")
         misses = _by_ledger(self.exchange.rows("misses", bucket, MISS), "far")
+        copies = Copies(self.exchange.read("disks", bucket))
         resumed = max((seal for s in surveys for seal in s.seals if seal < s.last_time), default=-NEVER)
-        copies = defaultdict(list)
-        for copy in msgspec.json.Decoder(Copy).decode_lines(self.exchange.read("disks", bucket)):
-            copies[min(copy.node, copy.peer) * ID_NODES + max(copy.node, copy.peer)].append(copy)
         vanished = frozenset(survey.node for survey in surveys if not survey.sealed)
-        for key in sorted(told.keys() | ends.keys() | copies.keys()):
+        for key in sorted(copies.keys().union(syncs, acts, ends)):
             low, high = divmod(key, ID_NODES)
-            acts = told[key].tolist() if key in told else []
-            ledger = Ledger(self.world, (surveys[low], surveys[high]), copies[key], acts, tally.findings)
-            drained = self.world.drained and not self.world.separated(low, high, vanished)
-            missed = list(map(Miss._make, misses[key].tolist())) if key in misses else []
-            rows = self._check_ledger(
-                ledger, acts, ends[key].tolist() if key in ends else [], missed, drained, resumed
+            both, drained = (
+                (surveys[low], surveys[high]),
+                world.drained and not world.separated(low, high, vanished),
             )
-            requests.append(rows[0].tobytes())
-            pairs.append(rows[1].tobytes())
-        all_requests, all_pairs = b"".join(requests), b"".join(pairs)
-        window = self.world.window(surveys)
+            ledger = Ledger(world, both, copies.streams(both), syncs[key], tally.findings)
+            ledger.check_disks(drained)
+            stories = Stories(ledger)
+            tellings = Tellings(stories, _unpack_acts(acts[key].tobytes()))
+            if drained:
+                tellings.check_complete()
+            verdicts = Verdicts(
+                tellings, stories, list(map(Miss._make, misses[key].tolist())), self._faults, resumed
+            )
+            pairs.append(Pairs(stories, tellings, ends[key].tobytes()).check(drained, verdicts))
+            requests.append(request_rows(stories))
+            ledger.skip("requests and pairs that were lost with both ends' disks", len(tellings.gone))
+        all_requests, all_pairs, window = b"".join(requests), b"".join(pairs), world.window(surveys)
         tally.count_requests(np.frombuffer(all_requests, REQUEST), window)
         tally.count_pairs(np.frombuffer(all_pairs, PAIR), window)
         if self.keep_rows:
             tally.requests, tally.pairs = [all_requests], [all_pairs]
         return tally
 
-    def _check_ledger(
-        self,
-        ledger: Ledger,
-        acts: list[Any],
-        ends: list[Any],
-        misses: list[Miss],
-        drained: bool,
-        resumed: int,
-    ) -> tuple[Rows, Rows]:
-        ledger.check_disks(drained)
-        stories = Stories(ledger)
-        tellings = Tellings(stories, acts)
-        if drained:
-            tellings.check_complete()
-        verdicts = Verdicts(tellings, stories, misses, self._faults, resumed)
-        pairs = Pairs(stories, tellings, list(map(End._make, ends))).check(drained, verdicts)
-        ledger.skip("requests and pairs that were lost with both ends' disks", len(tellings.gone))
-        requests = [request_row(story, ledger.nodes) for story in stories.requests.values()]
-        return np.array(requests, REQUEST), np.array(pairs, PAIR)
-
 
 def _by_ledger(rows: Rows, peer: str) -> dict[int, Rows]:
+    """Each ledger's rows, in the order that they had. A ledger that is not among them has none."""
     keys = _ledger_keys(rows["node"], rows[peer])
-    order = np.argsort(keys, kind="stable")
-    ledgers, starts = np.unique(keys[order], return_index=True)
-    return dict(zip(ledgers.tolist(), np.split(rows.take(order), starts)[1:], strict=True))
+    order = stable_order(keys)
+    starts = np.flatnonzero(firsts(keys := keys.take(order)))
+    return defaultdict(
+        lambda: rows[:0], zip(keys[starts].tolist(), np.split(rows.take(order), starts)[1:], strict=True)
+    )

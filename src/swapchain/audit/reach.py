@@ -63,14 +63,14 @@ class Reach:
 
     def __init__(self, world: World, table: Rows) -> None:
         self._world = world
-        self._delays = table["delays"]
+        self._delays = table["delays"].ravel()
         self._rows = np.zeros(len(world.names), np.int64)
-        self._rows[table["node"]] = np.arange(len(table))
+        self._rows[table["node"]] = np.arange(len(table)) * len(world.names)
         self._whole: dict[int, Rows] = {}
 
     def delays(self, nodes: Rows, ends: Rows) -> Rows:
         """From each node to its end."""
-        delays: Rows = self._delays[self._rows[ends], nodes]
+        delays: Rows = self._delays.take(self._rows.take(ends) + nodes)
         beyond = np.flatnonzero(delays < 0)
         for end in np.unique(ends[beyond]).tolist():
             if end not in self._whole:

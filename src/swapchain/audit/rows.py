@@ -4,7 +4,9 @@ Times are true simulated microseconds. Between phases, a thing that did not happ
 that plain comparisons work; in `REQUEST` and `PAIR` it has NONE.
 """
 
-from typing import Any, Final, NamedTuple
+import struct
+from math import prod
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,7 +40,7 @@ HALF: Final = np.dtype(
         ("fate", "u1"),  # the kind of record that ended it: LOAD if it was loaded over, 0 if nothing did
         ("spliced", "?"),  # its swap succeeded, on two live halves of one chain
         ("basis", "u1"),
-        ("result", "u1"),  # a swap's Pauli bits, or a measured bit
+        ("result", "u1"),  # a swap's Pauli bits, or a measured bit; like `basis`, it means nothing otherwise
     ]
 )
 
@@ -62,26 +64,6 @@ END: Final = np.dtype(
         ("fidelity", "<f8"),
     ]
 )
-
-
-class End(NamedTuple):
-    """An `END` row."""
-
-    chain: int
-    node: int
-    far: int
-    request: int
-    grade: int
-    joined: bool
-    hops: int
-    loaded: int
-    opened: int
-    expiry: int
-    correction: int
-    basis: int
-    bit: int
-    ceiling: float
-    fidelity: float
 
 
 # An end that leased a pair and did not take it up, although the other end did or may have.
@@ -150,10 +132,37 @@ def one_of(*kinds: int) -> Rows:
 
 
 def as_acts(rows: Rows, node: int) -> Rows:
-    acts = np.zeros(len(rows), ACT)
-    acts[list(records.FIELDS)] = rows
-    acts["node"] = node
-    return acts
+    words = np.empty((len(rows), ACT.itemsize // 8), "<i8")
+    words[:, :-1], words[:, -1] = rows.view("<i8").reshape(-1, RECORD.itemsize // 8), node
+    return words.reshape(-1).view(ACT)
+
+
+def join(parts: list[Rows]) -> Rows:
+    """`np.concatenate`, which copies structured arrays field by field."""
+    return np.concatenate([part.view(np.uint8) for part in parts]).view(parts[0].dtype)
+
+
+def layout(dtype: np.dtype[np.void]) -> struct.Struct:
+    """Packs and unpacks one row as a flat tuple, several times faster than NumPy does."""
+    fields = [dtype[name] for name in dtype.names or ()]
+    return struct.Struct("<" + "".join(f.base.char.replace("l", "q") * prod(f.shape) for f in fields))
+
+
+def stable_order(keys: Rows) -> Rows:
+    """A stable `argsort`. Where keys and places fit in one word, NumPy's vector sort does it several times faster."""
+    bits = len(keys).bit_length()
+    if not len(keys) or (int(keys.max()) - int(least := keys.min())).bit_length() + bits > 63:
+        return np.argsort(keys, kind="stable")
+    packed: Rows = (keys - least) << bits | np.arange(len(keys))
+    packed.sort()
+    return packed & (1 << bits) - 1
+
+
+def firsts(values: Rows) -> Rows:
+    """Where sorted values differ from the one before."""
+    changes = np.ones(len(values), bool)
+    np.not_equal(values[1:], values[:-1], out=changes[1:])
+    return changes
 
 
 def pick(rows: Rows, mask: Rows) -> Rows:
@@ -165,5 +174,36 @@ def find(keys: Rows, wanted: Rows) -> Rows:
     """The place of each wanted value among sorted keys, or -1."""
     if not len(keys):
         return np.full(len(wanted), -1)
-    places = np.searchsorted(keys, wanted).clip(max=len(keys) - 1)
-    return np.where(keys[places] == wanted, places, -1)
+    places = np.searchsorted(keys, wanted)
+    return np.where(keys.take(places, mode="clip") == wanted, places, -1)
+
+
+class Index:
+    """`find` for many values in no order. A hash table has nearly all the keys, and the rest are searched for."""
+
+    def __init__(self, keys: Rows) -> None:
+        self._keys = keys
+        self._bits = min(len(keys).bit_length() + 4, 22)
+        self._places = np.zeros(1 << self._bits, np.int32)
+        self._places[_slots(keys, self._bits)] = np.arange(len(keys))
+
+    def find(self, wanted: Rows) -> Rows:
+        if not len(self._keys):
+            return find(self._keys, wanted)
+        places: Rows = self._places.take(_slots(wanted, self._bits)).astype(np.int64)
+        others = np.flatnonzero(self._keys.take(places) != wanted)
+        places[others] = find(self._keys, wanted[others])
+        return places
+
+
+def distinct(values: Rows) -> Rows:
+    """`np.unique`, for values that repeat many times. Only those that a hash table cannot hold are sorted twice."""
+    slots = _slots(values, bits := min(len(values).bit_length(), 18) + 1)
+    table, used = np.empty(1 << bits, np.int64), np.zeros(1 << bits, bool)
+    table[slots], used[slots] = values, True
+    found = np.sort(np.concatenate([table[used], values[table.take(slots) != values]]))
+    return pick(found, firsts(found))
+
+
+def _slots(keys: Rows, bits: int) -> Rows:
+    return (keys.view(np.uint64) * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(64 - bits)).view(np.int64)

@@ -1,8 +1,5 @@
 """Reads one ledger's entries into the story of each request, and checks that they make sense together."""
 
-from dataclasses import dataclass, field
-from typing import NamedTuple
-
 from swapchain.audit.findings import ms
 from swapchain.audit.ledgers import Ledger
 from swapchain.audit.rows import NEVER
@@ -10,43 +7,49 @@ from swapchain.formats import entries as e
 from swapchain.formats.records import OUTSIDE
 
 
-@dataclass(slots=True)
 class Story:
     """One request. Of two values, the first is the sequencer's."""
 
-    id: int
-    origin: int  # 0 or 1
-    entry: e.Request | None = None
-    accepted: int = NEVER  # when it was on both disks
-    pairs: int = 0
-    hops: int = 0
-    outcome: int = e.OPEN
-    reason: int = 0
-    settled: int = NEVER  # when its outcome was on both disks
-    last_entry: int = NEVER  # the place in the sequencer's stream of the entry that ended it
+    def __init__(
+        self, identity: int, origin: int, entry: e.Request | None = None, accepted: int = NEVER
+    ) -> None:
+        self.id = identity
+        self.origin = origin  # 0 or 1
+        self.entry = entry
+        self.accepted = accepted  # when it was on both disks
+        self.pairs = 0
+        self.hops = 0
+        self.outcome = e.OPEN
+        self.reason = 0
+        self.settled = NEVER  # when its outcome was on both disks
+        self.last_entry = NEVER  # the place in the sequencer's stream of the entry that ended it
 
-    # From the traces.
-    client: int = OUTSIDE
-    measure: bool = False
-    submitted: int = NEVER
-    submit_life: int = 0  # the origin's life at the last SUBMIT
-    repeats: int = 0
-    refused: int = NEVER
-    accept_life: list[int] = field(default_factory=lambda: [0, 0])  # the last in which each end was told
-    outcome_life: list[int] = field(default_factory=lambda: [0, 0])
-    told: list[int] = field(default_factory=lambda: [NEVER, NEVER])  # its outcome, for the first time
-
-
-class Placed(NamedTuple):
-    entry: e.Delivered
-    position: int
-    agreed: int
+        # From the traces.
+        self.client = OUTSIDE
+        self.measure = entry is not None and entry.measure
+        self.submitted = NEVER
+        self.submit_life = 0  # the origin's life at the last SUBMIT
+        self.repeats = 0
+        self.refused = NEVER
+        self.accept_life = [0, 0]  # the last in which each end was told
+        self.outcome_life = [0, 0]
+        self.told = [NEVER, NEVER]  # its outcome, for the first time
 
 
-class Voided(NamedTuple):
-    request: int
-    agreed: int
-    place: int  # in the sequencer's stream
+class Placed:
+    def __init__(self, entry: e.Delivered, position: int, agreed: int) -> None:
+        self.entry = entry
+        self.request: int = entry.request
+        self.grade: int = entry.grade
+        self.position = position
+        self.agreed = agreed
+
+
+class Voided:
+    def __init__(self, request: int, agreed: int, place: int) -> None:
+        self.request = request
+        self.agreed = agreed
+        self.place = place  # in the sequencer's stream
 
 
 class Stories:
@@ -56,19 +59,20 @@ class Stories:
         self.delivered: dict[int, Placed] = {}
         self.voided: dict[int, Voided] = {}
         self._keys: dict[tuple[int, str, int], int] = {}
-        for origin in (0, 1):
-            for entry, agreed in zip(ledger.streams[origin], ledger.agreed[origin], strict=True):
-                if isinstance(entry, e.Request):
-                    self._request(entry, origin, agreed)
-        position = 0
-        for index, (entry, agreed) in enumerate(zip(ledger.streams[0], ledger.agreed[0], strict=True)):
-            if isinstance(entry, e.Delivered):
-                self._delivered(Placed(entry, position, agreed), index)
+        for origin in range(2):
+            times = ledger.agreed[origin]
+            for index, entry in enumerate(ledger.streams[origin]):
+                if type(entry) is e.Request:
+                    self._request(entry, origin, times[index])
+        position, times = 0, ledger.agreed[0]
+        for index, entry in enumerate(ledger.streams[0]):
+            if type(entry) is e.Delivered:
+                self._delivered(Placed(entry, position, times[index]), index)
                 position += 1
-            elif isinstance(entry, e.Void):
-                self.voided.setdefault(entry.chain, Voided(entry.request, agreed, index))
-            elif isinstance(entry, e.Ended):
-                self._ended(entry, agreed, index)
+            elif type(entry) is e.Void:
+                self.voided.setdefault(entry.chain, Voided(entry.request, times[index], index))
+            elif type(entry) is e.Ended:
+                self._ended(entry, times[index], index)
         for chain in self.voided.keys() & self.delivered.keys():
             ledger.report("outcome", self.voided[chain].agreed, f"pair {chain} is both delivered and void")
 
@@ -85,7 +89,7 @@ class Stories:
             self.ledger.report(
                 "outcome", agreed, f"requests {first} and {entry.id} share the key {entry.key!r}"
             )
-        self.requests[entry.id] = Story(entry.id, origin, entry, agreed, measure=entry.measure)
+        self.requests[entry.id] = Story(entry.id, origin, entry, agreed)
 
     def _open(self, request: int, agreed: int, what: str) -> Story | None:
         story = self.requests.get(request)
@@ -105,8 +109,8 @@ class Stories:
         chain = placed.entry.chain
         if self.delivered.setdefault(chain, placed) is not placed:
             self.ledger.report("order", placed.agreed, f"pair {chain} is delivered at two places")
-        story = self._open(placed.entry.request, placed.agreed, "a delivered pair")
-        if story and story.entry:
+        story = self._open(placed.request, placed.agreed, "a delivered pair")
+        if story is not None and story.entry is not None:
             story.pairs += 1
             if story.pairs == story.entry.pairs:
                 story.outcome, story.settled, story.last_entry = e.DELIVERED, placed.agreed, index

@@ -1,14 +1,21 @@
 """Holds what the two ends' applications were told against their ledger: the last three promises."""
 
 from collections import Counter
-from functools import cached_property
+from collections.abc import Iterable
+from typing import Final
 
 from swapchain.audit.findings import Heading, ms
-from swapchain.audit.ledgers import KIND, LIFE, NODE, TIME, Act
 from swapchain.audit.rows import NEVER
 from swapchain.audit.stories import Stories, Story
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
+
+# An `ACT` row as a tuple. The checks on ledgers follow one request at a time.
+Act = tuple[int, int, int, int, int, int, int, int, int, int, int, int]
+TIME: Final = 0
+KIND: Final = 7
+NODE: Final = 8
+LIFE: Final = 9
 
 
 def corrected(bits: tuple[int, int], bases: tuple[int, int], correction: int) -> tuple[int, int]:
@@ -17,26 +24,31 @@ def corrected(bits: tuple[int, int], bases: tuple[int, int], correction: int) ->
 
 
 class Tellings:
-    def __init__(self, stories: Stories, acts: list[Act]) -> None:
+    def __init__(self, stories: Stories, acts: Iterable[Act]) -> None:
+        """`acts` are the submissions, and then all that each end was told, in its order."""
         self._stories, self._ledger = stories, stories.ledger
         self._requests, self._clock_error = stories.requests, stories.ledger.world.clock_error
-        self._handed: tuple[set[int], set[int]] = set(), set()
-        self.voided: tuple[dict[int, int], dict[int, int]] = {}, {}  # when each end was first told
+        self._handed: list[set[int]] = [set(), set()]
+        self.voided: list[dict[int, int]] = [{}, {}]  # when each end was first told
         self.gone: set[int] = set()  # requests and pairs that were told of, and then lost with both disks
         self._places = [(0, -1), (0, -1)]  # each end's life, and the last position that it was told in it
+        self._heard_until = [-NEVER, -NEVER]  # when the last outcome that each end was told was agreed
         self._retellings: Counter[tuple[int, int, int]] = Counter()
-        handlers = {
-            r.SUBMIT: self._submit,
-            r.REFUSE: self._refuse,
-            r.ACCEPT: self._accept,
-            r.DELIVER: self._deliver,
-            r.VOID: self._void,
-            r.OUTCOME: self._outcome,
-        }
         follower = self._ledger.nodes[1]
-        for act in sorted(acts, key=lambda act: act[KIND] != r.SUBMIT):
-            if act[KIND] != r.SYNC:
-                handlers[act[KIND]](act, int(act[NODE] == follower))
+        for act in acts:
+            kind, end = act[KIND], 1 if act[NODE] == follower else 0
+            if kind == r.ACCEPT:
+                self._accept(act, end)
+            elif kind == r.DELIVER:
+                self._deliver(act, end)
+            elif kind == r.OUTCOME:
+                self._outcome(act, end)
+            elif kind == r.SUBMIT:
+                self._submit(act, end)
+            elif kind == r.REFUSE:
+                self._refuse(act, end)
+            else:
+                self._void(act, end)
 
     def _wrong(self, heading: Heading, act: Act, what: str, but: str) -> None:
         if act[TIME] <= self._ledger.lost_at:
@@ -58,15 +70,19 @@ class Tellings:
         )
 
     def _story(self, request: int, origin: int) -> Story:
-        if request not in self._requests:
-            self._requests[request] = Story(request, origin)
-        return self._requests[request]
+        story = self._requests.get(request)
+        if story is None:
+            story = self._requests[request] = Story(request, origin)
+        return story
+
+    def _origin(self, request: int) -> int:
+        return 1 if request % e.ID_NODES == self._ledger.nodes[1] else 0
 
     def _submit(self, act: Act, end: int) -> None:
         story = self._story(act[1], end)
         if story.submitted == NEVER:
             story.submitted, story.client = act[TIME], act[2]
-            story.measure = story.entry.measure if story.entry else bool(act[6] & 1)
+            story.measure = story.measure if story.entry is not None else act[6] & 1 == 1
         else:
             story.repeats += 1
         story.submit_life = act[LIFE]
@@ -83,7 +99,7 @@ class Tellings:
             self._wrong("dropped", act, f"request {story.id} was refused", "not why")
 
     def _accept(self, act: Act, end: int) -> None:
-        story = self._story(act[1], int(act[1] % e.ID_NODES == self._ledger.nodes[1]))
+        story = self._story(act[1], self._origin(act[1]))
         story.accept_life[end] = act[LIFE]
         if self._is_gone(story, act):
             story.accepted = min(story.accepted, act[TIME])
@@ -92,11 +108,11 @@ class Tellings:
 
     def _outcome(self, act: Act, end: int) -> None:
         time, request, _, _, _, reason, outcome, _, _, life, _, _ = act
-        story = self._story(request, int(request % e.ID_NODES == self._ledger.nodes[1]))
+        story = self._story(request, self._origin(request))
         if self._is_gone(story, act):
             story.outcome, story.reason, story.settled = outcome, reason, min(story.settled, time)
         but = ""
-        if (outcome, reason) != (story.outcome, story.reason):
+        if outcome != story.outcome or reason != story.reason:
             but = f"the ledger has it {_outcome(story.outcome, story.reason)}"
         elif time < story.settled:
             but = self._early(story.settled)
@@ -108,36 +124,43 @@ class Tellings:
             but = f"its deadline was {ms(story.entry.deadline)}"
         if but:
             self._wrong("outcome", act, f"request {request} was {_outcome(outcome, reason)}", but)
+        if story.settled < NEVER:
+            self._heard_until[end] = max(self._heard_until[end], story.settled)
         story.outcome_life[end], story.told[end] = life, min(story.told[end], time)
 
     def _deliver(self, act: Act, end: int) -> None:
         time, chain, request, low, _, high, flags, _, _, life, _, _ = act
         position, placed = low + (high << 16), self._stories.delivered.get(chain)
-
-        def wrong(heading: Heading, but: str) -> None:
-            self._wrong(heading, act, f"pair {chain} was delivered at place {position}", but)
-
-        story = self._requests.get(request)
-        asked_again = story is not None and story.repeats > 0 and chain in self._handed[end]
+        story, handed = self._requests.get(request), self._handed[end]
+        asked_again = story is not None and story.repeats > 0 and chain in handed
         last_life, last = self._places[end]
-        if not asked_again or (life, position) == (last_life, last + 1):
+        follows = life == last_life and position == last + 1
+        if follows or not asked_again:
             self._places[end] = life, position
-            if life == last_life and position != last + 1:
-                wrong("order", f"the one before was at place {last}")
-        self._handed[end].add(chain)
-        if placed is None or placed.entry.request != request:
-            wrong("outcome", f"the ledger has no such pair for request {request}")
+            if life == last_life and not follows:
+                self._wrong_pair("order", act, position, f"the one before was at place {last}")
+        handed.add(chain)
+        if placed is None or placed.request != request:
+            self._wrong_pair("outcome", act, position, f"the ledger has no such pair for request {request}")
         elif position != placed.position:
-            wrong("order", f"the ledger has it at place {placed.position}")
+            self._wrong_pair("order", act, position, f"the ledger has it at place {placed.position}")
         elif time < placed.agreed:
-            wrong("outcome", self._early(placed.agreed))
-        elif story and story.outcome_life[end] == life and not story.repeats:
-            wrong("outcome", f"had been told at {ms(story.told[end])} that its request had ended")
-        elif placed.entry.grade == e.MEASURED:
-            entry = placed.entry
-            basis, bit = entry.bases[end], corrected(entry.bits, entry.bases, entry.correction)[end]
+            self._wrong_pair("outcome", act, position, self._early(placed.agreed))
+        elif story is not None and story.outcome_life[end] == life and not story.repeats:
+            but = f"had been told at {ms(story.told[end])} that its request had ended"
+            self._wrong_pair("outcome", act, position, but)
+        elif placed.grade == e.MEASURED:
+            bases, bits = (
+                placed.entry.bases,
+                corrected(placed.entry.bits, placed.entry.bases, placed.entry.correction),
+            )
+            basis, bit = (bases[1], bits[1]) if end else (bases[0], bits[0])
             if flags != bit + 2 * basis:
-                wrong("physics", f"got bit {flags & 1} in basis {flags >> 1}, not {bit} in basis {basis}")
+                but = f"got bit {flags & 1} in basis {flags >> 1}, not {bit} in basis {basis}"
+                self._wrong_pair("physics", act, position, but)
+
+    def _wrong_pair(self, heading: Heading, act: Act, position: int, but: str) -> None:
+        self._wrong(heading, act, f"pair {act[1]} was delivered at place {position}", but)
 
     def _void(self, act: Act, end: int) -> None:
         self.voided[end].setdefault(act[1], act[TIME])
@@ -168,7 +191,7 @@ class Tellings:
             since = survey.boots[-1] if len(survey.boots) > 1 else -NEVER
             for chain in () if survey.gaps else self._stories.delivered.keys() - self._handed[end]:
                 placed = self._stories.delivered[chain]
-                story = self._requests.get(placed.entry.request)
+                story = self._requests.get(placed.request)
                 if story and self._listening(story, end) and since < story.submitted < NEVER:
                     who = ledger.world.name(survey.node)
                     self.report_untold(
@@ -182,14 +205,11 @@ class Tellings:
             heading, agreed, words
         )
 
-    @cached_property
-    def _heard_until(self) -> list[int]:
-        """For each end, when the last outcome that it was told was agreed."""
-        ended = [story for story in self._requests.values() if story.settled < NEVER]
-        return [max((s.settled for s in ended if s.told[end] < NEVER), default=-NEVER) for end in (0, 1)]
-
     def _lost(self, story: Story) -> bool:
-        return min(story.submitted, story.accepted, *story.told) <= self._ledger.lost_at
+        return (
+            min(min(story.submitted, story.accepted), min(story.told[0], story.told[1]))
+            <= self._ledger.lost_at
+        )
 
     def _listening(self, story: Story, end: int) -> bool:
         """An end that restarts is not told what it missed, unless it has been told of the request since."""
@@ -210,11 +230,15 @@ class Tellings:
         self._ledger.report_unfinished("dropped", story.submitted, words)
 
     def _check_told(self, story: Story) -> None:
-        for end, survey in enumerate(self._ledger.surveys):
+        for end in range(2):
             accept, outcome = story.accept_life[end], story.outcome_life[end]
-            if not (accept and outcome) and not survey.gaps and self._listening(story, end):
+            if (
+                not (accept and outcome)
+                and not self._ledger.surveys[end].gaps
+                and self._listening(story, end)
+            ):
                 what = "accepted" if outcome else _outcome(story.outcome, story.reason)
-                who = self._ledger.world.name(survey.node)
+                who = self._ledger.world.name(self._ledger.nodes[end])
                 words = f"{who} was never told that request {story.id} was {what}"
                 self.report_untold("outcome", end, story.settled, words)
 

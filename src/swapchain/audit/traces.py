@@ -38,7 +38,7 @@ class Survey(Struct):
         self.memories = b""
 
     def note(self, chunk: Rows) -> None:
-        kinds, times = chunk["kind"], chunk["time"]
+        kinds, times = chunk["kind"].copy(), chunk["time"]
         self.boots += times[kinds == r.BOOT].tolist()
         for at in np.flatnonzero(kinds == r.SEAL):
             self.seals.append(int(times[at]))
@@ -63,7 +63,7 @@ def read_chunks(path: Path, first: int = 0, until: int = NEVER) -> Iterator[tupl
                     # Read again: a record that was written during the first read may have come out torn.
                     yield from [(first, _read(file.fileno(), first, int(ends[0])))] if ends[0] else []
                     return
-            edges = np.flatnonzero(np.diff(chunk["kind"] > 0, prepend=False, append=False))
+            edges = np.flatnonzero(np.diff(chunk["kind"].copy() > 0, prepend=False, append=False))
             for start, stop in edges.reshape(-1, 2).tolist():
                 yield first + start, chunk[start:stop]
             first += len(chunk)

@@ -3,8 +3,9 @@
 from typing import Final, NamedTuple
 
 from swapchain.audit.disturbances import FaultMap, machine_trouble
+from swapchain.audit.ends import End
 from swapchain.audit.findings import Heading, ms
-from swapchain.audit.rows import NEVER, End
+from swapchain.audit.rows import NEVER
 from swapchain.audit.stories import Stories, Story, Voided
 from swapchain.audit.tellings import Tellings
 from swapchain.formats import entries as e

@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 import rustworkx
 
-from swapchain.audit.rows import NEVER, Rows, find
+from swapchain.audit.rows import NEVER, Index, Rows
 from swapchain.audit.traces import Survey
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import FaultEvent, RunFolder
@@ -52,8 +52,7 @@ class World:
         self.delay_in = np.array([(micros(k.delay_ba_ms), micros(k.delay_ab_ms)) for k in links]).ravel()
         self.werner = np.repeat([(4 * link.fidelity - 1) / 3 for link in links], 2)
         keys = self._here * ID_NODES + self._there
-        self._sides = np.argsort(keys)
-        self._side_keys = keys[self._sides]
+        self._side_index, self._sides = Index(np.sort(keys)), np.append(np.argsort(keys), -1)
         self._parts: dict[frozenset[int], list[set[int]]] = {}
 
     def name(self, node: int) -> str:
@@ -61,8 +60,7 @@ class World:
 
     def sides(self, nodes: Rows, peers: Rows) -> Rows:
         """Each node's side of its link to its peer, or -1 if they are not neighbours."""
-        places = find(self._side_keys, nodes.astype(np.int64) * ID_NODES + peers)
-        return np.where(places >= 0, self._sides[places], -1)
+        return self._sides.take(self._side_index.find(nodes.astype(np.int64) * ID_NODES + peers))
 
     def window(self, surveys: list[Survey]) -> tuple[int, int]:
         """From the end of the warm-up until the built-in clients stop asking, or else the run stops.
