@@ -30,8 +30,8 @@ own claim, and a reused identity is just the case that breaks it. With a hash, b
 heals. So the chain phase writes one short row of truth for each opened end, and the ledger phase reads those.
 
 **NumPy for halves, plain Python for ledgers.** The plan was to vectorise everything. But ledger rules are about
-sequences ("told again only if it asked again"), and read far better as a loop. They take 60% of the audit's CPU
-time under the profiler, and are the place to look if it must get faster. They also hold a whole ledger in memory:
+sequences ("told again only if it asked again"), and read far better as a loop. They took 60% of the audit's CPU
+time under the profiler, until they were compiled (see audit-speed.md). They also hold a whole ledger in memory:
 570 MB for one of 72,000 requests, which is `continental`'s largest in a run 25 times as long. The walk along
 chains is vectorised: all ends step together, so there are as many steps as the longest path has hops.
 

@@ -52,6 +52,14 @@ def test_check_gives_the_same_counts(rig, name):
     assert after["delivered"] > 20
 
 
+def test_a_folder_would_break_the_rules_that_it_predates(rig):
+    folder = unpack(rig, "up")
+    header = json.loads((folder / "run.json").read_text())
+    (folder / "run.json").write_text(json.dumps(header | {"format": 2}))
+    rig.do("check", folder, status=1)
+    assert "no fault, loss or late message explains it" in rig.summary(folder)["findings"]["use"][0]
+
+
 @pytest.mark.parametrize("name", RUNS)
 def test_report_is_written(rig, name):
     folder = unpack(rig, name)
