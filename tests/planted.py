@@ -76,7 +76,8 @@ BUGS = {
         "min(self.acknowledged, self.own.durable)", "self.own.durable",
     ),
     "never tell of a void pair": bug(
-        "outcome", "nor that it was void", "teller", "self._applications.voided(", "(", LOSSY,
+        "outcome", "nor that it was void", "teller", "self._applications.voided(", "(",
+        ("channel.loss=0.1", "protocol.second_route=never", "hardware.fade_ms=25", "duration_ms=1500"),
     ),
     "swapped order": bug(
         "order", "place", "teller",
@@ -84,7 +85,7 @@ BUGS = {
     ),
     "a dropped request": bug(
         "dropped", "neither refused nor entered", "endpoint",
-        "account.append(now, request)", "now % 16 == 5 or account.append(now, request)",
+        "elif not self._refuse(", "elif now % 16 != 5 and not self._refuse(",
     ),
     "swap a faded half": Bug(
         "physics", "swapped memory",
