@@ -9,6 +9,7 @@ from typing import Final
 from swapchain.formats import records
 from swapchain.formats.entries import Request
 from swapchain.protocol.endpoint import Endpoint
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.ports import NEVER, Alarm, Pair
 from swapchain.scenario.model import Ask, Scenario, micros
 
@@ -29,6 +30,7 @@ class Client:
         self.min_fidelity: float = ask.min_fidelity
         self.start = start
         self.stop = stop
+        self.index = 0  # among its site's, once it has asked
         self.key = f"#{number}"
 
 
@@ -67,7 +69,7 @@ class Load(Alarm):
         self._skew = skew
         self._endpoint: Endpoint | None = None
         self._begun = 0  # clients before this one have had their first turn in this life
-        self._open: dict[int, int] = {}  # request identity: client
+        self._open: Final = IdentityMap[Client]()  # by the identity of the request
         self._resting = 0
         self._last_turn = 0  # identities come one a microsecond, so those who wait for one take turns
         self._stopped = False
@@ -103,7 +105,7 @@ class Load(Alarm):
                 return
             identity = self._notes[index] = endpoint.identities.take(now)
         if identity != _DONE:
-            self._open[identity] = index
+            self._open[identity], client.index = client, index
             endpoint.kit.trace.record(
                 records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
             )
@@ -115,17 +117,17 @@ class Load(Alarm):
 
     def on_answer(self, now: int, identity: int, pause: int) -> None:
         """A request has ended or was refused. Its client asks again after the pause or, if that is negative, never."""
-        index = self._open.pop(identity, -1)
-        if index < 0:
+        client = self._open.pop(identity)
+        if client is None:
             return
-        once = pause < 0 or self._clients[index].number < 0
+        index = client.index
+        once = pause < 0 or client.number < 0
         self._notes[index] = _DONE if once else _IDLE
         if pause > 0 and not once:
-            self._rest(index, min(now + pause, max(now, self._clients[index].stop + self._skew)))
+            self._rest(index, min(now + pause, max(now, client.stop + self._skew)))
         elif not once:
             self.ask(now, index)
         elif pause == 0:
-            client = self._clients[index]
             self._attached().account(client.peer).forget(client.key)
 
     def use(self, now: int, pair: Pair) -> None:

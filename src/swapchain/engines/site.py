@@ -3,7 +3,7 @@
 All that they send and are told goes into the trace first, for the auditor.
 """
 
-from typing import Protocol, cast
+from typing import Final, Protocol, cast
 
 from swapchain.engines.load import Load
 from swapchain.formats import records
@@ -41,8 +41,8 @@ class Site(Applications):
         self.refusal_notes: dict[str, str] = {}
         self.delivered_requests = 0  # submitted here, in this life
         self._me = me
-        self._trace = trace
-        self.load = load
+        self._trace: Final = trace
+        self.load: Final = load
 
     def attach(self, now: int, endpoint: Endpoint) -> None:
         self.load.start(now, endpoint)

@@ -10,7 +10,7 @@ from typing import Final
 from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr, u8
 
-from swapchain.planning.frontier import Frontier
+from swapchain.planning.heap import Heap
 from swapchain.planning.network import Avoid, Path
 
 _MOST_LABELS: Final = 16  # ways of reaching one node that `balanced` follows up
@@ -33,7 +33,7 @@ class _Search:
     """The best way to each node that has been found so far. Of two equal ways, that from the lower node is kept."""
 
     def __init__(self, nodes: int) -> None:
-        self.frontier: Final = Frontier()
+        self.frontier: Final = Heap()
         self.weights: Final = vec[float]([inf] * nodes)
         self.parents: Final = vec[i64]([0] * nodes)
         self.settled: Final = vec[u8]([0] * nodes)
@@ -181,7 +181,7 @@ def balanced(
     away, towards = delays
     out_reached, back_reached = outward.reach(target), homeward.reach(target)
     labels = [_Label(target, None, float(head_starts[0]), float(head_starts[1]))]
-    frontier, avoiding = Frontier(), bool(avoid)
+    frontier, avoiding = Heap(), bool(avoid)
     if out_reached >= 0:
         frontier.push(0.0, 0)
     settled: dict[int, list[_Label]] = {}

@@ -97,7 +97,8 @@ def choose_within(
     period = _period(network, span)
     rate = span.gain
     best, best_width, best_rounds = 1e300, 1, fewest
-    for width in range(1, min(network.widest(span.near), network.widest(span.far), MOST_TRIES // fewest) + 1):
+    widest = min(network.widest(span.near), network.widest(span.far))
+    for width in range(1, min(widest, MOST_TRIES // fewest) + 1):
         weight = width * (1 + _waste(network, span, width))
         if weight * first_round >= best:
             break

@@ -29,6 +29,7 @@ from swapchain.formats.entries import (
 from swapchain.protocol.admission import Admission
 from swapchain.protocol.booker import Booker
 from swapchain.protocol.half import Half
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import READY, Ledger
@@ -61,15 +62,15 @@ class Account(Alarm):
         self, kit: Kit, ledger: Ledger, booker: Booker, applications: Applications, due: "Touched"
     ) -> None:
         super().__init__()
-        self.kit = kit
-        self.ledger = ledger
+        self.kit: Final = kit
+        self.ledger: Final = ledger
         self.peer = ledger.peer
         self.ready = ledger.stage == READY
-        self.jobs: dict[int, Job] = {}  # until their outcome has been told
+        self.jobs: Final = IdentityMap[Job]()  # until their outcome has been told
         self.held: dict[tuple[str, int], Request] = {}  # by key and serial, until the ledger is reconciled
         self.orphans: set[int] = set()  # requests that old verdicts name, but that were lost with both disks
-        self.admission = Admission(kit.network)
-        self.teller = Teller(self.peer, self.jobs, applications)
+        self.admission: Final = Admission(kit.network)
+        self.teller: Final = Teller(self.peer, self.jobs, applications)
         self.touched = False
         self.next_touched: Account | None = None
         self.unwritten = False  # it waits for the writer's next group
@@ -77,8 +78,8 @@ class Account(Alarm):
             0,
             0,
         )  # the lengths of its stream and its copy, as the write under way will leave them
-        self._booker = booker
-        self._due = due
+        self._booker: Final = booker
+        self._due: Final = due
         self._by_key: dict[str, Job] = {}
         self._unstored = vec[Job]()
         self._read = 0  # entries of the copy that have been taken in

@@ -3,7 +3,7 @@
 from typing import Final
 
 from swapchain.planning.network import Network
-from swapchain.planning.plan import Plan
+from swapchain.protocol.flow import Lane
 
 _MOST_OPEN: Final = 20_000  # requests in one ledger
 _FEW: Final = 8  # so many open requests are always let in, or a ledger could never show that it has sped up
@@ -12,7 +12,6 @@ _FEW: Final = 8  # so many open requests are always let in, or a ledger could ne
 class Admission:
     def __init__(self, network: Network) -> None:
         self._beat = network.beat
-        self._greedy = network.greedy
         self._open = 0
         self._gap = 0.0  # between delivered pairs, while there are open requests
         self._since = 0
@@ -32,12 +31,10 @@ class Admission:
     def reset(self, now: int) -> None:
         self._gap, self._since = 0.0, now
 
-    def excess(self, now: int, plan: Plan, time_left: int) -> int:
+    def excess(self, now: int, lane: Lane, time_left: int) -> int:
         """0 if the request should be let in. Otherwise, how long its client should wait before asking again."""
-        quickest = plan.lead + plan.table.hold + (0 if self._greedy else plan.table.opens)
-        if time_left <= quickest or self._open >= _MOST_OPEN:
+        if time_left <= lane.quickest or self._open >= _MOST_OPEN:
             return 4 * self._beat
-        # No route gives pairs faster than its share of a node's memories allows.
-        gap = max(self._gap, (now - self._since) / 16, plan.cost_per_pair / len(plan.table.nodes))
+        gap = max(max(self._gap, (now - self._since) / 16), lane.least_gap)
         wait = int(self._open * gap) - time_left // 3  # the estimate trails a growing queue
         return 0 if self._open < _FEW or wait <= 0 else max(min(wait, time_left), self._beat)

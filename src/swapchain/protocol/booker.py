@@ -5,17 +5,19 @@ retried at the head of the queue, and time that an abort gives back can be used 
 first served, with a head start for routes that take long, so that all of a busy site's clients wait alike.
 """
 
-from heapq import heappop, heappush
 from typing import Final
 
+from librt.vecs import append, vec
 from mypy_extensions import mypyc_attr
 
 from swapchain.formats.entries import Request
 from swapchain.hardware.chance import mix_wide
+from swapchain.planning.heap import Heap
 from swapchain.planning.planner import Need, Planner
 from swapchain.protocol.detours import Detours
 from swapchain.protocol.flow import Flow, Lane
 from swapchain.protocol.identity import Identities
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ports import NEVER, Alarm
@@ -34,8 +36,8 @@ class Booking:
     """One wanted chain: first in the queue, then on its way."""
 
     def __init__(self, job: Job, flow: Flow, queued: int) -> None:
-        self.job = job
-        self.flow = flow
+        self.job: Final = job
+        self.flow: Final = flow
         self.queued = queued
         self.turn = queued - flow.service
         self.first_booked = NEVER
@@ -61,13 +63,15 @@ class Booker(Alarm):
     def __init__(self, kit: Kit, planner: Planner, detours: Detours, identities: Identities) -> None:
         super().__init__()
         self.window = Window(kit.network.memories[kit.me]) if kit.network.greedy else None
-        self.detours = detours
-        self._kit = kit
+        self.detours: Final = detours
+        self._kit: Final = kit
         self._planner = planner
-        self._identities = identities
+        self._identities: Final = identities
         self._flows: dict[tuple[int, bool, int, bool, float], Flow] = {}
-        self._queue: list[tuple[int, int, Booking]] = []
-        self._stranded: list[Booking] = []  # no route is left for these
+        self._turns: Final = Heap()  # the queue, as the numbers that `_queued` has its bookings under
+        self._queued: Final = IdentityMap[Booking]()
+        self._head: Booking | None = None
+        self._stranded = vec[Booking]()  # no route is left for these
         self._waited = 0  # by recent first bookings
         self._count = 0
         self._resume = 0
@@ -75,7 +79,7 @@ class Booker(Alarm):
 
     def backlog(self, now: int) -> int:
         """About how long a new request would wait in the queue."""
-        return max(self._waited, now - self._queue[0][2].queued) if self._queue else 0
+        return 0 if self._head is None else max(self._waited, now - self._head.queued)
 
     def flow(self, peer: int, request: Request) -> Flow:
         key = (peer, request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity)
@@ -90,7 +94,7 @@ class Booker(Alarm):
         """Queue as many chains as the request may have: never more than the pairs still owed."""
         while job.wants_pairs() and job.chains < min(job.pairs - job.delivered, _MOST_CHAINS):
             flow = self._flow_of(job)
-            if not flow.offer.plans:
+            if flow.reason:
                 return
             job.chains += 1
             self.enqueue(Booking(job, flow, now))
@@ -104,7 +108,9 @@ class Booker(Alarm):
 
     def enqueue(self, booking: Booking) -> None:
         self._count += 1
-        heappush(self._queue, (booking.turn, self._count, booking))
+        self._turns.push(float(booking.turn), self._count)
+        self._queued[self._count] = booking
+        self._head = self._queued[self._turns.first()]
 
     def on_delivered(self, now: int, booking: Booking) -> None:
         booking.flow.service += (now - booking.first_booked - booking.flow.service) // 4
@@ -125,16 +131,16 @@ class Booker(Alarm):
 
     def next(self, now: int) -> Booking | None:
         """The next booking to send, with its lane and start filled in."""
-        if self._stranded and now >= self._stranded_until:
-            for booking in self._stranded:
-                self.enqueue(booking)
-            self._stranded.clear()
-        while self._queue and now >= self._resume:
-            booking = self._queue[0][2]
+        if len(self._stranded) and now >= self._stranded_until:
+            for stranded in self._stranded:
+                self.enqueue(stranded)
+            self._stranded = vec[Booking]()
+        while (booking := self._head) is not None and now >= self._resume:
             lane = booking.flow.choose(now, self.detours.avoid) if booking.job.wants_pairs() else None
             if lane is not None and not self._place(now, booking, lane):
                 break
-            heappop(self._queue)
+            del self._queued[self._turns.pop()]
+            self._head = self._queued[self._turns.first()] if self._turns.size else None
             if booking.first_booked == NEVER:
                 booking.first_booked = now
                 self._waited += (now - booking.queued - self._waited) // 8
@@ -142,9 +148,9 @@ class Booker(Alarm):
                 return booking
             if booking.job.wants_pairs():
                 self._strand(now, booking)
-        if self._queue:
+        if self._head is not None:
             self._kit.world.wake_by(self, self._resume)
-        if self._stranded:
+        if len(self._stranded):
             self._kit.world.wake_by(self, self._stranded_until)
         return None
 
@@ -168,7 +174,7 @@ class Booker(Alarm):
         if self.window is not None and self.window.full():
             self._resume = now + 2 * slot
             return False
-        soonest = now + lane.plan.lead
+        soonest = now + lane.lead
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * beat
         delay = max(0 if booking.urgent else lane.crowding(now), booking.delay if lane is booking.lane else 0)
         wanted = max(soonest + delay, kit.usable_from)
@@ -181,6 +187,6 @@ class Booker(Alarm):
         return True
 
     def _strand(self, now: int, booking: Booking) -> None:
-        if not self._stranded:
+        if not len(self._stranded):
             self._stranded_until = now + self._kit.network.beat
-        self._stranded.append(booking)
+        self._stranded = append(self._stranded, booking)

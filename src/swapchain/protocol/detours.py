@@ -5,8 +5,12 @@ of those sends a scout the same way from time to time, and forgets the block onc
 """
 
 from collections.abc import Callable
+from typing import Final
+
+from mypy_extensions import mypyc_attr
 
 from swapchain.planning.routes import Avoid, Path, Router
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.mail import Blocked, Mail, encode_mail
 from swapchain.protocol.messages import Post, post_along
@@ -22,6 +26,22 @@ def report_blocked(kit: Kit, path: Path) -> None:
         kit.ports[back[1]].send(post_along(back, encode_mail(Blocked(path)), place=1))
 
 
+@mypyc_attr(acyclic=True)
+class Route:
+    """A path from this end to a peer, encoded once for all the mail that takes it."""
+
+    def __init__(self, path: Path, delay: int) -> None:
+        self.path: Final = path
+        self.delay: Final = delay
+        self._last: Final = len(path) - 1
+        self._encoded: Final = post_along(path, b"").body
+        self.second: Route | None = None  # of the quickest route: one that shares no relay with it
+        self.second_sought = False
+
+    def post(self, mail: bytes, doubt: bool = False) -> Post:
+        return Post(self._encoded + mail, 0, self._last, doubt)
+
+
 class Detours(Alarm):
     def __init__(self, kit: Kit, router: Router, send: Callable[[int, Post], None]) -> None:
         super().__init__()
@@ -30,23 +50,23 @@ class Detours(Alarm):
         self._router = router
         self._send = send
         self._blocks: dict[tuple[int, int], tuple[int, Path]] = {}  # when each lapses, and the way to it
-        self._paths: dict[int, Path] = {}
-        self._confirm_ways: dict[int, list[tuple[Path, int]]] = {}
+        self._quickest = IdentityMap[Route]()
         self._ways_back: dict[int, int] = {}
         self._twice: bool = kit.network.scenario.protocol.second_route == "always"
         self._interval = 2 * kit.network.beat
 
-    def path(self, peer: int) -> Path:
+    def quickest(self, peer: int) -> Route:
         """If every path seems blocked, the usual one is still the best guess."""
-        path = self._paths.get(peer)
-        if path is None:
+        route = self._quickest.get(peer)
+        if route is None:
             me, router = self._kit.me, self._router
-            path = self._paths[peer] = router.fastest(me, peer, self.avoid) or router.fastest(me, peer)
-        return path
+            path = router.fastest(me, peer, self.avoid) or router.fastest(me, peer)
+            route = self._quickest[peer] = Route(path, self._kit.network.crossing(path))
+        return route
 
     def send(self, now: int, peer: int, mail: Mail) -> None:
         """Send mail that only a loss or a fault calls for, so each node on the way also checks its next link."""
-        self._send(now, post_along(self.path(peer), encode_mail(mail), doubt=True))
+        self._send(now, self.quickest(peer).post(encode_mail(mail), doubt=True))
 
     def way_back(self, peer: int) -> int:
         """The delay of the quickest message from a peer."""
@@ -55,20 +75,31 @@ class Detours(Alarm):
             delay = self._ways_back[peer] = self._router.round_trip(self._kit.me, peer, self.avoid)[1]
         return delay
 
-    def confirm_paths(self, peer: int, row: Row, time_left: int) -> list[Path]:
-        """The quickest path, and a second: a disjoint one or else the chain's own, which has just worked.
+    def confirm_routes(self, peer: int, row: Row, time_left: int) -> tuple[Route | None, Route | None]:
+        """The quickest route, and a second: a disjoint one or else the chain's own, which has just worked.
 
-        Only paths that are quick enough count, so there may be none.
+        Only routes that are quick enough count, so there may be just the first, or neither.
         """
-        ways = self._confirm_ways.get(peer)
-        if ways is None:
-            first = self.path(peer)
-            both = [first, second_route(self._router, first, self.avoid)] if self._twice else [first]
-            ways = self._confirm_ways[peer] = [(way, self._kit.network.crossing(way)) for way in both if way]
-        paths = [path for path, delay in ways if delay <= time_left]
-        if self._twice and len(paths) < 2 and row.crossing <= time_left and row.onward not in paths:
-            paths.append(row.onward)
-        return paths
+        quickest = self.quickest(peer)
+        first = quickest if quickest.delay <= time_left else None
+        if not self._twice:
+            return first, None
+        second = self._disjoint(quickest)
+        if second is not None and second.delay <= time_left:
+            if first is not None:
+                return first, second
+            first = second
+        if row.crossing > time_left or (first is not None and first.path == row.onward):
+            return first, None
+        own = Route(row.onward, row.crossing)
+        return (own, None) if first is None else (first, own)
+
+    def _disjoint(self, quickest: Route) -> Route | None:
+        if not quickest.second_sought:
+            path = second_route(self._router, quickest.path, self.avoid)
+            quickest.second = Route(path, self._kit.network.crossing(path)) if path else None
+            quickest.second_sought = True
+        return quickest.second
 
     def doubt_way_back(self, now: int, peer: int) -> None:
         """The peer's confirm has not come. Our own mail may take another path, and never meet the damage."""
@@ -99,6 +130,5 @@ class Detours(Alarm):
 
     def _changed(self) -> None:
         self.avoid = frozenset(self._blocks)
-        self._paths.clear()
-        self._confirm_ways.clear()
+        self._quickest = IdentityMap[Route]()
         self._ways_back.clear()

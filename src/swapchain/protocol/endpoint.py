@@ -20,11 +20,12 @@ from swapchain.protocol.detours import Detours
 from swapchain.protocol.flow import Flow
 from swapchain.protocol.half import Half
 from swapchain.protocol.identity import Identities, stamp_of
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import Ledger
 from swapchain.protocol.mail import Blocked, Letter, decode_mail, encode_mail
-from swapchain.protocol.messages import Book, post_along
+from swapchain.protocol.messages import Book
 from swapchain.protocol.node import Node
 from swapchain.protocol.part import Part
 from swapchain.protocol.ports import Applications, Outlines
@@ -41,16 +42,16 @@ _SILENT: Final = "the other site does not answer"
 class Endpoint(Node):
     def __init__(self, kit: Kit, planner: Planner, applications: Applications) -> None:
         super().__init__(kit)
-        self.identities = Identities(kit.me, self.first_stamp)
-        self.accounts: dict[int, Account] = {}
-        self.applications = applications
+        self.identities: Final = Identities(kit.me, self.first_stamp)
+        self.accounts: Final = IdentityMap[Account]()
+        self.applications: Final = applications
         self.disk_full = False
-        self.detours = Detours(kit, planner.router, self.forward)
-        self.booker = Booker(kit, planner, self.detours, self.identities)
+        self.detours: Final = Detours(kit, planner.router, self.forward)
+        self.booker: Final = Booker(kit, planner, self.detours, self.identities)
         self._planner = planner
-        self._writer = Writer(kit)
-        self._steward = Steward(self)
-        self._touched = Touched()
+        self._writer: Final = Writer(kit)
+        self._steward: Final = Steward(self)
+        self._touched: Final = Touched()
         self._downloads: set[Download] = set()
         if kit.boot:  # an empty disk names no peers, so every site is asked
             on_disk = kit.world.outlines()
@@ -63,8 +64,8 @@ class Endpoint(Node):
         """The applications are told `refused` or `accepted`. A key that is known gets its first request's answers."""
         flow = self.booker.flow(peer, request)
         # One that an earlier life took may be in the ledger, even if this life's planner would not serve it.
-        if flow.offer.reason and (flow.offer.reason == NO_ROUTE or not self._resent(request)):
-            self.applications.refused(now, peer, request, flow.offer.reason, 0, flow.offer.note)
+        if flow.reason and (flow.reason == NO_ROUTE or not self._resent(request)):
+            self.applications.refused(now, peer, request, flow.reason, 0, flow.offer.note)
             return
         account = self.account(peer)
         known = account.find(request.key)
@@ -117,7 +118,7 @@ class Endpoint(Node):
         while (account := self._touched.pop()) is not None:
             while (letter := account.ledger.next_letter(now, self.booker.backlog(now))) is not None:
                 doubt = letter.again or account.ledger.unheard
-                self.forward(now, post_along(self.detours.path(account.peer), encode_mail(letter), doubt))
+                self.forward(now, self.detours.quickest(account.peer).post(encode_mail(letter), doubt))
             self._writer.add(account)
             self.kit.world.wake_by(account, account.next_deadline())
         self._writer.flush(now)
@@ -156,7 +157,8 @@ class Endpoint(Node):
             self.kit.world.wake_by(self.booker, now)
 
     def account(self, peer: int) -> Account:
-        return self.accounts.get(peer) or self._open_account(peer, {})
+        account = self.accounts.get(peer)
+        return self._open_account(peer, {}) if account is None else account
 
     def _open_account(self, peer: int, on_disk: Outlines) -> Account:
         kit = self.kit
@@ -187,20 +189,22 @@ class Endpoint(Node):
             account.held.setdefault(key, request)
 
     def _refuse(self, now: int, account: Account, flow: Flow, request: Request) -> bool:
-        if flow.offer.reason:
-            self.applications.refused(now, account.peer, request, flow.offer.reason, 0, flow.offer.note)
+        if flow.reason:
+            self.applications.refused(now, account.peer, request, flow.reason, 0, flow.offer.note)
             return True
         beat, lanes = self.kit.network.beat, flow.lanes(self.detours.avoid)
         if self.disk_full:
             reason, retry, note = DISK_FULL, 20 * beat, "this site's disk takes no more writes"
-        elif request.id in account.orphans:  # entered again, it would inherit those verdicts
+        elif (
+            self.kit.boot and request.id in account.orphans
+        ):  # entered again, it would inherit those verdicts
             reason, retry, note = UNREACHABLE, beat, "the request was lost with both sites' disks"
         elif not lanes:
             reason, retry, note = UNREACHABLE, 2 * beat, "every route that would fit is broken"
         elif now - account.ledger.waiting_since > 4 * account.ledger.patience + 8 * beat:
             reason, retry, note = UNREACHABLE, 2 * beat, _SILENT
         else:
-            retry = account.admission.excess(now, lanes[0].plan, request.deadline - now)
+            retry = account.admission.excess(now, lanes[0], request.deadline - now)
             reason, note = OVERLOADED, "the request would not be served before its deadline"
         if retry:
             self.applications.refused(now, account.peer, request, reason, retry, note)

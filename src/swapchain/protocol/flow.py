@@ -21,6 +21,11 @@ class Lane:
 
     def __init__(self, kit: Kit, router: Router, plan: Plan) -> None:
         self.plan = plan
+        self.lead = plan.lead
+        self.price = 0.0  # as waiting: its memory time for a pair as good as its flow's first lane's
+        self.quickest: int = plan.lead + plan.table.hold + (0 if kit.network.greedy else plan.table.opens)
+        # No route gives pairs faster than its share of a node's memories allows.
+        self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
         self._network = kit.network
         self._router = router
         self._wire = plan.wire
@@ -29,7 +34,7 @@ class Lane:
         self._spares: tuple[Path, Path] = ((), ())
         self._avoided: Avoid = frozenset()  # when they were found
         self._avoid: Avoid | None = None  # when they were last checked
-        self.row = Row(kit, plan.table)
+        self.row: Final = Row(kit, plan.table)
         self._memory = 6.0 * kit.network.beat
         self._crowding = 0.0
         self._noted = 0
@@ -62,6 +67,7 @@ class Lane:
 class Flow:
     def __init__(self, kit: Kit, planner: Planner, peer: int, need: Need) -> None:
         self.offer = planner.offer(kit.me, peer, need)
+        self.reason = self.offer.reason  # why no route will do, or 0
         self._kit = kit
         self._planner = planner
         self._peer = peer
@@ -69,17 +75,19 @@ class Flow:
         self.service = 0  # how long its pairs have lately taken, from their first booking
         self._usual = [Lane(kit, planner.router, plan) for plan in self.offer.plans]
         self._lanes = self._usual
-        self._avoid: Avoid = frozenset()
+        self._avoid: Avoid | None = None  # for which they were chosen
 
     def lanes(self, avoid: Avoid) -> list[Lane]:
         """The usual routes that are whole or, if none is, routes round the damage."""
         if avoid is not self._avoid:
-            mended = not avoid >= self._avoid
+            mended = self._avoid is not None and not avoid >= self._avoid
             self._avoid = avoid
             lanes = self._whole(self._usual, avoid) or ([] if mended else self._whole(self._lanes, avoid))
             if not lanes and self._usual:
                 plans = self._planner.detour(self._kit.me, self._peer, self.need, avoid).plans
                 lanes = [Lane(self._kit, self._planner.router, plan) for plan in plans]
+            for lane in lanes:
+                lane.price = lane.plan.cost_per_utility * lanes[0].plan.utility * _PRICE
             self._lanes = lanes
         return self._lanes
 
@@ -87,10 +95,8 @@ class Flow:
         """The lane that promises a pair soonest, counting what its memory time costs others, and its fidelity."""
         best: Lane | None = None
         least = 0.0
-        lanes = self.lanes(avoid)
-        for lane in lanes:
-            # Its memory time for a pair as good as the first lane's.
-            price = lane.crowding(now) + lane.plan.cost_per_utility * lanes[0].plan.utility * _PRICE
+        for lane in self.lanes(avoid):
+            price = lane.crowding(now) + lane.price
             if best is None or price < least:
                 best, least = lane, price
         return best

@@ -77,7 +77,7 @@ class Half(Part):
         self.fidelity = 0.0
         self.basis = 0
         self.bit = 0
-        self._owner = owner
+        self._owner: Final = owner
         self._overdue = 0  # from then on, a commit or confirm that has not come is probably lost
         self._confirmed = False
         self._confirming = False  # our own confirm can be in time; if not, the pair would open only here

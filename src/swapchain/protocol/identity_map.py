@@ -57,6 +57,12 @@ class IdentityMap(Generic[_T]):
         self._keys[gap] = _FREE
         self._values[gap] = None
 
+    def pop(self, key: i64) -> _T | None:
+        value = self.get(key)
+        if value is not None:
+            del self[key]
+        return value
+
     def values(self) -> list[_T]:
         """A copy, in the order of the keys."""
         keys = sorted([key for key in self._keys if key != _FREE])

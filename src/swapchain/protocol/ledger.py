@@ -51,14 +51,14 @@ class Ledger:
         mine = 0 if kit.me < peer else 1
         fresh = kit.boot == 0
         self.peer = peer
-        self.own = Stream(kit.world, peer, mine, on_disk)
-        self.copy = Stream(kit.world, peer, 1 - mine, on_disk)
+        self.own: Final = Stream(kit.world, peer, mine, on_disk)
+        self.copy: Final = Stream(kit.world, peer, 1 - mine, on_disk)
         self.stage = READY if fresh else ASKING
         self.acknowledged = 0 if fresh else _UNKNOWN
         self.waiting_since = NEVER  # for an answer to what was sent
         self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
         self.peer_backlog = 0  # as its latest letter gave it
-        self._kit = kit
+        self._kit: Final = kit
         self._boot = kit.boot
         self._peer_boot = 0
         self._peer_stage = READY if fresh else ASKING
@@ -167,7 +167,7 @@ class Ledger:
             self._retries += 1
         first = max(self._sent, self.acknowledged)
         window = _PER_LETTER if self._retries and not self._quick(now) else _WINDOW
-        end = min(first + _PER_LETTER, self.acknowledged + window, self.own.durable)
+        end = min(first + _PER_LETTER, min(self.acknowledged + window, self.own.durable))
         due = now >= self._reply_at or (free_ride and self._reply_at != NEVER)
         repair: Repair | None = None
         if self.reconciling():

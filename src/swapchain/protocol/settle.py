@@ -13,6 +13,8 @@ Silence never shows that a pair did not open at the follower. When a report is o
 follower for a watermark, which does.
 """
 
+from typing import Final
+
 from swapchain.formats.entries import EXPIRED, FAILED, OPEN, Cancel, Delivered, Ended, Opened, Void
 from swapchain.protocol.account import Account, Touched
 from swapchain.protocol.booker import Booker
@@ -59,7 +61,7 @@ class Sequencer(Account):
     ) -> None:  # fmt: skip
         super().__init__(kit, ledger, booker, applications, due)
         self._parts = parts
-        self._unreported: dict[int, Half] = {}  # opened or expired here, and not reported yet
+        self._unreported: Final = IdentityMap[Half]()  # opened or expired here, and not reported yet
         self._reported: dict[int, Opened] = {}  # by the follower, and still leased here
         self._watermark: Watermark | None = None  # the latest, until the entries that it counts have come
         self._complete_until = 0  # every pair that opened at the follower before then has been reported
@@ -96,7 +98,7 @@ class Sequencer(Account):
 
     def on_report(self, now: int, report: Opened) -> None:
         chain: int = report.chain
-        half = self._unreported.pop(chain, None)
+        half = self._unreported.pop(chain)
         if half is not None:
             self._judge(now, half, report)
             return
@@ -123,7 +125,7 @@ class Sequencer(Account):
 
     def _on_decided(self, now: int, half: Half) -> None:
         """A leased half has opened here, or has expired."""
-        report = self._reported.pop(half.chain, None)
+        report = self._reported.pop(half.chain, None) if self._reported else None
         if report is not None:
             self._judge(now, half, report)
         else:
@@ -144,6 +146,10 @@ class Sequencer(Account):
             self.append(now, Void(half.chain, half.request), True)
         self._release(now, job)
 
+    def _judge_unreported(self, now: int, half: Half) -> None:
+        del self._unreported[half.chain]
+        self._judge(now, half, None)
+
     def _judge_replaced(self, now: int, job: Job) -> None:
         """A request's last pair ends it, so its other pairs get their verdicts first.
 
@@ -151,7 +157,7 @@ class Sequencer(Account):
         delivered ones was booked, and a report of it would have come before that one's.
         """
         for half in [half for half in self._unreported.values() if half.job is job]:
-            self._judge(now, self._unreported.pop(half.chain), None)
+            self._judge_unreported(now, half)
 
     def _report_may_be_lost(self, half: Half) -> bool:
         """Whether the follower may have opened the pair, and crashed before its report was on disk."""
@@ -184,12 +190,12 @@ class Sequencer(Account):
         """Act on the deadlines that have passed and on the latest watermark, and poll if that is not enough."""
         self._review_at = poll_at = NEVER
         self._apply_watermark()
-        for half in list(self._unreported.values()):
+        for half in self._unreported.values():
             if half.closes <= self._complete_until:
-                self._judge(now, self._unreported.pop(half.chain), None)
+                self._judge_unreported(now, half)
             else:
                 poll_at = min(poll_at, self._report_due(half))
-        for job in list(self.jobs.values()):
+        for job in self.jobs.values():
             if job.closing:
                 self._end_if_settled(now, job)
             elif job.outcome == OPEN and self._is_due(now, job.deadline + self.kit.network.error):

@@ -2,6 +2,8 @@
 
 from typing import TYPE_CHECKING, Final
 
+from librt.vecs import append, vec
+
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.protocol.booker import Booking
@@ -22,8 +24,8 @@ _LONGEST_TAIL: Final = 100_000
 class Steward(Owner):
     def __init__(self, endpoint: "Endpoint") -> None:
         super().__init__(endpoint.parts)
-        self._endpoint = endpoint
-        self._awaiting: list[Half] = []  # heralded before their request was on the disk
+        self._endpoint: Final = endpoint
+        self._awaiting = vec[Half]()  # heralded before their request was on the disk
 
     def book(self, now: int, booking: Booking) -> None:
         """Start a chain. A letter that is waiting for the peer rides on its booking."""
@@ -53,8 +55,8 @@ class Steward(Owner):
             endpoint.report_blocked(now, row.nodes[:2])
 
     def on_stored(self, now: int) -> None:
-        if self._awaiting:
-            awaiting, self._awaiting = self._awaiting, []
+        if len(self._awaiting):
+            awaiting, self._awaiting = self._awaiting, vec[Half]()
             for half in awaiting:
                 half.on_linked(now)
 
@@ -83,7 +85,7 @@ class Steward(Owner):
         return job if job is not None and job.durable else None
 
     def await_job(self, half: Half) -> None:
-        self._awaiting.append(half)
+        self._awaiting = append(self._awaiting, half)
 
     def confirm(self, now: int, half: Half, confirm: Confirm) -> bool:
         # A timetable leaves the hold to spare even where the two clocks differ most.
@@ -100,10 +102,12 @@ class Steward(Owner):
     def _send(self, now: int, half: Half, mail: bytes, spare: int) -> bool:
         """Send mail to the other end by the paths that bring it there `spare` before the window closes."""
         endpoint = self._endpoint
-        paths = endpoint.detours.confirm_paths(half.peer, half.row, half.closes - spare - now)
-        for path in paths:
-            endpoint.forward(now, post_along(path, mail))
-        return bool(paths)
+        first, second = endpoint.detours.confirm_routes(half.peer, half.row, half.closes - spare - now)
+        if first is not None:
+            endpoint.forward(now, first.post(mail))
+        if second is not None:
+            endpoint.forward(now, second.post(mail))
+        return first is not None
 
     def on_open(self, now: int, half: Half, job: Job) -> None:
         account, row = self._endpoint.accounts[half.peer], half.row

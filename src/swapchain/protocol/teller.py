@@ -1,8 +1,9 @@
 """Tells a site's applications what one ledger holds, in its order, and only once it is on both disks."""
 
-from typing import cast
+from typing import Final, cast
 
 from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, REQUEST_TAG, VOID_TAG, Void
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.packed import Packed
 from swapchain.protocol.ports import Applications
@@ -12,10 +13,10 @@ from swapchain.protocol.stream import Stream
 class Teller:
     """`jobs` is the account's table. A job leaves it here, when its outcome has been told."""
 
-    def __init__(self, peer: int, jobs: dict[int, Job], applications: Applications) -> None:
+    def __init__(self, peer: int, jobs: IdentityMap[Job], applications: Applications) -> None:
         self._peer = peer
-        self._jobs = jobs
-        self._applications = applications
+        self._jobs: Final = jobs
+        self._applications: Final = applications
         self._position = 0  # of the next delivered pair
 
     def tell(self, now: int, stream: Stream, agreed: int) -> None:
@@ -53,7 +54,7 @@ class Teller:
                 self._applications.delivered(now, job, entry, position)
         if not delivered or job.told_pairs == job.pairs:
             job.told_accepted = job.told_outcome = True
-            self._jobs.pop(job.id, None)
+            self._jobs.pop(job.id)
             if aloud:
                 self._applications.ended(now, job)
 

@@ -1,5 +1,7 @@
 """Group commit: gathers what all of an endpoint's ledgers have to store into one write at a time."""
 
+from typing import Final
+
 from librt.strings import BytesWriter
 from librt.vecs import append, pop, vec
 
@@ -13,7 +15,7 @@ from swapchain.protocol.ports import Alarm
 class Writer(Alarm):
     def __init__(self, kit: Kit) -> None:
         super().__init__()
-        self._kit = kit
+        self._kit: Final = kit
         self._waiting = vec[Account]()
         self._in_flight = vec[Account]()
         self._next_write = 0

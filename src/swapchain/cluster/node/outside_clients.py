@@ -125,7 +125,7 @@ class _Cancel(Alarm):
 
     def ring(self, now: int) -> None:
         for account in self._endpoint.accounts.values():
-            for job in list(account.jobs.values()) if account.ready else []:
+            for job in account.jobs.values() if account.ready else []:
                 if not job.serial and job.id not in self._cancelled:
                     self._cancelled.add(job.id)
                     self._endpoint.cancel(now, job)

@@ -1,10 +1,10 @@
-"""The queue of a shortest-path search: a binary heap in two arrays, where `heapq` would need a tuple for each item."""
+"""A priority queue of numbers: a binary heap in two arrays, where `heapq` would need a tuple for each item."""
 
 from librt.vecs import append, vec
 from mypy_extensions import i64
 
 
-class Frontier:
+class Heap:
     """Gives back the item with the least weight first, and of equal weights the least item."""
 
     def __init__(self) -> None:
@@ -25,6 +25,9 @@ class Frontier:
             at = parent
         weights[at] = weight
         items[at] = item
+
+    def first(self) -> i64:
+        return self._items[0]
 
     def pop(self) -> i64:
         weights, items = self._weights, self._items
