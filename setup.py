@@ -70,7 +70,8 @@ def extensions():
     files = sorted(map(str, matching(HOT) - matching(INTERPRETED)))
     modules = mypycify(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
-    modules[0].extra_compile_args = [*modules[0].extra_compile_args, "-fvisibility=hidden", "-flto=auto"]
+    options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "rare_paths.h")]
+    modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]
     modules[0].extra_link_args = ["-flto=auto"]
     for file in sorted(PACKAGE.glob("**/*.c")):
         modules.append(

@@ -1,0 +1,20 @@
+/* Included before mypyc's C. Over half of that handles errors and integers too large for a machine word. Marked as cold,
+   those paths move out of the way, so that the code that does run fills fewer cache lines and pages. */
+
+#include "CPy.h"
+
+#define COLD(function) extern __typeof__(function) function __attribute__((cold))
+
+COLD(CPy_AddTraceback);
+COLD(CPy_AttributeError);
+COLD(CPy_TypeError);
+COLD(CPy_TypeErrorTraceback);
+COLD(CPyInt64_Overflow);
+COLD(CPyTagged_Add_);
+COLD(CPyTagged_DecRef);
+COLD(CPyTagged_IncRef);
+COLD(CPyTagged_IsEq_);
+COLD(CPyTagged_IsLt_);
+COLD(CPyTagged_Subtract_);
+COLD(PyErr_SetNone);
+COLD(PyErr_SetString);
