@@ -37,13 +37,16 @@ commit. A `leased` end that has its commit in time needs no other message, so th
 The chain phase knows the chain's nodes, and the ledger phase knows the verdict and the run's lateness. A new table,
 `misses`, carries the few suspect pairs from one to the other. A column in `ends` would have changed rows that old checkpoints hold.
 
-Two things surprised us:
+Three things surprised us:
 
 - An `after_swap` fault acts before it is logged, and may never be logged, since the relay holds back results while it
   waits. Its hold is read from the scenario and from the live faults.
 - We took a chain's identity for the time at which it was planned. Of 5,000 random schedules, four gave false
   violations, all on microsecond links and all just after a restart, when stamps run up to 1 ms ahead of the clock. The
-  chain phase now starts from the first load, and the ledger phase allows for that millisecond. EXPLORED
+  chain phase now starts from the first load, and the ledger phase allows for that millisecond.
+  A later search of 8,000 schedules, with cancels and full disks, gave no false violation.
+- After a gap in a trace, the time at which an entry was agreed is only a lower bound. We used it as the latest time for the crash
+  that excuses a void pair, which gave a false violation on three machines with one replaced.
 
 ## What stays coarse
 

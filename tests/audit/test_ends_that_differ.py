@@ -165,3 +165,17 @@ def test_a_delivered_pair_meets_the_scenarios_min_fidelity(run):
     demand = run.scenario().demand
     set_scenario(run, demand=tuple(replace(row, ask=replace(row.ask, min_fidelity=0.97)) for row in demand))
     assert says(run, "0.97000 asked for")
+
+
+def test_a_crash_excuses_a_void_pair_although_both_traces_have_an_earlier_gap(demo):
+    run = demo(
+        'fault=[{at_ms = 400, do = "kill", nodes = ["beech"], when = "mid_sync", nth = 9, for_ms = 20}]'
+    )
+    pairs = audit_tables(run).pairs
+    pair = pairs[pairs["void"] & (pairs["opened"] >= 0).all(axis=1)][0]
+    for node in pair["ends"]:
+        name = run.scenario().nodes[node].name
+        records = run.read(name)
+        records[40:60] = 0
+        run.write(name, records)
+    assert audit(run).findings == {}

@@ -74,7 +74,9 @@ class Verdicts:
     def _check_void(self, chain: int, both: tuple[End, End], planned: int, void: Voided) -> None:
         """Both ends heard enough, or neither did."""
         since = [planned if end.opened == NEVER else end.opened for end in both]
-        if any(self._restarted(side, since[side], void.agreed) for side in (0, 1)):
+        # After a gap in a trace, an entry may have been agreed later than is assumed.
+        by = NEVER if any(survey.gaps for survey in self._ledger.surveys) else void.agreed
+        if any(self._restarted(side, since[side], by) for side in (0, 1)):
             return
         if both[0].opened < NEVER:
             self._report(
