@@ -7,7 +7,7 @@ import sys
 import pytest
 from faults.rig import SURE, line, network
 from msgspec.structs import replace
-from planted import BUGS, bug, plant
+from planted import BUGS, Bug, bug, plant
 
 from swapchain.audit.findings import HEADINGS
 from swapchain.explore import promises
@@ -41,7 +41,7 @@ RULE_BUGS = {
         "wait, doublings = self._fetch_timeout() +", "wait, doublings = 30 * self._fetch_timeout() +",
     ),
     "a letter to an earlier life is taken in": bug(
-        "outcome", "", "ledger", "letter.to_boot != self._kit.boot", "False",
+        "outcome", "", "ledger", "if letter.to_boot != ", "if False and letter.to_boot != ",
     ),
     "a restarted node answers old chains": bug(
         "old chain", "earlier chain", "node", "stamp_of(chain) >= self.first_stamp", "True",
@@ -49,9 +49,7 @@ RULE_BUGS = {
     "a blocked link is never forgotten": bug(
         "recovery", "after all had healed", "detours", "if now < lapses:", "if True:",
     ),
-    "a request is dropped": bug("unanswered", "never answered", "endpoint",
-        "account.append(now, request)", "now % 16 == 5 or account.append(now, request)",
-    ),
+    "a request is dropped": Bug("unanswered", "never answered", BUGS["a dropped request"].edits),
 }  # fmt: skip
 _SEARCH = """
 import sys
