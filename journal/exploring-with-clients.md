@@ -60,6 +60,18 @@ outside `keep` pairs, and none of those lost its last message. Eight requests, e
 **Shrinking left 14 of 16 nodes.** Any change of the map changes all luck, and a relay on the only route cannot just be
 dropped. It now also bypasses a relay, and tries three seeds for each smaller map. Both planted bugs of the test then shrink to five nodes or fewer.
 
+## What it found
+
+18,000 fresh schedules, from seeds 100000 and 200000, ran compiled on 8408540 and 5e1ea63 at 73 to 93 ms of CPU each. Three failed.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 105772 | `order` | The auditor's. After both disks were lost, the gateway told pairs again, and the auditor skipped some without counting their places (141e37b). |
+| 210841, 212096 | A pair both `delivered` and `void` | The ledger's. A follower had restored both streams into memory, but not yet stored them, when the sequencer lost its disk. It offered all of its copy, but only the stored part of its own stream. So the sequencer got verdicts without their reports, took those for new when they came, and voided them. |
+
+The second needs a slow or full disk and two losses close together. A sequence aimed at that state failed in 17 of 92
+schedules, and in none of 575 once restored entries were offered too.
+
 ## What it got wrong
 
 - `restoring` failed once with a clock error of 20 ms. The ledger was back. The client's question was queued behind a
@@ -84,3 +96,11 @@ On 2da377c, `--seed 1 --seconds 30 --hosts 3 --speed 0.1 --loss 0` broke eight c
 had 271 pairs that were void after opening at both sites, and 213 with no verdict. `survived` failed for each SIGKILL. The host that
 was replaced after two wipes lost its ledger, which broke `durable`, `keys`, `order`, `resuming` and `outcome`. The product's
 own audit of that run found no violation.
+
+A longer run there, `--seed 6 --seconds 70 --speed 0.5 --loss 0.01`, also broke `restored`: five of eight ledgers took from
+over 400 to over 1,000 ms. With the fixes, the slowest of 56 took under 300 ms.
+
+Of seven runs on 1 to 3 hosts with the fixes, two failed. In one, every
+client's check held, but the auditor called a void pair causeless: after a replaced host, it took a lower bound on the
+verdict's time for an upper one (10cc5ac). The other was my own mistake. To signal only its own processes, the check listed its
+descendants, and that list misses a node whose fork server is just dying. It now walks up from the node instead.
