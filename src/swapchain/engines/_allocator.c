@@ -74,12 +74,11 @@ static Region *install(void) {
     PyMem_GetAllocator(PYMEM_DOMAIN_MEM, &buffers);
     if (memcmp(&objects, &buffers, sizeof objects)) return NULL;
     int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
-    char *mapping = mmap(NULL, REGION + 2 * HUGE_PAGE, PROT_READ | PROT_WRITE, flags, -1, 0);
+    char *mapping = mmap(NULL, REGION + HUGE_PAGE, PROT_READ | PROT_WRITE, flags, -1, 0);
     if (mapping == MAP_FAILED) return NULL;
     char *start = mapping + -(uintptr_t)mapping % HUGE_PAGE;
-    madvise(start, REGION, MADV_HUGEPAGE);
-    /* Processes that all began at the same offset in a huge page would compete for the same few cache sets. */
-    Region *region = (Region *)(start + (size_t)getpid() * 0x9E3779B1u % (HUGE_PAGE / 2) / 64 * 64);
+    madvise(start + HUGE_PAGE, REGION - HUGE_PAGE, MADV_HUGEPAGE); /* a relay would leave most of one unused */
+    Region *region = (Region *)start;
     region->usual = objects;
     region->unused = (char *)region + (sizeof *region / STEP + 2) * STEP;
     PyMemAllocatorEx ours = {region, allocate, allocate_zeroed, resize, release};

@@ -6,7 +6,7 @@ parent left. A node's few hundred objects then lie in nearly as many pages, and 
 
 
 def keep_together(on: bool) -> bool:
-    """While this is on, new objects lie side by side in one region, on huge pages where the system grants them.
+    """While this is on, new objects lie side by side in one region, which after its first 2 MB asks for huge pages.
 
     The region's memory is used again, but never given back. Returns whether it is on, which needs the C module.
     """
