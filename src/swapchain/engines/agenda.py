@@ -79,7 +79,7 @@ class Agenda:
         if at < size:
             self._rise(at, self._heap[size], self._heap[size + 1])
         self._heap[size + 1] = slot
-        self.next_due = self._heap[0] if size else NEVER
+        self.next_due = self._heap[0] if size else i64(NEVER)
         return event
 
     def _rise(self, at: i64, due: i64, ticket: i64) -> None:

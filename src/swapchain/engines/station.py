@@ -4,7 +4,7 @@ Events are handled in the order of their stamps, and what an event causes is sta
 the host's clock. Stamps are true simulated time in microseconds; the protocol is told its own clock's reading.
 """
 
-from typing import Final, cast
+from typing import Final
 
 from mypy_extensions import i64
 
@@ -136,15 +136,13 @@ class Station(World):
             if event is None or (sender != OWN and not self.hears(sender)):
                 continue
             if sender == OWN:
-                alarm = cast(Alarm, event)
-                alarm.due = NEVER
                 self.move_to(due)
-                alarm.ring(self.now + self.skew)
+                event.fall_due(self.now + self.skew)
             else:
                 self.messages += 1
-                self.late_messages += 1 if due < self.now else 0
+                self.late_messages += i64(due < self.now)
                 self.move_to(due)
-                node.receive(self.now + self.skew, sender, cast(Message, event))
+                node.receive(self.now + self.skew, sender, event)
             node.flush(self.now + self.skew)
             if self.trap is not None:
                 self.trap.after_step()

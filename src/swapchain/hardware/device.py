@@ -91,7 +91,7 @@ class Device:
         outcome = self._consume(left) ^ self._consume(right)
         self._trace.record(records.SWAP, chain, 0, left, right, 1 if worked else 0, outcome)
         self.swaps += 1
-        return outcome if worked else -1
+        return outcome if worked else i64(-1)
 
     def measure(self, memory: i64, chain: i64, basis: i64, follower: bool) -> i64:
         bit = parity(self._consume(memory) & basis) ^ (1 if follower and basis == _Y else 0)

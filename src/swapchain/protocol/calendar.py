@@ -47,7 +47,7 @@ class Calendar:
         """
         self._turn_to(now // self._slot)
         layers, start = claims.layers, (soonest + self._slot - 1) // self._slot
-        spare: i64 = -self._leeway if urgent else 0
+        spare = -self._leeway if urgent else i64(0)
         at: i64 = 0
         while at < len(layers):
             full = self._last_full(start + layers[at], start + layers[at + 1], layers[at + 2] + spare)

@@ -10,13 +10,17 @@ from mypy_extensions import i64, mypyc_attr
 class Event:
     """What a node's queue holds: a message or an alarm."""
 
+    def fall_due(self, now: int) -> None:
+        """For an alarm. A message goes to `Node.receive`."""
+        raise NotImplementedError
+
 
 @mypyc_attr(acyclic=True)
 class Message(Event):
     """Never changed once it is sent."""
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Book(Message):
     """Asks each node of a route in turn to take part in a chain."""
 
@@ -34,7 +38,7 @@ class Book(Message):
         self.urgent: Final = urgent  # its request has waited long, so it may overbook
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Herald(Message):
     """My side of our link loaded so many memories in this round."""
 
@@ -44,7 +48,7 @@ class Herald(Message):
         self.count: Final = count
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Lease(Message):
     """One end's lease, with the results of every swap that it has passed. Past its gate, it is the commit."""
 
@@ -55,7 +59,7 @@ class Lease(Message):
         self.stored: Final = stored  # storage time so far, for the fidelity
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Abort(Message):
     """Some node will never contribute to this chain, so no commit can exist."""
 
@@ -72,7 +76,7 @@ class Ping(Message):
         self.echo: Final = echo
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Post(Message):
     """Carries mail to an endpoint. `place` says where on its route the node is that has it now, up to `last`."""
 

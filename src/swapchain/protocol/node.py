@@ -13,9 +13,9 @@ from swapchain.protocol.kit import Kit
 from swapchain.protocol.messages import (
     Abort,
     Book,
+    Event,
     Herald,
     Lease,
-    Message,
     Ping,
     Post,
     post_along,
@@ -37,7 +37,7 @@ class Node:
         for watch in kit.watches.values():
             watch.on_down = self._on_down
 
-    def receive(self, now: int, sender: int, message: Message) -> None:
+    def receive(self, now: int, sender: int, message: Event) -> None:
         if isinstance(message, Post):
             if message.place < message.last:
                 self.forward(now, message)

@@ -19,11 +19,15 @@ Outlines = dict[tuple[int, int], tuple[int, dict[int, int]]]
 
 
 class Alarm(Event):
-    """Something with a next deadline. Only the `World` sets its fields."""
+    """Something with a next deadline. Only the `World` sets its fields, and has it fall due."""
 
     def __init__(self) -> None:
         self.due: i64 = NEVER
         self.slot: i64 = -1
+
+    def fall_due(self, now: int) -> None:
+        self.due = NEVER
+        self.ring(now)
 
     def ring(self, now: int) -> None:
         raise NotImplementedError
