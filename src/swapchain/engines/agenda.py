@@ -33,6 +33,10 @@ class Agenda:
         self._heap = vec[i64]()
         self._events = vec[Event | None]()  # by slot
 
+    def count(self) -> i64:
+        """Of the events that wait, cancelled or not."""
+        return self._size >> 1
+
     def add(self, due: i64, sender: i64, event: Event | None) -> i64:
         """Returns the event's slot, by which it can be cancelled until it is taken."""
         at = self._size

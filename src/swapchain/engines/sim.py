@@ -39,9 +39,11 @@ def simulate(scenario: Scenario, out: Path, progress: Progress | None = None) ->
     planner = Planner(Network(scenario))
     folder = RunFolder.create(out, scenario, "sim")
     keep_together(True)
+    gc.disable()  # the protocol breaks its own cycles, and the collector would walk every node's tables
     try:
         Simulation(planner, folder).run(progress)
     finally:
+        gc.enable()
         keep_together(False)
     return folder
 
@@ -77,7 +79,6 @@ class Simulation:
     def _run(self, progress: Progress | None) -> None:
         scenario, facts = self._scenario, self._facts
         facts.startup_wall_s = time.monotonic() - self._began
-        gc.disable()  # the protocol breaks its own cycles, and the collector would walk every node's tables
         try:
             self._run_until(micros(scenario.warmup_ms), progress)
             opened = time.monotonic()
@@ -86,8 +87,6 @@ class Simulation:
             self._drain(progress)
         except KeyboardInterrupt:
             facts.interrupted = True
-        finally:
-            gc.enable()
         self._close()
 
     def _drain(self, progress: Progress | None) -> None:
@@ -105,7 +104,7 @@ class Simulation:
             while self._schedule.next_time() <= self._now:
                 self._apply(*self._schedule.pop()[1:])
             until = self._before_next_fault(min(end, self._step(2 * self._network.beat, end)))
-            while (died := self._lockstep.run(until)) >= 0:
+            while (died := self._lockstep.run(until, any(self._armed.values()))) >= 0:
                 number = fired_in(self._station(died))
                 del self._armed[died][number]
                 self._fire(number, (died,), self._station(died).now)
