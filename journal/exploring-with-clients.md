@@ -62,7 +62,7 @@ dropped. It now also bypasses a relay, and tries three seeds for each smaller ma
 
 ## What it found
 
-18,000 fresh schedules, from seeds 100000 and 200000, ran compiled on 8408540 and 5e1ea63 at 73 to 93 ms of CPU each. Three failed.
+21,000 fresh schedules ran compiled on 8408540, 5e1ea63 and 7e0dc10, at 73 to 93 ms of CPU each. Three failed.
 
 | Seed | Failure | Cause |
 |---|---|---|
@@ -98,9 +98,9 @@ was replaced after two wipes lost its ledger, which broke `durable`, `keys`, `or
 own audit of that run found no violation.
 
 A longer run there, `--seed 6 --seconds 70 --speed 0.5 --loss 0.01`, also broke `restored`: five of eight ledgers took from
-over 400 to over 1,000 ms. With the fixes, the slowest of 56 took under 300 ms.
+over 400 to over 1,000 ms. With the fixes, the slowest of 64 took under 300 ms.
 
-Of seven runs on 1 to 3 hosts with the fixes, two failed. In one, every
+Of eight runs on 1 to 3 hosts with the fixes, two failed. In one, every
 client's check held, but the auditor called a void pair causeless: after a replaced host, it took a lower bound on the
 verdict's time for an upper one (10cc5ac). The other was my own mistake. To signal only its own processes, the check listed its
 descendants, and that list misses a node whose fork server is just dying. It now walks up from the node instead.
