@@ -123,13 +123,6 @@ class Store:
         """Write the frames, all or none. They are durable when this returns."""
         self._db.execute("INSERT INTO writes VALUES (?, ?)", (time, _encode(frames)))
 
-    def extend(self, writes: Iterable[tuple[int, list[Frame]]]) -> None:
-        """Many appends in one transaction."""
-        with self._db:
-            self._db.execute("BEGIN")
-            for time, frames in writes:
-                self.append(time, frames)
-
     def frames(self) -> Iterator[Frame]:
         for _, frames in self.frames_after(0):
             yield from frames

@@ -7,7 +7,7 @@ from typing import Final
 from swapchain.cluster.writes.slots import Slots
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
-from swapchain.storage.space import is_no_room
+from swapchain.storage.space import announced_full, is_no_room
 
 _RETRY: Final = 0.05  # wall seconds
 
@@ -23,6 +23,8 @@ def move_lap(folder: RunFolder, slots: Slots) -> bool:
     """Waits for the next. False if it must be tried again. Moving a write twice does no harm."""
     lap, moved = slots.await_lap(), False
     try:
+        if announced_full():  # as in `WriteLogService.stop`
+            return False
         with write_log.lock(folder.disks):
             for site, writes in write_log.LogReader(folder.disks, range(lap, lap + 1)).read().items():
                 slots.set_moved(slots.of[site], write_log.move(folder.disk(site), writes))

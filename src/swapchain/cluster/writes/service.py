@@ -9,7 +9,7 @@ from swapchain.cluster.supervisor import Supervisor
 from swapchain.cluster.writes.slots import Slots
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
-from swapchain.storage.space import is_no_room
+from swapchain.storage.space import announced_full, is_no_room
 
 _LAP_FOR_EACH_SITE = 256 << 10  # bytes. Moving a lap costs a commit for each site, however little it wrote
 _LONGEST_LAP = 32 << 20
@@ -45,6 +45,8 @@ class WriteLogService:
         """The sites must be dead. On a full disk the log stays, and whoever reads the disks reads it too."""
         self._appender.stop()
         self._mover.stop()
+        if announced_full():  # SQLite maps a file with holes, so an attempt could end the host with SIGBUS
+            return
         try:
             self._remove()
         except (OSError, sqlite3.Error) as error:
