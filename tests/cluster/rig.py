@@ -13,6 +13,8 @@ from pathlib import Path
 
 SWAPCHAIN = [sys.executable, "-c", "from swapchain.cli.main import main; main()"]
 FOREVER = ["--set", "duration_ms=1e7", "--set", "fault=[]"]  # the demo, asking until it is taken down
+# Under `run`, a killed site's last write always reaches the disk. This makes `sim amnesia` do the same.
+AMNESIA = ["amnesia", "--set", "fault.0.write_survives=true", "--set", "fault.8.write_survives=true"]
 PATIENCE = 240  # wall seconds: only a hang gets there, however busy the machine
 
 

@@ -279,6 +279,22 @@ def test_a_write_may_be_longer_than_a_slot_and_a_lap(machine):
     assert machine.audited(A) == [1] + [2] * 700_000 + [4] * 30_000 + [6]
 
 
+def test_a_site_that_dies_while_it_fills_its_slot_has_written_nothing(machine, monkeypatch):
+    def die(file, content, offset, write=os.pwrite):
+        write(file, content[:1000], offset)
+        raise SystemExit
+
+    machine.write(A)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(os, "pwrite", die)
+        machine.hand_over(A, 30_000)
+    machine.write(B)
+    machine.restart(A)
+    machine.write(A)
+    machine.assert_holds(A, [1, 4])
+    assert machine.in_file(B) == [3]
+
+
 def test_the_log_stays_the_same_size_and_sites_learn_what_has_moved(machine):
     machine.write(A, 50)
     assert [machine.log(lap).stat().st_size for lap in (0, 1)] == [LAP, LAP]
