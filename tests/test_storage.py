@@ -9,7 +9,7 @@ from random import Random
 
 import pytest
 
-from swapchain.audit.ledgers import read_disk
+from swapchain.audit.disks import read_disk
 from swapchain.audit.traces import Survey
 from swapchain.formats.entries import Era, Frame, Void
 from swapchain.formats.folder import FaultEvent, RunFolder

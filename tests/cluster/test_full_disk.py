@@ -101,6 +101,16 @@ def test_down_on_a_full_disk_says_so_and_the_folder_resumes(small):
     assert_clean(small.summary())
 
 
+def test_a_run_that_several_workers_would_audit_is_audited_on_a_full_disk(small):
+    small.do("up", "--out", small.out, "--speed", "auto", *FOREVER)
+    traces = small.seen(small.out / "traces")
+    until(lambda: sum(file.stat().st_size for file in traces.iterdir()) > 20 << 20, "the traces are long")
+    small.fill()
+    until(lambda: "is full" in small.log(), "the host has noticed")
+    assert_plain(small.do("down", small.out, status=1))
+    assert not any(small.summary()["violations"].values())
+
+
 def test_an_audit_with_no_room_for_its_rows_leaves_the_folder_for_check(small):
     small.do("up", "--out", small.out, "--speed", "auto", "--drop-traces", *FOREVER)
     until(small.seen(small.out / "audit" / "checkpoint").exists, "the audit's rows go to the disk")

@@ -11,7 +11,7 @@ from contextlib import closing
 import pytest
 from msgspec import msgpack
 
-from swapchain.audit.ledgers import read_disk
+from swapchain.audit.disks import read_disk
 from swapchain.audit.traces import Survey
 from swapchain.cluster.disk import RealDisk
 from swapchain.cluster.writes.appender import Appender
@@ -84,7 +84,7 @@ class Machine:
 
     def audited(self, site):
         batches = read_disk(self.folder.disk(site), Survey(site))
-        return [e.boot for copies in batches for copy in copies for f in copy.frames for e in f.entries]
+        return [entry.boot for frames in batches for frame in frames for entry in frame.entries]
 
     def in_file(self, site):
         with closing(Store(self.folder.disk(site))) as store:

@@ -61,6 +61,8 @@ def _audit(folder: RunFolder, workers: int | None, keep_rows: bool) -> Tables:
         earlier = stack.enter_context(checkpoint_of(world))
         surveys, tally = earlier.surveys, earlier.tally
         records = sum(survey.read + unread(folder, survey) for survey in surveys)
+        if world.facts and world.facts.disk_full and records <= _IN_MEMORY:
+            workers = workers or 1  # several would need files for their rows
         workers = workers or default_workers(records)
         buckets = Buckets.for_records(records, workers)
         if workers == 1 and records <= _IN_MEMORY and not earlier.rounds:
