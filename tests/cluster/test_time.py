@@ -2,6 +2,7 @@
 
 import os
 from pathlib import Path
+from random import Random
 from time import sleep
 
 import pytest
@@ -11,6 +12,7 @@ from swapchain.client import Opened, Refusal, connect
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.mark import HighWaterMark
 from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cores import usable_cores
 from swapchain.planning.network import Network
 from swapchain.protocol.ports import NEVER
 from swapchain.scenario.load import load_scenario
@@ -138,3 +140,42 @@ def test_at_full_speed_a_site_holds_time_for_its_program_but_not_for_long(rig, l
             site.measure(unused, "Z")
     rig.do("down", rig.out)
     assert_clean(rig.summary())
+
+
+@pytest.mark.parametrize(
+    ("membership", "files", "most"),
+    [
+        ("0::/job/step", {"job/cpu.max": "50000 100000", "job/step/cpu.max": "max 100000"}, 1),
+        (
+            "3:cpu,cpuacct:/gone",
+            {"cpu,cpuacct/cpu.cfs_quota_us": "1000", "cpu,cpuacct/cpu.cfs_period_us": "1000"},
+            1,
+        ),
+        ("1:cpu:/", {"cpu/cpu.cfs_quota_us": "-1", "cpu/cpu.cfs_period_us": "100000"}, 10**6),
+    ],
+)
+def test_no_more_cores_are_kept_busy_than_a_quota_pays_for(tmp_path, membership, files, most):
+    for name, text in {"../../../proc/self/cgroup": membership, **files}.items():
+        path = (tmp_path / "sys/fs/cgroup" / name).resolve()
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(f"{text}\n")
+    assert usable_cores(tmp_path) == min(most, len(os.sched_getaffinity(0)))
+
+
+def test_idle_neighbours_never_bring_the_others_to_a_halt():
+    """Each node goes as soon as it is woken. Only the search for the earliest event could end a halt."""
+    network = Network(load_scenario("continental"))
+    nodes, random = range(len(network.names)), Random(1)
+    bounds = Bounds(network, list(nodes))
+    due = [NEVER if node % 4 == 0 else random.randrange(500) for node in nodes]
+    for node in nodes:
+        bounds.join(node, 0)
+        bounds.take_mail(node)
+        bounds.end_turn(node, due[node])
+    bounds.set_limit(10**6)
+    found = bounds.earliest()
+    while min(due) < 20_000:
+        for node in bounds.awake():
+            due[node] = bounds.begin_turn(node) + 1 + random.randrange(500)
+            bounds.end_turn(node, due[node])
+        assert bounds.earliest() == found

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from swapchain.cluster import board
+from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.nursery import Child, Nursery
 from swapchain.cluster.orders import Crashed, Dying, Live, Order, Ready, Refusals, StopAsking
@@ -206,6 +207,7 @@ class Brood:
     def _bury(self, node: int) -> int:
         child, slot = self.alive.pop(node), self._premises.slot(node)
         self._selector.unregister(child.channel)
+        _dispatch.forget(self._premises.places[node])
         code = self._nursery.reap(child)
         for cell in range(board.SLOT):
             self._past[cell] += slot[cell]

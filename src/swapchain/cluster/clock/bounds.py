@@ -19,13 +19,15 @@ from librt.vecs import append, vec
 from mypy_extensions import i64
 
 from swapchain.cluster import _native
-from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells
+from swapchain.cluster.clock import _dispatch
+from swapchain.cluster.clock.shared import SharedCells
+from swapchain.cores import usable_cores
 from swapchain.planning.network import Network
 from swapchain.protocol.ports import NEVER
 
 _fence: Final = _native.fence
-_post: Final = _native.post
-_await_post: Final = _native.await_post
+_queue: Final = _dispatch.queue
+_sleep: Final = _dispatch.sleep
 
 # The head. The host writes its first cache line, and whoever finds all nodes asleep writes the second.
 _LIMIT: Final = 0  # events up to this time may be handled
@@ -45,11 +47,11 @@ _ROW: Final = 4
 _STILL: Final = 2
 
 # A slot for each node: these cells, then for each link one cell, then a `mailbox` each, then an `outlet` each.
-_BOUND: Final = SEMAPHORE
-_SAFE: Final = SEMAPHORE + 1  # how far its latest turn may go
-_ENOUGH: Final = SEMAPHORE + 2  # it is woken once it can go this far beyond its next event
-_LINKS: Final = SEMAPHORE + 3
-_UNTIL: Final = SEMAPHORE + 4  # for each link: whatever is still to be sent over it is due then or later
+_BOUND: Final = 0
+_SAFE: Final = 1  # how far its latest turn may go
+_ENOUGH: Final = 2  # it is woken once it can go this far beyond its next event
+_LINKS: Final = 3
+_UNTIL: Final = 4  # for each link: whatever is still to be sent over it is due then or later
 
 _SENT: Final = 0  # batches
 _TAKEN: Final = 1
@@ -63,7 +65,7 @@ _DELAY: Final = 2
 _FAR_MAILBOX: Final = 3
 _OUTLET: Final = 4
 
-_MOST_RAISED: Final = 24  # sleepers' bounds in one go; where many are idle, a search is quicker
+_MOST_RAISED: Final = 32  # sleepers' bounds in one go; where many are idle, a search is quicker
 _HOST: Final = -1  # as a searcher
 
 
@@ -81,7 +83,7 @@ class Bounds:
         shared = SharedCells(_HEAD + rows + sum(sizes))
         self.alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the nodes have reached the limit
         self._cells = shared.cells
-        self._address: i64 = shared.address
+        _dispatch.set_up(len(degrees), usable_cores())
         self._head: i64 = shared.first
         self._rows: i64 = shared.first + _HEAD
         self._longest: i64 = max([s.back for node in nodes for s in network.spans[node].values()], default=1)
@@ -91,7 +93,6 @@ class Bounds:
             self._slots[place] = slot
             self._cells[slot + _LINKS] = degrees[place]
             self._cells[self._rows + _ROW * place + _FROM] = NEVER
-            shared.make_semaphore(slot)
             slot += size
         # For each of the bridge's links: the place of its node here, and its number among that node's links.
         self._entering: list[tuple[int, int]] = []
@@ -117,13 +118,15 @@ class Bounds:
                 cells[outlet + _FAR_PLACE], cells[outlet + _DELAY] = far, span.out
                 cells[outlet + _FAR_UNTIL] = self._slots[far] + _UNTIL + far_number
                 cells[outlet + _FAR_MAILBOX] = self._mailbox(self._slots[far], far_number)
-                cells[cells[outlet + _FAR_MAILBOX] + _LEAST_DELAY] = span.out
+                cells[cells[outlet + _FAR_MAILBOX] + _LEAST_DELAY] = cells[cells[outlet + _FAR_UNTIL]] = (
+                    span.out
+                )
 
     # What a node does
 
     def sleep(self, place: i64) -> None:
         """Until this node is woken."""
-        _await_post(self._address + 8 * self._slots[place])
+        _sleep(place)
 
     def begin_turn(self, place: i64) -> i64:
         """Returns the time up to which the node may handle events, once it has read its mail."""
@@ -171,6 +174,7 @@ class Bounds:
         _fence()
         if not self._visit(self._raise(place, now, vec[i64]())):
             self._search(place + 1)
+        _dispatch.release()
 
     def go_on(self, place: i64) -> None:
         cells = self._cells
@@ -189,7 +193,7 @@ class Bounds:
     def wake(self, place: i64) -> None:
         """Give a node a turn, whether or not it has work."""
         self._cells[self._rows + _ROW * place + _AWAKE] = 1
-        _post(self._address + 8 * self._slots[place])
+        _dispatch.wake(place)
 
     # What the host does
 
@@ -305,13 +309,9 @@ class Bounds:
                 awake = awake or cells[row + _AWAKE] == 1
             else:
                 bound, woken = self._look_at(place, limit)
-                slot = self._slots[place]
-                gain = bound - cells[slot + _BOUND]
                 if woken:
                     awake = True
-                elif raised < _MOST_RAISED and (
-                    2 * gain >= cells[slot + _ENOUGH] or (gain > 0 and bound == limit)
-                ):
+                elif bound > cells[self._slots[place] + _BOUND] and raised < _MOST_RAISED:
                     raised += 1
                     places = self._raise(place, bound, places)
         return awake
@@ -324,8 +324,14 @@ class Bounds:
         first, safe = self._first(place), min(until - 1, limit)
         ready = first <= safe and (until - first >= self._cells[slot + _ENOUGH] or safe == limit)
         if ready:
-            self.wake(place)
-        return min(first, min(until, limit)), ready
+            self._cells[self._rows + _ROW * place + _AWAKE] = 1
+            _queue(place, first)
+        bound = min(first, limit)
+        if until < bound:
+            bound = max(until, self._cells[self._head + _FLOOR])
+            if bound - self._cells[slot + _BOUND] < self._cells[slot + _ENOUGH]:
+                return -1, False  # too small a gain to pass on
+        return bound, ready
 
     def _raise(self, place: i64, bound: i64, places: vec[i64]) -> vec[i64]:
         """Adds the neighbours to `places`."""
@@ -374,8 +380,9 @@ class Bounds:
             self.wake(self.bridge)
         for other in due:
             self._lift(other, floor)
-            if self._first(other) < self._until(self._slots[other]):
-                self.wake(other)
+            if (first := self._first(other)) < self._until(self._slots[other]):
+                cells[self._rows + _ROW * other + _AWAKE] = 1
+                _queue(other, first)
         if earliest > limit and cells[head + _COMPLETE] != limit:
             cells[head + _COMPLETE] = limit
             if searcher != _HOST:

@@ -9,6 +9,7 @@ from pathlib import Path
 from time import monotonic
 from typing import Final
 
+from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.mark import HighWaterMark
 from swapchain.protocol.ports import NEVER
@@ -39,6 +40,7 @@ class Timekeeper:
         self._reached = self.origin
         self._pace: tuple[float, int, float] | None = None  # a speed, and a time with its wall time
         self._skip_to = 0
+        self._rescued = 0.0
 
     def start_at(self, origin: int) -> None:
         """Before any node has started."""
@@ -80,6 +82,9 @@ class Timekeeper:
         bounds, wall = self._bounds, monotonic()
         complete, reached = bounds.complete(), self.reached()
         self._note_progress(wall, reached)
+        if wall > self._rescued + _STEP:
+            self._rescued = wall
+            _dispatch.rescue()
         clock = self._clock(wall, speed)
         edge = self._pass_edges(wall, reached, clock)
         clock = self._clock(wall, speed)

@@ -7,6 +7,7 @@ from contextlib import suppress
 from socket import SOCK_STREAM
 
 from swapchain.cluster import board
+from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.disk import RealDisk
 from swapchain.cluster.mirrored_disk import MirroredDisk
 from swapchain.cluster.node.host_link import HostLink
@@ -66,6 +67,7 @@ def live(premises: Premises, order: Live, channel: Channel) -> None:
     keep_together(True)
     with suppress(PermissionError):  # a node that wakes does not interrupt one that is at work
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    _dispatch.enrol(premises.places[me])
     runtime = _runtime(premises, order)
     for peer, need in premises.needs.get(me, ()):
         premises.planner.offer(me, peer, need)

@@ -12,9 +12,8 @@ from swapchain.storage.space import announced_full
 
 HOLD: Final = 0.05  # wall seconds from a pair's opening, for which its lease is not allowed to end unused
 _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulated time to move
-_GRACE: Final = (
-    20  # beats: an outside client may ask for anything, for any time, so a drain gives it only this long
-)
+# An outside client may ask for anything, for any time, so a drain gives it only so many beats.
+_GRACE: Final = 20
 
 
 class Gateway(Protocol):

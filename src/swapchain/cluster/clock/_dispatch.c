@@ -1,0 +1,277 @@
+/* Hands cores from node to node. _dispatch.py documents it, and stands in where this is not built.
+
+Waking an idle core costs more than a node's whole turn. So a node that has a core keeps it busy: at the end of its turn
+it takes the ready node with the earliest work from the core's queue, or else from another's, ties that node to the
+core, and wakes it as it falls asleep itself. A core with nothing to do waits a little, and is then given back.
+
+There is no lock, and nothing here decides what a node may do. If a node dies or blocks while it has a core, `rescue`
+takes the core away. A node that is woken without one simply runs wherever the kernel puts it. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <sched.h>
+#include <semaphore.h>
+#include <stdatomic.h>
+#include <sys/mman.h>
+
+enum { QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000000 };
+#define LINE __attribute__((aligned(64)))
+
+typedef struct {
+    sem_t semaphore;
+    _Atomic int queued, core, pid; /* `core` is the one that it is tied to, or NOBODY */
+    _Atomic int home;              /* the core that it last ran on */
+} LINE Node;
+
+typedef struct {
+    _Atomic uint64_t queue[QUEUE]; /* a time above a place, or 0 */
+    _Atomic int holder LINE;
+    _Atomic unsigned turns;
+    unsigned turns_seen;     /* by `rescue` */
+    int64_t credit, resumed; /* nanoseconds: it may wait for as long as it has worked */
+} LINE Core;
+
+static struct {
+    /* A killed node can leave these three wrong, until the next `rescue`. */
+    _Atomic int held;          /* cores */
+    _Atomic int waiting LINE;  /* some core is looking for work */
+    _Atomic int starting LINE; /* some node is being woken without one: 1, then its place plus 2 */
+    Core cores[];
+} *shared;
+static Node *nodes;
+static int core_count, most_held, me = NOBODY, cpu_of[CPU_SETSIZE], core_of[CPU_SETSIZE];
+static cpu_set_t all_cpus;
+
+static int64_t now_ns(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+
+static int place_in(uint64_t entry) { return (entry & ((1 << PLACE_BITS) - 1)) - 1; }
+
+/* The earliest entry in so many queues. A node that has a core is left to that core. */
+static _Atomic uint64_t *find(int first, int count, int taker, uint64_t *earliest) {
+    _Atomic uint64_t *best = NULL;
+    *earliest = UINT64_MAX;
+    for (int c = first; c < first + count; c++)
+        for (_Atomic uint64_t *cell = shared->cores[c].queue; cell < shared->cores[c].queue + QUEUE; cell++) {
+            uint64_t entry = *cell;
+            if (entry && entry < *earliest && (c == taker || shared->cores[c].holder != place_in(entry)))
+                best = cell, *earliest = entry;
+        }
+    return best;
+}
+
+static int take(int first, int count, int taker) {
+    uint64_t entry;
+    for (_Atomic uint64_t *cell; (cell = find(first, count, taker, &entry));)
+        if (atomic_compare_exchange_strong(cell, &entry, 0)) return place_in(entry);
+    return NOBODY;
+}
+
+static void tie(int place, int core) {
+    Node *node = &nodes[place];
+    if (node->core == core || !node->pid) return;
+    cpu_set_t cpus = all_cpus;
+    if (core != NOBODY) {
+        CPU_ZERO(&cpus);
+        CPU_SET(cpu_of[core], &cpus);
+        node->home = core;
+    }
+    node->core = core;
+    sched_setaffinity(node->pid, sizeof cpus, &cpus);
+}
+
+/* If nodes are ready and no core is looking for one, wake one wherever the kernel finds room. One at a time. */
+static void start_core(void) {
+    int nobody = 0;
+    if (shared->held >= most_held || shared->waiting || shared->starting) return;
+    while (atomic_compare_exchange_strong(&shared->starting, &nobody, 1)) {
+        int place = take(0, core_count, NOBODY);
+        if (place != NOBODY) {
+            shared->starting = place + 2;
+            tie(place, NOBODY);
+            sem_post(&nodes[place].semaphore);
+            return;
+        }
+        shared->starting = 0;
+        uint64_t entry; /* whoever has queued a node meanwhile has left it to us */
+        if (!find(0, core_count, NOBODY, &entry)) return;
+    }
+}
+
+static int my_core(void) {
+    int core = me == NOBODY ? NOBODY : nodes[me].home;
+    return core != NOBODY && shared->cores[core].holder == me ? core : NOBODY;
+}
+
+static void give_back(int core, int holder) {
+    if (atomic_compare_exchange_strong(&shared->cores[core].holder, &holder, NOBODY)) shared->held--;
+}
+
+static int wait_for_work(int c) {
+    Core *core = &shared->cores[c];
+    int64_t start = now_ns(), now = start;
+    core->credit = Py_MIN(core->credit + start - core->resumed, LONGEST_WAIT_NS);
+    int next = take(0, core_count, c);
+    if (next == NOBODY) {
+        while (next == NOBODY && now - start < core->credit && core->holder == me) {
+            if (!shared->waiting) shared->waiting = 1;
+            sched_yield();
+            core->turns++;
+            next = take(0, core_count, c);
+            now = now_ns();
+        }
+        shared->waiting = 0;
+    }
+    core->credit -= now - start;
+    core->resumed = now;
+    return next;
+}
+
+/* Returns 1 if this node is itself the next to run. */
+static int hand_over(int may_wait) {
+    int c = my_core(), next = NOBODY, holder = me;
+    if (c != NOBODY) {
+        next = take(c, 1, c);
+        if (next == NOBODY) next = may_wait ? wait_for_work(c) : take(0, core_count, c);
+        shared->cores[c].turns++;
+        if (next == NOBODY) give_back(c, me);
+        else atomic_compare_exchange_strong(&shared->cores[c].holder, &holder, next);
+        if (next != NOBODY && next != me) tie(next, c);
+    }
+    start_core();
+    if (next != NOBODY && next != me) sem_post(&nodes[next].semaphore);
+    return next != NOBODY && next == me;
+}
+
+/* A node that was woken without a core takes the one that it is on, if that is free. */
+static void adopt_core(void) {
+    int cpu = sched_getcpu(), c = cpu >= 0 && cpu < CPU_SETSIZE ? core_of[cpu] : NOBODY, nobody = NOBODY;
+    if (c != NOBODY && my_core() == NOBODY && shared->held < most_held &&
+        atomic_compare_exchange_strong(&shared->cores[c].holder, &nobody, me)) {
+        shared->held++;
+        nodes[me].home = c;
+        shared->cores[c].resumed = now_ns();
+        shared->cores[c].turns++;
+    }
+    if (shared->starting == me + 2) {
+        shared->starting = 0;
+        if (my_core() != NOBODY) start_core();
+    }
+}
+
+static PyObject *set_up(PyObject *self, PyObject *args) {
+    int count;
+    if (!PyArg_ParseTuple(args, "ii", &count, &most_held)) return NULL;
+    if (sched_getaffinity(0, sizeof all_cpus, &all_cpus)) return PyErr_SetFromErrno(PyExc_OSError);
+    core_count = 0;
+    for (int cpu = 0; cpu < CPU_SETSIZE; cpu++) {
+        core_of[cpu] = CPU_ISSET(cpu, &all_cpus) ? core_count : NOBODY;
+        if (core_of[cpu] != NOBODY) cpu_of[core_count++] = cpu;
+    }
+    size_t size = sizeof *shared + core_count * sizeof(Core) + count * sizeof(Node);
+    void *memory = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (memory == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
+    shared = memory;
+    nodes = (Node *)&shared->cores[core_count];
+    for (int c = 0; c < core_count; c++) shared->cores[c].holder = NOBODY;
+    for (int place = 0; place < count; place++) {
+        sem_init(&nodes[place].semaphore, 1, 0);
+        nodes[place].core = NOBODY;
+        nodes[place].home = (int64_t)place * core_count / count;
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *enrol(PyObject *self, PyObject *place) {
+    me = PyLong_AsLong(place);
+    nodes[me].core = NOBODY;
+    nodes[me].queued = 0;
+    nodes[me].pid = getpid();
+    Py_RETURN_NONE;
+}
+
+static PyObject *forget(PyObject *self, PyObject *number) {
+    int place = PyLong_AsLong(number);
+    nodes[place].pid = 0;
+    Py_RETURN_NONE;
+}
+
+static PyObject *wake(PyObject *self, PyObject *place) {
+    sem_post(&nodes[PyLong_AsLong(place)].semaphore);
+    Py_RETURN_NONE;
+}
+
+static PyObject *queue(PyObject *self, PyObject *const *args, Py_ssize_t count) {
+    int place = PyLong_AsLong(args[0]);
+    uint64_t entry = (uint64_t)PyLong_AsLongLong(args[1]) << PLACE_BITS | (place + 1);
+    if (atomic_exchange(&nodes[place].queued, 1)) Py_RETURN_NONE;
+    for (int c = nodes[place].home, tried = 0; tried < core_count; c = (c + 1) % core_count, tried++)
+        for (int i = 0; i < QUEUE; i++) {
+            uint64_t empty = 0;
+            if (!shared->cores[c].queue[i] && atomic_compare_exchange_strong(&shared->cores[c].queue[i], &empty, entry)) {
+                if (me == NOBODY) start_core();
+                Py_RETURN_NONE;
+            }
+        }
+    return wake(self, args[0]);
+}
+
+static PyObject *sleep_until_woken(PyObject *self, PyObject *number) {
+    int place = PyLong_AsLong(number);
+    Node *node = &nodes[place];
+    Py_BEGIN_ALLOW_THREADS
+    if (place != me || (sem_trywait(&node->semaphore) && !hand_over(1))) while (sem_wait(&node->semaphore)) {}
+    while (!sem_trywait(&node->semaphore)) {}
+    node->queued = 0;
+    if (place == me && (my_core() == NOBODY || shared->starting)) adopt_core();
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+static PyObject *release(PyObject *self, PyObject *none) {
+    if (hand_over(0)) {
+        nodes[me].queued = 0;
+        release(self, none);
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *rescue(PyObject *self, PyObject *none) {
+    static int starting_seen;
+    int held = 0;
+    for (int c = 0; c < core_count; c++) {
+        Core *core = &shared->cores[c];
+        int holder = core->holder;
+        if (holder != NOBODY && core->turns == core->turns_seen) {
+            give_back(c, holder);
+            tie(holder, NOBODY);
+        }
+        core->turns_seen = core->turns;
+        held += core->holder != NOBODY;
+    }
+    shared->held = held;
+    shared->waiting = 0;
+    if (shared->starting == starting_seen) shared->starting = 0;
+    starting_seen = shared->starting;
+    start_core();
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef functions[] = {
+    {"set_up", set_up, METH_VARARGS, NULL},
+    {"enrol", enrol, METH_O, NULL},
+    {"forget", forget, METH_O, NULL},
+    {"wake", wake, METH_O, NULL},
+    {"queue", (PyCFunction)(void (*)(void))queue, METH_FASTCALL, NULL},
+    {"sleep", sleep_until_woken, METH_O, NULL},
+    {"release", release, METH_NOARGS, NULL},
+    {"rescue", rescue, METH_NOARGS, NULL},
+    {NULL},
+};
+
+static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_dispatch", NULL, -1, functions};
+
+PyMODINIT_FUNC PyInit__dispatch(void) { return PyModule_Create(&module); }
