@@ -7,7 +7,7 @@ import sys
 from contextlib import suppress
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, parent_of, until
+from cluster.rig import AMNESIA, FOREVER, assert_clean, parent_of, until
 
 from swapchain.formats.records import SIZE
 
@@ -63,10 +63,10 @@ def assert_same_as_sim(rig, *arguments):
     assert traces and differing == []
 
 
-@pytest.mark.parametrize("scenario", ["demo", "amnesia", "crash8"])
+@pytest.mark.parametrize("scenario", [["demo"], AMNESIA, ["crash8"]], ids=lambda words: words[0])
 def test_real_processes_do_exactly_what_sim_does_also_under_faults(rig, scenario):
-    rig.do("run", scenario, "--out", rig.out)
-    assert_same_as_sim(rig, scenario)
+    rig.do("run", *scenario, "--out", rig.out)
+    assert_same_as_sim(rig, *scenario)
 
 
 def test_a_speed_far_beyond_the_machine_changes_nothing(rig):
