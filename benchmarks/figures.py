@@ -8,12 +8,15 @@ unsettled or timed out; that run's folder is kept. Needs a quiet machine and the
 """
 
 import argparse
+import csv
 import json
 import os
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 from random import Random, randrange
 from tempfile import mkdtemp
@@ -26,7 +29,6 @@ from swapchain.formats import records
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.load import load_scenario
 
-SWAPCHAIN = str(Path(sys.executable).with_name("swapchain"))
 HEADLINE = {
     "per_wall_s": "delivered_per_wall_s",
     "per_sim_s": "delivered_per_sim_s",
@@ -45,7 +47,7 @@ def measure(args, words, cores=None, **watching):
     """Run `swapchain WORDS`, and give its figures and the watch on it."""
     folder = args.scratch / "run"
     pinning = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:cores]))] if cores else []
-    command = [*pinning, SWAPCHAIN, *map(str, words), "--out", str(folder)]
+    command = [*pinning, args.swapchain, *map(str, words), "--out", str(folder)]
     watch = Watched(command, args.timeout, folder if watching.pop("follow", False) else None, **watching)
     figures = {"status": watch.status, "wall_s": watch.wall_s}
     if not (folder / "summary.json").exists():
@@ -66,18 +68,49 @@ def run(args):
 
 
 def sim(args):
-    """The scenario in one process."""
-    return measure(args, ["sim", args.scenario])[0]
+    """The scenario in one process, on one core."""
+    return measure(args, ["sim", args.scenario], cores=1)[0]
 
 
 def fresh(args):
     """`run` on a continental network with a new seed, or on --network."""
     if args.network:
         return measure(args, ["run", args.network])[0]
+    return {"seed": args.seed} | measure(args, ["run", new_network(args)])[0]
+
+
+def new_network(args):
     network = args.scratch / "network"
     settings = ["--set=duration_ms=12000", "--set=warmup_ms=2000", f"--seed={args.seed}", f"--out={network}"]
-    subprocess.run([SWAPCHAIN, "generate", "continental", *settings], check=True, capture_output=True)
+    subprocess.run([args.swapchain, "generate", "continental", *settings], check=True, capture_output=True)
+    return network
+
+
+def busy(args):
+    """`run` on a new network in which one site is an end of a quarter of all clients."""
+    network = new_network(args)
+    with (network / "demand.csv").open() as file:
+        rows = list(csv.DictReader(file))
+    site = Counter(row[end] for row in rows for end in ("src", "dst")).most_common(1)[0][0]
+    its = [row for row in rows if site in (row["src"], row["dst"])]
+    its_clients, all_clients = (sum(int(row["clients"]) for row in some) for some in (its, rows))
+    for row in its:
+        row["clients"] = max(round(int(row["clients"]) * (all_clients - its_clients) / 3 / its_clients), 1)
+    with (network / "demand.csv").open("w", newline="") as file:
+        table = csv.DictWriter(file, rows[0].keys())
+        table.writeheader()
+        table.writerows(rows)
     return {"seed": args.seed} | measure(args, ["run", network])[0]
+
+
+def idle(args):
+    """`run` with a single client, that of the scenario's first row."""
+    scenario, demand = load_scenario(args.scenario), args.scratch / "demand.csv"
+    ask = scenario.demand[0].ask
+    demand.write_text(
+        f"src,dst,kind\n{scenario.nodes[ask.src].name},{scenario.nodes[ask.dst].name},{ask.kind}\n"
+    )
+    return measure(args, ["run", args.scenario, f"--set=load.demand={demand}"])[0]
 
 
 def demo(args):
@@ -86,27 +119,40 @@ def demo(args):
 
 
 def kill(args):
-    """The busiest relay dies for good in the middle of the window: the pace before and after."""
-    scenario = load_scenario(args.scenario)
-    start, stop = scenario.warmup_ms, scenario.duration_ms
-    relay, middle = busiest_relay(args), (start + stop) / 2
-    words = ["run", args.scenario, fault_option([{"do": "kill", "nodes": [relay], "at_ms": middle}])]
-    figures, watch = measure(args, words, follow=True)
-    for name, edges in {"before": (start, middle), "after": (middle, stop)}.items() if watch.progress else ():
-        pace = watch.between(*(edge / 1000 for edge in edges))
-        figures[f"speed_{name}"], figures[f"per_sim_s_{name}"] = pace
-    return {"relay": relay} | figures
+    """SIGKILL to the busiest relay: the wall rate of the next two seconds, as a share of that before."""
+    return disturb(args, [signal.SIGKILL])
+
+
+def pause(args):
+    """The same with SIGSTOP, and SIGCONT a wall second later."""
+    return disturb(args, [signal.SIGSTOP, signal.SIGCONT])
+
+
+def disturb(args, signals):
+    relay, node = busiest_relay(args)
+    times = []
+
+    def interfere(progress, pids):
+        if len(times) < len(signals) and (progress.wall_s > times[0] + 1 if times else progress.sim_s > 6):
+            os.kill(pids()[node], signals[len(times)])
+            times.append(progress.wall_s)
+
+    words = ["run", args.scenario, "--set=duration_ms=16000"]
+    figures, watch = measure(args, words, follow=True, interfere=interfere)
+    wall, _, delivered = np.array(watch.progress).T
+    before, at, after = np.interp([times[0] - 1.5, times[0], times[0] + 2], wall, delivered)
+    return {"relay": relay, "share_of_rate": (after - at) / 2 / ((at - before) / 1.5)} | figures
 
 
 def busiest_relay(args):
     """The one with the most swaps in a simulated second and a half."""
     folder = RunFolder(args.scratch / "trial")
     settings = ["--set=duration_ms=1500", "--set=warmup_ms=0", f"--out={args.scratch / 'trial'}"]
-    command = [SWAPCHAIN, "sim", args.scenario, *settings]
+    command = [args.swapchain, "sim", args.scenario, *settings]
     subprocess.run(command, check=True, capture_output=True, timeout=args.timeout)
     nodes = folder.scenario().nodes
     swaps = [np.sum(np.fromfile(folder.trace(n), RECORD)["kind"] == records.SWAP) for n in range(len(nodes))]
-    return nodes[np.argmax(swaps)].name
+    return nodes[np.argmax(swaps)].name, int(np.argmax(swaps))
 
 
 def storm(args):
@@ -171,7 +217,7 @@ def peer(args):
     }
 
 
-PARTS = {part.__name__: part for part in (run, sim, fresh, kill, storm, demo, soak, peer)}
+PARTS = {part.__name__: part for part in (run, sim, fresh, busy, idle, kill, pause, storm, demo, soak, peer)}
 
 
 def compact(value):
@@ -189,8 +235,11 @@ def read_arguments():
     parser.add_argument("parts", nargs="+", choices=PARTS)
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--scenario", default="continental")
+    parser.add_argument(
+        "--swapchain", default=str(Path(sys.executable).with_name("swapchain")), help="the command"
+    )
     parser.add_argument("--network", help="for fresh: a scenario's folder")
-    parser.add_argument("--seed", type=int, help="for fresh and storm; default: a new one for each run")
+    parser.add_argument("--seed", type=int, help="for fresh, busy and storm; default: a new one for each run")
     parser.add_argument("--soak-s", type=int, default=300, help="for soak: simulated seconds")
     parser.add_argument("--peer", metavar="COMMAND")
     parser.add_argument("--timeout", type=float, default=1800, help="wall seconds for each run")
@@ -208,8 +257,7 @@ def main():
         args.scratch = Path(mkdtemp(prefix=f"swapchain-{name}-"))
         args.seed = randrange(2, 10**6) if seed is None else seed
         figures = PARTS[name](args)
-        # A relay that never returns may cut an endpoint off for good.
-        if figures["status"] != 0 or (figures.get("unsettled") and name != "kill"):
+        if figures["status"] != 0 or figures.get("unsettled"):
             figures["kept"], failed = str(args.scratch), True
         else:
             shutil.rmtree(args.scratch)

@@ -12,7 +12,7 @@ import psutil
 
 from swapchain.cluster.remote import Remote
 
-LOOK_EVERY, WEIGH_EVERY = 0.25, 15  # wall seconds
+LOOK_EVERY, WEIGH_EVERY = 0.1, 15  # wall seconds
 
 
 class Progress(NamedTuple):
@@ -29,10 +29,11 @@ class Weight(NamedTuple):
 
 
 class Watched:
-    """`status` is None if the command was ended for taking too long."""
+    """`status` is None if the command was ended for taking too long. `interfere` is called after each look."""
 
-    def __init__(self, command, timeout, folder=None, weigh=False):
+    def __init__(self, command, timeout, folder=None, weigh=False, interfere=lambda progress, pids: None):
         self.progress, self.weights = [], []
+        self._interfere = interfere
         self._folder, self._began = folder, monotonic()
         self._next_weighing = 0 if weigh else np.inf
         with TemporaryFile("w+") as output:
@@ -71,6 +72,7 @@ class Watched:
         if status is None or status.phase != "running":
             return False
         self.progress.append(Progress(monotonic() - self._began, status.now / 1e6, status.delivered))
+        self._interfere(self.progress[-1], lambda: Remote(self._folder).look(in_detail=True)[0].pids)
         return True
 
     def _family(self):
