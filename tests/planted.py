@@ -104,7 +104,7 @@ BUGS = {
         "physics", "at most", "swap", "lease.stored + self._stored", "lease.stored",
     ),
     "enter the wrong bit": bug(
-        "physics", "hardware gave bit", "settle", "(half.bit, report.bit)", "(half.bit, half.bit)",
+        "physics", "hardware gave bit", "settle", "(half.bit, bit)", "(half.bit, half.bit)",
     ),
 }  # fmt: skip
 

@@ -47,4 +47,5 @@ def test_a_letter_arrives_as_it_was_sent(repair, urgent):
     entries = [Void(1, 2), Void(HUGE, 4)]
     letter = decode_mail(encode_mail(Letter(entries=[pack(entry) for entry in entries], **fields)))
     assert {name: getattr(letter, name) for name in fields} == fields
+    assert [(packed.chain, packed.request) for packed in letter.entries] == [(1, 2), (HUGE, 4)]
     assert [packed.entry() for packed in letter.entries] == entries

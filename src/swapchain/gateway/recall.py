@@ -54,9 +54,7 @@ def recall(now: int, account: Account, site: Site, feed: Feed, bookmark: int) ->
                 # of, it is told of the built-in clients' too.
                 telling = telling or (outside and position >= told)
                 if telling:
-                    pair = pack(entry)
-                    pair.chain = entry.chain
-                    site.delivered(now, job, pair, position)
+                    site.delivered(now, job, pack(entry), position)
                 elif outside:
                     feed.delivered(entry, position, me > peer)
                 owed[job.id] -= 1

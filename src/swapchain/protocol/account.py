@@ -107,14 +107,21 @@ class Account(Alarm):
         """A client that has its outcome promises not to send this key again."""
         self._by_key.pop(key, None)
 
-    def append(self, now: int, entry: Entry, urgent: bool = False, job: Job | None = None) -> Packed:
+    def submit(self, now: int, request: Request) -> Job:
+        index = self.ledger.own.length
+        return self._take_request(now, self._enter(request, False), request, True, index)
+
+    def append(
+        self,
+        now: int,
+        entry: Opened | Cancel | Delivered | Void | Ended,
+        urgent: bool = False,
+        job: Job | None = None,
+    ) -> None:
         """A verdict may come with its `job`, which then need not be looked up."""
-        index, packed = self.ledger.own.length, pack(entry)
+        packed = self._enter(entry, urgent)
         packed.job = job
-        self.ledger.append(packed, urgent)
-        self.touch()
-        self._take_in(now, packed, entry, True, index)
-        return packed
+        self._take_in(now, packed)
 
     def on_letter(self, now: int, letter: Letter) -> None:
         self.ledger.on_letter(now, letter)
@@ -127,7 +134,10 @@ class Account(Alarm):
         while self._read < copy.length:
             self._read += 1
             packed = copy.at(self._read - 1)
-            self._take_in(now, packed, packed.entry(), False, self._read - 1)
+            if packed.tag == REQUEST_TAG:
+                self._take_request(now, packed, cast(Request, packed.entry()), False, self._read - 1)
+            else:
+                self._take_in(now, packed)
         self._tell(now)
 
     def on_stored(self, now: int) -> None:
@@ -150,27 +160,35 @@ class Account(Alarm):
     def on_request(self, now: int, job: Job) -> None:
         """A request has entered the ledger."""
 
-    def on_report(self, now: int, report: Opened) -> None:
-        """The follower has opened a pair."""
+    def on_report(self, now: int, report: Packed) -> None:
+        """The follower's `Opened`."""
 
     def on_cancel(self, now: int, cancel: Cancel) -> None:
         raise NotImplementedError
 
-    def on_unanswered(self, now: int, report: Opened) -> None:
+    def on_unanswered(self, now: int, report: Packed) -> None:
         """The ledger is reconciled, and holds this report with no verdict."""
         raise NotImplementedError
 
-    def _take_in(self, now: int, packed: Packed, entry: Entry, mine: bool, index: int) -> None:
-        if packed.tag == REQUEST_TAG:
-            self._unstored = append(
-                self._unstored, self._open_job(now, packed, cast(Request, entry), mine, index)
-            )
-        elif packed.tag == OPENED_TAG:
-            self.on_report(now, cast(Opened, entry))
+    def _enter(self, entry: Entry, urgent: bool) -> Packed:
+        packed = pack(entry)
+        self.ledger.append(packed, urgent)
+        self.touch()
+        return packed
+
+    def _take_request(self, now: int, packed: Packed, request: Request, mine: bool, index: int) -> Job:
+        job = self._open_job(now, packed, request, mine, index)
+        self._unstored = append(self._unstored, job)
+        return job
+
+    def _take_in(self, now: int, packed: Packed) -> None:
+        """Any entry but a request."""
+        if packed.tag == OPENED_TAG:
+            self.on_report(now, packed)
         elif packed.tag == CANCEL_TAG:
-            self.on_cancel(now, cast(Cancel, entry))
+            self.on_cancel(now, cast(Cancel, packed.entry()))
         elif packed.tag != ERA_TAG:
-            self._verdict(now, packed, entry)
+            self._verdict(now, packed)
 
     def _open_job(self, now: int, packed: Packed, request: Request, mine: bool, index: int) -> Job:
         job = packed.job = Job(self.peer, request, packed.data, mine, index)
@@ -190,11 +208,9 @@ class Account(Alarm):
             unfinished = [item for item in known[:-_KEYS_KEPT] if not item[1].told_outcome]
             self._by_key = dict(unfinished + known[-_KEYS_KEPT:])
 
-    def _verdict(self, now: int, packed: Packed, entry: Entry) -> None:
+    def _verdict(self, now: int, packed: Packed) -> None:
         if packed.job is None:
-            packed.job = self.jobs.get(cast(Delivered | Void | Ended, entry).request)
-        if packed.tag != ENDED_TAG:
-            packed.chain = cast(Delivered | Void, entry).chain
+            packed.job = self.jobs.get(packed.request)
         job = packed.job
         if job is None or job.outcome != OPEN:
             return
@@ -207,7 +223,7 @@ class Account(Alarm):
             if booking is not None:
                 self._booker.on_delivered(now, booking)
         elif packed.tag == ENDED_TAG:
-            ended = cast(Ended, entry)
+            ended = cast(Ended, packed.entry())
             self._end(job, ended.outcome, ended.reason)
         elif booking is not None:
             self._booker.enqueue(booking)
@@ -248,7 +264,7 @@ class Account(Alarm):
                 if entry.request not in self.jobs:
                     self.orphans.add(entry.request)
                 packed = pack(entry)
-                self._verdict(now, packed, entry)
+                self._verdict(now, packed)
                 self.teller.verdict(now, packed, False)
         self._unstored = vec[Job](self.jobs.values())
         for job in self.jobs.values():
@@ -259,6 +275,6 @@ class Account(Alarm):
             if isinstance(report, Cancel):
                 self.on_cancel(now, report)
             else:
-                self.on_unanswered(now, report)
+                self.on_unanswered(now, pack(report))
         self._start_stored(now)
         self.teller.caught_up(now)

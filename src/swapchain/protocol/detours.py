@@ -7,6 +7,7 @@ of those sends a scout the same way from time to time, and forgets the block onc
 from collections.abc import Callable
 from typing import Final
 
+from librt.strings import BytesWriter
 from mypy_extensions import mypyc_attr
 
 from swapchain.planning.routes import Avoid, Path, Router
@@ -38,8 +39,11 @@ class Route:
         self.second: Route | None = None  # of the quickest route: one that shares no relay with it
         self.second_sought = False
 
-    def post(self, mail: bytes, doubt: bool = False) -> Post:
-        return Post(self._encoded + mail, 0, self._last, doubt)
+    def post(self, mail: Mail, doubt: bool = False) -> Post:
+        body = BytesWriter()
+        body.write(self._encoded)
+        mail.write(body)
+        return Post(body.getvalue(), 0, self._last, doubt)
 
 
 class Detours(Alarm):
@@ -66,7 +70,7 @@ class Detours(Alarm):
 
     def send(self, now: int, peer: int, mail: Mail) -> None:
         """Send mail that only a loss or a fault calls for, so each node on the way also checks its next link."""
-        self._send(now, self.quickest(peer).post(encode_mail(mail), doubt=True))
+        self._send(now, self.quickest(peer).post(mail, doubt=True))
 
     def way_back(self, peer: int) -> int:
         """The delay of the quickest message from a peer."""

@@ -24,7 +24,7 @@ from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import Ledger
-from swapchain.protocol.mail import Blocked, Letter, decode_mail, encode_mail
+from swapchain.protocol.mail import Blocked, Letter, decode_mail
 from swapchain.protocol.messages import Book
 from swapchain.protocol.node import Node
 from swapchain.protocol.part import Part
@@ -75,9 +75,7 @@ class Endpoint(Node):
             account.teller.repeat(now, known)
         elif not self._refuse(now, account, flow, request):
             request.planner = self._choose_planner(now, account, flow)
-            job = account.append(now, request).job
-            assert job is not None
-            job.flow = flow
+            account.submit(now, request).flow = flow
 
     def cancel(self, now: int, job: Job) -> None:
         """The request fails as `cancelled`, unless it ends otherwise first. Its leases are kept."""
@@ -118,7 +116,7 @@ class Endpoint(Node):
         while (account := self._touched.pop()) is not None:
             while (letter := account.ledger.next_letter(now, self.booker.backlog(now))) is not None:
                 doubt = letter.again or account.ledger.unheard
-                self.forward(now, self.detours.quickest(account.peer).post(encode_mail(letter), doubt))
+                self.forward(now, self.detours.quickest(account.peer).post(letter, doubt))
             self._writer.add(account)
             self.kit.world.wake_by(account, account.next_deadline())
         self._writer.flush(now)

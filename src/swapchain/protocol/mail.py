@@ -30,7 +30,7 @@ class Mail:
         raise NotImplementedError
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Letter(Mail):
     """Keeps the two copies of a ledger equal."""
 
@@ -60,13 +60,15 @@ class Letter(Mail):
         write_i64_le(out, self.first)
         write_i64_le(out, self.backlog)
         for entry in self.entries:
+            write_i64_le(out, entry.request)
+            write_i64_le(out, entry.chain)
             write_u32_le(out, u32(len(entry.data)))
             out.write(entry.data)
         if self.repair is not None:
             out.write(_encode_repair(self.repair))
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class Confirm(Mail):
     """The sender has the commit, and here it is. For a `leased` pair, the sender is a gate."""
 
@@ -152,8 +154,8 @@ def _decode_letter(data: bytes) -> Letter:
     at: i64 = 1 + 8 * _LETTER_NUMBERS
     entries: list[Packed] = []
     for _ in range(head >> 4):
-        end = at + 4 + i64(read_u32_le(data, at))
-        entries.append(Packed(data[at + 4 : end]))
+        end = at + 20 + i64(read_u32_le(data, at + 16))
+        entries.append(Packed(data[at + 20 : end], read_i64_le(data, at), read_i64_le(data, at + 8)))
         at = end
     repair = _decode_repair(data[at:]) if at < len(data) else None
     return Letter(

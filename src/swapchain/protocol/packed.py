@@ -1,12 +1,21 @@
 """Ledger entries as the protocol holds them: encoded once, and copied as bytes into letters and writes."""
 
-from typing import TYPE_CHECKING, Final
+from typing import TYPE_CHECKING, Final, cast
 
 from librt.strings import BytesWriter, read_i8, write_u16_be, write_u32_be, write_u64_be
 from msgspec import msgpack
 from mypy_extensions import i64, mypyc_attr, u8, u16, u32, u64
 
-from swapchain.formats.entries import Entry
+from swapchain.formats.entries import (
+    CANCEL_TAG,
+    ENDED_TAG,
+    ERA_TAG,
+    REQUEST_TAG,
+    Delivered,
+    Entry,
+    Opened,
+    Void,
+)
 
 if TYPE_CHECKING:
     from swapchain.protocol.job import Job
@@ -17,13 +26,14 @@ _decode: Final = msgpack.Decoder(Entry).decode
 
 @mypyc_attr(acyclic=True)
 class Packed:
-    """One entry. The account that takes it in notes what the teller needs, so that it is not decoded again."""
+    """One entry, with the identities that it names. Only a request's other fields are needed every time."""
 
-    def __init__(self, data: bytes) -> None:
+    def __init__(self, data: bytes, request: int, chain: int) -> None:
         self.data: Final = data
-        self.tag = int(read_i8(data, 1))
+        self.tag: Final = int(read_i8(data, 1))
+        self.request: Final = request  # that a report or a verdict is about, or 0
+        self.chain: Final = chain  # likewise
         self.job: Job | None = None  # of a request or a verdict, if it was open when the entry was taken in
-        self.chain = 0  # of a `Delivered`
 
     def entry(self) -> Entry:
         entry: Entry = _decode(self.data)
@@ -31,7 +41,12 @@ class Packed:
 
 
 def pack(entry: Entry) -> Packed:
-    return Packed(_encode(entry))
+    data: bytes = _encode(entry)
+    tag = read_i8(data, 1)
+    if tag in (ERA_TAG, REQUEST_TAG):
+        return Packed(data, 0, 0)
+    about = cast("Opened | Delivered | Void", entry)
+    return Packed(data, about.request, 0 if tag in (CANCEL_TAG, ENDED_TAG) else about.chain)
 
 
 def write_array_head(out: BytesWriter, length: i64) -> None:

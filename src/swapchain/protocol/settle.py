@@ -13,9 +13,9 @@ Silence never shows that a pair did not open at the follower. When a report is o
 follower for a watermark, which does.
 """
 
-from typing import Final
+from typing import Final, cast
 
-from swapchain.formats.entries import EXPIRED, FAILED, OPEN, Cancel, Delivered, Ended, Opened, Void
+from swapchain.formats.entries import EXPIRED, FAILED, MEASURED, OPEN, Cancel, Delivered, Ended, Opened, Void
 from swapchain.protocol.account import Account, Touched
 from swapchain.protocol.booker import Booker
 from swapchain.protocol.half import Half
@@ -25,6 +25,7 @@ from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import Ledger
 from swapchain.protocol.mail import Poll, Watermark
+from swapchain.protocol.packed import Packed
 from swapchain.protocol.part import Part
 from swapchain.protocol.ports import NEVER, Applications
 
@@ -41,7 +42,7 @@ class Follower(Account):
         if cancel.request in self.jobs:
             self.jobs[cancel.request].closing = True
 
-    def on_unanswered(self, now: int, report: Opened) -> None:
+    def on_unanswered(self, now: int, report: Packed) -> None:
         """A reported pair may yet be delivered, so no other chain may be booked in its place."""
         job = self.jobs.get(report.request)
         if job is not None and job.planner == self.kit.me:
@@ -62,7 +63,7 @@ class Sequencer(Account):
         super().__init__(kit, ledger, booker, applications, due)
         self._parts = parts
         self._unreported: Final = IdentityMap[Half]()  # opened or expired here, and not reported yet
-        self._reported: dict[int, Opened] = {}  # by the follower, and still leased here
+        self._reported: Final = IdentityMap[Packed]()  # by the follower, and still leased here
         self._watermark: Watermark | None = None  # the latest, until the entries that it counts have come
         self._complete_until = 0  # every pair that opened at the follower before then has been reported
         self._review_at = NEVER
@@ -96,8 +97,8 @@ class Sequencer(Account):
         if job is not None:
             self._close(now, job, cancel.reason)
 
-    def on_report(self, now: int, report: Opened) -> None:
-        chain: int = report.chain
+    def on_report(self, now: int, report: Packed) -> None:
+        chain = report.chain
         half = self._unreported.pop(chain)
         if half is not None:
             self._judge(now, half, report)
@@ -108,7 +109,7 @@ class Sequencer(Account):
         else:  # this end has restarted, and cannot know whether the pair opened here
             self.append(now, Void(chain, report.request), True)
 
-    def on_unanswered(self, now: int, report: Opened) -> None:
+    def on_unanswered(self, now: int, report: Packed) -> None:
         self.on_report(now, report)
 
     def on_watermark(self, now: int, watermark: Watermark) -> None:
@@ -125,21 +126,22 @@ class Sequencer(Account):
 
     def _on_decided(self, now: int, half: Half) -> None:
         """A leased half has opened here, or has expired."""
-        report = self._reported.pop(half.chain, None) if self._reported else None
+        report = self._reported.pop(half.chain) if len(self._reported) else None
         if report is not None:
             self._judge(now, half, report)
         else:
             self._unreported[half.chain] = half
             self._review_by(self._report_due(half))
 
-    def _judge(self, now: int, half: Half, report: Opened | None) -> None:
+    def _judge(self, now: int, half: Half, report: Packed | None) -> None:
         """Without a report, it is certain that none will come."""
         job = half.job
         assert job is not None
         if report is not None and half.opened and job.outcome == OPEN:
             if job.leases > 1 and job.delivered + 1 == job.pairs:
                 self._judge_replaced(now, job)
-            bases, bits = (half.basis, report.basis), (half.bit, report.bit)
+            basis, bit = _measurement(report) if half.row.grade == MEASURED else (0, 0)
+            bases, bits = (half.basis, basis), (half.bit, bit)
             pair = Delivered(half.chain, job.id, half.row.grade, half.correction, half.fidelity, bases, bits)
             self.append(now, pair, job.mine or job.serial == 0, job)
         elif report is not None or half.opened or self._report_may_be_lost(half):
@@ -225,3 +227,8 @@ class Sequencer(Account):
         if time < self._review_at:
             self._review_at = time
             self.touch()
+
+
+def _measurement(report: Packed) -> tuple[int, int]:
+    opened = cast(Opened, report.entry())
+    return opened.basis, opened.bit

@@ -89,17 +89,15 @@ class Steward(Owner):
 
     def confirm(self, now: int, half: Half, confirm: Confirm) -> bool:
         # A timetable leaves the hold to spare even where the two clocks differ most.
-        return self._send(now, half, encode_mail(confirm), min(2 * half.kit.network.error + 1, half.row.hold))
+        return self._send(now, half, confirm, min(2 * half.kit.network.error + 1, half.row.hold))
 
     def query(self, now: int, half: Half) -> bool:
-        return self._send(
-            now, half, encode_mail(Query(half.chain)), self._endpoint.detours.way_back(half.peer)
-        )
+        return self._send(now, half, Query(half.chain), self._endpoint.detours.way_back(half.peer))
 
     def probe(self, now: int, path: tuple[int, ...]) -> None:
         self._endpoint.forward(now, post_along(path, b"", doubt=True))
 
-    def _send(self, now: int, half: Half, mail: bytes, spare: int) -> bool:
+    def _send(self, now: int, half: Half, mail: Mail, spare: int) -> bool:
         """Send mail to the other end by the paths that bring it there `spare` before the window closes."""
         endpoint = self._endpoint
         first, second = endpoint.detours.confirm_routes(half.peer, half.row, half.closes - spare - now)

@@ -1,8 +1,8 @@
 """Tells a site's applications what one ledger holds, in its order, and only once it is on both disks."""
 
-from typing import Final, cast
+from typing import Final
 
-from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, REQUEST_TAG, VOID_TAG, Void
+from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, REQUEST_TAG, VOID_TAG
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.packed import Packed
@@ -30,8 +30,7 @@ class Teller:
             elif entry.tag == DELIVERED_TAG or entry.tag == ENDED_TAG:
                 self.verdict(now, entry, True)
             elif entry.tag == VOID_TAG:
-                void = cast(Void, entry.entry())
-                self._applications.voided(now, self._peer, void.request, void.chain)
+                self._applications.voided(now, self._peer, entry.request, entry.chain)
 
     def accepted(self, now: int, job: Job) -> None:
         if not job.told_accepted:
