@@ -17,6 +17,7 @@ class FaultMix:
 
     def __init__(self, dice: Random, world: Scenario, duration: float, asks: list[Ask]) -> None:
         self._asks = asks
+        self._full_disks: list[FullDisk] = []  # those that are part of a sequence
         self._dice = dice
         self._world = world
         self._duration = duration
@@ -41,11 +42,13 @@ class FaultMix:
             last_end = at + lasts
         for sequence in (self._dead_branch, self._late_letters, self._replaced_host, self._quick_restarts):
             faults += sequence() if dice.random() < (0.15 if faults else 0.4) else []
+        faults += self._second_loss() if dice.random() < 0.08 else []
         return tuple(sorted(faults, key=lambda fault: fault.at_ms))
 
     def full_disks(self) -> tuple[FullDisk, ...]:
+        """Call this after `faults`."""
         dice = self._dice
-        return tuple(
+        return tuple(self._full_disks) + tuple(
             FullDisk(
                 tidy(dice.uniform(0, self._duration)),
                 self._world.nodes[dice.choice(self._sites)].name,
@@ -53,6 +56,17 @@ class FaultMix:
             )
             for _ in range(usually(dice, 0, 1, 1, 3, share=0.2))
         )
+
+    def _second_loss(self) -> list[Fault]:
+        """A site has its ledger back, but cannot store it yet, when the other site loses its disk too."""
+        dice, unit, ask = self._dice, self._unit, self._dice.choice(self._asks)
+        first, second = dice.sample((ask.src, ask.dst), 2)
+        at, down = tidy(dice.uniform(0.3, 1) * self._duration), tidy(unit / 20)
+        self._full_disks.append(FullDisk(at, self._world.nodes[first].name, tidy(4 * unit)))
+        return [
+            Fault(at, "rollback", (first,), for_ms=down, to_ms=dice.choice((0, tidy(at * dice.random())))),
+            Fault(tidy(at + unit * dice.uniform(0.1, 2)), "wipe", (second,), for_ms=down),
+        ]
 
     def _quick_restarts(self) -> list[Fault]:
         """Nodes are back so soon that bookings from before their deaths are still on their way."""
