@@ -11,7 +11,7 @@ from swapchain.engines.lockstep import LocalStation, Lockstep
 from swapchain.engines.sim import simulate
 from swapchain.engines.simdisk import SimDisk
 from swapchain.engines.site import Site
-from swapchain.explore.case import Case, Script, Step
+from swapchain.explore.case import Case, FullDisk, Script, Step
 from swapchain.explore.trial import judge
 from swapchain.formats import records
 from swapchain.formats.entries import Delivered, Frame, Request
@@ -147,3 +147,14 @@ def test_pairs_that_are_told_again_after_a_loss_of_both_disks_leave_no_gap_for_t
     steps = tuple(Step(at, "a", Submit("b", f"at {at}")) for at in (1, 400, 600))
     verdict = judge(Case(scenario, Script(steps)))
     assert verdict.failures == () and "ledger: lost with both disks" in verdict.reached
+
+
+def test_reports_that_were_restored_but_not_yet_stored_do_not_void_delivered_pairs(tmp_path):
+    """b has both streams back, but only in memory, when a loses its disk. a must get the reports with the verdicts."""
+    faults = [
+        'at_ms = 200, do = "rollback", nodes = ["b"], to_ms = 40, for_ms = 1',
+        'at_ms = 300, do = "wipe", nodes = ["a"], for_ms = 1',
+    ]
+    steps = tuple(Step(at, "a", Submit("b", f"at {at}", pairs=5)) for at in (1, 100))
+    script = Script(steps, (FullDisk(200, "b", 200),))
+    assert judge(Case(network(line(1), *SURE, faults=faults), script)).failures == ()
