@@ -86,6 +86,7 @@ hidden byte a, b, outlived;
 
 #define L    ledger[a]
 #define PEER (1 - a)
+#define INHERITED(e) (LEN(e.own) - (e.stage == MARKING)) /* before READY: the length that earlier lives wrote */
 
 #include "promise.pml"
 PROMISE(one_order);            /* both ends tell the same entries in the same order */
@@ -94,6 +95,7 @@ PROMISE(nothing_told_is_lost); /* a READY end has all that either end has ever t
 PROMISE(nothing_comes_back);   /* an entry that its author was once READY without never returns */
 PROMISE(one_history);          /* once an author has marked its era, the copy is a beginning of its stream */
 PROMISE(new_ledger_stays);     /* after both disks were lost, a READY end has all that has been told since */
+PROMISE(restored_in_full);     /* an end marks only with all that a reconciling peer has of its earlier lives */
 PROMISE(restored_at_once);     /* see one_round_trip() */
 PROMISE(reconciling_ends);     /* see calm() */
 
@@ -126,7 +128,12 @@ inline next_letter(l, most) {
     fi;
     l.repairs = L.peer_stage < MARKING || L.stage < MARKING;
     l.outline = (L.peer_stage == ASKING -> L.own : 0);
-    l.repair_own = (L.peer_stage < MARKING -> HEAD(L.own, L.own_durable) : 0);
+#ifdef OFFER_ONLY_THE_DISK
+    n = L.own_durable;
+#else
+    n = (L.stage == READY -> L.own_durable : MAX(L.own_durable, INHERITED(L)));
+#endif
+    l.repair_own = (L.peer_stage < MARKING -> HEAD(L.own, n) : 0);
     l.repair_copy = (L.peer_stage < MARKING -> L.copy : 0);
     l.fetches = L.own_target != UNKNOWN && !L.asked;
 #ifdef ASK_ONCE
@@ -221,6 +228,8 @@ inline restore(l) {
 #else
     :: LEN(L.own) >= L.own_target && LEN(L.copy) >= L.copy_target ->
 #endif
+        promise(restored_in_full,
+            L.peer_boot != ledger[PEER].boot || ledger[PEER].stage == READY || LEN(L.copy) >= INHERITED(ledger[PEER]));
         close_downloads();
 #ifdef NO_ERA
         L.stage = READY

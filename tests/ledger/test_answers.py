@@ -1,9 +1,14 @@
 """What a site answers from its ledger, and when."""
 
 from faults.rig import SURE, A, B, audited, line, network, one
+from msgspec import msgpack
+from msgspec.structs import replace
 
 from swapchain.formats import records
-from swapchain.formats.entries import ID_NODES, Cancel, Delivered, Ended, Opened, Request, Void
+from swapchain.formats.entries import ID_NODES, Cancel, Delivered, Ended, Frame, Opened, Request, Void
+from swapchain.protocol.ledger import READY
+from swapchain.protocol.ledger_messages import Outline, Repair
+from swapchain.protocol.mail import Letter
 from swapchain.protocol.packed import pack
 from swapchain.protocol.ports import World
 from swapchain.protocol.replay import Replay
@@ -38,6 +43,34 @@ def test_a_request_that_the_ledger_may_hold_is_never_refused(ends, a):
         endpoint.submit(ends.now, B, Request(identity, "key", identity, False, 1, 10**7, 1000))
     held = endpoint.accounts[B].held
     assert (len(held), ("key", ID_NODES) in held) == (20_001, True)
+
+
+def late(a, verdicts, entries):
+    """A sequencer becomes ready with these verdicts, and only then gets the follower's entries that they answer."""
+    a.disk.write(0, msgpack.encode([Frame(B, 0, 0, verdicts)]))
+    a.disk.done()
+    account, now, length = a.restart().endpoint.accounts[B], a.ends.now, len(verdicts)
+    empty = Repair(0, length, (Outline(0, {}), Outline(length, {})), [], None)
+    account.on_letter(now, Letter(0, now, 1, READY, length, 0, [], empty, False, False, 0))
+    account.on_letter(now, Letter(0, now, 2, READY, length + 1, 0, [], None, False, False, 0))
+    assert account.ready
+    packed = [pack(entry) for entry in entries]
+    account.on_letter(now, Letter(0, now, 3, READY, length + 1, 0, packed, None, False, False, 0))
+    return account, account.ledger.own.between(length + 1, account.ledger.own.length)
+
+
+def test_a_report_that_comes_after_its_verdict_gets_no_second_one(a):
+    own = request(1, A)
+    verdicts = [own, Void(6, own.id), Delivered(7, own.id, 0, 0, 1.0, (0, 0), (0, 0))]
+    _, appended = late(a, verdicts, [Opened(chain, own.id, 0, 0) for chain in (6, 7, 8)])
+    assert appended == [Void(8, own.id)]
+
+
+def test_a_request_that_comes_after_its_verdicts_inherits_them(a):
+    served, failed, begun = request(1, B), request(2, B), replace(request(3, B), pairs=3)
+    pairs = [Delivered(r.id + 1, r.id, 0, 0, 1.0, (0, 0), (0, 0)) for r in (served, begun)]
+    account, _ = late(a, [*pairs, Ended(failed.id, 3, 5)], [served, failed, begun])
+    assert [(job.id, job.delivered, job.told_pairs) for job in account.jobs.values()] == [(begun.id, 1, 1)]
 
 
 def replay(verdicts, reports):

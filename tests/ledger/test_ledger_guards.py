@@ -112,6 +112,18 @@ GUARDS = {
         "an_end_takes_no_target_from_a_peer_that_may_yet_cut_its_streams",
         "ledger", "RESTORING and peer_stage != ASKING:", "RESTORING:",
     ),
+    "offer what is restored but not stored": scripted(
+        "an_end_gets_what_the_other_has_restored_and_not_yet_stored",
+        "ledger", "Repair(self._offered(),", "Repair(own.durable,",
+    ),
+    "judge no pair twice": answers(
+        "a_report_that_comes_after_its_verdict_gets_no_second_one",
+        "account", "packed.chain in self._judged", "False",
+    ),
+    "end no request twice": answers(
+        "a_request_that_comes_after_its_verdicts_inherits_them",
+        "account", "self._inherit_verdicts(now, job)", "pass",
+    ),
     # and fence.
     "the boot fence": scripted(
         "a_letter_from_an_earlier_life_does_not_land_on_a_reused_place",

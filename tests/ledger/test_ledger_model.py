@@ -14,6 +14,7 @@ AFTER_BOTH = "AFTER_BOTH RESTARTS=4 APPENDS=2 HELD=0"
         "RESTARTS=2 APPENDS=2 HELD=1",
         "RESTARTS=4 APPENDS=1 HELD=0 BACKUPS=2",
         "BOTH_DISKS RESTARTS=3 APPENDS=1 HELD=0 BACKUPS=2 ONLY=reconciling_ends",
+        "BOTH_DISKS RESTARTS=3 APPENDS=1 HELD=0 BACKUPS=2 ONLY=restored_in_full",
         f"{AFTER_BOTH} ONLY=new_ledger_stays",
     ],
 )
@@ -35,6 +36,7 @@ def test_the_promises_hold_in_every_state(tmp_path, bounds):
         ("LATER_ERA_WINS APPENDS=1 HELD=0 RESTARTS=3", "nothing_told_is_lost"),
         # also after both disks were lost,
         ("KEEP_A_FORKED_COPY BOTH_DISKS APPENDS=1 HELD=0 RESTARTS=3", "reconciling_ends"),
+        ("OFFER_ONLY_THE_DISK BOTH_DISKS APPENDS=1 HELD=0", "restored_in_full"),
         (f"THE_COPY_ALWAYS_WINS {AFTER_BOTH}", "new_ledger_stays"),
         # and fence.
         ("FROM_ANY_LIFE APPENDS=1", "one_order"),

@@ -101,6 +101,18 @@ def test_a_wiped_end_takes_back_the_other_stream_before_it_marks(ends, a, b):
     assert a.streams() == ("era@13", "y")
 
 
+def test_an_end_gets_what_the_other_has_restored_and_not_yet_stored(ends, a, b):
+    a.append("x"), b.append("y")
+    ends.run()
+    b.wipe()
+    while b.stage != "MARKING":
+        b.take(a.take(b.send()).send())
+    a.wipe()
+    while a.stage != "MARKING":
+        a.take(b.take(a.send()).send())
+    assert a.streams() == ("x era@14", "y")
+
+
 def test_an_old_disk_does_not_bring_back_an_entry_that_a_later_life_answered_without(ends, a):
     a.append("unsent").sync()
     old = a.backup()

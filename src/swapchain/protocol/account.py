@@ -18,6 +18,7 @@ from swapchain.formats.entries import (
     OPEN,
     OPENED_TAG,
     REQUEST_TAG,
+    VOID_TAG,
     Cancel,
     Delivered,
     Ended,
@@ -68,7 +69,9 @@ class Account(Alarm):
         self.ready = ledger.stage == READY
         self.jobs: Final = IdentityMap[Job]()  # until their outcome has been told
         self.held: dict[tuple[str, int], Request] = {}  # by key and serial, until the ledger is reconciled
-        self.orphans: set[int] = set()  # requests that old verdicts name, but that were lost with both disks
+        # After a loss of both disks, verdicts may be left without what they answer. A backup may yet bring that back.
+        self.orphans: dict[int, list[Packed]] = {}  # by request: each `Delivered` and `Ended`
+        self._judged: set[int] = set()  # chains that had a verdict and no report at the restart
         self.admission: Final = Admission(kit.network)
         self.teller: Final = Teller(self.peer, self.jobs, applications)
         self.touched = False
@@ -181,10 +184,17 @@ class Account(Alarm):
         self._unstored = append(self._unstored, job)
         return job
 
+    def _inherit_verdicts(self, now: int, job: Job) -> None:
+        """A request has come after its verdicts. They count as in a replay, and already have their positions."""
+        for verdict in self.orphans.pop(job.id):
+            self._verdict(now, verdict)
+            self.teller.count(now, verdict, -1, False)
+
     def _take_in(self, now: int, packed: Packed) -> None:
         """Any entry but a request."""
         if packed.tag == OPENED_TAG:
-            self.on_report(now, packed)
+            if not (self.kit.boot and packed.chain in self._judged):
+                self.on_report(now, packed)
         elif packed.tag == CANCEL_TAG:
             self.on_cancel(now, cast(Cancel, packed.entry()))
         elif packed.tag != ERA_TAG:
@@ -197,6 +207,8 @@ class Account(Alarm):
         self.on_request(now, job)
         if mine:
             self._remember_key(request.key, job)
+        if self.kit.boot and job.id in self.orphans:
+            self._inherit_verdicts(now, job)
         return job
 
     def _remember_key(self, key: str, job: Job) -> None:
@@ -212,6 +224,8 @@ class Account(Alarm):
         if packed.job is None:
             packed.job = self.jobs.get(packed.request)
         job = packed.job
+        if job is None and packed.tag != VOID_TAG:
+            self.orphans.setdefault(packed.request, []).append(packed)
         if job is None or job.outcome != OPEN:
             return
         booking = job.take_booking(packed.chain)
@@ -261,15 +275,13 @@ class Account(Alarm):
             if isinstance(entry, Request):
                 self._open_job(now, pack(entry), entry, stream is ledger.own, index)
             elif isinstance(entry, (Delivered, Ended)):
-                if entry.request not in self.jobs:
-                    self.orphans.add(entry.request)
                 packed = pack(entry)
                 self._verdict(now, packed)
                 self.teller.verdict(now, packed, False)
         self._unstored = vec[Job](self.jobs.values())
         for job in self.jobs.values():
             job.told_accepted = True
-        self.ready = True
+        self.ready, self._judged = True, replay.unreported()
         self.admission.reset(now)
         for report in replay.unanswered():
             if isinstance(report, Cancel):

@@ -301,4 +301,13 @@ class Ledger:
             chunk = Chunk(
                 fetch, (own if fetch.stream == own.number else copy).between(fetch.first, fetch.end)
             )
-        return Repair(own.durable, copy.length, outlines, fetches, chunk)
+        return Repair(self._offered(), copy.length, outlines, fetches, chunk)
+
+    def _offered(self) -> int:
+        """How much of our own stream the peer may fetch: all but what this life has appended and not yet stored.
+
+        Restored entries count at once, as the copy's do. Otherwise the peer could get verdicts without their reports.
+        """
+        if self.stage == READY:
+            return self.own.durable
+        return max(self.own.durable, self.own.length - int(self.stage == MARKING))

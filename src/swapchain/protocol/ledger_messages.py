@@ -29,7 +29,7 @@ class Chunk(Struct, array_like=True, gc=False):
 class Repair(Struct, array_like=True, gc=False):
     """Part of each letter for as long as either end may lack entries."""
 
-    own: int  # how much of the sender's stream is on its disk
+    own: int  # how much of the sender's stream may be fetched
     copy: int  # how much it holds of the receiver's
     outlines: tuple[Outline, Outline] | None  # of the same two streams, for a receiver that is `ASKING`
     fetches: list[Fetch]

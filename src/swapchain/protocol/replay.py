@@ -21,7 +21,7 @@ class Replay:
         self._owed: dict[int, int] = {}  # the pairs that each open request lacks
         self._newest = 0  # of the follower's requests
         self._reports: dict[int, Opened | Cancel] = {}  # with no verdict, by chain or by request
-        self._unreported: dict[int, None] = {}  # void chains, whose report may yet follow
+        self._unreported: dict[int, None] = {}  # chains with a verdict, whose report may yet follow
 
     def entries(self) -> Iterator[tuple[Stream, int, Entry]]:
         """Each entry, with its stream and its place there."""
@@ -38,6 +38,10 @@ class Replay:
     def unanswered(self) -> list[Opened | Cancel]:
         """Each `Opened` with no verdict, and a `Cancel` of each open request that has one, as far as has been read."""
         return list(self._reports.values())
+
+    def unreported(self) -> set[int]:
+        """The chains that have a verdict and no report, as far as has been read."""
+        return set(self._unreported)
 
     def _waits(self, entry: Entry) -> bool:
         """Whether this entry of the sequencer's answers one of the follower's that has not been read."""
@@ -61,19 +65,23 @@ class Replay:
             else:
                 self._reports[entry.chain] = entry
         elif isinstance(entry, Delivered):
-            self._reports.pop(entry.chain, None)
+            self._note_verdict(entry.chain)
             self._owed[entry.request] = self._owed.get(entry.request, 1) - 1
             if not self._owed[entry.request]:
                 self._end(entry.request)
-        elif isinstance(entry, Void) and self._reports.pop(entry.chain, None) is None:
-            self._unreported[entry.chain] = None
-            if len(self._unreported) > 2 * _MOST_UNREPORTED:
-                self._unreported = dict.fromkeys(list(self._unreported)[-_MOST_UNREPORTED:])
+        elif isinstance(entry, Void):
+            self._note_verdict(entry.chain)
         elif isinstance(entry, Cancel) and entry.request in self._owed:
             self._reports.setdefault(entry.request, entry)
         elif isinstance(entry, Ended):
             self._end(entry.request)
         return entry
+
+    def _note_verdict(self, chain: int) -> None:
+        if self._reports.pop(chain, None) is None:
+            self._unreported[chain] = None
+            if len(self._unreported) > 2 * _MOST_UNREPORTED:
+                self._unreported = dict.fromkeys(list(self._unreported)[-_MOST_UNREPORTED:])
 
     def _end(self, request: int) -> None:
         self._owed.pop(request, None)

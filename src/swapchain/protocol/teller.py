@@ -40,9 +40,13 @@ class Teller:
     def verdict(self, now: int, entry: Packed, aloud: bool) -> None:
         """A `Delivered` or an `Ended`. One from before a restart is counted, but not told `aloud`."""
         position = self._position
-        delivered, job = entry.tag == DELIVERED_TAG, entry.job
-        if delivered:
+        if entry.tag == DELIVERED_TAG:
             self._position += 1
+        self.count(now, entry, position, aloud)
+
+    def count(self, now: int, entry: Packed, position: int, aloud: bool) -> None:
+        """Count a verdict towards its request."""
+        delivered, job = entry.tag == DELIVERED_TAG, entry.job
         if job is None or job.told_outcome:
             return
         if aloud:
