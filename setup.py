@@ -14,10 +14,6 @@ from setuptools.errors import BaseError, CCompilerError
 PACKAGE = Path("src/swapchain")
 # Patterns under PACKAGE, one a line. `**` takes in sub-packages.
 HOT = [
-    "audit/ends.py",
-    "audit/pairs.py",
-    "audit/stories.py",
-    "audit/tellings.py",
     "engines/timer.py",
     "cluster/board.py",
     "cluster/clock/bounds.py",

@@ -49,3 +49,9 @@ halves are released unused, but they cannot be dropped in the first phase, since
 
 We simulated 488 random schedules, and damaged most of their traces by deleting, repeating, swapping, blanking or changing
 records. The old and the new auditor gave the same summary and the same bytes in every table for all of them, and 221 had violations.
+
+## Compiling was taken back
+
+The four modules import NumPy and rustworkx, and mypyc type-checks all that it compiles. `pip install .` builds in an
+environment that has neither, so the install failed outright. Adding them to the build's requirements would let any change in
+NumPy's annotations break it again, for a gain of 15%. The audit is interpreted, at 5.9 s against 2da377c's 10.7.

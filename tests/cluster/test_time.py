@@ -1,6 +1,7 @@
 """How nodes take turns: the bounds on their own, and then what a user sees of them."""
 
 import os
+import signal
 from pathlib import Path
 from random import Random
 from time import sleep
@@ -179,3 +180,14 @@ def test_idle_neighbours_never_bring_the_others_to_a_halt():
             due[node] = bounds.begin_turn(node) + 1 + random.randrange(500)
             bounds.end_turn(node, due[node])
         assert bounds.earliest() == found
+
+
+def test_time_does_not_race_to_the_end_while_a_node_is_stopped(rig):
+    """Without its relay a line is idle, so the others could run through any length of time at once."""
+    launcher = rig.start("run", "line8", "--out", rig.out, "--speed", "1", "--set", "duration_ms=4000")
+    pid = rig.deliver(1)["nodes"]["r4"]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    rig.wait_for(lambda status: status["waiting_for"] == "faults to end", "the drain waits for it")
+    os.kill(pid, signal.SIGCONT)
+    rig.finish(launcher)
+    assert_clean(rig.summary())

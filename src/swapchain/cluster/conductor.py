@@ -46,7 +46,7 @@ class Conductor:
         # When to start the drain and, after that, when to look next whether it is over.
         self._next_check = NEVER if self._terms.stay_up else asking_ends(network.scenario)
         self._company: set[int] = set()
-        self._together = 0.1  # the speed while every machine was last heard
+        self._usual = 0.1  # the speed before any real fault
         self._skipped_to = 0
         self._deliveries: deque[tuple[float, int]] = deque()
 
@@ -96,11 +96,11 @@ class Conductor:
         return 0.0 if self.over else time.step(stop, self._speed())
 
     def _speed(self) -> float | None:
-        """While a machine is missing the others keep the speed that they had, so that its clients miss no more."""
-        if self._bridge.silent():
-            return self._terms.speed or self._together
+        """A real fault lasts in wall time. So the others keep the speed that they had, and do not race ahead idly."""
+        if self._bridge.silent() or self._injector.real.healing():
+            return self._terms.speed or self._usual
         if monotonic() < self._time.moved_at + _RATE_EVERY and (speed := self._time.speed()):
-            self._together = min(speed, self._terms.fastest)
+            self._usual = min(speed, self._terms.fastest)
         if self._drain is not None:  # which goes as fast as it can, whatever the user's speed
             return None
         return self._terms.speed or (self._terms.fastest if self._terms.stay_up else None)

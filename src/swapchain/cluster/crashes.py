@@ -17,6 +17,7 @@ _FIRST_DELAY: Final = 0.01  # wall seconds
 _LONGEST_DELAY: Final = 5.0
 _STABLE_AFTER: Final = 10.0  # a process that has lived so long starts from the first delay again
 _DRAIN_WAITS_FOR: Final = 1.0  # the longest delay, which takes seven crashes in a row to exceed
+_DRAIN_WAITS_FOR_STOP: Final = 10.0
 
 
 class BackOff:
@@ -37,6 +38,7 @@ class RealFaults:
         self.errors: dict[int, str] = {}  # for each node, its first traceback
         self.down: dict[int, FaultEvent] = {}  # the nodes that wait for a restart
         self._stopped: dict[int, FaultEvent] = {}
+        self._last_stop = -inf
         self._back_offs = {node: BackOff() for node in premises.places}
         self._names = premises.planner.network.names
         self._brood = brood
@@ -68,7 +70,7 @@ class RealFaults:
     def note_stops(self, stopped: set[int]) -> None:
         """These are the nodes that an outside signal has stopped."""
         for node in stopped - self._stopped.keys():
-            self._stopped[node] = self._begin("pause", node)
+            self._stopped[node], self._last_stop = self._begin("pause", node), monotonic()
         for node in self._stopped.keys() - stopped:
             self._end(self._stopped.pop(node))
 
@@ -94,8 +96,9 @@ class RealFaults:
         return due
 
     def healing(self) -> bool:
-        """Whether a node is about to be restarted that has not yet shown that it cannot run."""
-        return any(self._back_offs[node].delay < _DRAIN_WAITS_FOR for node in self.down)
+        """Whether some node may well be back soon. One that keeps dying, or is never continued, is given up on."""
+        lately_stopped = bool(self._stopped) and monotonic() < self._last_stop + _DRAIN_WAITS_FOR_STOP
+        return lately_stopped or any(self._back_offs[node].delay < _DRAIN_WAITS_FOR for node in self.down)
 
     def _begin(self, do: Action, node: int) -> FaultEvent:
         return self._log_new(self._brood.stopped_at(node), do, (node,), ())
