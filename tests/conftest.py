@@ -1,25 +1,34 @@
-"""`@pytest.mark.needs("spin", "gcc")` skips a test where a program is missing. With CI=true, a skip fails."""
+"""`@pytest.mark.needs("spin", "gcc")` skips a test where a program is missing. With CI=true, the test fails instead."""
 
 import os
+import resource
 import shutil
 
 import pytest
 
+from swapchain.cores import usable_cores
+
+# Far more than any test writes. The cluster of a test that hangs stops here, before it has filled the disk.
+LARGEST_FILE = 256 << 20
+
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "needs(*programs): the test runs these system programs")
+    soft, hard = resource.getrlimit(resource.RLIMIT_FSIZE)
+    if soft == resource.RLIM_INFINITY:
+        resource.setrlimit(resource.RLIMIT_FSIZE, (LARGEST_FILE, hard))
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers(config):
+    """Left to itself, xdist also counts the cores that `taskset` or a quota rules out."""
+    return usable_cores()
 
 
 def pytest_runtest_setup(item):
     for marker in item.iter_markers("needs"):
         for program in marker.args:
             if shutil.which(program) is None:
-                pytest.skip(f"{program} is not installed")
-
-
-@pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport(item, call):
-    report = yield
-    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI") == "true":
-        report.outcome, report.longrepr = "failed", f"no test may be skipped in CI. {report.longrepr[2]}"
-    return report
+                (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(
+                    f"{program} is not installed"
+                )

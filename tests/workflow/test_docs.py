@@ -39,11 +39,13 @@ def run_page(page):
     return runner.wait(), Path("page.log").read_text()
 
 
-@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+def with_its_needs(page):
+    programs = re.findall(r"^(spin|node) ", page.read_text(), re.MULTILINE)
+    return pytest.param(page, marks=pytest.mark.needs(*programs), id=page.name)
+
+
+@pytest.mark.parametrize("page", [with_its_needs(page) for page in PAGES])
 def test_its_blocks_run(page):
-    for program in re.findall(r"^(spin|node) ", page.read_text(), re.MULTILINE):
-        if not shutil.which(program):
-            pytest.skip(f"{program} is not installed")
     status, output = run_page(page)
     assert status == 0, f"{output.rpartition('====')[2]}\n{pages.__doc__}"
     if page.name == "tutorial.md":
