@@ -1,23 +1,31 @@
 """A rig whose commands see a small file system of their own, which a test can really fill."""
 
 import os
+import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from cluster.rig import SWAPCHAIN, Rig
+from cluster.rig import SWAPCHAIN, Rig, until
+
+ROOMY = 2 << 30  # bytes, which take no memory until they are written
+LEFT_TO_FILL = 8 << 20
 
 
 class SmallDiskRig(Rig):
-    """The commands find the disk at `disk`, in a mount namespace. The test finds a path of theirs at `seen(path)`."""
+    """The commands find the disk at `disk`, in a mount namespace. The test finds a path of theirs at `seen(path)`.
+
+    The disk is roomy except from `fill` to `make_room`, so that a fast cluster does not fill it ahead of the test.
+    """
 
     def __init__(self, path):
         super().__init__(path)
         self.disk = path / "disk"
         self.out = self.disk / "out"
         self.disk.mkdir()
-        mount = 'mount -t tmpfs -o size=96m small "$0" && echo mounted && exec cat'
+        self._filler = self.disk / "filler"
+        mount = f'mount -t tmpfs -o size={ROOMY} small "$0" && echo mounted && exec cat'
         self._holder = subprocess.Popen(
             ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, self.disk],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
@@ -25,11 +33,17 @@ class SmallDiskRig(Rig):
         if (words := self._holder.stdout.readline()) != "mounted\n":
             self._holder.communicate()
             pytest.skip(f"this machine allows no tmpfs of a test's own: {words}")
+        self._enter = [
+            "nsenter",
+            f"--target={self._holder.pid}",
+            "--user",
+            "--mount",
+            "--preserve-credentials",
+        ]
 
     def start(self, *arguments, **environment):
-        enter = ["nsenter", f"--target={self._holder.pid}", "--user", "--mount", "--preserve-credentials"]
         process = subprocess.Popen(
-            [*enter, *SWAPCHAIN, *map(str, arguments)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            [*self._enter, *SWAPCHAIN, *map(str, arguments)], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
             text=True, env=self.environment | environment,
         )  # fmt: skip
         self._started.append(process)
@@ -45,15 +59,24 @@ class SmallDiskRig(Rig):
         return self.seen(self.out / "host.log").read_text()
 
     def fill(self, leaving=0):
-        with self.seen(self.disk / "filler").open("ab", buffering=0) as file:
+        disk, filler = self.seen(self.disk), self.seen(self._filler)
+        if not filler.exists():
+            until(lambda: self._resize(shutil.disk_usage(disk).used + LEFT_TO_FILL), "the disk has shrunk")
+        with filler.open("ab", buffering=0) as file:
             with suppress(OSError):
                 while True:
                     file.write(bytes(1 << 16))
             file.truncate(os.fstat(file.fileno()).st_size - leaving)
 
     def make_room(self):
-        self.seen(self.disk / "filler").unlink()
+        assert self._resize(ROOMY)
+        self.seen(self._filler).unlink()
 
     def dismantle(self):
         super().dismantle()
         self._holder.communicate()
+
+    def _resize(self, size):
+        """False if more than that is in use by now."""
+        remount = ["mount", "--options-mode=ignore", "-o", f"remount,size={size}", self.disk]
+        return subprocess.run([*self._enter, *remount]).returncode == 0

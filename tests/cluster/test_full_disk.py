@@ -84,7 +84,8 @@ def test_a_wipe_on_a_full_disk_does_not_end_the_cluster(small):
 
 
 def test_down_on_a_full_disk_says_so_and_the_folder_resumes(small):
-    small.do("up", "--out", small.out, "--speed", "auto", *FOREVER)
+    """At full speed, the run could outgrow an audit in memory before the disk is filled."""
+    small.do("up", "--out", small.out, "--speed", "1", *FOREVER)
     small.deliver()
     small.fill()
     until(lambda: "is full" in small.log(), "the host has noticed")
@@ -112,7 +113,6 @@ def test_a_run_that_several_workers_would_audit_is_audited_on_a_full_disk(small)
 
 
 def test_an_audit_with_no_room_for_its_rows_leaves_the_folder_for_check(small):
-    """At full speed, a fast machine would fill the disk before the live audit's first round."""
     small.do("up", "--out", small.out, "--speed", "1", "--drop-traces", *FOREVER)
     until(small.seen(small.out / "audit" / "checkpoint").exists, "the audit's rows go to the disk")
     small.fill()
