@@ -35,6 +35,7 @@ class Rig:
         self.tag = secrets.token_hex(8)
         self.environment = os.environ | {"SWAPCHAIN_TEST_RIG": self.tag}
         self._started = []
+        self._made_at = time.monotonic()
 
     def start(self, *arguments, **environment):
         process = subprocess.Popen(
@@ -74,6 +75,16 @@ class Rig:
         return self.wait_for(
             lambda status: status["delivered"] >= before + count, "more are delivered", folder
         )
+
+    def expect_speed(self, speed):
+        """A busy machine may fall behind the pace for a while, but it comes back to it."""
+        self.wait_for(lambda status: abs(status["speed"] / speed - 1) <= 0.01, f"the speed is {speed}")
+
+    def assert_measured_speed(self, given):
+        """It is never above the given one, and below it only by wall time that did pass. See also test_pace.py."""
+        opened, closed = self.summary()["window_ms"]
+        least = (closed - opened) / 1000 / (time.monotonic() - self._made_at)
+        assert 0 < least <= self.summary()["speed"] <= 1.01 * given
 
     def summary(self, folder=None):
         return json.loads(((folder or self.out) / "summary.json").read_text())

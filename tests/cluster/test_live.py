@@ -44,8 +44,9 @@ def test_nothing_is_stamped_inside_a_pause_or_a_death(rig):
     rig.do("fault", rig.out, "pause", "n3", "--for-ms", "30")
     rig.do("fault", rig.out, "kill", "n4", "--for-ms", "30")
     rig.deliver(50)
+    rig.expect_speed(0.1)
     rig.do("down", rig.out)
-    assert rig.summary()["speed"] == pytest.approx(0.1, rel=0.01)  # the faster drain is no part of the window
+    rig.assert_measured_speed(0.1)  # the faster drain is no part of the window
     folder = RunFolder(rig.out)
     for number in (0, 1):
         began, ended = (event for event in folder.faults() if event.fault == number)

@@ -34,19 +34,22 @@ def test_a_run_works_under_a_parent_that_ignores_sigchld(rig):
 
 
 def test_a_given_speed_is_the_speed_that_is_measured(rig):
-    rig.do("run", "--out", rig.out, "--speed", "0.125", *SHORT)
-    assert rig.summary()["speed"] == pytest.approx(0.125, rel=0.01)
+    launcher = rig.start("run", "--out", rig.out, "--speed", "0.125", *FOREVER)
+    rig.wait_for(lambda status: status["time_ms"] > 600, "the window has been open for a while")
+    rig.expect_speed(0.125)
+    rig.do("down", rig.out)
+    rig.finish(launcher)
+    rig.assert_measured_speed(0.125)
 
 
 def test_crash8_strands_sixteen_endpoints(rig):
-    """The eight chains must all be in time, so this is far slower than any machine needs."""
-    rig.do("run", "crash8", "--out", rig.out, "--speed", "0.04", "--set", "duration_ms=1100")
+    rig.do("run", "crash8", "--out", rig.out, "--set", "duration_ms=1100")
     assert_clean(rig.summary())
     assert rig.summary()["peak_stranded_endpoints"] == 16
 
 
 def test_amnesia_loses_nothing(rig):
-    rig.do("run", "amnesia", "--out", rig.out, "--speed", "0.5")
+    rig.do("run", "amnesia", "--out", rig.out)
     assert_clean(rig.summary())
     assert rig.summary()["faults_fired"] == 9
 
