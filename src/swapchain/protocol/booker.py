@@ -21,15 +21,8 @@ from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ports import NEVER, Alarm
-from swapchain.protocol.row import Row
 from swapchain.protocol.window import Window
 
-import os
-KB: Final[float] = float(os.environ.get("KB","0"))
-KC: Final[float] = float(os.environ.get("KC","0"))
-KT: Final[float] = float(os.environ.get("KT","0.5"))
-KF: Final[float] = float(os.environ.get("KF","0"))
-KP: Final[float] = float(os.environ.get("KP","0"))
 _MOST_FLOWS: Final = 20_000
 _MOST_CHAINS: Final = 16  # of one request at a time
 _HORIZON: Final = 2  # beats for which an end fills its own calendar
@@ -81,25 +74,12 @@ class Booker(Alarm):
         self._stranded = vec[Booking]()  # no route is left for these
         self._waited = 0  # by recent first bookings
         self._count = 0
-        self.rows: dict[int, Row] = {}
-        self.peer_ahead: dict[int, int] = {}
         self._resume = 0
         self._stranded_until = 0
 
     def backlog(self, now: int) -> int:
         """About how long a new request would wait in the queue."""
         return 0 if self._head is None else max(self._waited, now - self._head.queued)
-
-    def ahead(self, now: int, peer: int) -> int:
-        row = self.rows.get(peer)
-        if row is None or not len(row.claims.layers):
-            return 0
-        soonest = now - row.first_load + int(KF * self._kit.network.beat)
-        later = int(self._kit.calendar.earliest(now, row.claims, soonest, False)) - soonest
-        return 0 if later <= self._kit.slot else min(later + int(KF * self._kit.network.beat), 1 << 23)
-
-    def told(self, now: int, peer: int) -> int:
-        return self.backlog(now) << 24 | self.ahead(now, peer)
 
     def flow(self, peer: int, request: Request) -> Flow:
         key = (peer, request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity)
@@ -197,9 +177,6 @@ class Booker(Alarm):
         soonest = now + lane.lead
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * beat
         delay = max(0 if booking.urgent else lane.crowding(now), booking.delay if lane is booking.lane else 0)
-        if not booking.urgent:
-            ahead = self.peer_ahead.get(booking.job.peer, 0)
-            delay = max(delay, int(KB * ahead + (KP * beat if ahead else 0.0)))
         wanted = max(soonest + delay, kit.usable_from)
         start: int = kit.calendar.earliest(now, lane.row.claims, wanted + 1, booking.urgent)
         too_far_ahead = start - max(wanted + beat // 4 + slot, now + _HORIZON * beat)

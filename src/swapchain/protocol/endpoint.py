@@ -15,7 +15,7 @@ from swapchain.formats.entries import (
 from swapchain.planning.planner import Planner
 from swapchain.planning.routes import touches
 from swapchain.protocol.account import Account, Touched
-from swapchain.protocol.booker import KC, KT, Booker
+from swapchain.protocol.booker import Booker
 from swapchain.protocol.detours import Detours
 from swapchain.protocol.flow import Flow
 from swapchain.protocol.half import Half
@@ -114,7 +114,7 @@ class Endpoint(Node):
         while (booking := self.booker.next(now)) is not None:
             self._steward.book(now, booking)
         while (account := self._touched.pop()) is not None:
-            while (letter := account.ledger.next_letter(now, self.booker.told(now, account.peer))) is not None:
+            while (letter := account.ledger.next_letter(now, self.booker.backlog(now))) is not None:
                 doubt = letter.again or account.ledger.unheard
                 self.forward(now, self.detours.quickest(account.peer).post(letter, doubt))
             self._writer.add(account)
@@ -127,14 +127,12 @@ class Endpoint(Node):
     # What the network does
 
     def make_part(self, row: Row, book: Book) -> Part:
-        self.booker.rows[row.nodes[0]] = row
         return Half(self.kit, row, book.chain, book.start, book.expiry, book.request, self._steward)
 
     def on_mail(self, now: int, sender: int, mail: bytes) -> None:
         content = decode_mail(mail)
         if isinstance(content, Letter):
             account = self.account(sender)
-            self.booker.peer_ahead[sender] = content.backlog & 0xFFFFFF
             was_ready = account.ready
             account.on_letter(now, content)
             if account.ready and not was_ready:
@@ -213,6 +211,5 @@ class Endpoint(Node):
     def _choose_planner(self, now: int, account: Account, flow: Flow) -> int:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is."""
         me, peer = self.kit.me, account.peer
-        b = account.ledger.peer_backlog
-        busier = (b >> 24) + KC * (b & 0xFFFFFF) > self.booker.backlog(now) + KC * self.booker.ahead(now, peer) + KT * self.kit.network.beat
+        busier = account.ledger.peer_backlog > self.booker.backlog(now) + self.kit.network.beat // 2
         return peer if busier and self._planner.offer(peer, me, flow.need).plans else me

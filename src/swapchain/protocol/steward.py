@@ -39,12 +39,11 @@ class Steward(Owner):
         half = Half(kit, row, endpoint.identities.take(now), booking.start, expiry, job.id, self)
         endpoint.tidy(now)
         half.begin()
-        endpoint.booker.rows[job.peer] = row
         half.planned = job
         job.add_booking(half.chain, booking)
         if endpoint.booker.window is not None:
             endpoint.booker.window.enter(half.chain, lane.plan)
-        letter = account.ledger.next_letter(now, endpoint.booker.told(now, job.peer), True)
+        letter = account.ledger.next_letter(now, endpoint.booker.backlog(now), True)
         mail = b"" if letter is None else encode_mail(letter)
         account.touch()
         table = lane.wire(endpoint.detours.avoid)
