@@ -29,6 +29,7 @@ def test_an_identity_map_acts_as_a_dict(count):
             with pytest.raises(KeyError):
                 del ours[key]
     assert ours.values() == [model[key] for key in sorted(model)]
+    assert sorted(ours.unordered()) == sorted(model.values())
 
 
 def test_an_agenda_gives_events_by_time_then_sender_then_arrival():

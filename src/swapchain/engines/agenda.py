@@ -47,7 +47,7 @@ class Agenda:
         self._events[slot] = event
         self._size = at + 2
         self._serial = self._serial + 1 & _SERIALS
-        self._rise(at, due, sender + 1 << _SENDER_SHIFT | self._serial << _SERIAL_SHIFT | slot)
+        _rise(self._heap, at, due, sender + 1 << _SENDER_SHIFT | self._serial << _SERIAL_SHIFT | slot)
         if due < self.next_due:
             self.next_due = due
         return slot
@@ -67,33 +67,34 @@ class Agenda:
 
     def take(self) -> Event | None:
         """The event that is due at `next_due`, or None if it was cancelled."""
-        slot = self._heap[1] & _SLOTS
-        self.sender = (self._heap[1] >> _SENDER_SHIFT) - 1
+        heap = self._heap
+        slot = heap[1] & _SLOTS
+        self.sender = (heap[1] >> _SENDER_SHIFT) - 1
         event = self._events[slot]
         self._events[slot] = None
         size = self._size = self._size - 2
         at: i64 = 0
         # The gap sinks to the bottom, by arithmetic: a branch here would be mispredicted half the time.
         while (child := 2 * at + 2) < size:
-            ahead = self._heap[child + 2] - self._heap[child] or self._heap[child + 3] - self._heap[child + 1]
-            child += ahead >> 63 & 2
-            self._heap[at] = self._heap[child]
-            self._heap[at + 1] = self._heap[child + 1]
+            child += (heap[child + 2] - heap[child] or heap[child + 3] - heap[child + 1]) >> 63 & 2
+            heap[at] = heap[child]
+            heap[at + 1] = heap[child + 1]
             at = child
         if at < size:
-            self._rise(at, self._heap[size], self._heap[size + 1])
-        self._heap[size + 1] = slot
-        self.next_due = self._heap[0] if size else i64(NEVER)
+            _rise(heap, at, heap[size], heap[size + 1])
+        heap[size + 1] = slot
+        self.next_due = heap[0] if size else i64(NEVER)
         return event
 
-    def _rise(self, at: i64, due: i64, ticket: i64) -> None:
-        """Put an entry into the gap at this place, or as far above it as it belongs."""
-        while at:
-            parent = at - 2 >> 2 << 1
-            if (self._heap[parent] - due or self._heap[parent + 1] - ticket) < 0:
-                break
-            self._heap[at] = self._heap[parent]
-            self._heap[at + 1] = self._heap[parent + 1]
-            at = parent
-        self._heap[at] = due
-        self._heap[at + 1] = ticket
+
+def _rise(heap: vec[i64], at: i64, due: i64, ticket: i64) -> None:
+    """Put an entry into the gap at this place, or as far above it as it belongs."""
+    while at:
+        parent = at - 2 >> 2 << 1
+        if (heap[parent] - due or heap[parent + 1] - ticket) < 0:
+            break
+        heap[at] = heap[parent]
+        heap[at + 1] = heap[parent + 1]
+        at = parent
+    heap[at] = due
+    heap[at + 1] = ticket

@@ -72,14 +72,15 @@ class Calendar:
         return True
 
     def _turn_to(self, today: i64) -> None:
+        booked, ring = self._booked, self._size - 1
         for past in range(max(self._today, today - self._size), today):
-            self._booked[past & self._size - 1] = 0
+            booked[past & ring] = 0
         self._today = max(self._today, today)
 
     def _last_full(self, first: i64, end: i64, count: i64) -> i64:
-        booked, most = self._booked, self._memories - count
+        booked, ring, most = self._booked, self._size - 1, self._memories - count
         for slot in range(min(end, self._today + self._size) - 1, max(first, self._today) - 1, -1):
-            if i64(booked[slot & self._size - 1]) > most:
+            if i64(booked[slot & ring]) > most:
                 return slot
         return -1
 
@@ -88,8 +89,7 @@ class Calendar:
             self._grow()
         booked, ring = self._booked, self._size - 1
         for slot in range(max(first, self._today), min(end, self._today + self._size)):
-            total = i64(booked[slot & ring]) + count
-            booked[slot & ring] = i16(total) if total > 0 else 0
+            booked[slot & ring] = i16(max(i64(booked[slot & ring]) + count, 0))
 
     def _grow(self) -> None:
         old, size = self._booked, self._size

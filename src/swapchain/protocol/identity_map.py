@@ -68,6 +68,10 @@ class IdentityMap(Generic[_T]):
         keys = sorted([key for key in self._keys if key != _FREE])
         return [cast(_T, self._values[self._place(key)]) for key in keys]
 
+    def unordered(self) -> list[_T]:
+        """The `values` in an order that depends only on what was done to the map, which is quicker."""
+        return [cast(_T, self._values[at]) for at in range(len(self._keys)) if self._keys[at] != _FREE]
+
     def _find(self, key: i64) -> i64:
         place = self._place(key)
         if self._keys[place] == _FREE:

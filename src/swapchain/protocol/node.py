@@ -62,7 +62,7 @@ class Node:
 
     def settled(self) -> bool:
         """Whether the node has nothing left to do."""
-        return all(part.idle() for part in self.parts.values())
+        return all(part.idle() for part in self.parts.unordered())
 
     def on_mail(self, now: int, sender: int, mail: bytes) -> None:
         """Mail has reached the end of its path, which only a relay's never does."""
@@ -74,8 +74,8 @@ class Node:
         """Now and then, drop the parts that were kept on file, or whose last message never came."""
         if now >= self._tidy_at:
             self._tidy_at = now + 4 * self.kit.network.beat
-            for part in [part for part in self.parts.values() if part.idle()]:
-                if now > max(part.expiry, part.filed_until):
+            for part in self.parts.unordered():
+                if part.idle() and now > max(part.expiry, part.filed_until):
                     part.finish(now)
 
     def forward(self, now: int, post: Post) -> None:
