@@ -160,7 +160,7 @@ def assert_needed(removed: Guard, folder: Path) -> None:
     options = ("-qx", "--tb=line", "-p", "no:cacheprovider", f"--basetemp={folder / 'tmp'}")
     done = subprocess.run(
         [sys.executable, "-m", "pytest", *options, test],
-        env=plant(removed, folder), capture_output=True, text=True, timeout=600,
+        env=plant(removed, folder) | {"PYTEST_ADDOPTS": ""}, capture_output=True, text=True, timeout=600,
     )  # fmt: skip
     assert done.returncode == pytest.ExitCode.TESTS_FAILED, done.stdout + done.stderr
     assert re.search(f": ({removed.error})", done.stdout), f"the edit broke the code:\n{done.stdout}"
