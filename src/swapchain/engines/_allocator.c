@@ -9,7 +9,8 @@ static const size_t REGION = (size_t)4 << 30;
 /* A block is one word that holds its size, then the object. A free block's object is a pointer to the next one. */
 typedef struct {
     char *unused;
-    char *limit; /* of new blocks; NULL while the allocator is switched off */
+    char *limit; /* the rest is only reserved, so it does not count against the system's memory */
+    int on;
     PyMemAllocatorEx usual;
     void *free[LARGEST / STEP + 1]; /* by size */
 } Region;
@@ -19,16 +20,22 @@ static Region *the_region;
 static int holds(Region *region, void *object) { return (uintptr_t)object - (uintptr_t)region < REGION; }
 static size_t *size_of(void *object) { return (size_t *)object - 1; }
 
+static int grow(Region *region) {
+    if (!holds(region, region->limit) || mprotect(region->limit, HUGE_PAGE, PROT_READ | PROT_WRITE)) return 0;
+    region->limit += HUGE_PAGE;
+    return 1;
+}
+
 static void *allocate(void *context, size_t wanted) {
     Region *region = context;
-    if (wanted <= LARGEST - sizeof(size_t) && region->limit) {
+    if (wanted <= LARGEST - sizeof(size_t) && region->on) {
         size_t step = wanted < FINE ? STEP : COARSE, size = (wanted + sizeof(size_t) + step - 1) & -step;
         void **object = region->free[size / STEP];
         if (object) {
             region->free[size / STEP] = *object;
             return object;
         }
-        if (region->unused + size <= region->limit) {
+        if (region->unused + size <= region->limit || grow(region)) {
             object = (void **)region->unused;
             region->unused += size;
             *size_of(object) = size;
@@ -73,13 +80,14 @@ static Region *install(void) {
     PyMem_GetAllocator(PYMEM_DOMAIN_OBJ, &objects);
     PyMem_GetAllocator(PYMEM_DOMAIN_MEM, &buffers);
     if (memcmp(&objects, &buffers, sizeof objects)) return NULL;
-    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
-    char *mapping = mmap(NULL, REGION + HUGE_PAGE, PROT_READ | PROT_WRITE, flags, -1, 0);
+    char *mapping = mmap(NULL, REGION + HUGE_PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (mapping == MAP_FAILED) return NULL;
     char *start = mapping + -(uintptr_t)mapping % HUGE_PAGE;
+    if (mprotect(start, HUGE_PAGE, PROT_READ | PROT_WRITE)) return NULL;
     madvise(start + HUGE_PAGE, REGION - HUGE_PAGE, MADV_HUGEPAGE); /* a relay would leave most of one unused */
     Region *region = (Region *)start;
     region->usual = objects;
+    region->limit = start + HUGE_PAGE;
     region->unused = (char *)region + (sizeof *region / STEP + 2) * STEP;
     PyMemAllocatorEx ours = {region, allocate, allocate_zeroed, resize, release};
     PyMem_SetAllocator(PYMEM_DOMAIN_OBJ, &ours);
@@ -89,8 +97,8 @@ static Region *install(void) {
 
 static PyObject *keep_together(PyObject *self, PyObject *on) {
     if (on == Py_True && !the_region) the_region = install();
-    if (the_region) the_region->limit = on == Py_True ? (char *)the_region + REGION : NULL;
-    return PyBool_FromLong(the_region && the_region->limit);
+    if (the_region) the_region->on = on == Py_True;
+    return PyBool_FromLong(the_region && the_region->on);
 }
 
 static PyMethodDef functions[] = {{"keep_together", keep_together, METH_O, NULL}, {NULL}};
