@@ -5,7 +5,7 @@ from planted import assert_needed, guard
 
 
 def scripted(test, file, snippet, replacement):
-    return guard(f"ledger/test_transcripts.py::test_{test}", file, snippet, replacement)
+    return guard(f"ledger/test_letters.py::test_{test}", file, snippet, replacement)
 
 
 def answers(test, file, snippet, replacement):
