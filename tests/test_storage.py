@@ -3,6 +3,8 @@
 import os
 import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
 from itertools import count
 from random import Random
@@ -103,3 +105,26 @@ def test_a_fault_log_goes_on_after_an_unfinished_line(tmp_path):
     assert folder.faults() == events[:1]
     folder.log_faults(events[1:])
     assert folder.faults() == events
+
+
+_OPEN_AT_ONCE = """
+import ctypes, pathlib, sys, time
+from concurrent.futures import ThreadPoolExecutor
+from swapchain.storage.database import connect
+
+def load_slowly(name, load=ctypes.CDLL):
+    loads.append(name)
+    time.sleep(0.1)  # so that the other threads catch up
+    return load(name)
+
+loads, ctypes.CDLL = [], load_slowly
+with ThreadPoolExecutor(8) as pool:
+    list(pool.map(lambda n: connect(pathlib.Path(sys.argv[1], str(n))).execute("CREATE TABLE t (a)"), range(8)))
+assert len(loads) == 1
+"""
+
+
+def test_threads_that_open_long_paths_at_once_register_one_file_interface(tmp_path):
+    """SQLite would go on using a second one after Python had freed it."""
+    (folder := tmp_path.joinpath(*["x" * 200] * 3)).mkdir(parents=True)
+    subprocess.run([sys.executable, "-c", _OPEN_AT_ONCE, folder], check=True, timeout=240)

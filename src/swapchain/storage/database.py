@@ -12,6 +12,7 @@ import sqlite3
 import weakref
 from functools import cache
 from pathlib import Path
+from threading import Lock
 from typing import Final
 from urllib.parse import urlencode
 
@@ -53,6 +54,7 @@ class _Connection(sqlite3.Connection):
 
 
 _folders: Final = weakref.WeakValueDictionary[tuple[int, int], _Folder]()  # by device and inode
+_one_at_a_time: Final = Lock()  # or two threads could each make what there must be only one of
 
 
 def connect(path: Path, **options: int | str) -> sqlite3.Connection:
@@ -60,9 +62,10 @@ def connect(path: Path, **options: int | str) -> sqlite3.Connection:
     path = path.resolve()
     if len(os.fsencode(path)) <= _LONGEST:
         return _open(path, urlencode(options))
-    _register_vfs()
     found = path.parent.stat()
-    folder = _folders.setdefault((found.st_dev, found.st_ino), _Folder(path.parent))
+    with _one_at_a_time:
+        _register_vfs()
+        folder = _folders.setdefault((found.st_dev, found.st_ino), _Folder(path.parent))
     connection = _open(folder.short_path / path.name, urlencode({**options, "vfs": _VFS}))
     connection.folder = folder
     return connection
