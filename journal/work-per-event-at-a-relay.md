@@ -23,7 +23,7 @@ which on 4 cores has as many nodes for each core as the main job.
 | `generate continental --seed 23` | 588 | 175 |
 
 This includes [the work at the sites](work-per-request-at-a-site.md). A quiet machine has cheaper cache misses, so its
-ratio may be smaller. About a third of the time was saved by the order of turns, which `run` does not share.
+ratio may be smaller. A factor of about 1.7 comes from the order of turns, which `run` does not share.
 
 No step changed a trace of `continental`, `crash8`, a lossy demo or a greedy demo. One changed the demo and `amnesia`: when a
 link dies, its chains are now aborted in the order of their identities, and not of their bookings. The old code with only
