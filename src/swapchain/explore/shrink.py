@@ -1,7 +1,7 @@
 """Makes a failing case as small and as plain as it can be while it still fails in the same way."""
 
 from collections.abc import Iterator
-from time import monotonic
+from time import process_time
 from typing import Any
 
 from msgspec.structs import asdict, replace
@@ -14,10 +14,10 @@ from swapchain.scenario.load import with_overrides
 from swapchain.scenario.model import Ask, Fault, Scenario
 
 
-def shrink(case: Case, failure: Failure, wall_s: float = 60) -> tuple[Case, Failure]:
+def shrink(case: Case, failure: Failure, cpu_s: float = 180) -> tuple[Case, Failure]:
     """Tries one simplification after another, in rounds, until a whole round has failed or the time is up."""
-    give_up_at, place, shrunk = monotonic() + wall_s, 0, False
-    while monotonic() < give_up_at:
+    give_up_at, place, shrunk = process_time() + cpu_s, 0, False
+    while process_time() < give_up_at:
         candidates = list(_simpler_cases(case))
         if place >= len(candidates):
             if not shrunk:
@@ -28,7 +28,7 @@ def shrink(case: Case, failure: Failure, wall_s: float = 60) -> tuple[Case, Fail
             candidate = Case(with_overrides(candidates[place].scenario), candidates[place].script)
         except BadInput:
             candidate = case
-        failures = judge(candidate, wall_s / 10).failures if candidate != case else ()
+        failures = judge(candidate, cpu_s / 30).failures if candidate != case else ()
         if found := next((each for each in failures if each.kind == failure.kind), None):
             case, failure, shrunk = candidate, found, True
         else:
