@@ -108,7 +108,7 @@ def idle(args):
     scenario, demand = load_scenario(args.scenario), args.scratch / "demand.csv"
     ask = scenario.demand[0].ask
     demand.write_text(
-        f"src,dst,kind\n{scenario.nodes[ask.src].name},{scenario.nodes[ask.dst].name},{ask.kind}\n"
+        f"src,dst,clients,kind\n{scenario.nodes[ask.src].name},{scenario.nodes[ask.dst].name},1,{ask.kind}\n"
     )
     return measure(args, ["run", args.scenario, f"--set=load.demand={demand}"])[0]
 
