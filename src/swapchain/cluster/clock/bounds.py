@@ -36,6 +36,7 @@ _SEARCHER: Final = 8  # who is looking for the earliest event. A node that start
 _EARLIEST: Final = 9  # what the last search found
 _FLOOR: Final = 10  # the same, but no later than the limit was
 _COMPLETE: Final = 11  # a limit up to which every event has been handled
+_BUSY: Final = 12  # how many nodes had work soon after the earliest event
 _HEAD: Final = 16
 
 # A row for each node, side by side, so that a search reads little.
@@ -65,7 +66,8 @@ _DELAY: Final = 2
 _FAR_MAILBOX: Final = 3
 _OUTLET: Final = 4
 
-_MOST_RAISED: Final = 32  # sleepers' bounds in one go; where many are idle, a search is quicker
+# Raising idle nodes' bounds step by step keeps busy ones running side by side. Where few are busy, a search is quicker.
+_RAISES_AT_ONCE: Final = 16
 _HOST: Final = -1  # as a searcher
 
 
@@ -297,6 +299,7 @@ class Bounds:
         cells, limit = self._cells, self._cells[self._head + _LIMIT]
         awake = False
         raised: i64 = 0
+        most: i64 = _RAISES_AT_ONCE
         at: i64 = 0
         while at < len(places):
             place = places[at]
@@ -311,9 +314,15 @@ class Bounds:
                 bound, woken = self._look_at(place, limit)
                 if woken:
                     awake = True
-                elif bound > cells[self._slots[place] + _BOUND] and raised < _MOST_RAISED:
+                elif bound > cells[self._slots[place] + _BOUND] and raised < most:
                     raised += 1
                     places = self._raise(place, bound, places)
+                    if (
+                        raised == most
+                        and raised < _RAISES_AT_ONCE * cells[self._head + _BUSY]
+                        and self._any_awake()
+                    ):
+                        most += _RAISES_AT_ONCE
         return awake
 
     def _look_at(self, place: i64, limit: i64) -> tuple[i64, bool]:
@@ -376,6 +385,8 @@ class Bounds:
             return False
         floor = min(earliest, limit)
         cells[head + _EARLIEST], cells[head + _FLOOR] = earliest, max(floor, cells[head + _FLOOR])
+        if earliest <= limit:
+            cells[head + _BUSY] = len(due)
         if self._lift(self.bridge, floor):
             self.wake(self.bridge)
         for other in due:
