@@ -1,13 +1,16 @@
 """The outside check passes an honest record, and each of its checks fails a doctored one."""
 
+import asyncio
 import copy
+import itertools
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
-from witness import record
+from witness import record, session
 from witness.judge import CHECKS, judge
 from witness.record import Line
 
@@ -197,6 +200,19 @@ def test_a_saved_record_is_judged_again(tmp_path):
 def test_the_witness_imports_nothing_from_swapchain():
     check = "import sys, witness.__main__; sys.exit('swapchain' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", check], cwd=ROOT).returncode == 0
+
+
+def test_a_witness_that_is_held_up_does_not_take_that_for_quiet(monkeypatch):
+    """Two seconds pass between any two of its looks, and the program is busy for the first five."""
+    looks = itertools.count(1)
+
+    class Busy:
+        cursors = property(lambda _: {})
+        settled = property(lambda _: next(looks) > 5)
+
+    monkeypatch.setattr(session, "time", SimpleNamespace(monotonic=itertools.count(0, 2).__next__))
+    asyncio.run(session._settle([Busy()]))
+    assert next(looks) > 6
 
 
 @pytest.mark.parametrize("hosts", [1, 3])

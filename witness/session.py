@@ -71,11 +71,13 @@ async def _probe_and_recall(storm: Storm, programs: list[Program]) -> None:
 async def _settle(programs: list[Program]) -> None:
     """Waits until all is quiet for a second. If it never is, the checks will say what is missing."""
     quiet_since = started = time.monotonic()
-    while (now := time.monotonic()) < min(quiet_since + 1, started + PATIENCE_S):
+    while (now := time.monotonic()) < started + PATIENCE_S:
         heard = {(p.app, p.site, peer): cursor for p in programs for peer, cursor in p.cursors.items()}
         level = all(cursor == heard[app, peer, site] for (app, site, peer), cursor in heard.items())
         if not (level and all(program.settled for program in programs)):
             quiet_since = now
+        elif now >= quiet_since + 1:
+            return
         await asyncio.sleep(0.05)
 
 
