@@ -215,8 +215,8 @@ def test_a_witness_that_is_held_up_does_not_take_that_for_quiet(monkeypatch):
     assert next(looks) > 6
 
 
-@pytest.mark.parametrize("hosts", [1, 3])
-def test_a_real_cluster_keeps_its_promises(tmp_path, hosts):
-    options = ("--seconds", 6, "--speed", 0.1, "--loss", 0, "--hosts", hosts)
+@pytest.mark.parametrize(("hosts", "loss"), [(1, 0), (3, 0), (1, 0.02)])
+def test_a_real_cluster_keeps_its_promises(tmp_path, hosts, loss):
+    options = ("--seconds", 6, "--speed", 0.1, "--loss", loss, "--hosts", hosts)
     done = witness("--seed", 1, *options, "--out", tmp_path / "run")
     assert done.returncode == 0, done.stdout + done.stderr
