@@ -11,6 +11,9 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from swapchain.cluster.remote import Remote
+from swapchain.formats.folder import RunFolder
+
 SWAPCHAIN = [sys.executable, "-c", "from swapchain.cli.main import main; main()"]
 FOREVER = ["--set", "duration_ms=1e7", "--set", "fault=[]"]  # the demo, asking until it is taken down
 # Under `run`, a killed site's last write always reaches the disk. This makes `sim amnesia` do the same.
@@ -75,6 +78,13 @@ class Rig:
         return self.wait_for(
             lambda status: status["delivered"] >= before + count, "more are delivered", folder
         )
+
+    def first_delivery(self):
+        """Wait for it, and return that machine's pids by node. A short run could end before `status` had started."""
+        until(lambda: (self.out / "cluster.json").exists() and (self.out / "key").exists(), "a host is there")
+        remote, nodes = Remote(self.out), RunFolder(self.out).scenario().nodes
+        status, *_ = until(lambda: [s for s in remote.look(True).values() if s.delivered], "one is delivered")
+        return {nodes[node].name: pid for node, pid in status.pids.items()}
 
     def expect_speed(self, speed):
         """A busy machine may fall behind the pace for a while, but it comes back to it."""

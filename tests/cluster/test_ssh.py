@@ -9,7 +9,6 @@ import pytest
 from cluster.rig import FOREVER, assert_clean, parent_of, until
 
 from swapchain.client import Delivered, connect
-from swapchain.cluster.remote import Remote
 
 pytestmark = pytest.mark.needs("ssh", "ssh-keygen", "/usr/sbin/sshd")
 
@@ -53,9 +52,7 @@ def test_one_command_runs_on_all_machines(rig, ssh):
 
 def test_the_hosts_finish_without_their_launcher(rig, ssh):
     launcher = rig.start("run", *ssh, "--speed", "0.1", "--set", "duration_ms=800", "--set", "fault=[]")
-    until((rig.out / "host-1" / "cluster.json").exists, "a host listens")
-    remote = Remote(rig.out)  # on a busy machine, the run could be over before `swapchain status` has started
-    until(lambda: any(status.delivered for status in remote.look().values()), "a request is delivered")
+    rig.first_delivery()
     launcher.kill()
     assert not (rig.out / "host-1" / "summary.json").exists()
     rig.expect_no_processes()
