@@ -78,3 +78,45 @@ Nothing needed tightening. But no test showed that the check of recovery can fai
 Two of my planted stalls were caught under neither limit, because they were no stalls: a booking that is put off past its
 deadline is simply made again a beat later. One blind spot is as old as the explorer. On a lossy channel, which 46% of
 schedules have, a probe that is refused as `unreachable` is excused.
+
+## The shared-memory clock and the write log, checked by someone who wrote neither
+
+I read both for races, and then tried what I suspected on compiled builds of 1d120c0, c44a3ef and 3f4c56f, on 1 to 8
+cores and on one to three loopback hosts. I expected lost wake-ups, since a process can die between taking a node from a
+queue and waking it. I found none: whoever is about to be woken is marked awake first, and `leave` wakes all those again.
+
+| Trial | Result |
+|---|---|
+| 123 random networks without faults, with loss, jitter, microsecond links and separate parts | 122 wrote exactly `sim`'s traces. The other is the third finding below. |
+| 68 runs, two of them `continental`, with about 20,000 real kills and stops of nodes, fork servers and the write log's processes, and stops of hosts | None hung, and the 66 that were audited had no violation. Six raced to their end, as in the first finding; in two of those my signals then killed the audit. In two others, on three hosts, time stood still for a second after the signals had ended. I did not find out why, and both drained cleanly. |
+| 8 clusters with wipes, rollbacks and kills of sites and of the write log's processes, each then killed whole and resumed | No violation, and nothing unsettled or unchecked |
+| 3,000 fresh explorer cases, from seed 7,310,000 | No failure |
+| Both examples at three speeds, on one host and on three, with idle cores | Every pair was used |
+
+Every fault that I found lay where simulated time meets wall time. These are the figures before any fix.
+
+| Finding | How it showed |
+|---|---|
+| While a node was really stopped or dead, the others were idle, so time raced. | A SIGSTOP of one wall second used up a run of 20 s and its drain: 342 delivered in place of about 15,000, and 64 unsettled, with exit status 0. 1fd52f6 cured that. After it, a stop of 13 s or nine kills in a row still cost over 400 simulated seconds. |
+| The limit of 120 s on standing still counted time in which the host did not run. | A run gave up at once when a second host came 128 s late, and when it was continued after being suspended for 122 s. |
+| Hosts that share no link have separate clocks, and the idle one reached its drain's deadline first. | It ended the run with the other's requests open. The audit blamed the network, as it did for any run on several machines. |
+| A host that stalled for over a second changed the figures, and the summary did not say so. | After a stop of 2.5 s, `demo` on three hosts gave 322 a simulated second against `sim`'s 366. Only 0.32% of messages were late. |
+| At a given speed on busy cores, leases ended before a program could answer. | At `--speed 1` beside two busy loops, `teleport.py` used 2 and 0 of 300 pairs, against 77 and 243 at 2da377c. Holding time for an open pair, as `auto` does, gave 222 and 158. |
+
+## Were the tests that changed with them loosened?
+
+One was. The outside check's test drew a loss of 2% at 2da377c, and was then given `--loss 0` for the sake of the new rule
+about calm. 2fce26f runs it on a lossy cluster again. I planted a bug where the table says so, and judged the rest by reading.
+
+| Change | Verdict |
+|---|---|
+| The letter from before a wipe has new timing | Stricter. It now fails without the boot fence, which I planted. |
+| A relay that dies between its commits stays down for 60 ms, not 5 | Right, since a query now saves the pair after 5 ms, and that case has a test of its own. It fails if a void pair is never told, which I planted. |
+| A death while reconciling is tried at every moment, not the first five | As strict. |
+| The planted dropped request and untold void pair | The auditor still catches both. |
+| The clock's tests are gone | So is that clock. The mark's successor fails if the limit may pass the mark, which I planted. |
+| The full-disk test no longer has other sites deliver | Right, since a machine's sites share one write log. It does give up that one site's disk fails alone. |
+| Far too fast, CPU hogs and the comparisons with `sim` | Stricter: they ask for the same traces. With `write_survives`, they do not cover a kill that loses a write, which `run` cannot do. |
+| Ctrl-C exits 1, and a crash no longer ends the run | Both follow from changes that were asked for, and the successors check more. |
+| The outside check asks for a whole `hold_ms` only in the calm | Right, since a late commit must now open its pair. A forged record shows that the check can fail. |
+| The slow reader, shrinking, the large clock error and Student's interval | The same checks. `min_fidelity = 0` restores the old workload, and the clipping of intervals has its own test. |
