@@ -3,56 +3,56 @@
     swapchain up continental --out lab && python benchmarks/client_latency.py lab; swapchain down lab
 
 Takes pairs of sites at random from the scenario's `keep` demand, and attaches one process to each site. They ask
-for pairs with the client's defaults and measure each at once. The delay runs from the pair's opening until
-the program has the site's answer, so it is a little longer than the delay until the use. Late uses count too.
+for pairs with the client's defaults and measure each at once. The delay runs from when the program hears of
+a pair until it has the site's answer. Late uses count too.
 """
 
 import argparse
 import asyncio
 import random
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
+from time import monotonic
 from uuid import uuid4
 
 import numpy as np
 
 from swapchain.client import Opened, Refusal, aio, connect
-from swapchain.cluster.clock import Clock
+from swapchain.cluster.remote import Remote
 from swapchain.formats.folder import RunFolder
 
 
-def sample(clock, pair, missed):
-    """The delay and the window in wall milliseconds, the speed, and whether the use was refused."""
-    delay, window = clock.now() / 1000 - pair.at_ms, pair.closes_ms - pair.at_ms
-    return delay / clock.speed, window / clock.speed, clock.speed, missed
-
-
 def blocking(folder, name, peer, app, pairs):
-    clock, samples = Clock(folder / "clock"), []
+    """For each pair: the delay in wall milliseconds, and whether the use was refused."""
+    samples = []
     with connect(folder, name, app) as site:
         for event in site.follow(site.submit(peer, pairs=pairs) if pairs else site.accept(peer)):
             if isinstance(event, Opened):
-                try:
+                with timed(samples):
                     site.measure(event, "Z")
-                    samples.append(sample(clock, event, False))
-                except Refusal:
-                    samples.append(sample(clock, event, True))
     return samples
 
 
 async def with_asyncio(folder, name, peer, app, pairs):
-    clock, samples = Clock(folder / "clock"), []
+    samples = []
     async with aio.connect(folder, name, app) as site:
-        async for event in site.follow(
-            await (site.submit(peer, pairs=pairs) if pairs else site.accept(peer))
-        ):
+        request = await (site.submit(peer, pairs=pairs) if pairs else site.accept(peer))
+        async for event in site.follow(request):
             if isinstance(event, Opened):
-                try:
+                with timed(samples):
                     await site.measure(event, "Z")
-                    samples.append(sample(clock, event, False))
-                except Refusal:
-                    samples.append(sample(clock, event, True))
     return samples
+
+
+@contextmanager
+def timed(samples):
+    start, missed = monotonic(), False
+    try:
+        yield
+    except Refusal:
+        missed = True
+    samples.append((1000 * (monotonic() - start), missed))
 
 
 def run_asyncio(*arguments):
@@ -87,12 +87,13 @@ def main():
                 app = uuid4().hex[:15]
                 jobs.append(pool.submit(client, args.folder, peer, site, app, 0))
                 jobs.append(pool.submit(client, args.folder, site, peer, app, args.pairs))
-            delays, windows, speeds, missed = np.array([row for job in jobs for row in job.result()]).T
+            delays, missed = np.array([row for job in jobs for row in job.result()]).T
         p50, p99 = np.percentile(delays, [50, 99])
+        status = Remote(args.folder).look()[0]
         print(
-            f"{label}: {len(delays)} uses on {len(routes)} routes at speed {speeds.mean():.3g}, {missed.sum():.0f} "
-            f"too late; wall ms: delay p50 {p50:.2f}, p99 {p99:.2f}, max {delays.max():.2f}; "
-            f"window min {windows.min():.1f}, p50 {np.median(windows):.1f}"
+            f"{label}: {len(delays)} uses on {len(routes)} routes, {missed.sum():.0f} too late; wall ms: p50 "
+            f"{p50:.2f}, p99 {p99:.2f}, max {delays.max():.2f}; speed {status.speed:.3g}, "
+            f"{status.delivered_per_wall_s:.0f} delivered a wall second"
         )
 
 

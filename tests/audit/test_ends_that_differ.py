@@ -80,13 +80,20 @@ def test_a_fault_beside_the_chain_can_stop_a_confirm(run):
     assert not says(run, UNEXPLAINED)
 
 
-@pytest.mark.parametrize("facts", [{"late_messages": 1}, {"machines": 2}, {"interrupted": True}])
+@pytest.mark.parametrize("facts", [{"late_messages": 1}, {"interrupted": True}])
 def test_the_real_machines_can_excuse_a_pair(run, facts):
     withhold(run, r.OPEN)
     run.set_header(engine="run")
     assert says(run, UNEXPLAINED)
     run.set_facts(**facts)
     assert not says(run, UNEXPLAINED)
+
+
+def test_a_second_machine_is_no_excuse_since_its_outages_are_logged(run):
+    withhold(run, r.OPEN)
+    run.set_header(engine="run")
+    run.set_facts(machines=2)
+    assert says(run, UNEXPLAINED)
 
 
 def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo):

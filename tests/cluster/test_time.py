@@ -10,6 +10,7 @@ import pytest
 from cluster.rig import assert_clean
 
 from swapchain.client import Opened, Refusal, connect
+from swapchain.cluster.clock import timekeeper
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.mark import HighWaterMark
 from swapchain.cluster.clock.timekeeper import Timekeeper
@@ -185,9 +186,40 @@ def test_idle_neighbours_never_bring_the_others_to_a_halt():
 def test_time_does_not_race_to_the_end_while_a_node_is_stopped(rig):
     """Without its relay a line is idle, so the others could run through any length of time at once."""
     launcher = rig.start("run", "line8", "--out", rig.out, "--speed", "1", "--set", "duration_ms=4000")
-    pid = rig.deliver(1)["nodes"]["r4"]["pid"]
+    pid = rig.first_delivery()["r4"]
     os.kill(pid, signal.SIGSTOP)
     rig.wait_for(lambda status: status["waiting_for"] == "faults to end", "the drain waits for it")
     os.kill(pid, signal.SIGCONT)
-    rig.finish(launcher)
+    assert "Do not trust the rates" in rig.finish(launcher)
     assert_clean(rig.summary())
+    assert (rig.summary()["real_faults"], rig.summary()["rates_trusted"]) == (1, False)
+
+
+def test_a_host_that_was_suspended_does_not_take_its_nodes_for_stuck(line, tmp_path, monkeypatch):
+    time = Timekeeper(tmp_path, asleep(line, [0, 0, 0], -1), 50_000, (NEVER, NEVER), live=False)
+    time.start_at(0)
+    for wall in (1e9, 2e9, 2e9 + 0.5):
+        monkeypatch.setattr(timekeeper, "monotonic", lambda wall=wall: wall)
+        time.step(NEVER, None)
+    assert time.still_for == 1.5
+
+
+def test_an_idle_machine_does_not_end_the_drain_of_one_that_it_has_no_link_to(rig):
+    islands = [(f"a{n}", f"r{n}", f"b{n}") for n in range(2)]
+    (rig.path / "nodes.csv").write_text(
+        "name,role\n" + "".join(f"{a},endpoint\n{r},relay\n{b},endpoint\n" for a, r, b in islands)
+    )
+    (rig.path / "links.csv").write_text(
+        "a,b,delay_ab_ms,delay_ba_ms\n" + "".join(f"{a},{r},1,1\n{r},{b},1,1\n" for a, r, b in islands)
+    )
+    (rig.path / "demand.csv").write_text("src,dst,clients,pairs\na0,b0,1,5000\na1,b1,1,1\n")
+    (rig.path / "scenario.toml").write_text(
+        'duration_ms = 100\nnetwork = {nodes = "nodes.csv", links = "links.csv"}\n'
+        'load = {demand = "demand.csv", deadline_ms = 20000}\n'
+    )
+    rig.write_hosts(2)
+    (rig.path / "key").write_text("ab" * 32)
+    command = ("host", "scenario.toml", "--hosts", "hosts", "--key", "key", "--out", rig.out, "--rank")
+    for host in [rig.start(*command, rank) for rank in range(2)]:
+        rig.finish(host)
+    assert_clean(rig.summary(rig.out / "host-0"))

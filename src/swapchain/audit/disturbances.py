@@ -31,7 +31,10 @@ def machine_trouble(world: World) -> str:
         return ""  # only a logged pause makes a message late there
     if facts is None or facts.late_messages:
         return "the machine handled messages late"
-    return "the network between the machines may have lost messages" if facts.machines > 1 else ""
+    unlogged = (
+        facts.machines > 1 and not world.strict
+    )  # later formats log every loss between machines as a fault
+    return "the network between the machines may have lost messages" if unlogged else ""
 
 
 def drain_trouble(world: World) -> str:

@@ -18,7 +18,7 @@ from swapchain.audit.world import World
 from swapchain.formats.folder import EngineFacts, RunFolder
 from swapchain.scenario.model import micros
 
-TRUSTED_LATE_SHARE: Final = 0.01
+_TRUSTED_LATE_SHARE: Final = 0.01
 _COUNTS: Final = (
     *("submitted", "refused", "accepted", "delivered", "expired", "failed", "unsettled"),
     *("pairs_delivered", "pairs_confirmed", "pairs_leased", "pairs_one_sided", "uses_before_result"),
@@ -80,6 +80,7 @@ class Summary(Struct, kw_only=True):
     rates_trusted: bool
     interrupted: bool
     faults_fired: int
+    real_faults: int = 0  # crashes, stops and silent machines that nobody injected
     node_crashes: int = 0
     node_errors: list[str] | None = None
     records_audited: int
@@ -127,6 +128,7 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
     findings = Findings()
     findings.merge(tally.findings)
     check_faults_fired_once(world, findings)
+    real_faults = len({event.fault for event in world.faults if event.fault < 0})
     return Summary(
         scenario=world.scenario.name,
         engine=world.header.engine,
@@ -155,7 +157,8 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
         else None,
         late_share=late_share,
         # Under `sim`, only a pause makes a message late.
-        rates_trusted=world.header.engine == "sim" or late_share <= TRUSTED_LATE_SHARE,
+        rates_trusted=not real_faults and (world.header.engine == "sim" or late_share <= _TRUSTED_LATE_SHARE),
+        real_faults=real_faults,
         interrupted=not world.drained,
         faults_fired=len({event.fault for event in world.faults if event.fault >= 0 and not event.undone}),
         node_crashes=facts.node_crashes,

@@ -10,7 +10,7 @@ from rich.text import Text
 
 from swapchain.audit.check import audit
 from swapchain.audit.findings import Heading
-from swapchain.audit.summary import TRUSTED_LATE_SHARE, Summary, write_summary
+from swapchain.audit.summary import Summary, write_summary
 from swapchain.compiled import HOW_TO_COMPILE
 from swapchain.formats.folder import RunFolder
 
@@ -70,8 +70,8 @@ def show(summary: Summary, console: Console) -> None:
         console.print("The run was stopped before it had drained; open requests count as unsettled.")
     if not summary.rates_trusted and summary.delivered_per_sim_s is not None:
         console.print(
-            f"Do not trust the rates and waits: {summary.late_share:.1%} of messages were handled late (the "
-            f"limit is {TRUSTED_LATE_SHARE:.0%}), because a node or a machine stood still. "
+            f"Do not trust the rates and waits: {summary.real_faults:,} crashes, stops or silences of machines were "
+            f"not injected, and {summary.late_share:.1%} of messages were handled late. "
             "The verdict on the promises stands.",
             style="bold yellow",
         )

@@ -59,7 +59,7 @@ class Conductor:
     def waiting_for(self) -> str:
         """Why time stands still, or why the drain is not over. Empty if neither is so."""
         names, mine = self._network.names, self._gossip.standing
-        if mine.phase in ("running", "draining") and monotonic() > self._time.moved_at + _NOTICEABLE:
+        if mine.phase in ("running", "draining") and self._time.still_for > _NOTICEABLE:
             awake = self._brood.awake()
             return f"a turn to end at {_some([names[node] for node in awake])}" if awake else "other machines"
         if mine.phase != "draining":
@@ -80,7 +80,7 @@ class Conductor:
         if ended := [standing for standing in present.values() if standing.phase == "auditing"]:
             mine.interrupted |= ended[0].interrupted or mine.phase != "draining"
             self.over = True
-        elif monotonic() > time.moved_at + _STUCK and (mine.closing or not self._terms.stay_up):
+        elif time.still_for > _STUCK and (mine.closing or not self._terms.stay_up):
             log(
                 f"giving up: simulated time has stood still for {_STUCK:g} s, waiting for {self.waiting_for()}"
             )
@@ -97,9 +97,10 @@ class Conductor:
 
     def _speed(self) -> float | None:
         """A real fault lasts in wall time. So the others keep the speed that they had, and do not race ahead idly."""
-        if self._bridge.silent() or self._injector.real.healing():
+        real = self._injector.real
+        if self._bridge.silent() or (real.healing() if self._drain is not None else real.in_force()):
             return self._terms.speed or self._usual
-        if monotonic() < self._time.moved_at + _RATE_EVERY and (speed := self._time.speed()):
+        if self._time.still_for < _RATE_EVERY and (speed := self._time.speed()):
             self._usual = min(speed, self._terms.fastest)
         if self._drain is not None:  # which goes as fast as it can, whatever the user's speed
             return None
@@ -121,7 +122,10 @@ class Conductor:
         unready = bool(arrived) or any(s.healing or s.phase != "draining" for s in standings)
         # A message that was on its way when all were settled has arrived by now, and unsettled nobody.
         settled = min(s.reported for s in standings) > max(s.settled_since for s in standings)
-        self.over = self._drain.over(now, unready, settled and len(present) == len(self._premises.hosts))
+        settled = settled and len(present) == len(self._premises.hosts)
+        mine.done = self._drain.over(now, unready, settled)
+        # Machines that share no link are at different times, so each uses up its own allowance.
+        self.over = mine.done and (settled or all(s.done for s in standings))
         upcoming = min(self._premises.bounds.earliest(), self._injector.schedule.next_time())
         idle = mine.settled_since == NEVER or mine.healing
         self._next_check = max(now + beat, min(upcoming, self._drain.deadline()) if idle else 0)

@@ -95,6 +95,9 @@ class RealFaults:
             self._end(self.down.pop(node))
         return due
 
+    def in_force(self) -> bool:
+        return bool(self.down or self._stopped)
+
     def healing(self) -> bool:
         """Whether some node may well be back soon. One that keeps dying, or is never continued, is given up on."""
         lately_stopped = bool(self._stopped) and monotonic() < self._last_stop + _DRAIN_WAITS_FOR_STOP

@@ -28,6 +28,7 @@ class Standing(Struct, array_like=True):
     settled_since: int = NEVER
     reported: int = 0
     healing: bool = False
+    done: bool = False  # as far as this host is concerned, the drain may end
     faults: bytes = b""  # the digest of the live faults that it knows
 
 

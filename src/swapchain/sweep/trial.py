@@ -21,7 +21,7 @@ Figures = dict[str, Any]
 _LEFT_OUT: Final = (
     *("scenario", "engine", "processes", "speed", "cpu_s", "peak_memory_mb", "rates_trusted", "interrupted"),
     *("refusal_notes", "window_ms", "findings", "unchecked", "audited_live_until_ms"),
-    *("compiled", "node_crashes", "node_errors"),
+    *("compiled", "real_faults", "node_crashes", "node_errors"),
 )
 
 

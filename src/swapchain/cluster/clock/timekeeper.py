@@ -30,7 +30,8 @@ class Timekeeper:
     def __init__(self, folder: Path, bounds: Bounds, beat: int, edges: tuple[int, int], live: bool) -> None:
         self.mark = HighWaterMark(folder)
         self.origin = self.mark.time
-        self.moved_at = monotonic()  # when the nodes were last seen to have got further
+        self.still_for = 0.0  # wall seconds that the host has spent watching the nodes get no further
+        self._looked_at = monotonic()
         self._bounds = bounds
         self._beat = beat
         self._live = live
@@ -136,8 +137,11 @@ class Timekeeper:
 
     def _note_progress(self, wall: float, reached: int) -> None:
         readings = self._readings
-        if not readings or reached > readings[-1][1]:
-            self.moved_at = wall
+        watched, self._looked_at = (
+            min(wall - self._looked_at, _SPEED_OVER),
+            wall,
+        )  # it may have been suspended
+        self.still_for = self.still_for + watched if readings and reached <= readings[-1][1] else 0.0
         if not readings or wall > readings[-1][0] + _LIVE_STEP:
             readings.append((wall, reached))
         while len(readings) > 2 and readings[1][0] < wall - _SPEED_OVER:

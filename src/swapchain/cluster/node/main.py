@@ -12,7 +12,7 @@ from swapchain.cluster.disk import RealDisk
 from swapchain.cluster.mirrored_disk import MirroredDisk
 from swapchain.cluster.node.host_link import HostLink
 from swapchain.cluster.node.loop import take_turns
-from swapchain.cluster.node.outside_clients import HOLD, OutsideClients
+from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.orders import (
     AppendWrites,
@@ -80,7 +80,7 @@ def live(premises: Premises, order: Live, channel: Channel) -> None:
         _make_endpoint(premises, order, runtime)
         if terms.stay_up:
             gateway = Gateway(premises.folder.path, runtime)
-            host.clients = OutsideClients(runtime, gateway, 0.0 if terms.speed else HOLD)
+            host.clients = OutsideClients(runtime, gateway, terms)
             gateway.on_offer = host.clients.on_offer
             if not order.asking:
                 host.clients.cancel_soon()

@@ -5,12 +5,15 @@ from threading import Event, Thread
 from time import monotonic
 from typing import Final, Protocol
 
+from swapchain.cluster.brief import Terms
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.protocol.endpoint import Endpoint
 from swapchain.protocol.ports import NEVER, Alarm, Pair
 from swapchain.storage.space import announced_full
 
-HOLD: Final = 0.05  # wall seconds from a pair's opening, for which its lease is not allowed to end unused
+_HOLD: Final = (
+    0.05  # wall seconds from a pair's opening, for which no lease ends unused unless a speed is given
+)
 _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulated time to move
 # An outside client may ask for anything, for any time, so a drain gives it only so many beats.
 _GRACE: Final = 20
@@ -27,15 +30,16 @@ class Gateway(Protocol):
 
 
 class OutsideClients(Alarm):
-    """It rings to serve them. `hold` is as `HOLD`, or 0."""
+    """It rings to serve them. A lease lasts as long in wall time as the speed says, even while time catches up."""
 
-    def __init__(self, runtime: SocketRuntime, gateway: Gateway, hold: float) -> None:
+    def __init__(self, runtime: SocketRuntime, gateway: Gateway, terms: Terms) -> None:
         super().__init__()
         assert isinstance(runtime.node, Endpoint)
         self._runtime = runtime
         self._endpoint = runtime.node
         self._gateway = gateway
-        self._hold = hold
+        self._speed = terms.speed or terms.fastest
+        self._hold = 0.0 if terms.speed else _HOLD
         self._last_chances: dict[LastChance, None] = {}
         self._waiting = False
         self._overdue = False
@@ -58,7 +62,8 @@ class OutsideClients(Alarm):
 
     def on_offer(self, pair: Pair) -> None:
         """A pair has opened for a program that is attached."""
-        chance = LastChance(self, pair.chain, monotonic() + self._hold)
+        seconds = float(pair.closes - self._runtime.clock()) / 1e6 / self._speed
+        chance = LastChance(self, pair.chain, monotonic() + max(seconds, self._hold))
         self._last_chances[chance] = None
         self._runtime.wake(chance, pair.closes - 1)
 
@@ -69,7 +74,7 @@ class OutsideClients(Alarm):
             self._runtime.stand_still()
             readable = self._poll(max(chance.until - monotonic(), 0.0))
             self._runtime.go_on()
-            if not readable or monotonic() > chance.until + HOLD:  # a flood must not prolong it
+            if not readable or monotonic() > chance.until + _HOLD:  # a flood must not prolong it
                 return
             self._gateway.serve(now)
             self._endpoint.flush(now)
