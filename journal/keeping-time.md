@@ -1,5 +1,7 @@
 # How 920 processes keep time
 
+This design was replaced; see taking-turns.md.
+
 ## The problem
 
 At the baseline, `run continental` held a speed of 0.26 on 32 cores. A simulated second cost 78 core-seconds, of which

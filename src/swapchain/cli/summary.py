@@ -67,7 +67,8 @@ def show(summary: Summary, console: Console) -> None:
             soft_wrap=True,
         )
     if summary.interrupted:
-        console.print("The run was stopped before it had drained; open requests count as unsettled.")
+        words = "The run is not over, or was stopped before it had drained; open requests count as unsettled."
+        console.print(words, soft_wrap=True)
     if not summary.rates_trusted and summary.delivered_per_sim_s is not None:
         console.print(
             f"Do not trust the rates and waits: {summary.real_faults:,} crashes, stops or silences of machines were "

@@ -16,7 +16,7 @@ from swapchain.protocol.ports import NEVER
 from swapchain.storage.space import log
 
 # All in wall seconds.
-_RATE_OVER: Final = 3.0
+_RATE_OVER: Final = 1.0  # as the speed is, so that the two can be divided
 _RATE_EVERY: Final = 0.1
 _NOTICEABLE: Final = 1.0  # time has stood still for long enough to say why
 _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is to stay up

@@ -27,7 +27,7 @@ class Status(Struct):
     messages: int
     late: int
     delivered: int
-    delivered_per_wall_s: float  # over the last few seconds
+    delivered_per_wall_s: float  # over the last second
     waiting_for: str = ""  # why time stands still, or why the drain is not over
     pids: dict[int, int | None] = {}  # None: the node is down
     paused: list[int] = []
