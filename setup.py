@@ -68,7 +68,7 @@ def extensions():
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
     options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "rare_paths.h")]
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]
-    modules[0].extra_link_args = ["-Wl,-z,max-page-size=0x200000,-z,noseparate-code", "-flto=auto"]
+    modules[0].extra_link_args = ["-flto=auto"]
     for file in sorted(PACKAGE.glob("**/*.c")):
         modules.append(
             Extension(".".join(file.relative_to(PACKAGE.parent).with_suffix("").parts), [str(file)])

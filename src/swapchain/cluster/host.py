@@ -60,9 +60,6 @@ class Host:
         self._time = time = Timekeeper(
             premises.folder.path, premises.bounds, beat, edges, brief.terms.stay_up
         )
-        import os
-        from swapchain.cluster.huge_code import move_code_to_huge_pages
-        if os.environ.get("X_HUGE"): move_code_to_huge_pages()
         self._nursery = Nursery(partial(work, premises))
         self._bridge = Bridge(
             premises.bounds, premises.inboxes, premises.placement, premises.places, brief.rank

@@ -82,9 +82,7 @@ class Bounds:
         degrees = [len(network.spans[node]) for node in nodes] + [len(self.leaving)]
         sizes = [(_UNTIL + (1 + _MAILBOX + _OUTLET) * degree + 7) // 8 * 8 for degree in degrees]
         rows = (_ROW * len(degrees) + 7) // 8 * 8
-        shared = SharedCells(_HEAD + rows + sum(sizes) + (1 << 19))
-        if os.environ.get("X_SHM"):
-            shared.make_huge()
+        shared = SharedCells(_HEAD + rows + sum(sizes))
         self.alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the nodes have reached the limit
         self._cells = shared.cells
         _dispatch.set_up(len(degrees), usable_cores())

@@ -24,10 +24,3 @@ class SharedCells(MappedCells):
 
     def make_semaphore(self, cell: int) -> None:
         _libc.sem_init(ctypes.c_void_p(self.address + 8 * cell), 1, 0)
-
-    def make_huge(self) -> None:
-        self.first = -self.address % (2 << 20) // 8
-        self.size = 2 << 20
-        self.map()
-        self.cells[self.first] = 0
-        print(_libc.madvise(ctypes.c_void_p(self.address + 8 * self.first), ctypes.c_size_t(2 << 20), 25), file=__import__("sys").stderr)
