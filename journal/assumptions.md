@@ -1,5 +1,8 @@
 # What the code assumes of the system and its libraries
 
+This describes the code before [keeping-time.md](keeping-time.md), [real-crashes.md](real-crashes.md),
+[write-log.md](write-log.md) and [full-disks.md](full-disks.md), which changed some of these beliefs and limits.
+
 ## The problem
 
 Fault tests kill processes, but cannot cut the power, and they run on one set of library versions. So a wrong belief about

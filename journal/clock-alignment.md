@@ -1,5 +1,7 @@
 # Clocks follow the foremost
 
+This design has been replaced; see [keeping-time.md](keeping-time.md) and [many-machines.md](many-machines.md).
+
 **Problem.** All machines need one simulated time that never runs backwards, whose speed changes ten times a second, that a
 stepped wall clock does not move, and that survives the loss of any machine.
 

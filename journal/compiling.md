@@ -28,7 +28,7 @@ Commit `55cffb9` touches fewer objects:
 That gave 1,844. Later, messages became compiled classes with a codec of their own. msgspec is kept for all that is stored
 or rare, but it makes an object of every number, at every hop.
 
-One module is C: `cluster/_udp.c` makes one system call for a batch of datagrams. Python's `socket` has no such call, and
+One module was C at that time: `cluster/_udp.c`, since removed, made one system call for a batch of datagrams. Python's `socket` has no such call, and
 ended every wake-up with an exception, whose message text alone was 1% of the profile.
 
 ## What went wrong

@@ -29,5 +29,5 @@ delay in that function, the new test died of SIGSEGV.
 - **The number of workers is ours.** With psutil installed, xdist counts the machine's cores and ignores `taskset`.
 - **Only a missing program fails CI.** CI can install a program, but it cannot allow user namespaces.
 
-A wrong lead: nearly all guard tests failed in the first overloaded run. They start pytest themselves, and had inherited
+A false alarm: nearly all guard tests failed in the first overloaded run. They start pytest themselves, and had inherited
 `-n 8` from `PYTEST_ADDOPTS`, which changes how a failure is printed (1113b3c).
