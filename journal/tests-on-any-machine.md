@@ -31,3 +31,8 @@ delay in that function, the new test died of SIGSEGV.
 
 A false alarm: nearly all guard tests failed in the first overloaded run. They start pytest themselves, and had inherited
 `-n 8` from `PYTEST_ADDOPTS`, which changes how a failure is printed (1113b3c).
+
+## Afterwards
+
+The tests with real processes all passed (366) with 10 workers on 4 cores, beside a whole `.ci/run`. No overloaded run
+showed a hang of the engine or a violation. On 2 cores, `.ci/run` took 14 minutes, not counting the build.
