@@ -18,3 +18,10 @@ COLD(CPyTagged_IsLt_);
 COLD(CPyTagged_Subtract_);
 COLD(PyErr_SetNone);
 COLD(PyErr_SetString);
+
+/* When frees nest deeply, Python puts an object aside, on a list that runs through the garbage collector's headers.
+   mypyc lets that happen to an `acyclic` object too, which has no header, and so the memory before it is overwritten.
+   Python leaves an object alone if it is not told its type's deallocator. */
+#undef CPy_TRASHCAN_BEGIN
+#define CPy_TRASHCAN_BEGIN(object, dealloc) \
+    Py_TRASHCAN_BEGIN(object, (PyType_IS_GC(Py_TYPE(object)) ? (destructor)dealloc : NULL))
