@@ -5,6 +5,7 @@ import pytest
 from swapchain.cluster.clock import timekeeper
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.planning.network import Network
+from swapchain.protocol.ports import NEVER
 from swapchain.scenario.load import load_scenario
 
 WINDOW = (300_000, 600_000)
@@ -28,3 +29,38 @@ def test_the_window_passes_at_the_given_speed_and_the_faster_drain_is_no_part_of
     time.stop()
     assert time.measured_speed() == pytest.approx(speed, rel=0.01)
     assert reached_at[WINDOW[1]] == pytest.approx(WINDOW[1] / 1e6 / speed, rel=0.01)
+
+
+def test_the_mark_stays_near_when_the_machine_is_slower_than_its_pace(tmp_path, monkeypatch):
+    """A host that joins starts at the mark, and its sites are silent until the others have got there."""
+    wall = 0.0
+    monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
+    network = Network(load_scenario("demo"))
+    bounds = Bounds(network, list(range(len(network.names))))
+    time = timekeeper.Timekeeper(tmp_path, bounds, network.beat, (0, NEVER), live=True)
+    time.start_at(0)
+    leads = []
+    for until, speed in [(3, 20.0), (9, 0.2)]:  # it is idle at first, and then has work
+        while wall < until:
+            time.step(time.reached() + int(speed * 10_000), 20.0)
+            assert time.mark.time >= time.unused()
+            wall += 0.01
+        leads.append((time.mark.time - time.reached()) / (speed * 1e6))
+    assert max(leads) < 3  # wall seconds
+
+
+def test_a_step_in_the_middle_of_a_stall_is_not_taken_for_the_steady_speed(tmp_path, monkeypatch):
+    """The machines keep their steady speed while one is away, and they stall before they know that it is."""
+    wall = 10.0
+    monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
+    network = Network(load_scenario("demo"))
+    bounds = Bounds(network, list(range(len(network.names))))
+    time = timekeeper.Timekeeper(tmp_path, bounds, network.beat, (0, NEVER), live=True)
+    time.start_at(0)
+    steady = []
+    for gain in [2000] * 200 + [0] * 90 + [10] * 5 + [2000] * 200:
+        time.step(time.reached() + gain, None)
+        steady.append(time.steady_speed())
+        wall += 0.01
+    assert min(speed for speed in steady[150:] if speed) > 0.15
+    assert steady[-1] == pytest.approx(0.2, rel=0.02)

@@ -100,7 +100,7 @@ class Conductor:
         real = self._injector.real
         if self._bridge.silent() or (real.healing() if self._drain is not None else real.in_force()):
             return self._terms.speed or self._usual
-        if self._time.still_for < _RATE_EVERY and (speed := self._time.speed()):
+        if speed := self._time.steady_speed():
             self._usual = min(speed, self._terms.fastest)
         if self._drain is not None:  # which goes as fast as it can, whatever the user's speed
             return None

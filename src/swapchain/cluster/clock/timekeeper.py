@@ -22,6 +22,7 @@ _LIVE_STEP: Final = 0.001  # with outside clients, while the nodes have somethin
 _LEAD: Final = 0.04  # how far the limit is ahead of the nodes, without outside clients
 _SLIP: Final = 0.1  # with outside clients, the most time that is made up for after a delay
 _SPEED_OVER: Final = 1.0
+_STALL: Final = 0.2
 
 
 class Timekeeper:
@@ -42,6 +43,8 @@ class Timekeeper:
         self._pace: tuple[float, int, float] | None = None  # a speed, and a time with its wall time
         self._skip_to = 0
         self._rescued = 0.0
+        self._stalled_at = 0.0
+        self._marked_at = monotonic()
 
     def start_at(self, origin: int) -> None:
         """Before any node has started."""
@@ -69,6 +72,10 @@ class Timekeeper:
             return 0.0
         (then, before), (wall, time) = self._readings[0], self._readings[-1]
         return (time - before) / 1e6 / (wall - then)
+
+    def steady_speed(self) -> float:
+        """The `speed`, or 0 if time has lately stood still, perhaps for a fault that is not yet known."""
+        return self.speed() if monotonic() > self._stalled_at + _SPEED_OVER else 0.0
 
     def hold_at(self, time: int) -> None:
         """Take the limit back to a time that some node, which is about to leave, has not passed."""
@@ -98,10 +105,8 @@ class Timekeeper:
             paced = bounds.limit()  # too small a step to wake anybody for
         limit = min(quiet_until + lead, stop - 1, edge - 1, paced)
         limit = max(limit, min(self._skip_to, stop - 1, edge - 1), bounds.limit())
-        if limit >= self.mark.time:
-            ahead = limit + lead + int(_MARK_AHEAD * min(speed or self.speed(), 1e4) * 1e6)
-            if not succeeds(lambda: self.mark.write(ahead)):  # time stands still until there is room
-                limit = max(self.mark.time - 1, bounds.limit())
+        if not self._keep_mark_ahead(wall, limit, lead):  # time stands still until there is room
+            limit = max(min(limit, self.mark.time - 1), bounds.limit())
         bounds.set_limit(limit)
 
         if bounds.complete() and reached <= limit < paced:  # nothing was due, so there is nothing to wait for
@@ -135,6 +140,15 @@ class Timekeeper:
         (first, opened), (last, closed) = self._passed
         return (last - first) / 1e6 / (closed - opened) if last > first and closed > opened else 0.0
 
+    def _keep_mark_ahead(self, wall: float, limit: int, lead: int) -> bool:
+        """A host that joins starts at the mark, and waits there for the others. So it comes down when they slow."""
+        ahead = max(limit, self._bounds.highest()) + lead + int(_MARK_AHEAD * min(self.speed(), 1e4) * 1e6)
+        too_far = wall > self._marked_at + _MARK_AHEAD and self.mark.time > ahead
+        if limit < self.mark.time and not too_far:
+            return True
+        self._marked_at = wall
+        return succeeds(lambda: self.mark.write(ahead))
+
     def _note_progress(self, wall: float, reached: int) -> None:
         readings = self._readings
         watched, self._looked_at = (
@@ -142,6 +156,8 @@ class Timekeeper:
             wall,
         )  # it may have been suspended
         self.still_for = self.still_for + watched if readings and reached <= readings[-1][1] else 0.0
+        if max(self.still_for, watched) > _STALL:
+            self._stalled_at = wall
         if not readings or wall > readings[-1][0] + _LIVE_STEP:
             readings.append((wall, reached))
         while len(readings) > 2 and readings[1][0] < wall - _SPEED_OVER:
