@@ -90,6 +90,19 @@ def test_a_paused_machine_costs_only_time(rig, fleet):
     assert_clean(rig.summary(fleet.folder(1)))
 
 
+def test_without_outside_clients_a_machine_that_stalls_is_waited_for(rig, fleet):
+    for rank in range(3):
+        fleet.start(rank, *FOREVER)
+    rig.deliver(20, fleet.folder(1))
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="0")
+    rig.wait_for(lambda s: "silent" in s["machines"].values(), "its beats are missed", fleet.folder(1))
+    rig.signal_all(signal.SIGCONT, SLURM_PROCID="0")
+    rig.deliver(50, fleet.folder(1))
+    rig.do("down", fleet.folder(1))
+    assert_clean(rig.summary(fleet.folder(1)))
+    assert '"cut"' not in "".join(log.read_text() for log in rig.out.glob("host-*/faults/*.jsonl"))
+
+
 @pytest.mark.parametrize("comes_back", ["empty", "old"])
 def test_a_ledger_with_both_ends_on_one_machine_outlives_it(rig, fleet, comes_back):
     nodes = fleet.up()["nodes"]

@@ -164,7 +164,7 @@ class Host:
             if all(s.phase not in ("gathering", "starting") for s in gossip.present().values()):
                 break
             self._attend(0.002)
-        self._bridge.start(self._premises.hosts, self._brief.key)
+        self._bridge.start(self._premises.hosts, self._brief.key, self._brief.terms.stay_up)
         gossip.standing.phase = "running"
         self._facts.startup_wall_s = monotonic() - self._started
         self._announce(Running())

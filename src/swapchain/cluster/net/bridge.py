@@ -1,7 +1,7 @@
 """Carries the links between this machine and the others: one connection each way for each pair of machines.
 
 An `Exchange` has the batches that nodes have sent, and then the bounds of all those links. A machine that falls
-silent is waited for only briefly. When it is back, whichever is behind skips to the other's time, as after a pause.
+silent is waited for only so long. When it is back, whichever is behind skips to the other's time, as after a pause.
 """
 
 import struct
@@ -20,7 +20,10 @@ from swapchain.cluster.line import Address, Line
 from swapchain.cluster.net.inboxes import Inboxes, try_send
 from swapchain.protocol.ports import NEVER
 
-PATIENCE: Final = 1.0  # wall seconds
+# All in wall seconds.
+_PATIENCE: Final = 15.0  # going on without a machine changes a run's figures
+_LIVE_PATIENCE: Final = 1.0  # outside clients are waiting
+_TIMEOUT: Final = 1.0  # of a connection
 _HEARTBEAT: Final = 0.05
 _TRAILER: Final = struct.Struct(
     "<qq"
@@ -70,15 +73,15 @@ class Bridge:
         self._routes = {link: (peer, n) for peer in self._peers.values() for n, link in enumerate(peer.links)}
         self._open = Event()
 
-    def start(self, hosts: list[Address], key: bytes) -> None:
-        """Once this machine's nodes are up."""
+    def start(self, hosts: list[Address], key: bytes, live: bool) -> None:
+        """Once this machine's nodes are up. A `live` cluster has outside clients."""
         for peer in self._peers.values():
             peer.heard = monotonic()
             peer.needs_line.set()
             _thread(self._dial, peer, hosts[peer.rank], key)
         if self._peers:
             _thread(self._send_all)
-            _thread(self._watch)
+            _thread(self._watch, _LIVE_PATIENCE if live else _PATIENCE)
         self._open.set()
 
     def silent(self) -> list[int]:
@@ -119,7 +122,7 @@ class Bridge:
         while True:
             peer.needs_line.wait()
             try:
-                line = Line.call(address, key, PATIENCE)
+                line = Line.call(address, key, _TIMEOUT)
                 line.send(CarryLinks(self._rank))
             except OSError:
                 sleep(_HEARTBEAT)
@@ -152,8 +155,8 @@ class Bridge:
         try:
             if (
                 peer.silent
-                and monotonic() > peer.heard + 2 * PATIENCE
-                and monotonic() > peer.dialled + PATIENCE
+                and monotonic() > peer.heard + 2 * _TIMEOUT
+                and monotonic() > peer.dialled + _TIMEOUT
             ):
                 raise TimeoutError  # after a long cut, TCP would take as long again to try once more
             line.send(exchange)
@@ -162,7 +165,7 @@ class Bridge:
                 peer.line, peer.broken = None, True
             peer.needs_line.set()
 
-    def _watch(self) -> None:
+    def _watch(self, patience: float) -> None:
         """Only time that this thread was there to see counts as a machine's silence."""
         waited = dict.fromkeys(self._peers.values(), 0.0)
         while True:
@@ -171,7 +174,7 @@ class Bridge:
             self._bounds.wake(self._bounds.bridge)
             for peer in waited:
                 waited[peer] = 0.0 if peer.heard > before else waited[peer] + _HEARTBEAT
-                if waited[peer] >= PATIENCE and not peer.silent and peer.lock.acquire(blocking=False):
+                if waited[peer] >= patience and not peer.silent and peer.lock.acquire(blocking=False):
                     peer.silent = True
                     self._bounds.set_entering(peer.links, [NEVER] * len(peer.links), -2 - peer.rank)
                     peer.lock.release()
