@@ -91,7 +91,7 @@ Three runs each, in turn. Every turn starts with a cold TLB, so I expected a ten
 | The interpreter's and our machine code copied into huge pages | 1.93, 1.88, 1.99 |
 | That, and the bounds in a huge page too | 2.04, 2.03, 1.96 |
 
-The code is in HUGE_COMMIT, and was taken out again. Holding a batch back until the sender's next turn was rejected on paper:
+The code is in ed4cac3, and was taken out again. Holding a batch back until the sender's next turn was rejected on paper:
 only links above 5 ms could do it, which are a quarter of all and the least used.
 
 The kernel still takes 42% of the CPU, about half of it for sockets and half for switching processes.
