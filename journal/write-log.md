@@ -92,3 +92,8 @@ somebody had deleted.
   it. With that key set, all 18 traces are equal.
 - On a full ext4 disk SQLite can end a process with SIGBUS as it opens a file, which ended a host at `down`. Neither
   the host nor the mover now moves the log while the disk is known to be full.
+
+## Emptying the log at the end
+
+The host first moved what was left with eight threads, to overlap the syncs. That took 5.9 s after `uniform20`, longer than the run
+itself, because SQLite gives up the interpreter's lock at every row. One thread takes 1.2 s.

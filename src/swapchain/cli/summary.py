@@ -118,7 +118,7 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
     grades = {"confirmed": s.pairs_confirmed, "leased": s.pairs_leased, "measured": measured}
     yield "Pairs", _counts(delivered=s.pairs_delivered, **grades)
     if s.pairs_one_sided:
-        yield "One-sided", f"{s.pairs_one_sided:,} pairs opened at one end only, and do not count"
+        yield "One-sided", f"{s.pairs_one_sided:,} opened at one end only, and did not count"
     if s.delivered_per_sim_s is None or s.delivered_per_wall_s is None:
         yield "Rate", "none: the run ended before its warm-up did, so the measuring window never began"
     elif not s.processes:  # the run is still going or was killed, so the engine has left no facts

@@ -15,7 +15,6 @@ import secrets
 import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -174,9 +173,8 @@ def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> Non
 
 def remove(disks: Path, disk_of: Callable[[int], Path]) -> None:
     """Move all of a log that nobody is writing, if there is one, and delete it."""
-    writes = LogReader(disks).read()
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(lambda site: with_reserve(partial(move, disk_of(site), writes[site])), writes))
+    for site, writes in LogReader(disks).read().items():  # threads would take turns at every row, and be slower
+        with_reserve(partial(move, disk_of(site), writes))
     for file in (lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)):  # the cuts must outlast the laps
         with suppress(FileNotFoundError):
             file.unlink()
