@@ -184,8 +184,8 @@ def fault_option(faults):
 
 
 def soak(args):
-    """A long run with --drop-traces: memory, disk and rate for each fifth of it."""
-    words = ["run", args.scenario, f"--set=duration_ms={args.soak_s * 1000}", "--drop-traces"]
+    """A long run in real time with --drop-traces: memory, disk and rate for each fifth of it."""
+    words = ["run", args.scenario, f"--set=duration_ms={args.soak_s * 1000}", "--drop-traces", "--speed=1"]
     figures, watch = measure(args, words, follow=True, weigh=True)
     fifth = args.soak_s / 5
     for n in range(5):

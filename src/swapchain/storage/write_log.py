@@ -173,7 +173,9 @@ def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> Non
 
 def remove(disks: Path, disk_of: Callable[[int], Path]) -> None:
     """Move all of a log that nobody is writing, if there is one, and delete it."""
-    for site, writes in LogReader(disks).read().items():  # threads would take turns at every row, and be slower
+    for site, writes in (
+        LogReader(disks).read().items()
+    ):  # threads would take turns at every row, and be slower
         with_reserve(partial(move, disk_of(site), writes))
     for file in (lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)):  # the cuts must outlast the laps
         with suppress(FileNotFoundError):
