@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import signal
 import socket
 import stat
 
@@ -138,6 +139,22 @@ def test_down_cancels_an_outside_request_that_would_go_on_for_hours(rig):
         rig.do("down", rig.out)
     assert_clean(rig.summary())
     assert rig.summary()["reasons"] == {"cancelled": 1}
+
+
+def test_a_client_that_keeps_submitting_cannot_prolong_the_drain(rig):
+    rig.do("up", "--out", rig.out, "--speed", "2", "--set", "duration_ms=400", "--set", "fault=[]")
+    bystander = rig.status()["nodes"]["clover"]["pid"]
+    endless = {"kind": "measure", "pairs": 1_000_000, "deadline_ms": 8e7}
+    with connect(rig.out, "aspen") as site:
+        request = site.submit("beech", **endless)
+        os.kill(bystander, signal.SIGSTOP)  # so the run is not over before the client has asked again
+        down = rig.start("down", rig.out)
+        list(site.follow(request))
+        with pytest.raises(Refusal, match="shutting down"):
+            site.submit("beech", **endless)
+    os.kill(bystander, signal.SIGCONT)
+    rig.finish(down)
+    assert (rig.summary()["reasons"]["cancelled"], rig.summary()["unsettled"]) == (1, 0)
 
 
 def test_traces_are_dropped_once_audited(rig):

@@ -27,6 +27,7 @@ class Desk:
         kit = endpoint.kit
         self.peers = {kit.network.names[node]: node for node in kit.network.endpoints if node != kit.me}
         self.stalled = False  # time stands still for lack of room, so the endpoint must be left alone
+        self.closing = False  # the run could never end if new requests kept coming
         self._endpoint = endpoint
         self._history = history
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
@@ -98,6 +99,8 @@ class Desk:
         endpoint, app = self._endpoint, reader.connection.app
         if self.stalled or announced_full():
             raise self.disk_full()
+        if self.closing:
+            raise Refusal("unreachable", "the network is shutting down", 1000.0)
         if len(self._open.get(app, ())) >= MOST_OPEN:
             message = f"an application may have {MOST_OPEN} unfinished requests at a site"
             raise Refusal("too_many_requests", message, endpoint.kit.network.beat / 1000)

@@ -93,6 +93,9 @@ class Gateway:
         self.serve(self._endpoint.kit.trace.now)
         self._desk.stalled = False
 
+    def refuse_new_requests(self) -> None:
+        self._desk.closing = True
+
     def close(self) -> None:
         for connection in self._connections:
             connection.close()

@@ -28,6 +28,8 @@ class Gateway(Protocol):
     def serve_stalled(self) -> None:
         """Answer what takes no simulated time."""
 
+    def refuse_new_requests(self) -> None: ...
+
 
 class OutsideClients(Alarm):
     """It rings to serve them. A lease lasts as long in wall time as the speed says, even while time catches up."""
@@ -82,7 +84,7 @@ class OutsideClients(Alarm):
     def cancel_soon(self) -> None:
         runtime = self._runtime
         grace = _GRACE * self._endpoint.kit.network.beat
-        runtime.wake(_Cancel(runtime, self._endpoint), int(runtime.bounds.highest()) + grace)
+        runtime.wake(_Cancel(runtime, self._endpoint, self._gateway), int(runtime.bounds.highest()) + grace)
 
     def _have_served(self) -> None:
         self._waiting = False
@@ -119,15 +121,17 @@ class LastChance(Alarm):
 
 
 class _Cancel(Alarm):
-    """Cancels outside clients' requests, and then those that come later."""
+    """Cancels outside clients' requests, and then those that were on their way. New ones are refused."""
 
-    def __init__(self, runtime: SocketRuntime, endpoint: Endpoint) -> None:
+    def __init__(self, runtime: SocketRuntime, endpoint: Endpoint, gateway: Gateway) -> None:
         super().__init__()
+        self._gateway = gateway
         self._runtime = runtime
         self._endpoint = endpoint
         self._cancelled: set[int] = set()
 
     def ring(self, now: int) -> None:
+        self._gateway.refuse_new_requests()
         for account in self._endpoint.accounts.values():
             for job in account.jobs.values() if account.ready else []:
                 if not job.serial and job.id not in self._cancelled:
