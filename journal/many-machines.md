@@ -1,6 +1,8 @@
 # What bounds the speed on many machines
 
-All figures are `continental` on virtual machines of 8 cores, with a round trip of 2.4 ms between them; one run each, and
+## With clocks that followed the wall (2da377c)
+
+All figures in this section are `continental` on virtual machines of 8 cores, with a round trip of 2.4 ms between them; one run each, and
 runs of the same code differed by up to a fifth.
 
 **The vault.** Its first form had a thread and a SQLite file for each site. On 4 machines it took 56% to 98% of a core at
@@ -40,6 +42,113 @@ behind, and the speed fell to its minimum and stayed there for 16 s. Now the flo
 and the opening estimate; the user's alone could be far more than the machines hold. That run went from 29 s to 9.8 s, and one
 at `--speed 1.2` from 26 s to 6.3 s (one run each, on a busy machine).
 
-**Open: a drain that uses its whole allowance.** Twice on real machines a run went on draining with no request open. Runs
+**Then open: a drain that uses its whole allowance.** Twice on real machines a run went on draining with no request open. Runs
 on one machine, with pauses, a partition, a power cut and overload, did not show it.
 The cause is unknown.
+
+### Whole runs and faults of that version
+
+`swapchain host continental` with default options and the compiled package, one run each. The machines were virtual, with
+8 AMD EPYC cores, and their network ran through tunnels that took a third of a core and had a median round trip of 2.4 ms.
+No run had a violation, and fewer than 0.01% of messages were late. `sim` delivers 21,250 per simulated second.
+
+| Network | Machines | Speed | Delivered per wall second | Per simulated second | Up in | Audit |
+|---|---|---|---|---|---|---|
+| `continental` | 4 | 0.24 | 4,930 | 20,890 | 2.3 s | 4.4 s |
+| | 8 | 0.41 | 8,480 | 20,920 | 1.8 s | 4.1 s |
+| | 15 | 0.50 | 10,490 | 20,910 | 1.7 s | 5.1 s |
+| Ten times its size: 9,200 nodes | 15 | 0.060 | 11,630 | 193,600 | 16 s | 15 s |
+
+The large network asked for 3.5 simulated seconds, with a window of 2, and was stopped while it drained, with no request
+open. On 15 machines `continental` is bound by round trips, between neighbours and to mirrors, more than by cores.
+
+These faults were injected under `continental`'s load, on four such machines with `--up`. In each, the other machines went
+on delivering, and the audit found no violation and nothing unsettled.
+
+| Fault | Audit | Also checked |
+|---|---|---|
+| A machine paused for 5 s; one cut off for 6 s; wall clocks stepped a minute forward and back | Exit 0 | |
+| A power cut, which drops unsynced writes | Its traces' lost span is unchecked | All 40 pairs that a client had been told of, between two sites of that machine, were there in order |
+| A machine destroyed, and replaced by an empty one | Its traces until then are unchecked | The same for 120 pairs, restored from mirrors |
+
+Without `--up`, faults have been measured only on one machine: four hosts with a core each, 110 nodes, one run each, at a
+speed of about 0.22. The last two rows used network namespaces with an MTU of 1,500 and a loop disk each. No run had a
+violation or anything unsettled.
+
+| Fault | Speed | Late messages | Audit |
+|---|---|---|---|
+| A host paused for 5 s | 0.065 as it woke, 0.22 three seconds later | 0.57% | Nothing unchecked |
+| A host cut off for about 9 s | 0.068 after the healing, 0.21 two seconds later | 0.24% | Nothing unchecked |
+| A power cut of all four, which were then started again | 0.22 from the restart | Under 0.01% | Every trace until the restart is unchecked |
+
+## With bounds passed over TCP
+
+The new time-keeping and the write log had only been tried on one machine. These runs used four virtual machines of 4 AMD
+EPYC cores, and `swapchain host continental --set duration_ms=5000`, compiled.
+
+| Code | Delivered per wall second, in the order of the runs | Per simulated second | Wall time |
+|---|---|---|---|
+| e90cf6d | 4,743, 4,675; later 3,926, 4,439 | 21,276 in each | 30 to 35 s |
+| 9f841ab | 3,855, 3,613, 3,732, 3,885, 4,763, 4,030, 4,132 | 21,276 in each | 32 to 37 s |
+| 2da377c | 2,461, 2,432, 2,181 | 20,775, 20,924, 20,946 | 54 to 63 s |
+
+Each run of 2da377c came right after one of the new code, which gave 4,743, 3,855 and 3,613: 1.9, 1.6 and 1.7 times as much. The
+first two runs of 9f841ab looked like a loss against e90cf6d, so we took those two in turn. e90cf6d had slowed too, though it was
+ahead in both pairs, by 5% and 14%; the next run of 9f841ab was the fastest of all. We put it down to the machines, and
+cannot rule out a few percent.
+
+**The endless drain did not come back.** All eleven runs of the new code ended by themselves and were audited clean, the first run after
+the machines' start among them. One more was stopped by hand as we changed the series. The three of 2da377c ended too, and none of
+them was a first run, so this does not show that these machines would have provoked it.
+
+We had expected the bridge to be the bottleneck, since it is interpreted and shares the host's interpreter lock, and then the
+mirrors' round trips. We changed neither, since the new code was faster from the first run. On the one machine that we looked
+at, about a third of the CPU time was idle, so waiting still counts for something. We did not find out for what.
+
+### How long to wait for a silent machine
+
+| Patience | Fault of 5 s | Per simulated second | Refused | One-sided pairs | Late | Wall time |
+|---|---|---|---|---|---|---|
+| 1 s (e90cf6d) | One machine paused | 18,998 | 365 | 28 | 0.05% | 32 s |
+| | Two machines cut off from the other two | 19,437 | 158 | 58 | 0.07% | 31 s |
+| 15 s (9f841ab) | One machine paused | 21,135 | 0 | 0 | 0.00% | 43 s |
+| | Two machines cut off from the other two | 21,215 | 0 | 0 | 0.00% | 42 s |
+
+Nothing was violated either way, but with one second a busy machine changes a run's figures. Only outside clients gain from going
+on early, so one second is kept for `--up`. The 0.7% that is still missing from 21,276 is probably the mirrors', for which
+a write holds time still for only one second; we did not check that.
+
+### What a power cut of one machine found
+
+We cut the power of one machine under `--up --speed auto`, and started its host again. The pause and the partition had passed, and
+so had the same test on loopback hosts. This one found four faults.
+
+**The host came back 33 simulated seconds ahead** (64870a2). A host joins at the latest of the high-water marks, which was two wall
+seconds ahead at the *given* speed. Under `auto` that is the cap of 20, while the machines held 0.24. So it joined at 40.1 s with
+the others at 6.8 s, its sites were silent, and it gave up after 120 wall seconds. The loopback tests use a speed that is held.
+
+| Option | Why not |
+|---|---|
+| The others skip forward to the host that joins | Every open request on the healthy machines would expire. |
+| Use the measured speed | Not enough alone: an idle cluster does run at 20, and its mark would stay far ahead once it had work. |
+| That, and lower the mark again when it is too far ahead (chosen) | It costs at most one more small sync every two seconds. |
+
+**The others all but stopped while it was away** (64870a2). They keep their usual speed during a real fault, and took as usual
+any speed that was measured just after time had moved. Our reading is that a small step during the second before the machine
+counted as silent made that speed nearly zero: their limit did not move for the whole outage. A speed now counts only after
+a whole second with no stall. In the repeat they held 0.15, against 0.22 with all four.
+
+**Eleven endpoints died of SIGSEGV** (4d6e484), all in our allocator's `release`, on the two machines that had links to the lost
+one. We suspected the allocator and the endpoints' threads, and both were innocent. `sim` with a quarter of the sites killed showed
+nothing. With `PYTHONMALLOC=debug` on the real machines, a core dump showed `_Label`'s deallocator under Python's trashcan. When
+frees nest 50 deep, the trashcan puts an object on a list that runs through the collector's header. mypyc uses it for `acyclic`
+classes too, which have no header, so it overwrote the 16 bytes before the object. A search for a detour round a quarter of the map
+has such chains of labels. Dropping `acyclic` from `_Label` would have left two dozen other classes open to the same, inside
+any deeply nested container, so `rare_paths.h` turns the trashcan off for every type without the header. It was no fault of
+many machines: any engine could have met it.
+
+**Clients that kept submitting held the drain open** (c9fac8f). In the repeat, the drain took 24 wall seconds and left 2 requests
+unsettled. Three clients submitted again each time that they were cancelled, 263 times in all. Sites now refuse new requests once
+they cancel. The reason is `unreachable`, since a new one would change the client protocol. A small idle network outruns such a
+client, so two tests that we wrote first passed without the fix; the one that we kept holds the drain open with a stopped node. This
+fix was tested on one machine only.

@@ -97,3 +97,24 @@ somebody had deleted.
 
 The host first moved what was left with eight threads, to overlap the syncs. That took 5.9 s after `uniform20`, longer than the run
 itself, because SQLite gives up the interpreter's lock at every row. One thread takes 1.2 s.
+
+## Real power cuts
+
+Four virtual machines of 4 cores each ran their own `swapchain up --speed auto` (e90cf6d), with a client that asked for three
+measured pairs at a time and recorded what it was told. Then each lost its power, which dropped its unsynced writes. We resumed
+the folder and asked for the same keys again, newest first. The control is a copy with `log-0` and `log-1` deleted.
+
+| Scenario | Requests told | Asked again | Differed | Control: asked again | Control: differed |
+|---|---|---|---|---|---|
+| `continental` | 50 | 50 | 0 | 50 | 4 |
+| `demo` | 3,236 | 2,850 | 0 | 2,222 | 0 |
+| `demo` | 2,342 | 2,250 | 0 | 2,300 | 4 |
+| `demo` | 2,541 | 2,541 | 0 | 2,500 | 0 |
+
+Asking again was stopped after 50 s. A first attempt, oldest first, had been stopped after 12 s; it covered 97 and 184 requests
+of the two that are incomplete here, and none differed. So 289 middle-aged requests of one run were never compared. Each folder
+was resumed and taken down once for that attempt, and those audits found no violation.
+
+Two of the four controls lost nothing, so those two cuts say nothing about the log itself. A lap is short, and the cut may have
+come just after the client's last write had been moved. The other two show that the log held the only copy of something that a
+client had been told.
