@@ -158,3 +158,24 @@ def test_reports_that_were_restored_but_not_yet_stored_do_not_void_delivered_pai
     steps = tuple(Step(at, "a", Submit("b", f"at {at}", pairs=5)) for at in (1, 100))
     script = Script(steps, (FullDisk(200, "b", 200),))
     assert judge(Case(network(line(1), *SURE, faults=faults), script)).failures == ()
+
+
+def test_an_outcome_that_was_lost_with_both_disks_is_not_held_against_a_later_void(tmp_path):
+    """The request is carried out again, and the cut makes its new pair void."""
+    faults = [
+        'at_ms = 200, do = "rollback", nodes = ["a", "b"], to_ms = 6, for_ms = 1',
+        'at_ms = 262, do = "cut", links = [["r1", "b"]], for_ms = 150',
+    ]
+    verdict = judge(Case(network(line(1), *SURE, requests=one(), faults=faults), Script(())))
+    assert verdict.failures == () and "pair: opened at one end only" in verdict.reached
+
+
+def test_a_long_dead_branch_does_not_pass_for_a_restored_ledger(tmp_path):
+    """a's old disk has more entries than b, but not the request that b tells of just before it loses its disk too."""
+    faults = [
+        'at_ms = 200, do = "wipe", nodes = ["a", "b"], for_ms = 1',
+        'at_ms = 300, do = "rollback", nodes = ["a"], to_ms = 199, for_ms = 1',
+        'at_ms = 303, do = "wipe", nodes = ["b"], for_ms = 1',
+    ]
+    requests = [(Ask(A, B, pairs=5), 1), (Ask(B, A), 290)]
+    assert judge(Case(network(line(1), *SURE, requests=requests, faults=faults), Script(()))).failures == ()

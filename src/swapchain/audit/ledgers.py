@@ -119,6 +119,9 @@ class Ledger:
         """Is this end known to have got back, by then, all that both ends had held?"""
         syncs = self._syncs[end]
         after = np.flatnonzero((lost < syncs.times) & (syncs.times <= by))
+        if any(time < lost for node in self.nodes for time in self.world.disk_losses(node)):
+            # The disk that it starts with may hold a dead branch, whose length proves nothing.
+            after = after[~np.isin(syncs.times[after], self.surveys[end].boots)]
         return all(
             min(self._most_held(end, stream, lost), self._most_held(1 - end, stream, by))
             <= (int(syncs.counts[stream][after[-1]]) if len(after) else 0)

@@ -114,7 +114,7 @@ class Verdicts:
             return
         for side, node in enumerate(self._ledger.nodes):
             told = self._tellings.voided[side].get(chain, NEVER)
-            if story.told[side] < told and not self._restarted(side, planned):
+            if self._ledger.lost_at < story.told[side] < told and not self._restarted(side, planned):
                 who = self._world.name(node)
                 self._report(
                     "outcome",
