@@ -14,7 +14,7 @@ from librt.vecs import append, vec
 from mypy_extensions import i64
 
 from swapchain.cluster import _native
-from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells
+from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells, memory_file
 from swapchain.storage.space import when_there_is_room
 
 _fence: Final = _native.fence
@@ -55,7 +55,7 @@ class Slots:
         self._durable: i64 = shared.first + _HANDED + column
         self._rows: i64 = shared.first + _HANDED + 2 * column
         self._bytes = mmap.mmap(-1, _ROOM * max(len(sites), 1))
-        self._long = [os.memfd_create("long write") for _ in sites]
+        self._long = [memory_file() for _ in sites]
         shared.make_semaphore(self._head + _APPENDER)
         shared.make_semaphore(self._head + _MOVER)
         for slot in range(self._count):
