@@ -1,6 +1,9 @@
 """A given speed, against a wall clock of the test's own, so that a busy machine changes nothing."""
 
+import os
+
 import pytest
+from cluster.rig import FOREVER
 
 from swapchain.cluster.clock import timekeeper
 from swapchain.cluster.clock.bounds import Bounds
@@ -9,6 +12,21 @@ from swapchain.protocol.ports import NEVER
 from swapchain.scenario.load import load_scenario
 
 WINDOW = (300_000, 600_000)
+# For a real host: its wall time passes only while no node has work, as if the machine were infinitely fast.
+IDLE_TIME_ONLY = """
+from swapchain.cluster.clock import timekeeper
+
+wall, real_step = 0.0, timekeeper.Timekeeper.step
+
+def step(self, stop, speed):
+    global wall
+    idle = self._bounds.complete()
+    pause = real_step(self, stop, speed)
+    wall += max(pause, 1e-5) * idle
+    return pause
+
+timekeeper.monotonic, timekeeper.Timekeeper.step = lambda: wall, step
+"""
 
 
 @pytest.mark.parametrize("live", [False, True])
@@ -29,6 +47,27 @@ def test_the_window_passes_at_the_given_speed_and_the_faster_drain_is_no_part_of
     time.stop()
     assert time.measured_speed() == pytest.approx(speed, rel=0.01)
     assert reached_at[WINDOW[1]] == pytest.approx(WINDOW[1] / 1e6 / speed, rel=0.01)
+
+
+@pytest.fixture
+def idle_time_only(rig):
+    (rig.path / "sitecustomize.py").write_text(IDLE_TIME_ONLY)
+    paths = filter(None, [str(rig.path), os.environ.get("PYTHONPATH")])
+    rig.environment["PYTHONPATH"] = os.pathsep.join(paths)
+
+
+def test_the_summary_of_a_run_has_the_given_speed(rig, idle_time_only):
+    rig.do("run", "--out", rig.out, "--speed", "0.125", "--set", "duration_ms=600", "--set", "fault=[]")
+    assert rig.summary()["speed"] == pytest.approx(0.125, rel=0.01)
+
+
+def test_the_summary_of_a_cluster_that_had_faults_has_the_default_speed(rig, idle_time_only):
+    rig.do("up", "--out", rig.out, *FOREVER)
+    rig.do("fault", rig.out, "pause", "n3", "--for-ms", "30")
+    rig.do("fault", rig.out, "kill", "n4", "--for-ms", "30")
+    rig.wait_for(lambda status: status["time_ms"] > 600, "the window has been open for a while")
+    rig.do("down", rig.out)
+    assert rig.summary()["speed"] == pytest.approx(0.1, rel=0.01)
 
 
 def test_the_mark_stays_near_when_the_machine_is_slower_than_its_pace(tmp_path, monkeypatch):
