@@ -120,3 +120,46 @@ about calm. 2fce26f runs it on a lossy cluster again. I planted a bug where the 
 | Ctrl-C exits 1, and a crash no longer ends the run | Both follow from changes that were asked for, and the successors check more. |
 | The outside check asks for a whole `hold_ms` only in the calm | Right, since a late commit must now open its pair. A forged record shows that the check can fail. |
 | The slow reader, shrinking, the large clock error and Student's interval | The same checks. `min_fidelity = 0` restores the old workload, and the clipping of intervals has its own test. |
+
+## The last fixes, checked again
+
+Someone who wrote none of the code tried compiled builds of e9fdd07, c9fac8f and 558aa4d, on 8 to 24 busy cores.
+
+The outside check's list covers the five promises of the brief and the README. It does not reach, or name among what it
+cannot see, four smaller ones: that a window lasts `hold_ms / speed` of wall time, that a drain refuses new requests, that
+100,000 keys are remembered, and that `run` writes `sim`'s traces.
+
+| Trial | Result |
+|---|---|
+| 20 runs of the outside check, with 50 s of faults: seeds 88101 to 88112, 88201 to 88204 and 88301 to 88304, four of them at 558aa4d. One and three hosts, a loss of 0 to 2%, fixed speeds and `auto`. | Every check held. `calm` was excused only under loss. |
+| Three whole runs of `continental` and one `up`, with 75 real kills and 77 stops of relays and sites | No violation, and all 1,014,264 accepted requests were delivered. `node_crashes` equalled the kills in each, and no node died of another signal. |
+| Lines of 300 hops under each order and with every relay killed, hubs of 1,000 sites, 500 and 1,024 memories, 60,000 pairs, a grid that dies whole and names of 90 accented letters, with Python's checking allocator | No crash and no violation. `run` wrote `sim`'s traces, on the grid with `write_survives`. Lines of 2,000 and 5,000 hops passed in `sim`. |
+| An outside request for 100,000 pairs under a key of 48 quotes and backslashes, with a wipe halfway | Both sites heard the same 100,000 pairs in the same order. Longer keys were refused. |
+| A hub of 300 sites, half of them wiped at once and then all killed | `run` was clean, after 77 s. I stopped `sim` after 120 s. A wipe of half of 100 sites costs 5 CPU seconds, and of 200 over 30, at 2da377c too. |
+| 132,000 fresh explorer cases: 32,000 from seed 91,400,000, 30,000 from 92,500,000, 40,000 from 93,600,000 and 30,000 from 94,700,000. The last two had 1f62efc's change. | Nine failed, as below. |
+
+I expected crashes from the odd shapes, and nothing from the explorer, which had passed 100,000 cases in a row. It was the
+other way round. Eight of its nine failures were false alarms of the auditor, after both disks of a ledger had been lost.
+
+| Seeds | Cause |
+|---|---|
+| 91400629, 91408611 | A rollback brought back a dead branch, whose length passed for a restored ledger. So the auditor missed that the other disk's loss came too soon. 1f62efc cured it. |
+| 91415458, 91421813, 92506213, 92509817 | An outcome that had been lost with both disks was held against a later void pair. 1f62efc cured it. |
+| 94718610, 94728165 | A verdict outlived its request's entry, so nobody was told of that pair. The auditor took the skipped place for disorder. |
+| 92511699 | It is slow, not endless: it passes after 76 CPU seconds, against a limit of 60. With microsecond links and a clock error of 3 ms, one relay declines 278,000 bookings in 0.6 simulated seconds. I suspect that a declined booking is sent again too soon, but did not prove it. |
+
+| Earlier finding | Now |
+|---|---|
+| Time raced while a node was stopped. | A stop of one second leaves 10,400 delivered and none unsettled. A stop of 13 s passes the documented bound of 10 s. It leaves 595 delivered and 64 unsettled, with exit status 0 and a warning about the rates. |
+| The limit of 120 s counted a suspension. | Fixed. The late host and the suspended run both end with status 0. |
+| An idle host ended another's drain. | Fixed. Both engines deliver the same 5,004 pairs. |
+| A host's stall changed the figures. | Fixed. Both engines give 366 a simulated second. |
+| Leases ended before a program could answer. | Not fixed at `--speed 1` beside two busy loops. `teleport.py` used 2 to 82 of 300 pairs in eight runs, against 0 to 300 in six at 2da377c. That speed is four times what the manual allows for this hold. It used 290 at `auto`, all at 0.25 and at the default, and 271 to 300 on idle cores. |
+
+| Changed test | Verdict |
+|---|---|
+| The lower bound on the summary's speed | Too loose. I planted a summary that was 3% low, and every test of the speed passed. Two new tests in `test_pace.py` fail on it. They give a real host a wall clock that runs only while its nodes are idle, and ask for 1% again. |
+| A second machine no longer excuses a one-sided pair | Stricter. The outside check's runs on three hosts raised no false alarm under it. |
+| "No answer without the commit" expects an assertion | Stricter. Without the guard, the transcript shows both ends confirming a commit that neither had. |
+| "Only a free memory is loaded" expects `OverflowError` | As strict. It is the same memory -1 in a trace record, refused by another writer. |
+| The stopped node's test, the launcher's death, the full disks, and `crash8` and `amnesia` with no given speed | By reading, the same assertions or more. |
