@@ -133,7 +133,7 @@ cannot see, four smaller ones: that a window lasts `hold_ms / speed` of wall tim
 |---|---|
 | 20 runs of the outside check, with 50 s of faults: seeds 88101 to 88112, 88201 to 88204 and 88301 to 88304, four of them at 558aa4d. One and three hosts, a loss of 0 to 2%, fixed speeds and `auto`. | Every check held. `calm` was excused only under loss. |
 | Three whole runs of `continental` and one `up`, with 75 real kills and 77 stops of relays and sites | No violation, and all 1,014,264 accepted requests were delivered. `node_crashes` equalled the kills in each, and no node died of another signal. |
-| Lines of 300 hops under each order and with every relay killed, hubs of 1,000 sites, 500 and 1,024 memories, 60,000 pairs, a grid that dies whole and names of 90 accented letters, with Python's checking allocator | No crash and no violation. `run` wrote `sim`'s traces, on the grid with `write_survives`. Lines of 2,000 and 5,000 hops passed in `sim`. |
+| Lines of 300 hops under three orders and with every relay killed, hubs of 1,000 sites, 500 and 1,024 memories, 60,000 pairs, a grid that dies whole and names of 90 accented letters, with Python's checking allocator | No crash and no violation. `run` wrote `sim`'s traces, on the grid with `write_survives`. Lines of 2,000 and 5,000 hops passed in `sim`. |
 | An outside request for 100,000 pairs under a key of 48 quotes and backslashes, with a wipe halfway | Both sites heard the same 100,000 pairs in the same order. Longer keys were refused. |
 | A hub of 300 sites, half of them wiped at once and then all killed | `run` was clean, after 77 s. I stopped `sim` after 120 s. A wipe of half of 100 sites costs 5 CPU seconds, and of 200 over 30, at 2da377c too. |
 | 132,000 fresh explorer cases: 32,000 from seed 91,400,000, 30,000 from 92,500,000, 40,000 from 93,600,000 and 30,000 from 94,700,000. The last two had 1f62efc's change. | Nine failed, as below. |
