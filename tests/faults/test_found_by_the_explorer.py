@@ -179,3 +179,17 @@ def test_a_long_dead_branch_does_not_pass_for_a_restored_ledger(tmp_path):
     ]
     requests = [(Ask(A, B, pairs=5), 1), (Ask(B, A), 290)]
     assert judge(Case(network(line(1), *SURE, requests=requests, faults=faults), Script(()))).failures == ()
+
+
+def test_a_pair_whose_request_was_lost_with_both_disks_may_go_untold(tmp_path):
+    """a's old disk brings back the verdict on b's second request, but not the request."""
+    faults = [
+        'at_ms = 300, do = "rollback", nodes = ["b"], to_ms = 60, for_ms = 1',
+        'at_ms = 300, do = "partition", nodes = ["b"], one_way = true, for_ms = 100',
+        'at_ms = 320, do = "wipe", nodes = ["a"], for_ms = 1',
+        'at_ms = 340, do = "rollback", nodes = ["a"], to_ms = 299, when = "mid_sync", nth = 3, for_ms = 1',
+    ]
+    requests = [(Ask(B, A), 0), (Ask(B, A), 100), (Ask(A, B), 200)]
+    steps = tuple(Step(at, "a", Submit("b", f"at {at}")) for at in (1, 160))
+    scenario = network(line(1), *SURE, requests=requests, faults=faults)
+    assert judge(Case(scenario, Script(steps))).failures == ()

@@ -134,7 +134,7 @@ class Tellings:
         story, handed = self._requests.get(request), self._handed[end]
         asked_again = story is not None and story.repeats > 0 and chain in handed
         last_life, last = self._places[end]
-        follows = life == last_life and position == last + 1
+        follows = life == last_life and (position == last + 1 or self._only_lost_between(last, position))
         if follows or not asked_again:
             self._places[end] = life, position
             if life == last_life and not follows:
@@ -158,6 +158,14 @@ class Tellings:
             if flags != bit + 2 * basis:
                 but = f"got bit {flags & 1} in basis {flags >> 1}, not {bit} in basis {basis}"
                 self._wrong_pair("physics", act, position, but)
+
+    def _only_lost_between(self, last: int, position: int) -> bool:
+        """Nobody is told of a pair whose request was lost with both disks."""
+        if self._ledger.lost_at < 0 or position <= last:
+            return False
+        between = (pair for pair in self._stories.delivered.values() if last < pair.position < position)
+        stories = (self._requests.get(pair.request) for pair in between)
+        return all(story is None or story.entry is None for story in stories)
 
     def _wrong_pair(self, heading: Heading, act: Act, position: int, but: str) -> None:
         self._wrong(heading, act, f"pair {act[1]} was delivered at place {position}", but)
