@@ -63,3 +63,8 @@ No power was really cut: what is said of that comes from the documents and from 
   WAL needs all of a disk's users on one machine, which holds, since each host has its own folder.
 - The audit's and the sweep's workers are forked from a process that may have threads, which Python 3.12 warns of.
 - A compiled wheel needs a librt with the same ABI, and nothing pins that.
+
+## Builds of Python differ
+
+conda-forge's Python 3.13 has no `os.memfd_create`, so `run` failed at once there, although all tests passed on the usual build.
+We now call the C library for it, and checked every other name of `os`, `mmap`, `select`, `fcntl` and `signal` that we use against that build.

@@ -96,6 +96,9 @@ only links above 5 ms could do it, which are a quarter of all and the least used
 
 The kernel still takes 42% of the CPU, about half of it for sockets and half for switching processes.
 
+Over the full job, in turn with 2da377c, 558aa4d delivered 29,861, 38,343 and 41,846 a wall second against 7,837, 9,520 and 10,104.
+That includes the write log and the cheaper protocol. Two runs side by side held 0.72 and 0.83, where one alone held 2.0.
+
 ## Outside programs
 
 They live in wall time, so their commands are stamped at the limit, which under `up` stays within a beat of the nodes. In the
@@ -104,6 +107,8 @@ would deadlock two programs that talk to each other before they use their halves
 
 At first a given `--speed` meant no waiting. But a cluster that has fallen behind catches up at full speed, and on busy cores
 `teleport.py` then used 2 of 300 pairs, where the old engine used 77 to 243. A lease now always lasts its nominal wall time.
+At speed 1 that is only 5 ms, so beside two busy loops on two cores the example still used only 2 to 82 pairs. A longer hold would
+break the pace that the user asked for; `auto` has one, and used 271 or more.
 
 ## What the review found
 
