@@ -163,3 +163,10 @@ other way round. Eight of its nine failures were false alarms of the auditor, af
 | "No answer without the commit" expects an assertion | Stricter. Without the guard, the transcript shows both ends confirming a commit that neither had. |
 | "Only a free memory is loaded" expects `OverflowError` | As strict. It is the same memory -1 in a trace record, refused by another writer. |
 | The stopped node's test, the launcher's death, the full disks, and `crash8` and `amnesia` with no given speed | By reading, the same assertions or more. |
+
+## The slow case, seed 92511699
+
+Its relay declines 278,000 bookings, over links of a few microseconds. We guessed that a start beyond the calendar's reach was
+being handed back as its own hint, and capped the delay. That changed nothing, and the reach there is 12 s, so the cap was not kept.
+Time advances and every request ends, so it costs CPU and no promise. The likely cause is that a declined booking is sent again
+one round trip later, by sites with ten times their relay's memories.
