@@ -2,15 +2,19 @@
 
 import os
 import socket
+import ssl
+from base64 import urlsafe_b64decode, urlsafe_b64encode
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import pairwise
-from threading import Thread
+from types import SimpleNamespace
 
 import pytest
+from cluster.rig import until
 
 from swapchain.cluster.brief import Machine
-from swapchain.cluster.courier import Courier
+from swapchain.cluster.gossip import Gossip
 from swapchain.cluster.line import Line, WrongKey, ask, serve
 from swapchain.cluster.machines import find_rank, read_machines
 from swapchain.cluster.placement import place
@@ -21,20 +25,22 @@ from swapchain.scenario.load import load_scenario
 KEY = bytes(range(32))
 
 
-def test_a_large_batch_crosses_in_small_pieces_in_any_order():
-    batch, receiver = os.urandom(9000), Courier(KEY, 7)
-    datagrams = Courier(KEY, 1).seal(7, batch)
-    assert max(map(len, datagrams)) <= 1400
-    assert [receiver.open(d) for d in reversed(datagrams)] == [b""] * (len(datagrams) - 1) + [batch]
+def gossip(rank, ports, key=KEY):
+    return Gossip(rank, [port.getsockname() for port in ports], key, {}, SimpleNamespace(origin=0))
 
 
-def test_only_a_genuine_datagram_opens_and_only_at_its_receiver():
-    (datagram,) = Courier(KEY, 1).seal(7, b"batch")
-    assert Courier(KEY, 7).open(datagram) == b"batch"
-    assert Courier(KEY, 8).open(datagram) == Courier(bytes(32), 7).open(datagram) == b""
-    for at in range(len(datagram)):
-        assert Courier(KEY, 7).open(datagram[:at] + bytes([datagram[at] ^ 1]) + datagram[at + 1 :]) == b""
-        assert Courier(KEY, 7).open(datagram[:at]) == b""
+def test_only_a_genuine_heartbeat_is_taken_and_only_by_its_receiver():
+    ports = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(3)]
+    for port in ports:
+        port.bind(("127.0.0.1", 0))
+    gossip(0, ports).start(ports[0])
+    datagram = ports[1].recv(65536)
+    assert gossip(1, ports)._take(datagram)
+    assert not gossip(2, ports)._take(datagram) and not gossip(1, ports, bytes(32))._take(datagram)
+    token, receiver = urlsafe_b64decode(datagram), gossip(1, ports)
+    for at in range(len(token)):
+        assert not receiver._take(urlsafe_b64encode(token[:at] + bytes([token[at] ^ 1]) + token[at + 1 :]))
+        assert not receiver._take(urlsafe_b64encode(token[:at]))
 
 
 def test_a_line_needs_the_key():
@@ -45,19 +51,47 @@ def test_a_line_needs_the_key():
             ask(listener.getsockname(), bytes(32), 1, int, 60)
 
 
-def test_a_message_that_is_repeated_on_a_line_is_rejected():
+@pytest.fixture
+def lines():
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        answering = pool.submit(lambda: Line(listener.accept()[0], KEY, calling=False))
+        with (
+            closing(Line.call(listener.getsockname(), KEY, 60)) as caller,
+            closing(answering.result()) as called,
+        ):
+            yield caller, called
+
+
+def test_a_message_that_is_repeated_on_a_line_is_rejected(lines):
+    caller, called = lines
+    caller.send("kill")
+    until(called.has_message, "it has come")
+    recorded = socket.socket.recv(called.socket, 1000, socket.MSG_PEEK)
+    assert b"kill" not in recorded and called.socket.version() == "TLSv1.3"
+    os.write(caller.socket.fileno(), recorded)
+    assert called.receive(str) == "kill"
+    with pytest.raises(ssl.SSLError):
+        called.receive(str)
+
+
+def test_a_line_carries_both_ways_at_once(lines):
+    message = os.urandom(20 << 20)
+    with ThreadPoolExecutor(4) as pool:
+        sent = [pool.submit(line.send, message) for line in lines]
+        assert list(pool.map(lambda line: line.receive(bytes), lines)) == [message] * 2
+        assert [future.result() for future in sent] == [None] * 2
+
+
+def test_a_caller_without_the_certificate_gets_no_answer():
+    anonymous = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    anonymous.check_hostname, anonymous.verify_mode = False, ssl.CERT_NONE
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        lines = []
-        answering = Thread(target=lambda: lines.append(Line(listener.accept()[0], KEY, calling=False)))
-        answering.start()
-        with closing(Line.call(listener.getsockname(), KEY, 60)) as caller:
-            answering.join()
-            caller.send("kill")
-            caller.socket.sendall(lines[0].socket.recv(1000, socket.MSG_PEEK))
-            assert lines[0].receive(str) == "kill"
-            with pytest.raises(WrongKey):
-                lines[0].receive(str)
-        lines[0].close()
+        serve(listener, KEY, lambda line: line.send("secret"))
+        with (
+            anonymous.wrap_socket(socket.create_connection(listener.getsockname())) as caller,
+            pytest.raises((ssl.SSLError, ConnectionError)),
+        ):
+            caller.recv(100)
 
 
 def test_a_hosts_file_as_people_save_it(tmp_path):

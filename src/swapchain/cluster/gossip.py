@@ -1,21 +1,24 @@
 """Hosts tell each other how they stand, several times a second. None is in charge, and any may go missing."""
 
 import socket
+from base64 import urlsafe_b64encode
 from contextlib import suppress
 from threading import Event, Thread
 from time import monotonic
 from typing import Final, Literal
 
+from cryptography.fernet import Fernet, InvalidToken
 from msgspec import DecodeError, Raw, Struct, msgpack
 
 from swapchain.cluster.clock.timekeeper import Timekeeper
-from swapchain.cluster.courier import Courier
 from swapchain.cluster.line import Address
+from swapchain.cluster.tls import derive
 from swapchain.protocol.ports import NEVER
 
 Phase = Literal["gathering", "starting", "ready", "running", "draining", "auditing"]
 
 _EVERY: Final = 0.1  # wall seconds
+_MOST_BEATS: Final = 200  # a second, so that they take longer to go round very many hosts
 _FRESH: Final = 2.0  # wall seconds; a beat must echo one of ours that is no older
 
 
@@ -40,11 +43,15 @@ class Beat(Struct, array_like=True):
 
 
 class _Envelope(Struct, array_like=True):
-    """Every version of swapchain must be able to read this much."""
+    """Every version of swapchain must be able to read this much. It travels as a Fernet token."""
 
     rank: int
+    receiver: int
     identity: dict[str, str]
     beat: Raw
+
+
+_decode_envelope: Final = msgpack.Decoder(_Envelope).decode
 
 
 class Peer:
@@ -66,7 +73,7 @@ class Gossip:
         self.standing = Standing()
         self.peers = {other: Peer(address) for other, address in enumerate(addresses) if other != rank}
         self._rank = rank
-        self._courier = Courier(key, rank)
+        self._fernet = Fernet(urlsafe_b64encode(derive(key, "heartbeats")))
         self._identity = identity
         self._time = time
         self._urgent = Event()
@@ -94,26 +101,33 @@ class Gossip:
             identity = self._identity | {"started": "" if self.standing.phase == "gathering" else "yes"}
             for rank, peer in self.peers.items():
                 beat = Beat(monotonic(), peer.stamp, self._unused(), self.standing)
-                envelope = _Envelope(self._rank, identity, Raw(msgpack.encode(beat)))
+                envelope = _Envelope(self._rank, rank, identity, Raw(msgpack.encode(beat)))
                 with suppress(OSError):
-                    for datagram in self._courier.seal(rank, msgpack.encode(envelope)):
-                        port.sendto(datagram, peer.address)
-            self._urgent.wait(_EVERY)
+                    # No wall clock is consulted, here or at the receiver.
+                    port.sendto(self._fernet.encrypt_at_time(msgpack.encode(envelope), 0), peer.address)
+            self._urgent.wait(min(max(_EVERY, len(self.peers) / _MOST_BEATS), _FRESH / 4))
 
     def _listen(self, port: socket.socket) -> None:
         by_address = {peer.address: peer for peer in self.peers.values()}
         while True:
-            with suppress(OSError, DecodeError):
+            with suppress(OSError):
                 datagram, source = port.recvfrom(65536)
-                if opened := self._courier.open(datagram):
-                    self._take(msgpack.decode(opened, type=_Envelope))
-                elif source in by_address:
-                    by_address[source].objection = "has another key or rank"
+                if not self._take(datagram) and source in by_address:
+                    by_address[source].objection = "has another key, rank or version of swapchain"
 
-    def _take(self, envelope: _Envelope) -> None:
-        peer, wall = self.peers.get(envelope.rank), monotonic()
-        if peer is None:
-            return
+    def _take(self, datagram: bytes) -> bool:
+        """False if it is not from this run, or not for this host."""
+        try:
+            envelope = _decode_envelope(self._fernet.decrypt(datagram))
+            if envelope.receiver != self._rank or envelope.rank not in self.peers:
+                return False
+            self._hear(self.peers[envelope.rank], envelope)
+        except (InvalidToken, DecodeError):
+            return False
+        return True
+
+    def _hear(self, peer: Peer, envelope: _Envelope) -> None:
+        wall = monotonic()
         peer.started = bool(envelope.identity.get("started"))
         for what, ours in self._identity.items():
             if (theirs := envelope.identity.get(what)) != ours:

@@ -70,7 +70,7 @@ class Host:
         self._write_log = WriteLogService(premises.folder, premises.slots, self._nursery)
         self._injector = Injector(premises, self._brood, time, self._write_log)
         self._gossip = Gossip(
-            brief.rank, premises.hosts, premises.key_for("beats"), identity(brief, premises.placement), time
+            brief.rank, premises.hosts, brief.key, identity(brief, premises.placement), time
         )
         self._conductor = Conductor(premises, self._brood, self._injector, time, self._gossip, self._bridge)
         self._bailiff = Bailiff(premises, self._nursery, self._gossip, self._started)

@@ -1,22 +1,22 @@
-"""A TCP connection whose every message is authenticated with the run's key. Nothing on it is secret."""
+"""Messages over a TLS connection, between two that know the run's key."""
 
-import hmac
-import os
+import select
 import socket
+import ssl
 import struct
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import cache
-from threading import Thread
+from threading import Lock, Thread
 from typing import Any, Final, Self
 
 from msgspec import DecodeError, msgpack
 
+from swapchain.cluster import tls
+
 Address = tuple[str, int]
 
 _LENGTH: Final = struct.Struct("<Q")
-_NONCE: Final = 16
-_TAG: Final = 32
 _GREETING_TIME: Final = 10.0  # wall seconds that a stranger may keep a thread
 _DEAD_AFTER: Final = 20  # wall seconds without a sign of the other machine
 
@@ -26,33 +26,28 @@ class WrongKey(ConnectionError):
 
 
 class Line:
-    """Both sides draw a nonce, and a tag covers both, the direction and the message's number."""
+    """One thread may send while another receives. `timeout` bounds each wait for the other side."""
 
     def __init__(self, connection: socket.socket, key: bytes, calling: bool) -> None:
-        self.socket = connection
-        self._reader = connection.makefile("rb")
-        try:
+        self.timeout: float | None = None
+        self._lock = Lock()  # OpenSSL takes one call on a connection at a time, so none may block
+        with connection:  # which the TLS socket takes over
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
                 connection.setsockopt(socket.IPPROTO_TCP, option, 5)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _DEAD_AFTER // 5)
-            mine = os.urandom(_NONCE)
-            connection.sendall(mine)
-            theirs = self._read(_NONCE)
-            self._sending = hmac.new(key, bytes([calling]) + mine + theirs, "sha256")
-            self._receiving = hmac.new(key, bytes([not calling]) + theirs + mine, "sha256")
-            connection.sendall(self._sending.digest())
-            self._expect(self._receiving.digest())
-        except OSError:
-            self.close()
-            raise
+            try:
+                self.socket = tls.context(key, not calling).wrap_socket(connection, not calling)
+            except ssl.SSLCertVerificationError:
+                raise WrongKey("it has another key") from None
+        self.socket.setblocking(False)
 
     @classmethod
     def call(cls, address: Address, key: bytes, timeout: float | None) -> Self:
         """Without a timeout, answers may take any time, as long as the other machine is still there."""
         line = cls(socket.create_connection(address, timeout or _DEAD_AFTER), key, calling=True)
-        line.socket.settimeout(timeout)
+        line.timeout = timeout
         return line
 
     def ask(self, request: object, kind: Any) -> Any:
@@ -61,29 +56,44 @@ class Line:
 
     def send(self, message: object) -> None:
         body = msgpack.encode(message)
-        length = _LENGTH.pack(len(body))
-        self.socket.sendall(length + _tag(self._sending, length) + body + _tag(self._sending, body))
+        self._transfer(self.socket.send, memoryview(_LENGTH.pack(len(body)) + body))
 
     def receive(self, kind: Any) -> Any:
-        length = self._read(_LENGTH.size)
-        self._expect(_tag(self._receiving, length))
-        body = self._read(_LENGTH.unpack(length)[0])
-        self._expect(_tag(self._receiving, body))
-        return _decoder(kind).decode(body)
+        return _decoder(kind).decode(self._read(_LENGTH.unpack(self._read(_LENGTH.size))[0]))
+
+    def has_message(self) -> bool:
+        """Whether one has begun to come, or the other side has closed."""
+        return bool(self.socket.pending()) or self._ready(select.POLLIN, 0)
 
     def close(self) -> None:
-        self._reader.close()
-        self.socket.close()
+        with self._lock:
+            self.socket.close()
 
-    def _expect(self, tag: bytes) -> None:
-        if not hmac.compare_digest(self._read(_TAG), tag):
-            raise WrongKey("it has another key")
-
-    def _read(self, size: int) -> bytes:
-        data = self._reader.read(size)
-        if len(data) < size:
-            raise ConnectionResetError("the connection was closed")
+    def _read(self, size: int) -> bytearray:
+        data = bytearray(size)
+        self._transfer(self.socket.recv_into, memoryview(data))
         return data
+
+    def _transfer(self, call: Callable[[memoryview], int], rest: memoryview) -> None:
+        while rest:
+            try:
+                with self._lock:
+                    count = call(rest)
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wish:
+                event = select.POLLIN if isinstance(wish, ssl.SSLWantReadError) else select.POLLOUT
+                if not self._ready(event, self.timeout):
+                    raise TimeoutError("timed out") from None
+            else:
+                if not count:
+                    raise ConnectionResetError("the connection was closed")
+                rest = rest[count:]
+
+    def _ready(self, event: int, timeout: float | None) -> bool:
+        if (file := self.socket.fileno()) < 0:
+            raise ConnectionAbortedError("the connection was closed")
+        poll = select.poll()
+        poll.register(file, event)
+        return bool(poll.poll(None if timeout is None else 1000 * timeout))
 
 
 def ask(address: Address, key: bytes, request: object, kind: Any, timeout: float | None) -> Any:
@@ -96,25 +106,15 @@ def _decoder(kind: Any) -> "msgpack.Decoder[Any]":
     return msgpack.Decoder(kind)
 
 
-def _tag(running: hmac.HMAC, data: bytes) -> bytes:
-    """It covers all that has gone this way, so nothing can be dropped, repeated or reordered."""
-    running.update(data)
-    return running.digest()
-
-
 def serve(listener: socket.socket, key: bytes, talk: Callable[[Line], None]) -> None:
     """From now on, each caller that has the key gets a thread, which calls `talk` until the line closes."""
 
     def attend(connection: socket.socket) -> None:
         with suppress(OSError, DecodeError):
             connection.settimeout(_GREETING_TIME)
-            line = Line(connection, key, calling=False)
-            try:
-                connection.settimeout(None)
+            with closing(Line(connection, key, calling=False)) as line:
                 while True:
                     talk(line)
-            finally:
-                line.close()
 
     def accept() -> None:
         while listener.fileno() >= 0:

@@ -8,7 +8,7 @@ from typing import Any, Final
 
 from swapchain.cluster.control import Look, Status
 from swapchain.cluster.home import read_directory, read_key
-from swapchain.cluster.line import ask
+from swapchain.cluster.line import WrongKey, ask
 from swapchain.errors import RunFailed
 
 _PATIENCE: Final = 5.0  # wall seconds
@@ -19,6 +19,7 @@ class Remote:
         self.path = path
         self.directory = read_directory(path)
         self.key = read_key(path / "key")
+        self._wrong_key = False
         self._glanced: list[Status] = []
         self._glancing: Thread | None = None
 
@@ -46,7 +47,8 @@ class Remote:
         def status(rank: int) -> Status | None:
             try:
                 answer: Status = self.ask(rank, Look(in_detail), Status)
-            except OSError:
+            except OSError as error:
+                self._wrong_key |= isinstance(error, WrongKey)
                 return None
             return answer
 
@@ -70,6 +72,8 @@ class Remote:
     def _why_silent(self) -> str:
         if (self.path / "summary.json").exists():
             return "the cluster is down, and its audit is in summary.json"
+        if self._wrong_key:
+            return f"the host that answers has another key than {self.path / 'key'}, so it is of another run"
         return f"no host of the cluster answers{self._log()}"
 
     def _log(self) -> str:
