@@ -87,8 +87,8 @@ class Conductor:
             mine.interrupted = self.over = True
         elif time.has_passed(self._next_check):
             self._check_drain()
-        if self._bridge.skip_to > max(self._skipped_to, time.unused()):
-            self._skipped_to = self._bridge.skip_to
+        if self._bridge.skip_to() > max(self._skipped_to, time.unused()):
+            self._skipped_to = self._bridge.skip_to()
             self._injector.skip_to(self._skipped_to)
         self._injector.real.note_outages(self._bridge.take_outages())
         self._count_deliveries()

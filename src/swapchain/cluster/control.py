@@ -111,10 +111,4 @@ class Tunnel(Struct, tag=True):
     site: int
 
 
-class CarryLinks(Struct, tag=True):
-    """From here on the line carries what this machine's nodes send to the host's: see `net.bridge`."""
-
-    rank: int
-
-
-Request = Look | FaultBook | Inject | Heal | Close | Collect | Step | Rows | Verdict | Tunnel | CarryLinks
+Request = Look | FaultBook | Inject | Heal | Close | Collect | Step | Rows | Verdict | Tunnel

@@ -61,9 +61,7 @@ class Host:
             premises.folder.path, premises.bounds, beat, edges, brief.terms.stay_up
         )
         self._nursery = Nursery(partial(work, premises))
-        self._bridge = Bridge(
-            premises.bounds, premises.inboxes, premises.placement, premises.places, brief.rank
-        )
+        self._bridge = Bridge(premises, self._nursery)
         self._lock = RLock()  # for the brood, the injector and the conductor
         self._brood = Brood(premises, self._nursery, time)
         self._mirrors = Supervisor(self._nursery, KeepMirrors(), "the mirror server")
@@ -164,7 +162,7 @@ class Host:
             if all(s.phase not in ("gathering", "starting") for s in gossip.present().values()):
                 break
             self._attend(0.002)
-        self._bridge.start(self._premises.hosts, self._brief.key, self._brief.terms.stay_up)
+        self._bridge.start(self._time.speed)
         gossip.standing.phase = "running"
         self._facts.startup_wall_s = monotonic() - self._started
         self._announce(Running())
@@ -212,6 +210,7 @@ class Host:
         real = self._injector.real
         facts.node_crashes = real.crashes
         facts.node_errors = [*real.errors.values(), *self._mirrors.errors, *self._write_log.errors()]
+        facts.node_errors += self._bridge.errors
         facts.load_stopped = self._conductor.load_stopped
         facts.messages, facts.late_messages = brood.total(board.MESSAGES), brood.total(board.LATE)
         facts.cpu_s = self._nursery.cpu_s + usage.ru_utime + usage.ru_stime

@@ -106,12 +106,20 @@ def _decoder(kind: Any) -> "msgpack.Decoder[Any]":
     return msgpack.Decoder(kind)
 
 
-def serve(listener: socket.socket, key: bytes, talk: Callable[[Line], None]) -> None:
-    """From now on, each caller that has the key gets a thread, which calls `talk` until the line closes."""
+def serve(
+    listener: socket.socket, key: bytes, talk: Callable[[Line], None],
+    divert: Callable[[socket.socket], bool] | None = None,
+) -> None:  # fmt: skip
+    """From now on, each caller that has the key gets a thread, which calls `talk` until the line closes.
+
+    `divert` sees each connection before the handshake, and returns True if it has taken it.
+    """
 
     def attend(connection: socket.socket) -> None:
         with suppress(OSError, DecodeError):
             connection.settimeout(_GREETING_TIME)
+            if divert is not None and divert(connection):
+                return
             with closing(Line(connection, key, calling=False)) as line:
                 while True:
                     talk(line)

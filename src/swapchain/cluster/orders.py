@@ -46,6 +46,10 @@ class KeepMirrors(Struct, tag=True):
     """The first order to the process that serves the `vault`."""
 
 
+class CarryLinks(Struct, tag=True):
+    """The first order to the bridge."""
+
+
 class AppendWrites(Struct, tag=True):
     """The first order to the write log's `appender`."""
 
@@ -79,7 +83,18 @@ class Crashed(Struct, tag=True):
     words: str
 
 
-Order = Live | Faults | StopAsking | Audit | AuditStep | AuditPast | KeepMirrors | AppendWrites | MoveWrites
+Order = (
+    Live
+    | Faults
+    | StopAsking
+    | Audit
+    | AuditStep
+    | AuditPast
+    | KeepMirrors
+    | CarryLinks
+    | AppendWrites
+    | MoveWrites
+)
 Report = Ready | Refusals | Dying | Done | Crashed
 
 _decode = msgpack.Decoder(Order | Report).decode

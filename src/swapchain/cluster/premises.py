@@ -13,6 +13,7 @@ from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.line import Address
 from swapchain.cluster.machines import resolve
+from swapchain.cluster.net.bridge_state import BridgeState
 from swapchain.cluster.net.inboxes import Inboxes
 from swapchain.cluster.writes.slots import Slots
 from swapchain.engines.load import clients_by_site
@@ -43,6 +44,7 @@ class Premises:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         self.bounds = Bounds(self.planner.network, mine)
         self.slots = Slots(list(self.clients))
+        self.bridge_state = BridgeState(len(self.hosts))
         self.inboxes = Inboxes(len(mine) + 1)  # the last is the bridge's
 
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:

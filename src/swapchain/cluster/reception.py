@@ -14,7 +14,6 @@ from swapchain.cluster.brood import Brood
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.conductor import Conductor
 from swapchain.cluster.control import (
-    CarryLinks,
     Close,
     FaultBook,
     Heal,
@@ -54,7 +53,7 @@ class Reception:
         self._waiting: set[Line] = set()  # for the summary
 
     def open(self, listener: socket.socket) -> None:
-        serve(listener, self._premises.brief.key, self._talk)
+        serve(listener, self._premises.brief.key, self._talk, self._bridge.divert)
         if self._gossip.peers:
             Thread(target=self._keep_faults_in_step, daemon=True).start()
 
@@ -73,8 +72,6 @@ class Reception:
         if isinstance(request, Tunnel):
             premises = self._premises
             lead_to_site(line, premises.folder.path, premises.planner.network.names[request.site])
-        elif isinstance(request, CarryLinks):
-            self._bridge.listen(line, request.rank)
         elif isinstance(request, Look):
             line.send(self._status(request.in_detail))
         elif isinstance(request, FaultBook | Inject | Heal):

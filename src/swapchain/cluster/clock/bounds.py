@@ -69,6 +69,7 @@ _OUTLET: Final = 4
 # Raising idle nodes' bounds step by step keeps busy ones running side by side. Where few are busy, a search is quicker.
 _RAISES_AT_ONCE: Final = 16
 _HOST: Final = -1  # as a searcher
+_BRIDGE: Final = -2
 
 
 class Bounds:
@@ -84,6 +85,7 @@ class Bounds:
         rows = (_ROW * len(degrees) + 7) // 8 * 8
         shared = SharedCells(_HEAD + rows + sum(sizes))
         self.alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the nodes have reached the limit
+        self.bridge_alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the bridge is woken
         self._cells = shared.cells
         _dispatch.set_up(len(degrees), usable_cores())
         self._head: i64 = shared.first
@@ -195,7 +197,10 @@ class Bounds:
     def wake(self, place: i64) -> None:
         """Give a node a turn, whether or not it has work."""
         self._cells[self._rows + _ROW * place + _AWAKE] = 1
-        _dispatch.wake(place)
+        if place == self.bridge:
+            os.eventfd_write(self.bridge_alert, 1)
+        else:
+            _dispatch.wake(place)
 
     # What the host does
 
@@ -259,33 +264,38 @@ class Bounds:
 
     # What the bridge does. It numbers its links as in `leaving`.
 
-    def read_leaving(self) -> list[int]:
-        """For each link, the time before which all that is due has been put in the bridge's inbox."""
+    def read_leaving(self, untils: vec[i64]) -> None:
+        """For each link, the time before which all that is due has been put in the bridge's inbox.
+
+        Whoever raises one of these later wakes the bridge, unless it says `rest_bridge`.
+        """
         self._cells[self._rows + _ROW * self.bridge + _AWAKE] = 0
         _fence()
         first = self._slots[self.bridge] + _UNTIL
-        untils = [int(self._cells[first + link]) for link in range(len(self.leaving))]
+        for link in range(i64(len(untils))):
+            untils[link] = self._cells[first + link]
         _fence()
-        return untils
+
+    def rest_bridge(self) -> None:
+        """It will look again soon by itself, and is woken only if the nodes run out of work."""
+        self._cells[self._rows + _ROW * self.bridge + _AWAKE] = 1
 
     def entered(self, link: int, first_due: i64) -> None:
         """A batch from another machine is in the inbox of this link's node."""
         place, number = self._entering[link]
         self._announce(place, self._mailbox(self._slots[place], number), first_due)
 
-    def set_entering(self, links: list[int], untils: list[int], searcher: i64) -> None:
-        """`searcher` is below -1, and the calling thread's alone."""
-        cells, changed = self._cells, vec[i64]()
+    def set_entering(self, link: int, until: i64) -> i64:
+        """Returns the place of the link's node, for `pass_on`."""
+        place, number = self._entering[link]
         _fence()
-        for index in range(len(links)):
-            place, number = self._entering[links[index]]
-            cell = self._slots[place] + _UNTIL + number
-            if cells[cell] != untils[index]:
-                cells[cell] = untils[index]
-                changed = append(changed, place)
+        self._cells[self._slots[place] + _UNTIL + number] = until
+        return place
+
+    def pass_on(self, places: vec[i64]) -> None:
         _fence()
-        if len(changed) and not self._visit(changed):
-            self._search(searcher)
+        if len(places) and not self._visit(places):
+            self._search(_BRIDGE)
 
     # Passing bounds on
 
@@ -320,7 +330,7 @@ class Bounds:
                     if (
                         raised == most
                         and raised < _RAISES_AT_ONCE * cells[self._head + _BUSY]
-                        and self._any_awake()
+                        and self.any_awake()
                     ):
                         most += _RAISES_AT_ONCE
         return awake
@@ -362,12 +372,12 @@ class Bounds:
     def _search(self, searcher: i64) -> bool:
         """If all nodes sleep, move time to the earliest event, and wake those that can act. False if any is awake."""
         cells, head = self._cells, self._head
-        if self._any_awake():
+        if self.any_awake():
             return False
         cells[head + _SEARCHER] = searcher
         _fence()
         limit = cells[head + _LIMIT]
-        if self._any_awake():
+        if self.any_awake():
             return False
         earliest: i64 = NEVER
         for place, number in self._entering:
@@ -387,13 +397,17 @@ class Bounds:
         cells[head + _EARLIEST], cells[head + _FLOOR] = earliest, max(floor, cells[head + _FLOOR])
         if earliest <= limit:
             cells[head + _BUSY] = len(due)
-        if self._lift(self.bridge, floor):
-            self.wake(self.bridge)
+        news, stalled = self._lift(self.bridge, floor), True
         for other in due:
             self._lift(other, floor)
             if (first := self._first(other)) < self._until(self._slots[other]):
                 cells[self._rows + _ROW * other + _AWAKE] = 1
                 _queue(other, first)
+                stalled = False
+        _fence()
+        resting = cells[self._rows + _ROW * self.bridge + _AWAKE] != 0
+        if (stalled and searcher != _BRIDGE and len(self._entering) > 0) if resting else news:
+            self.wake(self.bridge)
         if earliest > limit and cells[head + _COMPLETE] != limit:
             cells[head + _COMPLETE] = limit
             if searcher != _HOST:
@@ -411,7 +425,7 @@ class Bounds:
                 news = True
         return news
 
-    def _any_awake(self) -> bool:
+    def any_awake(self) -> bool:
         cells, row, end = self._cells, self._rows, self._rows + _ROW * self.bridge
         while row < end:
             if cells[row + _AWAKE] == 1 and cells[row + _FROM] != NEVER:

@@ -10,6 +10,8 @@ from swapchain.cluster import board
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.disk import RealDisk
 from swapchain.cluster.mirrored_disk import MirroredDisk
+from swapchain.cluster.net.bridge_loop import BridgeLoop
+from swapchain.cluster.net.dialler import Dialler
 from swapchain.cluster.node.host_link import HostLink
 from swapchain.cluster.node.loop import take_turns
 from swapchain.cluster.node.outside_clients import OutsideClients
@@ -19,6 +21,7 @@ from swapchain.cluster.orders import (
     Audit,
     AuditPast,
     AuditStep,
+    CarryLinks,
     Channel,
     Done,
     Dying,
@@ -43,6 +46,8 @@ def work(premises: Premises, channel: Channel) -> None:
     order = channel.receive()
     if isinstance(order, Live):
         return live(premises, order, channel)
+    if isinstance(order, CarryLinks):
+        return _carry_links(premises, channel)
     premises.inboxes.close()
     if isinstance(order, KeepMirrors):
         listener = premises.bind(SOCK_STREAM, premises.hosts[premises.brief.rank][1] + 1)
@@ -93,6 +98,17 @@ def live(premises: Premises, order: Live, channel: Channel) -> None:
         host.report()
         channel.send(Dying(host.saboteur.armed, runtime.now))
         os.kill(os.getpid(), signal.SIGKILL)
+
+
+def _carry_links(premises: Premises, channel: Channel) -> None:
+    brief, bounds, state = premises.brief, premises.bounds, premises.bridge_state
+    dialler = Dialler(brief.rank, premises.hosts, brief.key, lambda: bounds.wake(bounds.bridge))
+    loop = BridgeLoop(
+        bounds, premises.inboxes, state, premises.placement, premises.places, dialler, brief.terms.stay_up
+    )
+    dialler.listen(state.taking)
+    channel.send(Done())
+    loop.run()
 
 
 def _runtime(premises: Premises, order: Live) -> SocketRuntime:

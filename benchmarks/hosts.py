@@ -1,0 +1,97 @@
+"""Several hosts on one machine: `python benchmarks/hosts.py HOSTS ROUND_TRIP_MS SCENARIO [OPTIONS OF host]`.
+
+The hosts share out the cores that this program may use. With a round trip above 0, all their TCP goes through a
+relay for each host, on that host's cores, which holds the bytes for half of it. The run's folder is made in TMPDIR.
+"""
+
+import json
+import os
+import secrets
+import select
+import socket
+import subprocess
+import sys
+import time
+from collections import deque
+from contextlib import suppress
+from multiprocessing import get_context
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+PORT = 7400
+SWAPCHAIN = [sys.executable, "-c", "from swapchain.cli.main import main; main()"]
+
+
+def relay(front, back, delay, cores):
+    """Whatever comes to the address `front` goes on to `back`. Datagrams are heartbeats, and do not wait."""
+    os.sched_setaffinity(0, cores)
+    datagrams = socket.socket(type=socket.SOCK_DGRAM)
+    datagrams.bind((front, PORT))
+    listeners = {socket.create_server((front, port), backlog=1024): port for port in (PORT, PORT + 1)}
+    poll, sockets, partners, held = select.epoll(), {}, {}, deque()
+
+    def watch(*new):
+        for one in new:
+            sockets[one.fileno()] = one
+            poll.register(one, select.EPOLLIN)
+
+    watch(datagrams, *listeners)
+    while True:
+        select.select([poll], [], [], max(held[0][0] - time.monotonic(), 0) if held else None)
+        for source in [sockets[file] for file, _ in poll.poll(0)]:
+            if source is datagrams:
+                datagrams.sendto(datagrams.recv(1 << 16), (back, PORT))
+            elif source in listeners:
+                caller = source.accept()[0]
+                with suppress(OSError):
+                    called = socket.create_connection((back, listeners[source]))
+                    for end in (caller, called):
+                        end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    partners |= {caller: called, called: caller}
+                    watch(caller, called)
+                del caller
+            else:
+                data = b""
+                with suppress(OSError):
+                    data = source.recv(1 << 16)
+                if not data:
+                    poll.unregister(source)
+                held.append((time.monotonic() + delay, partners[source], data))
+        while held and held[0][0] <= time.monotonic():
+            _, target, data = held.popleft()
+            with suppress(OSError):
+                target.sendall(data) if data else target.shutdown(socket.SHUT_WR)
+
+
+def main(count, round_trip_ms, arguments):
+    cores = sorted(os.sched_getaffinity(0))
+    shares = [cores[len(cores) * rank // count : len(cores) * (rank + 1) // count] for rank in range(count)]
+    prefix = f"127.{1 + secrets.randbelow(250)}"
+    own = [f"{prefix}.1.{rank + 1}" for rank in range(count)]
+    fronts = [f"{prefix}.2.{rank + 1}" for rank in range(count)] if round_trip_ms else own
+    for front, back, share in zip(fronts, own, shares, strict=True) if round_trip_ms else ():
+        get_context("fork").Process(
+            target=relay, args=(front, back, round_trip_ms / 2000, share), daemon=True
+        ).start()
+    with TemporaryDirectory() as name:
+        folder, hosts = Path(name), []
+        (folder / "key").write_text(secrets.token_hex(32))
+        for rank, share in enumerate(shares):
+            (folder / f"hosts-{rank}").write_text("\n".join([*fronts[:rank], own[rank], *fronts[rank + 1 :]]))
+            options = ["--hosts", folder / f"hosts-{rank}", "--key", folder / "key", "--out", folder / "out"]
+            os.sched_setaffinity(0, share)
+            command = [*SWAPCHAIN, "host", *arguments, *options, "--rank", str(rank)]
+            hosts.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+        codes = [host.wait() for host in hosts]
+        summary = json.loads((folder / "out/host-0/summary.json").read_text())
+        facts = [json.loads((folder / f"out/host-{rank}/engine.json").read_text()) for rank in range(count)]
+    print(
+        f"{count} hosts, {round_trip_ms:g} ms: speed {summary['speed']:.3f}, "
+        f"{summary['delivered_per_wall_s']:.0f} per wall second, {summary['delivered_per_sim_s']:.0f} per simulated, "
+        f"{sum(summary['violations'].values())} violations, CPU seconds {[round(f['cpu_s']) for f in facts]}"
+    )
+    return max(codes)
+
+
+if __name__ == "__main__":
+    sys.exit(main(int(sys.argv[1]), float(sys.argv[2]), sys.argv[3:]))

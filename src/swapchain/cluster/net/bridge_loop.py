@@ -1,0 +1,220 @@
+"""The bridge's process. To this machine's nodes it is one more neighbour, which stands for all those elsewhere.
+
+It sends each machine the batches for it, and then the bounds of its links that have risen. A machine that falls
+silent is waited for only so long. When it is back, whichever is behind skips to the other's time, as after a pause.
+"""
+
+import os
+import select
+from time import monotonic
+from typing import Final
+
+from librt.strings import read_i64_le
+from librt.vecs import append, vec
+from mypy_extensions import i64
+
+from swapchain.cluster import _native
+from swapchain.cluster.clock.bounds import Bounds
+from swapchain.cluster.net.bridge_state import (
+    BREAKS,
+    LEFT_BEHIND,
+    SILENT,
+    SKIP_TO,
+    SPEED,
+    STARTED,
+    TICK,
+    TICKS,
+    TICKS_SEEN,
+    BridgeState,
+)
+from swapchain.cluster.net.dialler import Dialler
+from swapchain.cluster.net.inboxes import Inboxes, try_send
+from swapchain.cluster.net.peer import HEARTBEAT, UNTIL, Peer
+from swapchain.protocol.ports import NEVER
+
+_receive: Final = _native.receive
+_TRAILER: Final = 16  # bytes, after a batch in the bridge's inbox: its link here, and its first due time
+
+# All in wall seconds.
+_PATIENCE: Final = 15.0  # going on without a machine changes a run's figures
+_LIVE_PATIENCE: Final = 1.0  # outside clients are waiting
+_LONGEST_GAP: Final = 0.004
+
+# A packet costs far more than what is in it. So a machine is sent one only so often, as a share of the wall time
+# that the round trip of the quickest link to it takes at the present speed.
+_GAP: Final = 0.3
+_IDLE_GAP: Final = 0.1  # while no node here is at work
+
+
+class BridgeLoop:
+    """`placement` has every node's rank, and `places` are of this machine's nodes."""
+
+    def __init__(
+        self, bounds: Bounds, inboxes: Inboxes, state: BridgeState, placement: list[int],
+        places: dict[int, int], dialler: Dialler, live: bool,
+    ) -> None:  # fmt: skip
+        leaving = bounds.leaving
+        self._bounds = bounds
+        self._cells = state.cells
+        self._head: i64 = state.head
+        self._dialler = dialler
+        self._patience: i64 = round((_LIVE_PATIENCE if live else _PATIENCE) / TICK)
+        self._places = [places[span.near] for span in leaving]
+        self._inbox, self._inboxes = inboxes.take(bounds.bridge, self._places)
+        by_rank: dict[int, list[int]] = {}
+        for link, span in sorted(enumerate(leaving), key=lambda e: sorted((e[1].near, e[1].far))):
+            by_rank.setdefault(placement[span.far], []).append(link)
+        self._peers = [
+            Peer(rank, links, min(leaving[k].out + leaving[k].back for k in links), state.row(rank))
+            for rank, links in by_rank.items()
+        ]
+        routes = {k: (peer, n) for peer in self._peers for n, k in enumerate(by_rank[peer.rank])}
+        self._routes = [routes[link] for link in range(len(leaving))]
+        self._untils = vec[i64]([0] * len(leaving))
+        self._by_file: dict[int, Peer] = {}
+        self._poll = select.epoll()
+        self._poll.register(bounds.bridge_alert, select.EPOLLIN)
+        for peer in self._peers:
+            self._cells[peer.row + BREAKS] += self._cells[self._head + STARTED]
+            dialler.connect(peer.rank)
+        self._cells[self._head + STARTED] = 1
+        bounds.leave([])  # the last bridge may have died as it was about to wake a node
+
+    def run(self) -> None:
+        bounds, poll, waiting = self._bounds, self._poll, [self._poll.fileno()]
+        look_at = 0.0  # 0: once there is news
+        while True:
+            if look_at:  # `epoll` alone would wait whole milliseconds
+                ready = select.select(waiting, [], [], max(look_at - monotonic(), 0.0))[0]
+                events = poll.poll(0) if ready else []
+            else:
+                events = poll.poll()
+            alerted = False
+            changed = vec[i64]()
+            for file, what in events:
+                peer = self._by_file.get(file)
+                if peer is None:
+                    alerted = True
+                elif what == select.EPOLLOUT:
+                    self._send(peer)
+                else:
+                    changed = self._take_in(peer, changed)
+            bounds.pass_on(changed)
+            if alerted:
+                os.eventfd_read(bounds.bridge_alert)
+                self._keep_connections()
+            wall, idle = monotonic(), not bounds.any_awake()
+            if alerted or idle or 0 < look_at <= wall:
+                look_at = self._send_news(wall, _IDLE_GAP if idle else _GAP)
+
+    def _take_in(self, peer: Peer, changed: vec[i64]) -> vec[i64]:
+        """Adds the places whose links have new bounds."""
+        bounds, cells = self._bounds, self._cells
+        try:
+            peer.receive()
+        except OSError:
+            self._disconnect(peer)
+        while peer.next_record():
+            peer.unheard = 0
+            if cells[peer.row + SILENT]:
+                cells[peer.row + LEFT_BEHIND] = bounds.highest() + 1
+                cells[peer.row + BREAKS] += 1
+                cells[peer.row + SILENT] = 0
+            if peer.kind == UNTIL:
+                changed = append(changed, bounds.set_entering(peer.link, peer.time))
+            elif peer.kind == HEARTBEAT:
+                cells[self._head + SKIP_TO] = max(cells[self._head + SKIP_TO], peer.time)
+            else:
+                place = self._places[peer.link]
+                while not try_send(bounds, place, self._inboxes[place], peer.batch):
+                    pass
+                bounds.entered(peer.link, peer.time)
+        return changed
+
+    def _send_news(self, wall: float, share: float) -> float:
+        """Returns when to look again, or 0 if the nodes are to say when."""
+        untils = self._untils
+        self._bounds.read_leaving(untils)
+        self._sort_batches()
+        speed = float(max(self._cells[self._head + SPEED], i64(1)))
+        look_at = 0.0
+        for peer in self._peers:
+            if not peer.speaking or not self._has_news(peer):
+                continue
+            round_trip = float(peer.round_trip) / speed
+            due = peer.sent_at + share * min(round_trip, _LONGEST_GAP / _GAP)
+            if due <= wall:
+                for number in range(i64(len(peer.links))):
+                    if (until := untils[peer.links[number]]) != peer.promised[number]:
+                        peer.promised[number] = until
+                        peer.add(UNTIL, number, until)
+                self._send(peer)
+                peer.sent_at, due = wall, wall + min(_GAP * round_trip, _LONGEST_GAP)
+            look_at = min(look_at, due) if look_at else due
+        if look_at:
+            self._bounds.rest_bridge()
+        return look_at
+
+    def _has_news(self, peer: Peer) -> bool:
+        """A batch is of no use before its link's bound has passed it."""
+        for number in range(i64(len(peer.links))):  # noqa: SIM110 (a generator would be slow)
+            if self._untils[peer.links[number]] != peer.promised[number]:
+                return True
+        return False
+
+    def _sort_batches(self) -> None:
+        batches: list[bytes] = _receive(self._inbox)
+        for batch in batches:
+            end: i64 = len(batch) - _TRAILER
+            peer, number = self._routes[read_i64_le(batch, end)]
+            if peer.connection is not None or not self._cells[peer.row + SILENT]:
+                peer.add_batch(number, read_i64_le(batch, end + 8), batch[:end])
+
+    def _send(self, peer: Peer) -> None:
+        if peer.connection is None:
+            return
+        blocked = peer.blocked
+        try:
+            peer.send()
+        except OSError:
+            self._disconnect(peer)
+        else:
+            if peer.blocked != blocked:
+                self._poll.modify(peer.connection, select.EPOLLIN | (select.EPOLLOUT if peer.blocked else 0))
+
+    def _keep_connections(self) -> None:
+        cells, head = self._cells, self._head
+        while not self._dialler.made.empty():
+            rank, connection = self._dialler.made.get()
+            for peer in self._peers:
+                if peer.rank == rank:
+                    if peer.connection is not None:
+                        self._disconnect(peer)
+                    peer.connection, self._by_file[connection.fileno()] = connection, peer
+                    self._poll.register(connection, select.EPOLLIN)
+        if cells[head + TICKS_SEEN] != cells[head + TICKS]:
+            cells[head + TICKS_SEEN] = cells[head + TICKS]
+            for peer in self._peers:
+                self._tick(peer)
+
+    def _tick(self, peer: Peer) -> None:
+        """Only time that the host and the bridge were both there to see counts as a machine's silence."""
+        peer.unheard += 1
+        if peer.unheard > self._patience:
+            peer.unheard, self._cells[peer.row + SILENT] = 0, 1
+            if peer.connection is not None:  # after a long cut, TCP would take as long again to try once more
+                self._disconnect(peer)
+            peer.reset()
+            self._bounds.pass_on(vec[i64]([self._bounds.set_entering(link, NEVER) for link in peer.links]))
+        elif peer.connection is not None:
+            peer.speaking = True
+            peer.add(HEARTBEAT, 0, self._cells[peer.row + LEFT_BEHIND])
+            self._send(peer)
+
+    def _disconnect(self, peer: Peer) -> None:
+        assert peer.connection is not None
+        self._cells[peer.row + BREAKS] += 1
+        self._poll.unregister(peer.connection)
+        del self._by_file[peer.connection.fileno()]
+        peer.reset()
+        self._dialler.connect(peer.rank)

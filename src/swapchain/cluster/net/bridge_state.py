@@ -1,0 +1,38 @@
+"""What a host and its bridge share. It outlives the bridge's process, which may be killed at any instruction."""
+
+import socket
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.cluster.clock.shared import SharedCells
+
+TICK: Final = 0.05  # wall seconds
+
+# The head. The host writes the first two.
+TICKS: Final = 0
+SPEED: Final = 1  # simulated microseconds per wall second
+TICKS_SEEN: Final = 2
+SKIP_TO: Final = 3  # another machine went on without this one until then
+STARTED: Final = 4
+_HEAD: Final = 5
+
+# A row for each machine.
+SILENT: Final = 0
+BREAKS: Final = 1  # how often something may have been lost
+LEFT_BEHIND: Final = 2  # this machine went on without that one until then
+_ROW: Final = 3
+
+
+class BridgeState:
+    """Make it before forking. The host puts calls from other bridges into `handing`; they come out of `taking`."""
+
+    def __init__(self, machines: int) -> None:
+        shared = SharedCells(_HEAD + _ROW * machines)
+        self.cells = shared.cells
+        self.head: i64 = shared.first
+        self.handing, self.taking = socket.socketpair(type=socket.SOCK_DGRAM)
+        self.handing.setblocking(False)
+
+    def row(self, rank: i64) -> i64:
+        return self.head + _HEAD + _ROW * rank

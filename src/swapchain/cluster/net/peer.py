@@ -1,0 +1,98 @@
+"""A bridge's connection to one other machine, which carries all the links between the two.
+
+It is a stream of records, each a kind, a link, a time, and perhaps a batch. Both machines number the links alike.
+"""
+
+import ssl
+from typing import Final
+
+from librt.strings import BytesWriter, read_i32_le, read_i64_le, write_i32_le, write_i64_le
+from librt.vecs import vec
+from mypy_extensions import i32, i64
+
+# A kind above these is the length of a batch, and its time is the first due time in that.
+UNTIL: Final = 0  # whatever is still to come over the link is due then or later
+HEARTBEAT: Final = -1  # the sender went on alone until then
+
+_HEAD: Final = 16  # bytes
+_TLS_RECORD: Final = 1 << 14  # reading this much leaves nothing inside TLS, where `epoll` would not see it
+
+
+class Peer:
+    """`links` are by the bridge's numbers, `round_trip` is the least of theirs, and `row` is in the `BridgeState`."""
+
+    def __init__(self, rank: int, links: list[int], round_trip: int, row: int) -> None:
+        self.rank = rank
+        self.links = vec[i64](links)
+        self.round_trip: i64 = round_trip
+        self.row: i64 = row
+        self.connection: ssl.SSLSocket | None = None
+        self.speaking = False  # a new connection starts with a heartbeat
+        self.blocked = False  # the connection has no room
+        self.unheard: i64 = 0  # ticks
+        self.sent_at = 0.0
+        self.promised = vec[i64]([0] * len(links))
+        # Of the record last read.
+        self.kind: i64 = 0
+        self.link: i64 = 0
+        self.time: i64 = 0
+        self.batch = b""
+        self._out = BytesWriter()
+        self._unsent = b""
+        self._in = b""
+        self._at: i64 = 0
+
+    def add(self, kind: i64, number: i64, time: i64) -> None:
+        write_i32_le(self._out, i32(kind))
+        write_i32_le(self._out, i32(number))
+        write_i64_le(self._out, time)
+
+    def add_batch(self, number: i64, first_due: i64, batch: bytes) -> None:
+        self.add(len(batch), number, first_due)
+        self._out.write(batch)
+
+    def send(self) -> None:
+        """As much as there is room for. Raises `OSError` if the connection is lost."""
+        assert self.connection is not None
+        self._unsent += self._out.getvalue()
+        self._out.truncate(0)
+        try:
+            while self._unsent:
+                self._unsent = self._unsent[self.connection.send(self._unsent) :]
+        except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
+            pass
+        self.blocked = len(self._unsent) > 0
+
+    def receive(self) -> None:
+        """Some of what has arrived. Raises `OSError` if the connection is lost."""
+        assert self.connection is not None
+        try:
+            more = self.connection.recv(_TLS_RECORD)
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            return
+        if not more:
+            raise ConnectionResetError
+        self._in, self._at = self._in[self._at :] + more, 0
+
+    def next_record(self) -> bool:
+        data, at = self._in, self._at
+        if at + _HEAD > len(data):
+            return False
+        kind = i64(read_i32_le(data, at))
+        end = at + _HEAD + max(kind, i64(0))
+        if end > len(data):
+            return False
+        self.kind, self.time, self._at = kind, read_i64_le(data, at + 8), end
+        self.link = self.links[i64(read_i32_le(data, at + 4))]
+        if kind > 0:
+            self.batch = data[at + _HEAD : end]
+        return True
+
+    def reset(self) -> None:
+        """Close the connection, and forget all that was on its way."""
+        if self.connection is not None:
+            self.connection.close()
+        self.connection, self.speaking, self.blocked = None, False, False
+        self.promised = vec[i64]([0] * len(self.links))
+        self._out.truncate(0)
+        self._unsent, self._in, self._at = b"", b"", 0
