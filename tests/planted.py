@@ -17,7 +17,7 @@ import pytest
 import swapchain
 
 SHORT = ("duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
-LOSSY = ("channel.loss=0.03",)
+LOSSY = ("channel.loss=0.03", "protocol.link_repair=false")
 RESTART = ('fault=[{at_ms = 200, do = "wipe", nodes = ["aspen"], for_ms = 100}]',)
 
 
@@ -77,7 +77,8 @@ BUGS = {
     ),
     "never tell of a void pair": bug(
         "outcome", "nor that it was void", "teller", "self._applications.voided(", "(",
-        ("channel.loss=0.1", "protocol.second_route=never", "hardware.fade_ms=25", "duration_ms=1500"),
+        ("channel.loss=0.1", "protocol.link_repair=false", "protocol.second_route=never",
+         "hardware.fade_ms=25", "duration_ms=1500"),
     ),
     "swapped order": bug(
         "order", "place", "teller",

@@ -23,6 +23,7 @@ ROUGH = (
     "duration_ms=4000",
     "hardware.fade_ms=20",
     "channel.loss=0.01",
+    "protocol.link_repair=false",
     """fault=[{at_ms = 300, do = "kill", nodes = ["n4"], when = "after_swap", for_ms = 900},
               {at_ms = 700, do = "wipe", nodes = ["beech"], for_ms = 20},
               {at_ms = 900, do = "pause", nodes = ["aspen"], for_ms = 3000}]""",

@@ -107,7 +107,13 @@ def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo):
 
 @pytest.fixture
 def lossy(demo):
-    run = demo("channel.loss=0.1", "protocol.second_route=never", "duration_ms=1500", "hardware.fade_ms=25")
+    run = demo(
+        "channel.loss=0.1",
+        "protocol.link_repair=false",
+        "protocol.second_route=never",
+        "duration_ms=1500",
+        "hardware.fade_ms=25",
+    )
     pairs = audit_tables(run).pairs
     assert pairs["one_sided"].any() and (pairs["void"] & (pairs["grade"] == e.MEASURED)).any()
     return run

@@ -5,6 +5,7 @@ on, and a line that one command would repeat is written once. End a is the seque
 methods of `Script`; times are milliseconds.
 """
 
+from collections import Counter
 from heapq import heappop, heappush
 from itertools import count
 
@@ -79,6 +80,7 @@ class Script:
         self._first = {}  # by the same: the first such message
         self._held, self._flying, self._order = [], [], count()
         self._paused = set()
+        self._arrived = Counter()
 
     def line(self, relays, *settings):
         """Make the network: a, r1, r2 and so on, and b, with 2 ms between neighbours."""
@@ -159,9 +161,7 @@ class Script:
 
     def repeat(self, kind, sender, receiver):
         """A copy of the first such message arrives now."""
-        self._stations[receiver].deliver(
-            self._names.index(sender), self._now, self._first[kind, sender, receiver]
-        )
+        self._deliver(sender, receiver, self._first[kind, sender, receiver])
         self._run(self._now)
 
     def suspect(self, name, neighbour):
@@ -221,11 +221,17 @@ class Script:
         self._now = max(self._now, min(due, arrival))
         if arrival <= due:
             _, _, (_, sender, receiver), message = heappop(self._flying)
-            self._stations[receiver].deliver(self._names.index(sender), self._now, message)
+            self._deliver(sender, receiver, message)
         else:
             self._wake(name).advance(due)
             self._collect(name)
         return True
+
+    def _deliver(self, sender, receiver, message):
+        """Messages are numbered as they arrive, so the link layer sees no loss and repairs none."""
+        tag = 2 * self._arrived[sender, receiver]
+        self._arrived[sender, receiver] += 1
+        self._stations[receiver].deliver(self._names.index(sender), self._now, message, tag)
 
     def _collect(self, name):
         """Write down what a node has done, and take what it has sent."""

@@ -1,7 +1,7 @@
 """Whatever clients cancel and whatever their deadlines, a pair opens at both ends or at neither."""
 
 import pytest
-from faults.rig import SURE, A, B, audited, line, network, one
+from faults.rig import SURE, UNREPAIRED, A, B, audited, line, network, one
 
 from swapchain.engines.sim import Simulation
 from swapchain.formats import records
@@ -98,6 +98,7 @@ def test_a_lost_commit_or_confirm_is_sent_again(tmp_path, grade, scheduler):
         f"protocol.scheduler={scheduler}",
         "hardware.fade_ms=1000",
         "channel.loss=0.01",
+        UNREPAIRED,
     )
     requests = [(ask(grade, pairs=500, deadline_ms=600_000), 0)]
     run = audited(network(line(3, 1), *settings, requests=requests), tmp_path)
@@ -132,7 +133,7 @@ def test_a_void_pair_has_its_verdict_before_its_request_ends(tmp_path, ends, pai
     """The window is too short for a query, so loss leaves many pairs one-sided."""
     settings = ("protocol.commit=leased", "hardware.fade_ms=14", "channel.loss=0.05", "duration_ms=6000")
     clients = [(Ask(*ends, pairs=pairs, deadline_ms=200), 3)]
-    run = audited(network(line(3), *SURE, *settings, clients=clients), tmp_path)
+    run = audited(network(line(3), *SURE, *settings, UNREPAIRED, clients=clients), tmp_path)
     assert run.summary.pairs_one_sided > 10
     assert run.tables.pairs["void"].sum() == run.summary.pairs_one_sided
     assert_verdicts_come_first(run)

@@ -2,7 +2,7 @@
 
 from contextlib import closing
 
-from faults.rig import SURE, A, B, audited, line, network, one
+from faults.rig import SURE, UNREPAIRED, A, B, audited, line, network, one
 from msgspec import msgpack
 
 from swapchain.audit.check import audit
@@ -70,7 +70,7 @@ def test_duplicated_letters_do_not_set_off_a_storm(tmp_path):
 
 
 def test_a_run_waits_for_its_last_letters_on_a_very_lossy_channel(tmp_path):
-    settings = ("channel.loss=0.3", "hardware.disk_ms=0.01", "duration_ms=1")
+    settings = ("channel.loss=0.3", UNREPAIRED, "hardware.disk_ms=0.01", "duration_ms=1")
     for seed in range(5):
         scenario = network(line(7, 0.01), *settings, f"seed={seed}", requests=one(deadline_ms=3))
         assert audited(scenario, tmp_path).summary.accepted == 1
@@ -83,7 +83,7 @@ def test_two_greedy_ends_do_not_block_each_other_for_ever(tmp_path):
 
 
 def test_lost_heralds_do_not_push_a_request_ever_further_ahead(tmp_path):
-    scenario = network(line(2), "channel.loss=0.25", requests=one(deadline_ms=60_000) * 3)
+    scenario = network(line(2), "channel.loss=0.25", UNREPAIRED, requests=one(deadline_ms=60_000) * 3)
     assert audited(scenario, tmp_path).summary.delivered == 3
 
 

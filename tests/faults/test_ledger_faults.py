@@ -50,7 +50,13 @@ def test_a_stream_takes_entries_in_any_order_and_any_number_of_times():
 
 @pytest.mark.parametrize("site", "ab")
 def test_a_long_ledger_comes_back_whole_over_a_lossy_channel(tmp_path, site):
-    noise = ("channel.loss=0.03", "channel.duplicate=0.1", "channel.jitter_ms=1", "duration_ms=3000")
+    noise = (
+        "channel.loss=0.03",
+        "protocol.link_repair=false",
+        "channel.duplicate=0.1",
+        "channel.jitter_ms=1",
+        "duration_ms=3000",
+    )
     clients = [(Ask(A, B, "measure"), 20), (Ask(B, A), 20)]
     wipe = f'at_ms = 2999, do = "wipe", nodes = ["{site}"], for_ms = 5'
     run = audited(network(line(1), *noise, clients=clients, faults=[wipe]), tmp_path)

@@ -41,7 +41,7 @@ def delivered_at(run, site):
 @pytest.mark.parametrize("site", "ab")
 def test_a_new_request_is_delivered_within_400_ms_of_a_wipe(tmp_path, site, loss):
     wipe = f'at_ms = 20000, do = "wipe", nodes = ["{site}"], for_ms = 5'
-    settings = (f"channel.loss={loss}", "duration_ms=20400")
+    settings = (f"channel.loss={loss}", "protocol.link_repair=false", "duration_ms=20400")
     scenario = network(line(3), *settings, clients=CLIENTS, requests=ask_at(site, 20005), faults=[wipe])
     assert delivered_at(audited(scenario, tmp_path), site) < 20400
 
@@ -69,7 +69,7 @@ def peak_megabytes():
 def restart_on_history(path, pairs, site, loss, wipe):
     """Both ends start on a long ledger at 2 ms. Returns the run, and how much the process grew."""
     faults = ['at_ms = 0, do = "kill", nodes = ["a", "b"], for_ms = 2']
-    settings = (*SURE, f"channel.loss={loss}", "duration_ms=10")
+    settings = (*SURE, f"channel.loss={loss}", "protocol.link_repair=false", "duration_ms=10")
     scenario = network(line(3), *settings, requests=ask_at(site, 3), faults=faults)
     folder = RunFolder.create(path, scenario, "sim")
     write_history(folder, pairs)

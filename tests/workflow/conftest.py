@@ -28,7 +28,9 @@ def command():
 @pytest.fixture(scope="session")
 def rough():
     """The demo, with its crash, over links that lose enough for some pairs to be void."""
-    return swapchain.simulate(None, {"channel.loss": 0.02, "duration_ms": 2000})
+    return swapchain.simulate(
+        None, {"channel.loss": 0.02, "protocol.link_repair": False, "duration_ms": 2000}
+    )
 
 
 @pytest.fixture

@@ -35,7 +35,7 @@ class Saboteur(Alarm):
             elif not on_links(fault):
                 waiting[number] = fault
         arm(station, waiting)
-        for neighbour in station.wires:
+        for neighbour in station.node.kit.network.spans[station.me]:
             mute, deaf, slowed = holds.link(station.me, neighbour)
             station.set_link(neighbour, mute, deaf, slowed)
         station.cancel(self)

@@ -9,17 +9,19 @@ from typing import Final
 from librt.vecs import append, vec
 from mypy_extensions import i64
 
+from swapchain.protocol.link_layer import TAG_BITS
 from swapchain.protocol.messages import Event
 from swapchain.protocol.ports import NEVER
 
 OWN: Final = -1  # the sender of an alarm
 
 # An entry is two words: its due time, then a ticket of its sender, a serial number and its slot. So events of equal
-# time are taken by sender, and each sender's in order, however they happened to arrive.
+# time are taken by sender, and each sender's in order, however they happened to arrive. A message's
+# serial number is its tag on its link.
 _SERIAL_SHIFT: Final = 24
-_SENDER_SHIFT: Final = 46
+_SENDER_SHIFT: Final = _SERIAL_SHIFT + TAG_BITS
 _SLOTS: Final = (1 << _SERIAL_SHIFT) - 1
-_SERIALS: Final = (1 << _SENDER_SHIFT - _SERIAL_SHIFT) - 1
+_SERIALS: Final = (1 << TAG_BITS) - 1
 
 
 class Agenda:
@@ -28,6 +30,7 @@ class Agenda:
     def __init__(self) -> None:
         self.next_due: i64 = NEVER
         self.sender: i64 = 0  # of the event last taken
+        self.tag: i64 = 0  # likewise
         self._size: i64 = 0  # words in use
         self._serial: i64 = 0
         self._heap = vec[i64]()
@@ -39,6 +42,10 @@ class Agenda:
 
     def add(self, due: i64, sender: i64, event: Event | None) -> i64:
         """Returns the event's slot, by which it can be cancelled until it is taken."""
+        self._serial = self._serial + 1 & _SERIALS
+        return self.add_tagged(due, sender, event, self._serial)
+
+    def add_tagged(self, due: i64, sender: i64, event: Event | None, tag: i64) -> i64:
         at = self._size
         if at == len(self._heap):
             self._heap = append(append(self._heap, 0), len(self._events))
@@ -46,8 +53,7 @@ class Agenda:
         slot = self._heap[at + 1]
         self._events[slot] = event
         self._size = at + 2
-        self._serial = self._serial + 1 & _SERIALS
-        _rise(self._heap, at, due, sender + 1 << _SENDER_SHIFT | self._serial << _SERIAL_SHIFT | slot)
+        _rise(self._heap, at, due, sender + 1 << _SENDER_SHIFT | tag << _SERIAL_SHIFT | slot)
         if due < self.next_due:
             self.next_due = due
         return slot
@@ -70,6 +76,7 @@ class Agenda:
         heap = self._heap
         slot = heap[1] & _SLOTS
         self.sender = (heap[1] >> _SENDER_SHIFT) - 1
+        self.tag = heap[1] >> _SERIAL_SHIFT & _SERIALS
         event = self._events[slot]
         self._events[slot] = None
         size = self._size = self._size - 2

@@ -97,8 +97,8 @@ class LocalStation(Station):
         self._lockstep: Final = lockstep
         super().__init__(planner, me, boot, trace)
 
-    def transmit(self, wire: Wire, due: i64, message: Message) -> None:
+    def transmit(self, wire: Wire, due: i64, message: Message, tag: i64) -> None:
         far = self._lockstep.stations[wire.neighbour]
         if far is not None:
-            far.deliver(self.me, due, message)
+            far.deliver(self.me, due, message, tag)
             self._lockstep.wake(wire.neighbour, due)

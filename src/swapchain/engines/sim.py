@@ -182,7 +182,7 @@ class Simulation:
         station = self._lockstep.stations[node] = LocalStation(
             self._lockstep, self._planner, node, boot, trace
         )
-        for neighbour in station.wires:
+        for neighbour in self._network.spans[node]:
             station.set_link(neighbour, *self._holds.link(node, neighbour))
         if node in self._disks:
             load = Load(self._clients[node], self._notes[node], station.skew)

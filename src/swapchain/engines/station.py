@@ -18,7 +18,9 @@ from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
 from swapchain.protocol.endpoint import Endpoint
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
+from swapchain.protocol.link_layer import LinkLayer, NumberedPort
 from swapchain.protocol.messages import Message
 from swapchain.protocol.node import Node
 from swapchain.protocol.ports import NEVER, Alarm, Outlines, Port, World
@@ -28,18 +30,25 @@ _CLOCK: Final = 101  # salts for chance
 _CHANNEL: Final = 102
 
 
-class Wire(Port):
-    def __init__(self, station: "Station", number: int, neighbour: int, delay: int) -> None:
-        super().__init__(neighbour)
+class Wire(NumberedPort):
+    def __init__(self, station: "Station", layer: LinkLayer, number: int, neighbour: int, delay: int) -> None:
+        super().__init__(layer, neighbour)
         self.station: Final = station
         self.number: i64 = number  # among the node's links
         self.delay: i64 = delay
         self.slowed: i64 = 0
+        self.loss: i64 = threshold(layer.network.scenario.channel.loss)
         self.mute = False  # what we send is lost
         self.deaf = False  # what the neighbour sends is lost
 
     def send(self, message: Message) -> None:
-        self.station.send(self, message)
+        trap = self.station.trap
+        if trap is None or trap.lets_out(message):
+            super().send(message)
+
+    def transmit(self, message: Message, tag: i64) -> None:
+        if not self.mute:
+            self.station.send(self, message, tag)
 
 
 class Disk:
@@ -83,16 +92,17 @@ class Station(World):
         self.trace: Final = trace
         self.trap: Trap | None = None
         self._agenda: Final = Agenda()
-        self._deaf = False  # on any link
-        self.wires = {s.far: Wire(self, n, s.far, s.out) for n, s in enumerate(network.spans[me].values())}
+        self.wires: Final = IdentityMap[Wire]()
+        layer = LinkLayer(self, network, boot)
+        for number, span in enumerate(network.spans[me].values()):
+            self.wires[span.far] = Wire(self, layer, number, span.far, span.out)
         self.site: Site | None = None
         self._planner = planner
         self._count: i64 = 0
         self._chance = mix_wide(mix(seed, _CHANNEL), boot)
-        self._loss: i64 = threshold(scenario.channel.loss)
         self._duplicate: i64 = threshold(scenario.channel.duplicate)
         self._jitter: i64 = network.jitter
-        self._noisy = self._loss + self._duplicate + self._jitter > 0
+        self._noisy = scenario.channel.loss > 0 or self._duplicate + self._jitter > 0
         self._write: _Write | None = None
 
         trace.now, trace.observer = boot, None
@@ -108,7 +118,7 @@ class Station(World):
         site.attach(self.clock(), self._write.endpoint)
         self.node.flush(self.clock())
 
-    def transmit(self, wire: Wire, due: i64, message: Message) -> None:
+    def transmit(self, wire: Wire, due: i64, message: Message, tag: i64) -> None:
         """Get a message to the neighbour's `deliver`."""
         raise NotImplementedError
 
@@ -122,26 +132,28 @@ class Station(World):
         self._agenda.skip_cancelled()
         return self._agenda.next_due
 
-    def hears(self, neighbour: i64) -> bool:
-        return not self._deaf or not self.wires[neighbour].deaf
-
-    def deliver(self, sender: i64, due: i64, message: Message) -> None:
-        self._agenda.add(due, sender, message)
+    def deliver(self, sender: i64, due: i64, message: Message, tag: i64) -> None:
+        self._agenda.add_tagged(due, sender, message, tag)
 
     def advance(self, until: i64) -> None:
         """Handle every event that is due by then. One whose stamp has been passed is handled at the present."""
         agenda, node = self._agenda, self.node
         while (due := agenda.next_due) <= until:
             event, sender = agenda.take(), agenda.sender
-            if event is None or (sender != OWN and not self.hears(sender)):
+            if event is None:
                 continue
             if sender == OWN:
                 self.move_to(due)
                 event.fall_due(self.now + self.skew)
             else:
+                wire = self.wires[sender]
+                if wire.deaf:
+                    continue
                 self.messages += 1
                 self.late_messages += i64(due < self.now)
                 self.move_to(due)
+                if not wire.accept(self.now + self.skew, event, agenda.tag):
+                    continue
                 node.receive(self.now + self.skew, sender, event)
             node.flush(self.now + self.skew)
             if self.trap is not None:
@@ -162,7 +174,6 @@ class Station(World):
         if deaf and not wire.deaf:  # what is in flight is lost, however short the cut
             self._agenda.cancel_from(neighbour)
         wire.mute, wire.deaf, wire.slowed = mute, deaf, slowed
-        self._deaf = any(other.deaf for other in self.wires.values())
 
     def arm(self, fault: Fault) -> None:
         """Set the trap of a fault with a `when`. From now on, any call into the node may raise `traps.Died`."""
@@ -173,15 +184,13 @@ class Station(World):
     def port(self, neighbour: int) -> Port:
         return self.wires[neighbour]
 
-    def send(self, wire: Wire, message: Message) -> None:
-        if (self.trap is not None and not self.trap.lets_out(message)) or wire.mute:
-            return
+    def send(self, wire: Wire, message: Message, tag: i64) -> None:
         due = self.now + wire.delay + wire.slowed
         if not self._noisy:
-            self.transmit(wire, due, message)
-        elif self._draw() >= self._loss:
+            self.transmit(wire, due, message, tag)
+        elif self._draw() >= wire.loss:
             for _ in range(2 if self._draw() < self._duplicate else 1):
-                self.transmit(wire, due + self._draw() % (self._jitter + 1), message)
+                self.transmit(wire, due + self._draw() % (self._jitter + 1), message, tag)
 
     def wake(self, alarm: Alarm, at: i64) -> None:
         self.cancel(alarm)

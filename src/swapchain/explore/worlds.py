@@ -58,6 +58,7 @@ def draw_network(dice: Random) -> Scenario:
         usually(dice, "auto", "confirmed", "leased", "leased", share=0.5),
         usually(dice, "calendar", "greedy"),
         dice.choice(get_args(SecondRoute)),
+        link_repair=Random(str(links)).random() < 0.5,  # without it, every loss reaches the layers above
     )
     return Scenario(nodes, links, hardware=hardware, channel=channel, protocol=protocol)
 

@@ -10,6 +10,7 @@ from msgspec import msgpack
 from mypy_extensions import i64, mypyc_attr, u32
 
 from swapchain.protocol.ledger_messages import Repair
+from swapchain.protocol.messages import Post
 from swapchain.protocol.packed import Packed
 
 _LETTER: Final = 0
@@ -134,6 +135,12 @@ def encode_mail(mail: Mail) -> bytes:
     out = BytesWriter()
     mail.write(out)
     return out.getvalue()
+
+
+def is_confirm(post: Post) -> bool:
+    """The one thing that a relay reads of the mail that it carries."""
+    at = 2 * post.last + 2
+    return at < len(post.body) and read_i8(post.body, at) == _CONFIRM
 
 
 def decode_mail(data: bytes) -> Mail:

@@ -76,6 +76,16 @@ class Ping(Message):
         self.echo: Final = echo
 
 
+@mypyc_attr(acyclic=True)
+class LossReport(Message):
+    """Your messages from this number on, so many of them, were lost. With none, it only warns of loss nearby."""
+
+    def __init__(self, first: i64, count: i64, hops: i64) -> None:
+        self.first: Final = first
+        self.count: Final = count
+        self.hops: Final = hops  # how much further the warning goes
+
+
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Post(Message):
     """Carries mail to an endpoint. `place` says where on its route the node is that has it now, up to `last`."""

@@ -45,6 +45,9 @@ class Port:
 
 
 class World:
+    def clock(self) -> int:
+        raise NotImplementedError
+
     def port(self, neighbour: int) -> Port:
         raise NotImplementedError
 

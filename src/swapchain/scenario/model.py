@@ -46,6 +46,7 @@ class Protocol(Struct, frozen=True, forbid_unknown_fields=True):
     commit: Commit = "auto"
     scheduler: Literal["calendar", "greedy"] = "calendar"
     second_route: SecondRoute = "always"
+    link_repair: bool = True
 
 
 class Load(Struct, frozen=True):

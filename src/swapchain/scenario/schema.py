@@ -5,7 +5,7 @@ from typing import Any, NamedTuple, get_args
 
 from swapchain.errors import BadInput
 from swapchain.scenario.model import Commit, Kind, SecondRoute
-from swapchain.scenario.rules import Choice, Name, Number, Order, Rule, Text, suggest
+from swapchain.scenario.rules import Choice, Flag, Name, Number, Order, Rule, Text, suggest
 
 MAX_NODES = 60_000  # node numbers are stored in 16 bits
 MAX_LINKS = 500_000
@@ -51,6 +51,7 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "commit": Choice(get_args(Commit)),
         "scheduler": Choice(("calendar", "greedy")),
         "second_route": Choice(get_args(SecondRoute)),
+        "link_repair": Flag(),
     },
     "load": {"demand": Text(), "trace": Text(), **ASK},
 }

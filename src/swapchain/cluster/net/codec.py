@@ -1,15 +1,23 @@
 """What nodes put in a datagram.
 
-It is a *batch*: the number of its link among the receiver's links, then messages, each with its due time. Messages
-are written field by field, since a general codec would box every number.
+It is a *batch*: the number of its link among the receiver's links, then messages, each with its tag and due time.
+Messages are written field by field, since a general codec would box every number.
 """
 
 from typing import Final
 
-from librt.strings import BytesWriter, read_i64_le, read_u16_le, write_i64_le, write_u16_le
-from mypy_extensions import i64
+from librt.strings import (
+    BytesWriter,
+    read_i32_le,
+    read_i64_le,
+    read_u16_le,
+    write_i32_le,
+    write_i64_le,
+    write_u16_le,
+)
+from mypy_extensions import i32, i64
 
-from swapchain.protocol.messages import Abort, Book, Herald, Lease, Message, Ping, Post
+from swapchain.protocol.messages import Abort, Book, Herald, Lease, LossReport, Message, Ping, Post
 
 _BOOK: Final = 0
 _HERALD: Final = 1
@@ -17,13 +25,15 @@ _LEASE: Final = 2
 _ABORT: Final = 3
 _POST: Final = 4
 _PING: Final = 5
+_LOSS_REPORT: Final = 6
 
 
 def write_head(out: BytesWriter, link: int) -> None:
     write_u16_le(out, link)
 
 
-def write_message(out: BytesWriter, due: i64, message: Message) -> None:
+def write_message(out: BytesWriter, due: i64, message: Message, tag: i64) -> None:
+    write_i32_le(out, i32(tag))
     if isinstance(message, Herald):
         _write(out, due, _HERALD, message.chain, message.round, message.count)
     elif isinstance(message, Lease):
@@ -46,6 +56,8 @@ def write_message(out: BytesWriter, due: i64, message: Message) -> None:
         write_i64_le(out, message.hint)
     elif isinstance(message, Ping):
         _write(out, due, _PING, message.sent, int(message.echo), 0)
+    elif isinstance(message, LossReport):
+        _write(out, due, _LOSS_REPORT, message.first, message.count, message.hops)
 
 
 def _write(out: BytesWriter, due: i64, kind: i64, wide: i64, first: i64, second: i64) -> None:
@@ -61,6 +73,7 @@ class Reader:
 
     def __init__(self) -> None:
         self.due: i64 = 0  # of the message last read
+        self.tag: i64 = 0
         self._batch = b""
         self._at: i64 = 0
 
@@ -74,6 +87,8 @@ class Reader:
         if at >= len(batch):
             self._batch = b""
             return None
+        self.tag = i64(read_i32_le(batch, at))
+        at += 4
         stamp, wide = read_i64_le(batch, at), read_i64_le(batch, at + 8)
         first, second = i64(read_u16_le(batch, at + 16)), i64(read_u16_le(batch, at + 18))
         self.due, kind, self._at = stamp >> 3, stamp & 7, at + 20
@@ -87,6 +102,8 @@ class Reader:
             table_id, start, expiry, request = self._number(), self._number(), self._number(), self._number()
             table = self._bytes(self._number())
             return Book(wide, table_id, table, start, expiry, request, second == 1, self._bytes(first))
+        if kind == _LOSS_REPORT:
+            return LossReport(wide, first, second)
         return Abort(wide, first, self._number()) if kind == _ABORT else Ping(wide, first == 1)
 
     def _number(self) -> i64:

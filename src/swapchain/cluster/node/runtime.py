@@ -52,13 +52,13 @@ class SocketRuntime(Station):
         self._boot: i64 = boot
         super().__init__(planner, me, boot, trace)
 
-    def transmit(self, wire: Wire, due: i64, message: Message) -> None:
+    def transmit(self, wire: Wire, due: i64, message: Message, tag: i64) -> None:
         neighbour = self._neighbours[wire.number]
         if neighbour.first_due == NEVER:
             write_head(neighbour.batch, neighbour.link)
             self._filling.append(wire)
         neighbour.first_due = min(neighbour.first_due, due)
-        write_message(neighbour.batch, due, message)
+        write_message(neighbour.batch, due, message, tag)
         if len(neighbour.batch) > _FULL:
             self.send_all()
 
@@ -83,7 +83,7 @@ class SocketRuntime(Station):
             neighbour = self._neighbours[reader.start(batch)]
             while (message := reader.next()) is not None:
                 if reader.due - neighbour.delay >= self._boot:  # what was sent to a dead node is lost
-                    self.deliver(neighbour.node, reader.due, message)
+                    self.deliver(neighbour.node, reader.due, message, reader.tag)
 
     def await_write(self) -> None:
         if self.disk is not None and not self.disk.done() and not self.disk.failing():
