@@ -13,6 +13,11 @@
  *
  * With -DSETTLE, the model also has cancels and the verdicts of protocol/settle.py, with end 0 as the sequencer. To
  * make room for them, relays do not crash, and the two sides of a link always agree.
+ *
+ * With -DRIDE, the two outer links have heralds, as in side.py, and an end may send its lease with one. Link 0 has
+ * tries 1 and 2 in its first round and try 3 in its second, and link 2 has one try. A try that failed and one that
+ * the relay did not load are alike: it is not the `winner`. To make room, every swap has the same outcome, and the
+ * two sides of the inner link always agree. With both settings, the gates are on the inner link.
  */
 
 #define LEASED    0
@@ -68,7 +73,7 @@
 #define HEARS(s)  (HAS(s) && !part[me + 2 * (s) - 1].over)
 #define LIVE      (P.filed && !P.over)
 
-/* An attempt is 1 or 2. With attempt 0, there is no lease, or no heralded half. */
+/* An attempt is 1, 2 or 3. With attempt 0, there is no lease, or no heralded half. */
 typedef Sent { bool book; bool abort; byte attempt; bit correction }
 typedef Side { byte attempt; byte lease; bit correction; bool passed }
 typedef Part {
@@ -94,6 +99,21 @@ bool kept[4];     /* an end's memory holds the half, or its own application has 
 bool decided[2];  /* both leases have reached this gate */
 bool had_commit[4];
 bool stranded[4]; /* an end crashed with the half in its memory */
+
+#ifdef RIDE
+#define PLAIN      1
+#define WITH_LEASE 2
+#define OUTER       (me >= 2)  /* the side on which this node has an outer link, if it is a relay */
+#define PARTNER     (me ^ 1)
+#define TO_PARTNER  (END(me) -> INWARD : OUTER)
+#define WINNER      (me < 2 -> winner : 1)
+#define WINS        (rounds[me] == (WINNER == 3 -> 2 : 1))
+#define HERALD(n)   herald[2 * (n) + rounds[me] - 1]
+byte winner;      /* ground truth: link 0's first try that both sides load and that works */
+byte rounds[4];   /* that a node has loaded on its outer link */
+bool waiting[4];  /* for the last one's herald */
+byte herald[8];   /* sent by each node, in each round */
+#endif
 
 #ifdef SETTLE
 #define NONE      0
@@ -135,6 +155,9 @@ inline finish() {
     P.committed = false; P.correction = 0; P.confirmed = false;
     SIDE(0).attempt = 0; SIDE(0).lease = 0; SIDE(0).correction = 0; SIDE(0).passed = false;
     SIDE(1).attempt = 0; SIDE(1).lease = 0; SIDE(1).correction = 0; SIDE(1).passed = false;
+#ifdef RIDE
+    rounds[me] = 0; waiting[me] = false; herald[2 * PARTNER] = 0; herald[2 * PARTNER + 1] = 0;
+#endif
     forget(BEHIND); forget(AHEAD)
 }
 
@@ -142,13 +165,19 @@ inline release() { kept[me] = kept[me] && GRADE == MEASURED; finish() }
 
 #ifdef ABORT_AFTER_CONTRIBUTING
 #define MAY_ABORT true
+#elif defined(ABORT_WITHOUT_HERALD)
+#define MAY_ABORT (!P.contributed || waiting[me])
 #else
 #define MAY_ABORT (!P.contributed)
 #endif
 
 inline fail() {
     if
-    :: MAY_ABORT -> OUT(BEHIND).abort = HEARS(BEHIND); OUT(AHEAD).abort = HEARS(AHEAD); release()
+    :: MAY_ABORT ->
+#ifdef SETTLE
+        owed = owed && me != 0;
+#endif
+        OUT(BEHIND).abort = HEARS(BEHIND); OUT(AHEAD).abort = HEARS(AHEAD); release()
     :: else
     fi
 }
@@ -258,9 +287,38 @@ inline commit(told) {
 #endif
 }
 
-inline on_confirm() { P.confirmed = GRADE == CONFIRMED; commit(confirmed_correction[FAR]) }
+/* A commit or a confirm names the try that the first relay used, so an end needs no herald to open. */
+inline keep_try(named) {
+#ifdef RIDE
+    if
+    :: P.contributed && waiting[me] && named -> SIDE(INWARD).attempt = named; waiting[me] = false
+    :: else
+    fi
+#else
+    skip
+#endif
+}
+
+#ifdef CONFIRM_NAMES_NO_TRY
+#define CONFIRMED_TRY 1
+#else
+#define CONFIRMED_TRY used_try[(me == 0 -> 2 : 5)]
+#endif
+#ifdef CONFIRM_NEEDS_HERALD
+#define TAKES_CONFIRM (!waiting[me])
+#else
+#define TAKES_CONFIRM true
+#endif
+
+inline on_confirm() {
+    if
+    :: TAKES_CONFIRM -> keep_try(CONFIRMED_TRY); P.confirmed = GRADE == CONFIRMED; commit(confirmed_correction[FAR])
+    :: else
+    fi
+}
 
 inline read_lease() {
+    keep_try(SIDE(INWARD).lease);
     if
     :: P.contributed && SIDE(INWARD).lease && !MISMATCHED(INWARD) -> note_gates(true); commit(SIDE(INWARD).correction)
     :: else
@@ -293,9 +351,54 @@ inline give_lease() {
 #define OPEN   HEARD_ENOUGH
 #endif
 
+#ifdef RIDE
+#ifdef RIDE_BEFORE_DISK
+#define MAY_RIDE (END(me) && WANTED)
+#else
+#define MAY_RIDE (END(me) && on_disk[me] && WANTED)
+#endif
+#ifdef LEASE_OUTLIVES_ITS_ROUND
+#define RODE (herald[2 * PARTNER] == WITH_LEASE || HERALD(PARTNER) == WITH_LEASE)
+#else
+#define RODE (HERALD(PARTNER) == WITH_LEASE)
+#endif
+#define MAY_LOAD (LIVE && !waiting[me] && !SIDE(TO_PARTNER).attempt)
+
+inline load() {
+    rounds[me]++; waiting[me] = true;
+    if
+    :: MAY_RIDE ->
+        P.contributed = true; kept[me] = WINS; used_try[2 * me + INWARD] = (WINS -> WINNER : 0);
+#ifdef SETTLE
+        owed = owed || me == 0;
+#endif
+    :: else
+    fi;
+    if
+    :: !part[PARTNER].over -> HERALD(me) = (P.contributed -> WITH_LEASE : PLAIN)
+    :: else
+    fi
+}
+
+/* A round without a link pair has no half to lease, so its end may abort again. */
+inline resolve() {
+    waiting[me] = false;
+    if
+    :: WINS ->
+        SIDE(TO_PARTNER).attempt = WINNER;
+        if
+        :: RODE -> SIDE(TO_PARTNER).lease = WINNER
+        :: else
+        fi
+    :: else -> P.contributed = false
+    fi
+}
+#endif
+
 /* The application has the pair. For MEASURED, the end reports its bit instead. */
 inline use() {
     promise(really_joined, JOINED(0) && JOINED(1) && JOINED(2) && !spoilt);
+    promise(really_joined, SIDE(INWARD).attempt == used_try[2 * me + INWARD]);
     promise(right_correction, P.correction == pauli);
     promise(other_end_has_it, kept[FAR] && (GRADE == MEASURED || !FADED(FAR)));
     promise(accepted, on_disk[0] && on_disk[3]);
@@ -374,12 +477,21 @@ active [4] proctype Node() provided (GOING) {
     :: me == 0 ->
         atomic {
             if
+            :: gate[BEHIND] = 1; gate[AHEAD] = 2
+#if !(defined(RIDE) && defined(SETTLE))
             :: gate[BEHIND] = 1; gate[AHEAD] = 1
             :: gate[BEHIND] = 2; gate[AHEAD] = 2
             :: gate[BEHIND] = 0; gate[AHEAD] = 1
-            :: gate[BEHIND] = 1; gate[AHEAD] = 2
             :: gate[BEHIND] = 2; gate[AHEAD] = 3
+#endif
+            fi;
+#ifdef RIDE
+            if
+            :: winner = 1
+            :: winner = 2
+            :: winner = 3
             fi
+#endif
         }
     :: me != 0 && gate[AHEAD] != 0
     fi;
@@ -387,12 +499,21 @@ active [4] proctype Node() provided (GOING) {
     :: d_step { NEW_BOOKING -> begin() }
     :: d_step { NEW_BOOKING -> P.filed = true; finish(); OUT(BEHIND).abort = HEARS(BEHIND) }
 
+#ifdef RIDE
+    :: d_step { MAY_LOAD -> load() }
+    :: d_step { LIVE && waiting[me] && HERALD(PARTNER) -> resolve() }
+    :: d_step { LIVE && !END(me) && !SIDE(1 - OUTER).attempt -> SIDE(1 - OUTER).attempt = 1 }
+#ifdef KEEP_ONE_TRY
+    :: d_step { END(me) && LIVE && waiting[me] -> kept[me] = kept[me] && WINNER != 2 }
+#endif
+#else
     /* Only whether the two sides agree matters, so the nearer side's try is always called 1. */
     :: d_step { LIVE && HAS(BEHIND) && !SIDE(BEHIND).attempt -> SIDE(BEHIND).attempt = 1 }
 #ifndef SETTLE
     :: d_step { LIVE && HAS(BEHIND) && !SIDE(BEHIND).attempt -> SIDE(BEHIND).attempt = 2 }
 #endif
     :: d_step { LIVE && HAS(AHEAD) && !SIDE(AHEAD).attempt -> SIDE(AHEAD).attempt = 1 }
+#endif
 
     /* A failed link or swap, a missing herald, lateness, or a request that has ended. */
     :: d_step { LIVE && MAY_ABORT -> fail() }
@@ -400,10 +521,15 @@ active [4] proctype Node() provided (GOING) {
     :: d_step { LIVE && HAS(AHEAD) && IN(AHEAD).abort -> on_abort(AHEAD) }
 
     :: d_step { MAY_SWAP -> swap(0) }
+#ifndef RIDE
     :: d_step { MAY_SWAP -> swap(1) }
+#endif
     :: d_step { !END(me) && LIVE && IN(BEHIND).attempt -> take_lease(BEHIND); if :: P.swapped -> pass_on() :: else fi }
     :: d_step { !END(me) && LIVE && IN(AHEAD).attempt -> take_lease(AHEAD); if :: P.swapped -> pass_on() :: else fi }
 
+#ifdef RIDE
+    :: d_step { END(me) && MAY_LOAD && !on_disk[me] -> on_disk[me] = true }
+#endif
     :: d_step { END(me) && LIVE && SIDE(INWARD).attempt && !on_disk[me] -> on_disk[me] = true }
     :: d_step { END(me) && LIVE && SIDE(INWARD).attempt && !P.contributed && DURABLE && WANTED && FRESH -> give_lease() }
     :: d_step { END(me) && LIVE && IN(INWARD).attempt -> take_lease(INWARD); read_lease() }

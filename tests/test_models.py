@@ -31,13 +31,20 @@ def broken_promise(folder, model, switches, optimise="-O0"):
 
 @pytest.mark.parametrize(
     "bounds",
-    ["GRADE=LEASED", "GRADE=CONFIRMED", "GRADE=MEASURED", "SETTLE GRADE=LEASED", "SETTLE GRADE=CONFIRMED"],
+    [
+        "GRADE=MEASURED",
+        *(
+            f"{setting} GRADE={grade}".strip()
+            for setting in ("", "SETTLE", "RIDE", "RIDE SETTLE")
+            for grade in ("LEASED", "CONFIRMED")
+        ),
+    ],
 )
 def test_every_promise_holds_in_every_state(tmp_path, bounds):
     assert broken_promise(tmp_path, "lease", bounds, "-O1") is None
 
 
-@pytest.mark.parametrize("grade", ["LEASED", "CONFIRMED", "MEASURED"])
+@pytest.mark.parametrize("grade", ["LEASED", "CONFIRMED", "MEASURED", "LEASED RIDE", "CONFIRMED RIDE"])
 def test_the_lease_model_reaches_a_use(tmp_path, grade):
     assert broken_promise(tmp_path, "lease", f"GRADE={grade} ONLY=never_used") == "never_used"
 
@@ -72,6 +79,13 @@ def test_the_lease_model_reaches_a_use(tmp_path, grade):
         ("SETTLE FORGET_OLD_LEASES", "verdict_first"),
         ("SETTLE TRUST_A_RESTARTED_FOLLOWER", "verdict_first"),
         ("SETTLE VOID_ON_SILENCE", "right_verdict"),
+        # A lease may ride the herald.
+        ("RIDE RIDE_BEFORE_DISK", "accepted"),
+        ("RIDE ABORT_WITHOUT_HERALD", "other_end_has_it"),
+        ("RIDE KEEP_ONE_TRY", "other_end_has_it"),
+        ("RIDE SETTLE LEASE_OUTLIVES_ITS_ROUND", "other_end_has_it"),
+        ("RIDE CONFIRM_NAMES_NO_TRY", "really_joined"),
+        ("RIDE SETTLE CONFIRM_NEEDS_HERALD", "both_open"),
         # What the commit and the confirm add.
         ("NO_GATES", "passed_the_gate"),
         ("OPEN_UNCONFIRMED GRADE=CONFIRMED", "other_end_knows"),
