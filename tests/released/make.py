@@ -1,4 +1,4 @@
-"""Makes the archives in `format1/`. Run it with the Python of an installed swapchain 2da377c.
+"""Makes the archives of one format. Run it with the Python of an installed swapchain: 2da377c for 1, c4320e5 for 2.
 
 Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
 folder, and what its outside client was told.
@@ -16,8 +16,10 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from swapchain.client import Delivered, Opened, connect
+from swapchain.formats.folder import FORMAT
 
 HERE = Path(__file__).resolve().parent
+STORED = HERE / f"format{FORMAT}"
 FAULTS = """fault=[{at_ms = 150, do = "kill", nodes = ["r2"], when = "after_swap", for_ms = 10},
     {at_ms = 280, do = "wipe", nodes = ["west"], for_ms = 10},
     {at_ms = 350, do = "cut", links = [["r3", "east"]], one_way = true, for_ms = 20},
@@ -74,15 +76,16 @@ def store(name, told=None):
     for file in Path(name).glob("*"):
         if file.is_file():  # so that the folder is a stranger to every machine alike
             file.write_bytes(file.read_bytes().replace(boot, b"0" * len(boot)))
-    with tarfile.open(HERE / "format1" / f"{name}.tar.xz", "w:xz") as archive:
+    with tarfile.open(STORED / f"{name}.tar.xz", "w:xz") as archive:
         archive.add(name, filter=anonymous)
     if name != "sweep":
         swapchain("check", name)
         expected = {"summary": json.loads(Path(name, "summary.json").read_text()), "told": told}
-        (HERE / "format1" / f"{name}.json").write_text(json.dumps(expected) + "\n")
+        (STORED / f"{name}.json").write_text(json.dumps(expected) + "\n")
 
 
 def main():
+    STORED.mkdir(exist_ok=True)
     shutil.copytree(HERE / "scenario", "scenario")
     swapchain("sim", "scenario", "--set", FAULTS, "--out", "sim")
     store("sim")

@@ -1,4 +1,4 @@
-"""What swapchain 2da377c stored opens whole. `make.py` made the archives, with that version."""
+"""What earlier releases stored opens whole. `make.py` made the archives, with those versions."""
 
 import csv
 import json
@@ -10,7 +10,7 @@ from cluster.rig import PATIENCE, Rig
 
 from swapchain.client import Delivered, Ended, connect
 
-STORED = Path(__file__).parent / "format1"
+HERE = Path(__file__).parent
 RUNS = ["sim", "up", "killed", "checkpoint"]
 # The rest of a summary tells of the audit itself, or is new.
 SAME = [
@@ -28,14 +28,19 @@ def rig(tmp_path):
     rig.dismantle()
 
 
-def unpack(rig, name):
-    with tarfile.open(STORED / f"{name}.tar.xz") as archive:
+@pytest.fixture(params=["format1", "format2"])
+def stored(request):
+    return HERE / request.param
+
+
+def unpack(rig, stored, name):
+    with tarfile.open(stored / f"{name}.tar.xz") as archive:
         archive.extractall(rig.path, filter="data")
     return rig.path / name
 
 
-def expected(name):
-    return json.loads((STORED / f"{name}.json").read_text())
+def expected(stored, name):
+    return json.loads((stored / f"{name}.json").read_text())
 
 
 def exit_status(name):
@@ -44,8 +49,8 @@ def exit_status(name):
 
 
 @pytest.mark.parametrize("name", RUNS)
-def test_check_gives_the_same_counts(rig, name):
-    folder, before = unpack(rig, name), expected(name)["summary"]
+def test_check_gives_the_same_counts(rig, stored, name):
+    folder, before = unpack(rig, stored, name), expected(stored, name)["summary"]
     rig.do("check", folder, status=exit_status(name))
     after = rig.summary(folder)
     assert {key: after[key] for key in SAME} == {key: before[key] for key in SAME}
@@ -53,7 +58,7 @@ def test_check_gives_the_same_counts(rig, name):
 
 
 def test_a_folder_would_break_the_rules_that_it_predates(rig):
-    folder = unpack(rig, "up")
+    folder = unpack(rig, HERE / "format1", "up")
     header = json.loads((folder / "run.json").read_text())
     (folder / "run.json").write_text(json.dumps(header | {"format": 2}))
     rig.do("check", folder, status=1)
@@ -61,22 +66,27 @@ def test_a_folder_would_break_the_rules_that_it_predates(rig):
 
 
 @pytest.mark.parametrize("name", RUNS)
-def test_report_is_written(rig, name):
-    folder = unpack(rig, name)
+def test_report_is_written(rig, stored, name):
+    folder = unpack(rig, stored, name)
     rig.do("report", folder, status=exit_status(name))
     assert "<svg" in (folder / "report.html").read_text()
 
 
-@pytest.mark.parametrize(("name", "pair"), [("sim", "void"), ("up", "confirmed"), ("killed", "measured")])
-def test_explain_draws_a_pair(rig, name, pair):
-    folder = unpack(rig, name)
-    assert f"{expected(name)['summary']['pairs_delivered']} delivered" in rig.do("explain", folder)
+@pytest.mark.parametrize(
+    ("stored", "name", "pair"),
+    [("format1", "sim", "void"), ("format1", "up", "confirmed"), ("format1", "killed", "measured"),
+     ("format2", "sim", "confirmed"), ("format2", "killed", "measured")],
+    indirect=["stored"],
+)  # fmt: skip
+def test_explain_draws_a_pair(rig, stored, name, pair):
+    folder = unpack(rig, stored, name)
+    assert f"{expected(stored, name)['summary']['pairs_delivered']} delivered" in rig.do("explain", folder)
     rig.do("explain", folder, pair, "--out", "pair.svg")
     assert "<svg" in (rig.path / "pair.svg").read_text()
 
 
-def test_a_sim_folder_can_be_repeated(rig):
-    rig.do("sim", unpack(rig, "sim"), "--out", rig.out)
+def test_a_sim_folder_can_be_repeated(rig, stored):
+    rig.do("sim", unpack(rig, stored, "sim"), "--out", rig.out)
     assert rig.summary()["faults_fired"] == 4
 
 
@@ -87,8 +97,8 @@ def history(site, request):
 
 
 @pytest.mark.parametrize("name", ["up", "killed", "checkpoint"])
-def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, name):
-    folder, before = unpack(rig, name), expected(name)
+def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
+    folder, before = unpack(rig, stored, name), expected(stored, name)
     rig.do("up", "--out", folder)
     with connect(folder, "west", app="old", timeout_s=PATIENCE) as site:
         for key, told in before["told"].items():
@@ -104,8 +114,9 @@ def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, name):
     assert (after["delivered"], after["unsettled"]) == (before["summary"]["delivered"] + 1, 0)
 
 
-def test_a_sweep_goes_on_from_its_finished_runs(rig):
-    folder, scenario = unpack(rig, "sweep"), STORED.parent / "scenario"
+@pytest.mark.parametrize("stored", ["format1"], indirect=True)
+def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
+    folder, scenario = unpack(rig, stored, "sweep"), HERE / "scenario"
     log, rows = (folder / "runs.jsonl").read_text().splitlines(), figures(folder)
     rig.do("sweep", scenario, "--vary", "hardware.fade_ms=30,50", "--seeds", 3, "--out", folder)
     now = (folder / "runs.jsonl").read_text().splitlines()
