@@ -36,7 +36,7 @@ def bug(heading, words, file, snippet, replacement, needs=()):
 BUGS = {
     "open without the other lease": bug(
         "use", "the other end held no lease", "half",
-        "if side.lease is not None:", "self.correction = 0; self._open(now)\n        if False:",
+        "self._lease_heralded(now)\n", "self._lease_heralded(now)\n        self.correction = 0; self._open(now)\n",
         ("protocol.commit=leased",),
     ),
     "free a leased half early": bug(
@@ -52,7 +52,8 @@ BUGS = {
             (
                 "protocol/side.py",
                 "if attempt < shared and",
-                "if attempt < shared and (self.memory < 0 or owner.kit.me % 2) and",
+                "outer = any(owner.kit.network.is_endpoint[n] for n in (owner.kit.me, self.leg.port.neighbour))\n"
+                "            if attempt < shared and (self.memory < 0 or owner.kit.me % 2 or outer) and",
             ),
             ("protocol/swap.py", "side.lease.attempt != side.attempt", "False"),
             ("protocol/half.py", "lease.attempt == side.attempt", "True"),

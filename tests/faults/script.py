@@ -269,9 +269,11 @@ class Script:
         self._first.setdefault(key, message)
         rule = self._rules.get(key)
         if rule == "garble" and isinstance(message, Lease):
-            message = Lease(message.chain, message.attempt + 1, message.correction, message.stored)
+            message = Lease(
+                message.chain, message.attempt + 1, message.correction, message.stored, message.origin
+            )
         elif rule == "garble":
-            message = Herald(message.chain, message.round, 0)
+            message = Herald(message.chain, message.round, 0, message.leased)
         if rule == "hold":
             self._held.append((key, message))
         elif rule != "lose":

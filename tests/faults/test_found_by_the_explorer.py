@@ -2,7 +2,7 @@
 
 from contextlib import closing
 
-from faults.rig import SURE, UNREPAIRED, A, B, audited, line, network, one
+from faults.rig import SURE, UNREPAIRED, A, B, Run, audited, line, network, one
 from msgspec import msgpack
 
 from swapchain.audit.check import audit
@@ -45,17 +45,18 @@ def test_a_measured_pair_opens_under_a_large_clock_error(tmp_path):
 
 def test_a_lost_commit_does_not_cost_a_long_memorys_whole_life(tmp_path):
     settings = (*SURE, "hardware.fade_ms=40000", "protocol.commit=leased")
-    decided = audited(network(line(1), *settings, requests=one()), tmp_path).records("r1", records.DECIDE)[0]
+    uncut = audited(network(line(1), *settings, requests=one()), tmp_path)
+    decided = uncut.records("r1", records.DECIDE)[0]
     cut = f'at_ms = {decided["time"] / 1000}, do = "cut", links = [["r1", "a"]], for_ms = 0.1'
     run = audited(network(line(1), *settings, requests=one(), faults=[cut]), tmp_path)
     assert run.summary.delivered == 1
-    assert 100 < run.summary.wait_ms.max < 400
+    assert uncut.summary.wait_ms.max < run.summary.wait_ms.max < 400
 
 
 def test_a_pair_with_no_hold_and_no_slack_is_refused_or_delivered(tmp_path):
     """Some fade time in this range lets the lease close in the very microsecond in which the pair opens."""
     outcomes = set()
-    for fade_us in range(25, 45):
+    for fade_us in range(15, 35):
         hardware = (f"hardware.fade_ms={fade_us / 1000}", "hardware.fade_spread_ms=0")
         scenario = network(line(1, 0.01), *SURE, *hardware, requests=one(hold_ms=0, deadline_ms=50))
         summary = audited(scenario, tmp_path).summary
@@ -162,10 +163,10 @@ def test_reports_that_were_restored_but_not_yet_stored_do_not_void_delivered_pai
 
 def test_an_outcome_that_was_lost_with_both_disks_is_not_held_against_a_later_void(tmp_path):
     """The request is carried out again, and the cut makes its new pair void."""
-    faults = [
-        'at_ms = 200, do = "rollback", nodes = ["a", "b"], to_ms = 6, for_ms = 1',
-        'at_ms = 262, do = "cut", links = [["r1", "b"]], for_ms = 150',
-    ]
+    faults = ['at_ms = 200, do = "rollback", nodes = ["a", "b"], to_ms = 6, for_ms = 1']
+    uncut = simulate(network(line(1), *SURE, requests=one(), faults=faults), tmp_path / "uncut")
+    last_hop = Run(uncut, None).records("r1", records.DECIDE)[-1]["time"] / 1000 + 5  # of the confirms
+    faults.append(f'at_ms = {last_hop}, do = "cut", links = [["r1", "b"]], for_ms = 150')
     verdict = judge(Case(network(line(1), *SURE, requests=one(), faults=faults), Script(())))
     assert verdict.failures == () and "pair: opened at one end only" in verdict.reached
 

@@ -24,6 +24,12 @@ GUARDS = {
         "        if not self.contributed:\n",
         "        if not self.contributed or now > self._overdue:\n            self.contributed = False\n",
     ),
+    "a round without a pair binds no end": seen(
+        "a_try_needs_both_sides", "half", "        self.contributed = False\n", ""
+    ),
+    "a lease covers one round": seen(
+        "a_lease_covers_one_round", "side", "_heard_lease = herald.leased", "_heard_lease |= herald.leased"
+    ),
     "a lease waits at its gate": seen(
         "no_lease_before_the_disk",
         "swap",
@@ -103,6 +109,16 @@ GUARDS = {
         "side.lease.attempt != side.attempt",
         "False",
     ),
+    "a commit names the try": seen(
+        "a_commit_stands_in_for_a_lost_herald", "half", "self.ahead.on_named(now, lease.attempt)", "pass"
+    ),
+    "a confirm names the try": seen(
+        "a_confirm_stands_in_for_a_lost_herald",
+        "half",
+        "self.ahead.on_named(now, confirm.attempt)",
+        "pass",
+        error="OverflowError",  # try -1
+    ),
     "a try needs both sides": seen("a_try_needs_both_sides", "side", "attempt < shared and ", ""),
     "a try is made on time": seen(
         "a_late_side_does_not_load",
@@ -180,6 +196,9 @@ GUARDS = {
     "no lease for a finished request": seen(
         "a_cancel_stops_a_lease", "job", "self.outcome == OPEN and not self.closing", "True"
     ),
+    "no lease on the herald for a finished request": seen(
+        "a_cancel_stops_a_lease", "half", " or not job.wants_pairs() or ", " or "
+    ),
     "the follower acts on a cancel": seen(
         "a_cancel_at_the_follower_stops_a_lease",
         "settle",
@@ -201,7 +220,7 @@ GUARDS = {
     ),
     "a late end does not lease": seen("a_late_end_does_not_lease", "half", "now > latest or ", ""),
     "a deadline stops a greedy lease": seen(
-        "a_deadline_stops_a_greedy_lease", "half", " or self.too_late(now)", ""
+        "a_deadline_stops_a_greedy_lease", "half", "stale or self.too_late(now)", "stale"
     ),
     "a deadline stops a greedy swap": seen(
         "a_deadline_stops_a_greedy_swap", "swap", " or self.too_late(now)", ""

@@ -27,7 +27,7 @@ def test_a_streams_frame_is_what_a_store_reads(first, count):
 @pytest.mark.parametrize(
     ("kind", "fields"),
     [
-        (Confirm, {"chain": HUGE, "correction": 3, "stored": -41_000}),
+        (Confirm, {"chain": HUGE, "correction": 3, "stored": -41_000, "attempt": 65_534, "far_attempt": 2}),
         (Blocked, {"path": (65_535, 0, 7)}),
         (Query, {"chain": HUGE}),
         (Poll, {}),

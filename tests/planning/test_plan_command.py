@@ -49,8 +49,8 @@ def test_it_says(command, words):
 
 
 def test_a_miss_by_a_hair_is_not_printed_as_two_equal_figures():
-    words = plan("skew12 west east --set hardware.fade_ms=47.8")
-    assert "needs a memory to last 46.801 ms, and 46.800 ms are available" in words
+    words = plan("skew12 west east --set hardware.fade_ms=46.8")
+    assert "needs a memory to last 45.801 ms, and 45.800 ms are available" in words
     assert "Spare -0.001" in words
     nearly = plan("skew12 west east --min-fidelity 0.99")
     best = re.search(r"gives fidelity ([\d.]+)", nearly)[1]
@@ -64,7 +64,9 @@ def test_a_miss_by_a_hair_is_not_printed_as_two_equal_figures():
 def test_each_end_accounts_for_the_whole_life_of_its_memory():
     budget = plan("skew12 west east").partition("Where the 50 ms go")[2]
     times = [float(time) for time in re.findall(r"-?\d+\.\d", budget)]
-    assert times[2:4] == [44, 12]  # a lease crosses the route
+    assert times[0] + times[1] + times[2] + times[3] == pytest.approx(
+        44 + 12 + 0.4
+    )  # each lease crosses once
     assert [sum(times[0::2]), sum(times[1::2])] == pytest.approx([50, 50])
 
 

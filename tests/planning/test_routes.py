@@ -36,8 +36,7 @@ def test_searches_find_the_best_of_all_paths(seed):
     router = Router(network)
 
     def held(path, confirms):
-        out = network.crossing(path[1::-1]) + network.crossing(path) + confirms[1]
-        return max(out, network.crossing(path[-2:]) + network.crossing(path[::-1]) + confirms[0])
+        return max(network.crossing(path) + confirms[1], network.crossing(path[::-1]) + confirms[0])
 
     for src, dst in permutations(SITES, 2):
         paths = every_path(graph, src, dst)

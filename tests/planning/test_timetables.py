@@ -25,14 +25,20 @@ def needed_ms(delays, order, commit="leased"):
     return offer(line(delays, protocol=protocol, **SURE), Need(False, 0)).plans[0].needed // 1000
 
 
+def least_ms(delays, order):
+    """What the planner finds when memories are too short-lived for any timetable."""
+    scenario = line(delays, protocol={"order": order}, **(SURE | {"fade_ms": 1.5}))
+    return offer(scenario, Need(False, 0)).nearest.needed // 1000
+
+
 @pytest.mark.parametrize(
     ("order", "commit", "delays"),
     [
-        ("auto", "leased", 9),
-        ("parallel", "leased", 9),
-        ("nested", "leased", 9),
-        ("sequential", "leased", 16),
-        ("auto", "confirmed", 17),
+        ("auto", "leased", 8),
+        ("parallel", "leased", 8),
+        ("nested", "leased", 8),
+        ("sequential", "leased", 15),
+        ("auto", "confirmed", 16),
     ],
 )
 def test_an_end_of_eight_even_hops_holds_its_half_for_so_many_delays(order, commit, delays):
@@ -40,12 +46,13 @@ def test_an_end_of_eight_even_hops_holds_its_half_for_so_many_delays(order, comm
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_auto_needs_a_herald_and_a_crossing_and_no_order_needs_less(seed):
+def test_auto_needs_only_a_crossing_and_no_order_needs_less(seed):
     rng = Random(seed)
     delays = [(rng.randint(1, 20), rng.randint(1, 20)) for _ in range(rng.randint(1, 12))]
     out, back = map(sum, zip(*delays, strict=True))
-    assert needed_ms(delays, "auto") == max(delays[0][1] + out, delays[-1][0] + back)
-    assert all(needed_ms(delays, "auto") <= needed_ms(delays, order) for order in ORDERS)
+    outer_round_trips = [sum(delays[0]), sum(delays[-1])] if len(delays) > 1 else []
+    assert least_ms(delays, "auto") == max(out, back, *outer_round_trips)
+    assert all(least_ms(delays, "auto") <= least_ms(delays, order) for order in ORDERS)
 
 
 @pytest.mark.parametrize("order", ["auto", "parallel", "sequential"])
@@ -63,9 +70,9 @@ def test_nested_relays_wait_for_news_and_links_load_just_in_time():
 
 
 def test_a_tilt_lets_a_lopsided_route_be_confirmed():
-    plan = offer(line([(9, 1)] * 4, success=1.0, clock_error_ms=0, fade_ms=53)).plans[0]
+    plan = offer(line([(9, 1)] * 4, success=1.0, clock_error_ms=0, fade_ms=50)).plans[0]
     assert plan.table.grade == CONFIRMED
-    assert plan.needed == 50_001  # a herald, a round trip and the hold
+    assert plan.needed == 47_001  # the first link's round trip, a confirm and the hold
 
 
 def test_a_refusal_names_the_time_needed_and_available():

@@ -29,7 +29,7 @@ def command():
 def rough():
     """The demo, with its crash, over links that lose enough for some pairs to be void."""
     return swapchain.simulate(
-        None, {"channel.loss": 0.02, "protocol.link_repair": False, "duration_ms": 2000}
+        None, {"channel.loss": 0.05, "protocol.link_repair": False, "duration_ms": 2000}
     )
 
 

@@ -127,9 +127,13 @@ class Chains:
             ),
         )
 
-    def check_heralds(self, leased: Rows, murky: Rows) -> None:
-        """A node acts on a half only when it can know that the link pair exists."""
-        acted = np.minimum(np.where(_CONSUMES.take(self._fate), self._ended, NEVER), leased)
+    def check_heralds(self, leased: Rows, rode: Rows, murky: Rows) -> None:
+        """A node acts on a half only when it can know that the link pair exists.
+
+        A lease that `rode` the herald claims no such thing. Its end may learn from the commit, which `Ends` checks.
+        """
+        consumed = np.where(_CONSUMES.take(self._fate), self._ended, NEVER)
+        acted = np.minimum(consumed, np.where(rode, NEVER, leased))
         heralded = self._loaded.take(self.across) + self.world.delay_in.take(self.side)
         self._findings.flag(
             "physics",
@@ -139,7 +143,7 @@ class Chains:
         )
         self._findings.flag(
             "physics",
-            (self.across >= 0) & (acted < heralded),
+            (self.across >= 0) & (acted < heralded) & ~rode,
             acted,
             lambda i: (
                 f"{self.describe(i)} was acted on at {ms(acted[i])}, "

@@ -8,12 +8,35 @@ from swapchain.audit.chains import Chains
 from swapchain.audit.disturbances import FaultMap
 from swapchain.audit.findings import Findings, Heading, ms
 from swapchain.audit.reach import Reach
-from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, find, join, pick, stable_order
+from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, distinct, find, join, pick, stable_order
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
 
 _NOTHING = np.zeros(1, ACT)
 _NOTHING["time"] = NEVER
+
+
+def _rides(leases: Rows, loaded: Rows) -> Rows:
+    rides: Rows = (leases["kind"] == r.LEASE) & (leases["time"] == loaded) & (leases["flags"] != MEASURED)
+    return rides
+
+
+def _spare_tries(chains: Chains, acts: Rows, held: Rows) -> Rows:
+    """Of the leases that rode a herald, those on tries that are not their end's half of the chain.
+
+    That half is the try that the end opened or, failing that, its first that made a link pair.
+    """
+    known = np.flatnonzero(held >= 0)
+    acts, held = acts.take(known), held.take(known)
+    rode = np.flatnonzero(_rides(acts, chains.halves["loaded"].take(held)))
+    opened = np.zeros(len(chains.halves), bool)
+    opened[pick(held, acts["kind"] == r.OPEN)] = True
+    tries = held.take(rode)
+    real = distinct(pick(tries, opened.take(tries) | (chains.across.take(tries) >= 0)))
+    first = np.unique(chains.rank.take(real) << 16 | chains.node.take(real), return_index=True)[1]
+    the_half = opened
+    the_half[real.take(first)] = True
+    return known.take(pick(rode, ~the_half.take(tries)))
 
 
 class Ends:
@@ -26,6 +49,7 @@ class Ends:
         rank = chains.ranks.find(acts["id"].copy())
         held = chains.locate(rank, acts["node"], acts["peer"], acts["attempt"])
         claims = (acts["kind"] != r.COMMIT) & (held >= 0)
+        claims[_spare_tries(chains, acts, held)] = False
         self.at = at = np.flatnonzero(np.bincount(held[claims]))
         self.half = chains.halves.take(at)
         self.lease = self._once(acts, held, claims & (acts["kind"] == r.LEASE), "leased")
@@ -35,6 +59,7 @@ class Ends:
         found = find(visits, chains.rank[at] << 16 | self.half["node"])
         self.commit = join([pick(acts, commits).take(first), _NOTHING]).take(found)
 
+        self.rode = _rides(self.lease, self.half["loaded"])
         self.opened = self.open["time"] < NEVER
         self.measured = (self.lease["flags"] == MEASURED) & ~self.opened
         self.far = np.where(self.opened, self.open["b"], self.lease["b"])

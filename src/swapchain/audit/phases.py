@@ -183,7 +183,7 @@ class Auditor:
         murky = chains.murky(surveys)
         ends = Ends(chains, acts, self._reach, murky, tally.findings)
         chains.check_identities()
-        chains.check_heralds(ends.spread(ends.lease["time"], NEVER), murky)
+        chains.check_heralds(ends.spread(ends.lease["time"], NEVER), ends.spread(ends.rode, False), murky)
         ends.check()
         tally.add("uses_before_result", ends.uses_before_result())
         tally.stranded = chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))

@@ -131,7 +131,7 @@ def _budget(network: Network, plan: Plan, timing: Timing) -> Table:
     fade, nodes = micros(network.scenario.hardware.fade_ms), plan.table.nodes
     heard = timing.opens - 2 * network.error
     titles = [
-        "Trying, until the herald",
+        "Trying, until the last load",
         "Until the commit arrives",
         "Until both have confirmed" if plan.table.grade == CONFIRMED else "Until the other end has it",
         "Hold for the application",

@@ -13,7 +13,7 @@ from swapchain.errors import BadInput
 from swapchain.scenario.model import Action, Scenario
 from swapchain.storage.files import append_lines, whole_lines, write_durably
 
-FORMAT = 2
+FORMAT = 3
 
 
 class Header(Struct, omit_defaults=True):

@@ -30,7 +30,8 @@ SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. The chain
 that the command named, not necessarily the one that the memory held. After a BOOT, memories hold what the
 node's last life left in them until that fades.
 
-LEASE: the end sent its lease. Its expiry is a clock reading, the same number at both ends. DECIDE: the
+LEASE: the end sent its lease. Its expiry is a clock reading, the same number at both ends. A lease that rides
+the herald has one record for each try that it covers, at the time of that try's LOAD. DECIDE: the
 commit relay had both leases. COMMIT: an end learnt the commit, from the relay or from a confirm. ABORT: this
 node started an abort. SYNC: so many entries of this end's own stream, and of its copy of the other, are now
 on its disk; after a BOOT it says what the disk held.

@@ -3,8 +3,9 @@
 from math import sqrt
 from typing import Final
 
+from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import Network, Path
-from swapchain.planning.orders import Order, tilted
+from swapchain.planning.orders import Order, natural_head_start, tilted
 from swapchain.planning.timing import Terms, Timing
 from swapchain.planning.tries import MOST_TRIES, Hop, choose_hops, choose_within
 
@@ -29,10 +30,7 @@ class Draft:
             return plain
         best = self._first_guess(plain)
         # Under `auto` each link's choice stands alone, unless poor links would gain from a tilt.
-        tiltable = (
-            self.terms.confirms[0] != self.terms.confirms[1]
-            and min([h.chance for h in best.hops]) < _GOOD_LINK
-        )
+        tiltable = self._tiltable(best.hops) and min([h.chance for h in best.hops]) < _GOOD_LINK
         if self.aligned and best.fits and not tiltable and best.utility > plain.utility / 2:
             return best
         if not best.clean:
@@ -48,7 +46,7 @@ class Draft:
         schedules = self._order(hops)
         best = Timing(network, terms, hops, schedules[0])
         head_start = terms.confirms[0] - terms.confirms[1]
-        if self.aligned and head_start and len(hops) > 1 and not best.fits:
+        if self.aligned and not best.fits and self._tiltable(hops):
             schedules.append(tilted(hops, head_start))
             needs = Timing(network, terms, hops, schedules[-1]).needs
             schedules.append(tilted(hops, head_start + needs[0] - needs[-1]))  # evens out the two ends
@@ -56,6 +54,12 @@ class Draft:
             timing = Timing(network, terms, hops, schedule)
             best = timing if timing.beats(best) else best
         return best
+
+    def _tiltable(self, hops: list[Hop]) -> bool:
+        """Whether `auto` would leave one end waiting for the other to hear enough."""
+        confirms = self.terms.confirms
+        uneven = natural_head_start(hops) != confirms[0] - confirms[1]
+        return uneven and len(hops) > 1 and self.terms.grade != MEASURED
 
     def _first_guess(self, plain: Timing) -> Timing:
         """Good links take the cheapest tries unless that is noisy: rounds pack better than width."""

@@ -25,7 +25,7 @@ Order = Callable[[list[Hop]], list[Schedule]]
 def auto(hops: list[Hop]) -> list[Schedule]:
     """Each relay's two heralds arrive together, so no half waits for another.
 
-    Both leases then cross the route without a stop, and reach the far ends at the same instant.
+    Both leases then cross the route without a stop, and reach the far ends at nearly the same time.
     """
     loads = [0]
     for i in range(1, len(hops)):
@@ -39,13 +39,19 @@ def tilted(hops: list[Hop], head_start: int) -> Schedule:
     That is bought with a wait at one relay, placed where it delays neither lease.
     """
     loads = auto(hops)[0].loads
-    from_the_left = head_start > 0
-    delays = [hop.forward for hop in hops] if from_the_left else [hop.backward for hop in hops[::-1]]
-    room = sum(delays) - abs(head_start)
-    depth = max(1, len([passed for passed in accumulate(delays[:-1]) if passed <= room]))
+    shift = head_start - natural_head_start(hops)
+    from_the_left = shift > 0
+    delays = [hop.forward for hop in hops[:-1]] if from_the_left else [hop.backward for hop in hops[:0:-1]]
+    room = sum(delays) - abs(shift)
+    depth = max(1, len([passed for passed in accumulate(delays) if passed <= room]))
     for i in range(depth if from_the_left else len(hops) - depth, len(hops)):
-        loads[i] -= head_start
+        loads[i] -= shift
     return Schedule(loads)
+
+
+def natural_head_start(hops: list[Hop]) -> int:
+    """Under `auto`, how long before the right end the left one hears the commit of a `keep` pair."""
+    return hops[-1].forward - hops[0].backward
 
 
 def parallel(hops: list[Hop]) -> list[Schedule]:

@@ -48,3 +48,4 @@ class Plan:
             self.lead = max(self.lead, arrival + 2 * network.error + network.margin - loads[i])
         # A request often travels with its first booking, and the far end leases only once it is on its disk.
         self.lead = max(self.lead, arrival + network.commit_gap + network.disk - timing.ready[-1])
+        self.lead = max(self.lead, network.commit_gap + network.disk - timing.ready[0])

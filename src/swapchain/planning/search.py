@@ -172,7 +172,7 @@ class _Label:
 def balanced(
     trees: tuple[Tree, Tree], delays: tuple[Graph, Graph], target: int, head_starts: tuple[int, int], avoid: Avoid,
 ) -> Path:  # fmt: skip
-    """The path whose slower direction is quickest, counting the herald that each end waits for first.
+    """The path whose slower direction is quickest.
 
     `trees` give the delays from the root and to it, and `delays` those to each node's neighbours and from them.
     `head_starts` are added to the outward and the homeward time.
@@ -199,8 +199,7 @@ def balanced(
             if (far != outward.root and away.is_endpoint[far]) or label.passes(far):
                 continue
             if not (avoiding and _avoided(node, far, avoid)):
-                out = label.out + here + (there if far == outward.root else 0.0)
-                back = label.back + there + (here if node == target else 0.0)
+                out, back = label.out + here, label.back + there
                 bound = max(
                     out + outward.at_least(far, out_reached), back + homeward.at_least(far, back_reached)
                 )

@@ -19,7 +19,7 @@ class Timetable(Struct, array_like=True, frozen=True):
     nodes: tuple[int, ...]
     tries: tuple[Tries, ...]
     loads: tuple[int, ...]  # for each link, its first load
-    ready: tuple[int, ...]  # for each node, when it has all its heralds at the latest, and may swap
+    ready: tuple[int, ...]  # for each node, the latest time at which it can swap or, at an end, lease
     wait_to_swap: bool  # relays swap at `ready`, not as soon as they can
     # A lease passes these nodes only once the other end's lease has reached them: the first on its way to
     # node 0, the second on its way from it. They are the commit relay, or the two nodes of the commit link.

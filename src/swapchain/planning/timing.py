@@ -40,6 +40,9 @@ class Timing:
         for i, hop in enumerate(hops):
             self.ready[i] = max(self.ready[i], self.loads[i] + hop.left)
             self.ready[i + 1] = max(self.ready[i + 1], self.loads[i] + hop.right)
+        if terms.grade != MEASURED:  # an end's lease rides the herald of its last round
+            self.ready[0] = self.loads[0] + hops[0].retrying
+            self.ready[-1] = self.loads[-1] + hops[-1].retrying
         self.gates, self.commits = _commit(hops, self.ready, terms.confirms)  # when each end has the commit
         heard = max(self.commits[0] + terms.confirms[0], self.commits[1] + terms.confirms[1])
         self.opens = heard + 2 * network.error

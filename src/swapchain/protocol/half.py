@@ -1,6 +1,10 @@
 """An end's part in a chain: lease the half, hear the commit, open the pair.
 
-    booked --herald--> heralded --request on disk--> leased --commit [and confirm]--> open --use--> over
+    booked --load--> leased --commit [and confirm]--> open --use--> over
+
+The lease rides the herald, and covers all tries of that round. The end keeps them until the relay's herald, or a
+commit, shows which is the half. If none is, it is as if the end had not leased. An end that measures its half, or that
+loads before the request is on its disk, leases after the herald and in a message of its own.
 
 Before it has leased, an end may abort, and that is where cancels, deadlines and outcomes act. A sent lease decides:
 the pair opens if the end hears enough before the window closes, and only an abort from elsewhere, its own
@@ -13,6 +17,8 @@ that has the commit answers until the lease expires, even if it has used the pai
 
 from math import exp
 from typing import Final
+
+from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import BASES, CONFIRMED, MEASURED
@@ -69,7 +75,7 @@ class Half(Part):
         self.request = request
         self.peer = row.nodes[0] if row.place else row.nodes[-1]
         self.closes = expiry - row.closes_early  # no use from then on
-        self.job: Job | None = None  # known once the half is leased
+        self.job: Job | None = None  # known once a try has been leased
         self.planned: Job | None = None  # the same from the start, at the end that booked the chain
         self.opened = False
         self.aborted = False
@@ -84,10 +90,30 @@ class Half(Part):
         # Storage time for the fidelity. A kept half counts as minus its load time; opening adds the present.
         self._own_stored = 0
         self._stored = 0
+        self._far_attempt = 0
+
+    def lease_tries(self, now: int, batch: i64) -> bool:
+        job = self._owner.job(self)
+        if job is None or not job.wants_pairs() or self.too_late(now):
+            return False
+        bank = self.kit.bank
+        while batch >= 0:
+            self._record_lease(batch, bank.device.attempt(batch))
+            batch = bank.loaded_before(batch)
+        self._own_stored = self.start - now
+        self._on_leased(now, job)
+        return True
+
+    def on_round_failed(self) -> None:
+        self.contributed = False
+        self.kit.world.cancel(self)
 
     def on_linked(self, now: int) -> None:
-        if self.over or self.contributed:
-            return
+        if not self.over and not self.contributed:
+            self._lease_heralded(now)
+        self._read_lease(now)
+
+    def _lease_heralded(self, now: int) -> None:
         # A lease that leaves late may use half of the slack, so that the commit still reaches both ends in time.
         row = self.row
         latest = self.start + row.ready + max(self.closes - self.start - row.opens - row.hold, 0) // 2
@@ -104,19 +130,19 @@ class Half(Part):
             self._lease(now, job)
 
     def on_lease(self, now: int, sender: int, lease: Lease) -> None:
-        side = self.ahead
-        side.lease = lease
-        if self.contributed and lease.attempt == side.attempt:
-            self._commit(now, lease.correction, lease.stored + self._own_stored)
+        self.ahead.on_named(now, lease.attempt)
+        self.ahead.lease = lease
+        self._read_lease(now)
 
     def on_confirm(self, now: int, confirm: Confirm) -> None:
         self._confirmed = self.contributed
         if self.contributed and not self.over:
-            self._commit(now, confirm.correction, confirm.stored)
+            self.ahead.on_named(now, confirm.attempt)
+            self._commit(now, confirm.correction, confirm.stored, confirm.far_attempt)
 
     def on_query(self, now: int) -> None:
         if self.correction >= 0 and self._confirming == (self.row.grade == CONFIRMED):
-            self._owner.confirm(now, self, Confirm(self.chain, self.correction, self._stored))
+            self._send_confirm(now)
 
     def on_abort(self, now: int, sender: int, abort: Abort) -> None:
         self.aborted = True
@@ -133,7 +159,8 @@ class Half(Part):
         else:
             self.finish(now)
             if not self.opened:
-                self._owner.on_miss(now, self, records.TOO_LATE, 0)
+                cause = records.NO_HERALD if self.ahead.attempt < 0 else records.TOO_LATE
+                self._owner.on_miss(now, self, cause, 0)
 
     def finish(self, now: int) -> None:
         super().finish(now)
@@ -164,19 +191,33 @@ class Half(Part):
             self._own_stored = now - side.loaded
         else:
             self._own_stored = self.start - side.loaded
-        self.contributed, self.job = True, job
-        job.leases += 1
-        kit.trace.record(
-            records.LEASE, self.chain, self.expiry, memory, self.peer, side.attempt, self.row.grade
+        self._record_lease(memory, side.attempt)
+        side.leg.port.send(Lease(self.chain, side.attempt, 0, self._own_stored, side.attempt))
+        self._on_leased(now, job)
+
+    def _record_lease(self, memory: i64, attempt: i64) -> None:
+        self.kit.trace.record(
+            records.LEASE, self.chain, self.expiry, memory, self.peer, attempt, self.row.grade
         )
-        side.leg.port.send(Lease(self.chain, side.attempt, 0, self._own_stored))
+
+    def _on_leased(self, now: int, job: Job) -> None:
+        kit = self.kit
+        self.contributed = True
+        if self.job is None:
+            self.job = job
+            job.leases += 1
         opens = self.start + self.row.opens
         self._overdue = opens + kit.network.margin
         if kit.network.greedy:  # its timetable gives only the very latest time
             self._overdue = min(self._overdue, now + 2 * self.row.to_open + kit.network.grace)
         kit.world.wake(self, min(self._overdue if self.row.eager else opens, self.expiry + kit.network.error))
-        if side.lease is not None:
-            self.on_lease(now, side.leg.port.neighbour, side.lease)
+
+    def _read_lease(self, now: int) -> None:
+        """The other end's lease is the commit, once this end has leased the try that it names."""
+        side = self.ahead
+        lease = side.lease
+        if lease is not None and self.contributed and lease.attempt == side.attempt and not self.over:
+            self._commit(now, lease.correction, lease.stored + self._own_stored, lease.origin)
 
     def _wait(self, now: int) -> None:
         """Keep the half until the lease expires, and meanwhile query the other end if something is overdue."""
@@ -190,15 +231,19 @@ class Half(Part):
                 wake = min(wake, now + max(gap, network.margin))
         self.kit.world.wake(self, wake)
 
-    def _commit(self, now: int, correction: int, stored: int) -> None:
+    def _commit(self, now: int, correction: int, stored: int, far_attempt: int) -> None:
         if self.correction < 0:
-            self.correction, self._stored = correction, stored
+            self.correction, self._stored, self._far_attempt = correction, stored, far_attempt
             self.filed_until = self.expiry  # to answer queries
             self.kit.trace.record(records.COMMIT, self.chain, 0, 0, 0, 0, correction)
             if self.row.grade == CONFIRMED:
-                self._confirming = self._owner.confirm(now, self, Confirm(self.chain, correction, stored))
+                self._confirming = self._send_confirm(now)
         if self.row.eager or now >= self.start + self.row.opens:
             self._open(now)
+
+    def _send_confirm(self, now: int) -> bool:
+        confirm = Confirm(self.chain, self.correction, self._stored, self._far_attempt, self.ahead.attempt)
+        return self._owner.confirm(now, self, confirm)
 
     def _heard_enough(self) -> bool:
         confirmed = self.row.grade == CONFIRMED

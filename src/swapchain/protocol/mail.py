@@ -73,15 +73,18 @@ class Letter(Mail):
 class Confirm(Mail):
     """The sender has the commit, and here it is. For a `leased` pair, the sender is a gate."""
 
-    def __init__(self, chain: int, correction: int, stored: int) -> None:
+    def __init__(self, chain: int, correction: int, stored: int, attempt: int, far_attempt: int) -> None:
         self.chain = chain
         self.correction = correction
         self.stored = stored
+        self.attempt = attempt  # the try that holds the receiver's half
+        self.far_attempt = far_attempt  # and the other end's
 
     def write(self, out: BytesWriter) -> None:
         out.append(_CONFIRM)
         write_i64_le(out, self.chain)
         write_i64_le(out, self.stored << 2 | self.correction)
+        write_i64_le(out, self.attempt << 16 | self.far_attempt)
 
 
 @mypyc_attr(acyclic=True)
@@ -148,7 +151,8 @@ def decode_mail(data: bytes) -> Mail:
     if kind == _LETTER:
         return _decode_letter(data)
     if kind == _CONFIRM:
-        return Confirm(_number(data, 0), _number(data, 1) & 3, _number(data, 1) >> 2)
+        result, tries = _number(data, 1), _number(data, 2)
+        return Confirm(_number(data, 0), result & 3, result >> 2, tries >> 16, tries & 0xFFFF)
     if kind == _BLOCKED:
         return Blocked(tuple([int(_number(data, place)) for place in range(len(data) // 8)]))
     if kind == _QUERY:

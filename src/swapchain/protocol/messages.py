@@ -42,21 +42,23 @@ class Book(Message):
 class Herald(Message):
     """My side of our link loaded so many memories in this round."""
 
-    def __init__(self, chain: i64, round: i64, count: i64) -> None:
+    def __init__(self, chain: i64, round: i64, count: i64, leased: bool) -> None:
         self.chain: Final = chain
         self.round: Final = round
         self.count: Final = count
+        self.leased: Final = leased  # the sender is an end, and this is also its lease on all those tries
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Lease(Message):
     """One end's lease, with the results of every swap that it has passed. Past its gate, it is the commit."""
 
-    def __init__(self, chain: i64, attempt: i64, correction: i64, stored: i64) -> None:
+    def __init__(self, chain: i64, attempt: i64, correction: i64, stored: i64, origin: i64) -> None:
         self.chain: Final = chain
         self.attempt: Final = attempt  # the try that the sender used on our link
         self.correction: Final = correction
         self.stored: Final = stored  # storage time so far, for the fidelity
+        self.origin: Final = origin  # the try of the end whose lease it is
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)

@@ -29,6 +29,8 @@ class Leg:
         self.herald: i64 = network.spans[kit.me][neighbour].back + network.jitter + 2 * network.error
         self.timeout = self.herald + network.grace
         self.lifetime: i64 = network.lifetime
+        # A `measure` pair's end leases the bit that it has measured, so it waits for the herald.
+        self.may_ride: bool = place in (0, len(table.tries)) and table.grade != MEASURED
         self.gate: bool = place == table.gates[0 if link < place else 1]
         # The route of a second commit is written from the planner on, so that the planner hears of a dead link on it.
         spare = table.spares[0 if link < place else 1] if self.gate else ()

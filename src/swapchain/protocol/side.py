@@ -24,6 +24,14 @@ class Chain(Alarm):
         """A side has a heralded half."""
         raise NotImplementedError
 
+    def lease_tries(self, now: int, batch: i64) -> bool:
+        """An end has loaded a round, as this batch of the bank's. Returns whether its lease rides the herald."""
+        raise NotImplementedError
+
+    def on_round_failed(self) -> None:
+        """None of the tries that an end has just loaded made a link pair."""
+        raise NotImplementedError
+
     def fail(self, now: int, cause: int, knows: int = -1) -> None:
         """Give up, and tell the neighbours, except one that `knows`. After contributing, do nothing."""
         raise NotImplementedError
@@ -44,6 +52,7 @@ class Side(Alarm):
         self._trying: i64 = -1  # the memories being tried, as a batch of the bank's
         self._heard_round: i64 = -1
         self._heard_count: i64 = 0
+        self._heard_lease = False
         self._waiting = False
 
     def begin(self, owner: Chain) -> None:
@@ -64,7 +73,14 @@ class Side(Alarm):
     def on_herald(self, now: int, herald: Herald) -> None:
         if herald.round > self._heard_round and self._owner is not None:
             self._heard_round, self._heard_count = herald.round, herald.count
+            self._heard_lease = herald.leased
             self._resolve(now, self._owner)
+
+    def on_named(self, now: int, attempt: i64) -> None:
+        """A commit names the try that the other side kept, which says all that its herald would have."""
+        if self._waiting:
+            width = self.leg.width
+            self.on_herald(now, Herald(0, attempt // width, attempt % width + 1, False))
 
     def fresh(self, now: i64) -> bool:
         """Whether the half cannot have faded yet."""
@@ -94,7 +110,8 @@ class Side(Alarm):
             )
             count += 1
         self.loaded, self._waiting = now, True
-        leg.port.send(Herald(owner.chain, self._round, count))
+        leased = leg.may_ride and count > 0 and owner.lease_tries(now, self._trying)
+        leg.port.send(Herald(owner.chain, self._round, count, leased))
         kit.world.wake(self, now + leg.timeout)
         self._resolve(now, owner)  # on a very short link, clock error can bring the herald before the load
 
@@ -107,8 +124,13 @@ class Side(Alarm):
         self._choose(owner, self._round * leg.width + self._heard_count)
         self._round += 1
         if self.memory >= 0:
+            if self._heard_lease:
+                self.lease = Lease(owner.chain, self.attempt, 0, owner.start - self.loaded, self.attempt)
             owner.on_linked(now)
-        elif self._round < leg.rounds:
+            return
+        if leg.may_ride:
+            owner.on_round_failed()
+        if self._round < leg.rounds:
             owner.kit.world.wake(self, owner.start + leg.load + self._round * leg.period)
         else:
             owner.fail(now, records.LINK_FAILED, leg.port.neighbour)

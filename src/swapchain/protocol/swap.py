@@ -69,13 +69,11 @@ class Swap(Part):
         if lease is None or (onward.leg.gate and onward.lease is None):
             return False
         self.contributed = True
-        result = Lease(
-            self.chain, onward.attempt, lease.correction ^ self._outcome, lease.stored + self._stored
-        )
-        onward.leg.port.send(result)
-        if onward.leg.spare and onward.lease is not None:
+        correction, stored = lease.correction ^ self._outcome, lease.stored + self._stored
+        onward.leg.port.send(Lease(self.chain, onward.attempt, correction, stored, lease.origin))
+        if onward.leg.spare and (own := onward.lease) is not None:
             whole = Confirm(
-                self.chain, result.correction ^ onward.lease.correction, result.stored + onward.lease.stored
+                self.chain, correction ^ own.correction, stored + own.stored, own.origin, lease.origin
             )
             path, place = onward.leg.spare, self.row.place + 1
             port = self.kit.ports[path[place]]

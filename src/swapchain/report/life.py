@@ -94,6 +94,12 @@ class Life:
     def first(self, node: int, *kinds: int) -> Act | None:
         return next((act for act in self.all(*kinds) if act.node == node), None)
 
+    def lease(self, end: int) -> Act | None:
+        """A lease that rides the herald covers a round's tries. This is the one that worked, or else the last."""
+        worked = {load.c for load in self.all(r.LOAD) if load.node == end and load.flags & 1}
+        leases = [act for act in self.all(r.LEASE) if act.node == end]
+        return max(leases, key=lambda act: (act.ms, act.c in worked, -act.c), default=None)
+
     @cached_property
     def route(self) -> list[int]:
         """The nodes in order, from the end that planned it. An aborted chain may leave gaps."""
@@ -136,7 +142,7 @@ class Life:
     @cached_property
     def kept(self) -> list[Held]:
         """The halves that an end leased for `keep`, and those that nothing ever emptied."""
-        leases = {(a.node, a.c) for a in self.all(r.LEASE) if GRADES[a.flags] != "measured"}
+        leases = {(a.node, a.c) for end in self.ends if (a := self.lease(end)) and self.grade != "measured"}
         return [half for half in self.halves if not half.end or (half.load.node, half.load.c) in leases]
 
     @property

@@ -121,7 +121,7 @@ class Strokes:
 
     def _window(self, end: int) -> None:
         life, row = self._life, self._row[end]
-        lease = life.first(end, r.LEASE)
+        lease = life.lease(end)
         if lease is None or life.grade == "measured":
             return
         self._add("lease held", (lease.ms, row), (lease.value / 1000, row))
@@ -131,7 +131,7 @@ class Strokes:
     def _lease(self, route: list[int]) -> None:
         """One end's lease goes inward as far as the commit relay, and the commit goes on from there."""
         life = self._life
-        lease, learnt = life.first(route[0], r.LEASE), life.first(route[-1], r.COMMIT)
+        lease, learnt = life.lease(route[0]), life.first(route[-1], r.COMMIT)
         if lease is None:
             return
         decisions = {node: act.ms for node in route if (act := life.first(node, r.DECIDE))}

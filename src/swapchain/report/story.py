@@ -57,7 +57,7 @@ def _suspects(life: Life) -> list[str]:
 
 def _at_end(life: Life, end: int) -> str:
     name = life.world.names[end]
-    lease, commit, opened = (life.first(end, kind) for kind in (r.LEASE, r.COMMIT, r.OPEN))
+    lease, commit, opened = life.lease(end), life.first(end, r.COMMIT), life.first(end, r.OPEN)
     if not lease:
         return f"{name} never leased a half."
     began = f"{name} {'measured' if life.grade == 'measured' else 'leased'} its half at {lease.ms:,.1f} ms"
@@ -98,7 +98,7 @@ def _words(life: Life, act: Act) -> str:
         case r.RELEASE:
             return f"releases memory {act.a}"
         case r.LEASE:
-            return f"sends its lease, which expires at {act.value / 1000:,.3f}"
+            return f"leases try {act.c} until {act.value / 1000:,.3f}"
         case r.DECIDE:
             return "has both leases, and commits"
         case r.COMMIT:

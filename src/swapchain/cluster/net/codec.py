@@ -26,6 +26,7 @@ _ABORT: Final = 3
 _POST: Final = 4
 _PING: Final = 5
 _LOSS_REPORT: Final = 6
+_LEASED_HERALD: Final = 7
 
 
 def write_head(out: BytesWriter, link: int) -> None:
@@ -35,10 +36,11 @@ def write_head(out: BytesWriter, link: int) -> None:
 def write_message(out: BytesWriter, due: i64, message: Message, tag: i64) -> None:
     write_i32_le(out, i32(tag))
     if isinstance(message, Herald):
-        _write(out, due, _HERALD, message.chain, message.round, message.count)
+        kind = _LEASED_HERALD if message.leased else _HERALD
+        _write(out, due, kind, message.chain, message.round, message.count)
     elif isinstance(message, Lease):
-        _write(out, due, _LEASE, message.chain, message.attempt, message.correction)
-        write_i64_le(out, message.stored)
+        _write(out, due, _LEASE, message.chain, message.attempt, message.origin)
+        write_i64_le(out, message.stored << 2 | message.correction)
     elif isinstance(message, Post):
         _write(out, due, _POST, len(message.body), message.last, 2 * message.place + i64(message.doubt))
         out.write(message.body)
@@ -92,10 +94,11 @@ class Reader:
         stamp, wide = read_i64_le(batch, at), read_i64_le(batch, at + 8)
         first, second = i64(read_u16_le(batch, at + 16)), i64(read_u16_le(batch, at + 18))
         self.due, kind, self._at = stamp >> 3, stamp & 7, at + 20
-        if kind == _HERALD:
-            return Herald(wide, first, second)
+        if kind in (_HERALD, _LEASED_HERALD):
+            return Herald(wide, first, second, kind == _LEASED_HERALD)
         if kind == _LEASE:
-            return Lease(wide, first, second, self._number())
+            result = self._number()
+            return Lease(wide, first, result & 3, result >> 2, second)
         if kind == _POST:
             return Post(self._bytes(wide), second >> 1, first, second & 1 == 1)
         if kind == _BOOK:
