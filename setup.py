@@ -18,6 +18,7 @@ HOT = [
     "cluster/board.py",
     "cluster/clock/bounds.py",
     "cluster/disk.py",
+    "cluster/mirror_state.py",
     "cluster/mirrored_disk.py",
     "cluster/net/bridge_loop.py",
     "cluster/net/bridge_state.py",

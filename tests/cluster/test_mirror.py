@@ -1,78 +1,205 @@
-"""Mirrors of a disk in other machines' vaults."""
+"""Mirrors of a machine's disks in other machines' vaults. This machine has rank 0."""
 
 import socket
 from contextlib import closing
+from threading import Event, Thread
 
 import pytest
+from cluster.rig import until
+from msgspec import msgpack
 
 from swapchain.cluster.line import Line
-from swapchain.cluster.mirror import Mirror, restore
-from swapchain.cluster.vault import Attach, Held, Keep, Vault
+from swapchain.cluster.mirror import Mirror
+from swapchain.cluster.mirror_choice import MirrorChoice
+from swapchain.cluster.mirror_restore import Mirrors, last_times
+from swapchain.cluster.mirror_state import MirrorState
+from swapchain.cluster.mirrored_disk import MirroredDisk
+from swapchain.cluster.vault import Append, Attach, Position, Successors, Vault
+from swapchain.cluster.writes.appender import Appender
+from swapchain.cluster.writes.service import WriteLogService
+from swapchain.cluster.writes.slots import Slots
 from swapchain.formats.entries import Era, Frame
+from swapchain.formats.folder import RunFolder
+from swapchain.protocol.ports import NEVER
+from swapchain.scenario.load import load_scenario
+from swapchain.storage import write_log
 from swapchain.storage.store import Store
 
 KEY = bytes(32)
-SITE, NEARBY = 3, 4
+A, B, DISTANT = 3, 4, 9
+DISK, LAP = 2, 1 << 16
+
+
+class Server(Vault):
+    """It can be held, as a paused machine is."""
+
+    def __init__(self, path):
+        self.running = Event()
+        self.running.set()
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.address = self.listener.getsockname()
+        super().__init__(path, self.listener, KEY)
+
+    def _append(self, line, appends):
+        self.running.wait()
+        return super()._append(line, appends)
+
+
+class Machine:
+    def __init__(self, path, patience=1e9):
+        self.path = path
+        self.folder = RunFolder.create(path / "run", load_scenario("demo"), "run")
+        self.servers = {rank: Server(path / f"vault{rank}") for rank in (1, 2, 3)}
+        self.slots, self.state = Slots([A, B]), MirrorState(2, 4)
+        self.state.set_present([1, 2, 3])
+        last_times({site: self.folder.disk(site) for site in (A, B)})
+        write_log.create(self.folder.disks, LAP)
+        self.mirror = Mirror(self.folder, self.slots.of, self.state, 0, self.vaults(1, 2, 3), KEY, patience)
+        self.appender = Appender(self.folder.disks, self.slots, LAP, self.mirror.offer)
+        self.disks = {site: self.boot(site) for site in (A, B)}
+
+    def boot(self, site):
+        return MirroredDisk(self.folder.disk(site), site, self.slots, self.state, DISK)
+
+    def vaults(self, *ranks):
+        return {rank: self.servers[rank].address for rank in ranks}
+
+    def write(self, site, time, peer):
+        self.disks[site].write(time, msgpack.encode([Frame(peer, 0, 0, [Era(time)])]))
+        assert self.appender.step()
+        return self.disks[site]
+
+    def settle(self):
+        until(lambda: self.state.has(0, NEVER - 1) and self.state.has(1, NEVER - 1), "all is mirrored")
+
+    def mirrors(self, *ranks, disk=None):
+        disk = disk or self.path / f"restored{len(list(self.path.glob('restored*')))}"
+        return Mirrors(1000, {A: disk}, self.vaults(*ranks), KEY), disk
+
+    def restored(self, *ranks, disk=None):
+        mirrors, disk = self.mirrors(*ranks, disk=disk)
+        mirrors.restore()
+        with closing(Store(disk)) as store:
+            return [frame.entries[0].boot for frame in store.frames()]
+
+    def stop(self):
+        self.state.set_present([])
+        for server in self.servers.values():
+            server.running.set()
+            server.listener.close()
 
 
 @pytest.fixture
-def vaults(tmp_path):
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(2)]
-    for number, listener in enumerate(listeners):
-        Vault(tmp_path / f"vault{number}", listener, KEY)
-    yield [listener.getsockname() for listener in listeners]
-    for listener in listeners:
-        listener.close()
+def machine(tmp_path):
+    machine = Machine(tmp_path)
+    yield machine
+    machine.stop()
 
 
-def write(store, mirror, time):
-    frames = [Frame(NEARBY, 0, 0, [Era(time)])]
-    store.append(time, frames)
-    mirror.catch_up()
+def hold(machine, *ranks):
+    machine.settle()
+    for rank in ranks:
+        machine.servers[rank].running.clear()
 
 
-def restored(path, vaults):
-    restore({SITE: path}, vaults, KEY)
-    with closing(Store(path)) as store:
-        return [frame.entries[0].boot for frame in store.frames()]
+def test_only_the_second_site_to_store_an_entry_waits_for_the_mirror(machine):
+    hold(machine, 1, 2, 3)
+    assert machine.write(A, 10, B).done()
+    assert machine.write(B, 11, A).done()  # A's write was not over when this one began
+    assert machine.write(B, 13, DISTANT).done()
+    copy = machine.write(B, 15, A)
+    assert not copy.done()
+    for server in machine.servers.values():
+        server.running.set()
+    copy.wait()
+    assert copy.done() and machine.restored(1, 2, 3) == [10]
 
 
-def test_the_next_machine_gets_the_whole_disk_when_a_mirror_fails(tmp_path, vaults):
-    disk = tmp_path / "disk"
-    with closing(Store(disk)) as store, closing(Mirror(Store(disk), SITE, vaults, KEY)) as mirror:
-        write(store, mirror, 1)
-        with closing(Line.call(vaults[0], KEY, 60)) as usurper:  # the first vault now turns the mirror away
-            usurper.ask(Attach(SITE), Held)
-            write(store, mirror, 2)
-    assert restored(tmp_path / "a", vaults[:1]) == [1]
-    assert restored(tmp_path / "b", vaults[1:]) == restored(tmp_path / "a", vaults) == [1, 2]
+def test_a_site_does_not_start_again_before_its_writes_are_mirrored(machine):
+    hold(machine, 1, 2, 3)
+    machine.write(A, 10, B)
+    booting = Thread(target=machine.boot, args=(A,))
+    booting.start()
+    booting.join(0.3)
+    assert booting.is_alive()
+    machine.servers[2].running.set()
+    booting.join()
+    assert machine.restored(2) == [10]
 
 
-def test_a_mirror_follows_a_disk_that_was_rolled_back(tmp_path, vaults):
-    disk = tmp_path / "disk"
-    for times in ((1, 2, 3), (5, 6, 7)):
-        with closing(Store(disk)) as store:
-            store.roll_back(1, times[0])
-            for time in times:  # a life that died before its mirror had these
-                store.append(time, [Frame(NEARBY, 0, 0, [Era(time)])])
-        Mirror(Store(disk), SITE, vaults[:1], KEY).close()
-    assert restored(tmp_path / "new", vaults) == [1, 5, 6, 7]
+def test_time_goes_on_without_a_mirror_that_is_late_but_the_write_does_not_count(tmp_path):
+    machine = Machine(tmp_path, patience=0.2)
+    hold(machine, 1, 2, 3)
+    machine.write(A, 10, B)
+    copy = machine.write(B, 12, A)
+    copy.wait()
+    assert not copy.done()
+    machine.stop()
 
 
-def test_a_disk_that_is_newer_than_its_mirrors_is_left_alone(tmp_path, vaults):
-    disk = tmp_path / "disk"
-    with closing(Store(disk)) as store:
-        with closing(Mirror(Store(disk), SITE, vaults, KEY)) as mirror:
-            write(store, mirror, 1)
-        store.append(2, [Frame(9, 0, 0, [Era(2)])])
-    assert restored(disk, vaults) == [1, 2]
+def test_the_next_machine_gets_the_whole_disk_when_a_mirror_fails(machine):
+    machine.write(A, 1, B)
+    hold(machine, 1, 3)
+    machine.write(A, 5, B)
+    machine.settle()
+    assert machine.restored(2) == [1, 5]
 
 
-def test_a_delayed_write_from_an_earlier_line_undoes_nothing(tmp_path, vaults):
-    with closing(Line.call(vaults[0], KEY, 60)) as old, closing(Line.call(vaults[0], KEY, 60)) as new:
-        old.ask(Attach(SITE), Held)
-        new.ask(Attach(SITE), Held)
-        new.ask(Keep(SITE, 0, [(1, b"\x90"), (2, b"\x90")]), int)
-        with pytest.raises(ConnectionError):
-            old.ask(Keep(SITE, 0, [(1, b"\x90")]), int)
-        assert new.ask(Attach(SITE), Held) == Held(2, 2)
+def test_a_mirror_follows_a_disk_that_was_rolled_back(machine):
+    service = WriteLogService(machine.folder, machine.slots, machine.state, None)
+    for kept, times, expected in ((0, (1, 2, 3), [1, 2, 3]), (1, (5, 6), [1, 5, 6]), (3, (9,), [1, 2, 3, 9])):
+        service.roll_back(A, kept, times[0] - 1)
+        machine.disks[A] = machine.boot(A)
+        for time in times:
+            machine.write(A, time, B)
+        machine.settle()
+        assert machine.restored(1, 2, 3) == expected
+
+
+def test_a_disk_that_is_newer_than_its_mirrors_is_left_alone(machine):
+    machine.write(A, 1, B)
+    machine.settle()
+    with closing(Store(machine.path / "newer")) as store:
+        store.append(2, [Frame(B, 0, 0, [Era(2)])])
+    assert machine.restored(1, 2, 3, disk=machine.path / "newer") == [2]
+
+
+def test_a_delayed_write_from_an_earlier_line_undoes_nothing(tmp_path):
+    address, positions = Server(tmp_path / "vault").address, dict[int, Position]
+    with closing(Line.call(address, KEY, 60)) as old, closing(Line.call(address, KEY, 60)) as new:
+        old.ask(Attach(0, {A: 2}), positions)
+        new.ask(Attach(0, {A: 2}), positions)
+        new.ask(Append([(A, 1, 1, b"\x90"), (A, 2, 2, b"\x90")]), int)
+        with pytest.raises(OSError):
+            old.ask(Append([(A, 1, 1, b"\x90")]), int)
+        assert new.ask(Attach(0, {A: 2}), positions) == {A: (2, 2)}
+
+
+def test_a_machine_that_is_missing_is_needed_only_if_it_may_have_the_newest_mirror(tmp_path):
+    servers = {rank: Server(tmp_path / f"vault{rank}") for rank in (1, 2, 3)}
+    choice = MirrorChoice(tmp_path, servers)
+
+    def move(rank, successors):
+        with closing(Line.call(servers[rank].address, KEY, 60)) as line:
+            line.ask(Attach(0, {}), dict[int, Position])
+            choice.change(rank, successors, lambda word: line.ask(word, None))
+
+    def enough(*ranks):
+        return Mirrors(0, {}, {rank: servers[rank].address for rank in ranks}, KEY).include_the_newest()
+
+    move(1, [2, 3])
+    assert enough(1, 2, 3) and not enough(1, 2) and not enough(2, 3)
+    move(2, [3])
+    assert enough(2, 3) and not enough(1, 3) and not enough(1, 2)
+    assert [MirrorChoice(tmp_path, servers).allows(rank) for rank in servers] == [False, True, True]
+
+
+def test_a_word_that_may_have_reached_the_mirror_binds_the_machine(tmp_path):
+    def lose_the_answer(word):
+        raise TimeoutError
+
+    choice = MirrorChoice(tmp_path, (1, 2, 3))
+    choice.adopt(1, Successors(5, [2]))
+    with pytest.raises(TimeoutError):
+        choice.change(1, [3], lose_the_answer)
+    assert [MirrorChoice(tmp_path, (1, 2, 3)).allows(rank) for rank in (1, 2, 3)] == [True, False, False]

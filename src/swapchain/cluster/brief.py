@@ -26,6 +26,11 @@ class Terms(Struct, frozen=True):
     stay_up: bool = False  # serve outside clients until `down`
     drop_traces: bool = False
 
+    @property
+    def patience(self) -> float:
+        """Wall seconds that time stands still for another machine. Going on changes figures, but serves clients."""
+        return 1.0 if self.stay_up else 15.0
+
 
 class Brief(Struct):
     folder: str

@@ -16,6 +16,7 @@ from swapchain.cluster.tls import derive
 from swapchain.protocol.ports import NEVER
 
 Phase = Literal["gathering", "starting", "ready", "running", "draining", "auditing"]
+STARTING: Final = ("gathering", "starting", "ready")
 
 _EVERY: Final = 0.1  # wall seconds
 _MOST_BEATS: Final = 200  # a second, so that they take longer to go round very many hosts
@@ -33,6 +34,7 @@ class Standing(Struct, array_like=True):
     healing: bool = False
     done: bool = False  # as far as this host is concerned, the drain may end
     faults: bytes = b""  # the digest of the live faults that it knows
+    written: int | None = None  # see `WriteLogService.written`; None until its disks are known to be current
 
 
 class Beat(Struct, array_like=True):
@@ -40,6 +42,7 @@ class Beat(Struct, array_like=True):
     echo: float  # the receiver's last `sent`
     unused: int  # a host that joins must not go on from an earlier time
     standing: Standing
+    written: int | None  # what the receiver, perhaps in an earlier life, last said of its disks
 
 
 class _Envelope(Struct, array_like=True):
@@ -62,6 +65,7 @@ class Peer:
         self.objection = ""  # why its beats are not taken
         self.started = False  # it is part of a run whose nodes have started, perhaps another run
         self.stamp = 0.0  # its last `sent`
+        self.written: int | None = None
 
 
 class Gossip:
@@ -77,8 +81,10 @@ class Gossip:
         self._identity = identity
         self._time = time
         self._urgent = Event()
+        self._listening_since = 0.0
 
     def start(self, port: socket.socket) -> None:
+        self._listening_since = monotonic()
         Thread(target=self._listen, args=(port,), daemon=True).start()
         Thread(target=self._speak, args=(port,), daemon=True).start()
 
@@ -91,16 +97,25 @@ class Gossip:
         others = {rank: p.beat.standing for rank, p in self.peers.items() if p.beat and p.heard > since}
         return others | {self._rank: self.standing}
 
+    def hears_a_run(self) -> bool:
+        """Whether some other host is past its start, and every host that is up has had time to be heard."""
+        begun = any(s.phase not in STARTING for rank, s in self.present().items() if rank != self._rank)
+        return begun and monotonic() > self._listening_since + _FRESH
+
+    def vouches_for(self, written: int) -> bool:
+        """Whether the others remember this machine's disks, and as no newer than this."""
+        said = [p.beat.written for p in self.peers.values() if p.beat and p.beat.written is not None]
+        return bool(said) and written >= max(said)
+
     def _unused(self) -> int:
-        starting = self.standing.phase in ("gathering", "starting", "ready")
-        return self._time.origin if starting else self._time.mark.time
+        return self._time.origin if self.standing.phase in STARTING else self._time.mark.time
 
     def _speak(self, port: socket.socket) -> None:
         while True:
             self._urgent.clear()
             identity = self._identity | {"started": "" if self.standing.phase == "gathering" else "yes"}
             for rank, peer in self.peers.items():
-                beat = Beat(monotonic(), peer.stamp, self._unused(), self.standing)
+                beat = Beat(monotonic(), peer.stamp, self._unused(), self.standing, peer.written)
                 envelope = _Envelope(self._rank, rank, identity, Raw(msgpack.encode(beat)))
                 with suppress(OSError):
                     # No wall clock is consulted, here or at the receiver.
@@ -137,3 +152,5 @@ class Gossip:
         peer.stamp, peer.objection = beat.sent, ""
         if 0 <= wall - beat.echo < _FRESH:  # so a stale or replayed beat moves nothing
             peer.beat, peer.heard = beat, wall
+            if beat.standing.written is not None:
+                peer.written = beat.standing.written

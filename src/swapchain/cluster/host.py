@@ -22,8 +22,8 @@ from swapchain.cluster.conductor import Conductor
 from swapchain.cluster.gossip import Gossip
 from swapchain.cluster.home import Directory, occupy, write_directory
 from swapchain.cluster.injector import Injector
-from swapchain.cluster.meeting import align, gather, identity, mend
-from swapchain.cluster.mirror import restore
+from swapchain.cluster.meeting import first_unused, gather, identity, mend, restore
+from swapchain.cluster.mirror_restore import last_times
 from swapchain.cluster.net.bridge import Bridge
 from swapchain.cluster.node.main import work
 from swapchain.cluster.nursery import Nursery
@@ -42,6 +42,7 @@ from swapchain.storage.store import Store
 from swapchain.storage.traces import seal
 
 _TICK: Final = 0.1  # wall seconds
+_ABSENT_AFTER: Final = 20  # ticks without a heartbeat
 _WEIGH_EVERY: Final = 30.0  # wall seconds
 
 
@@ -65,7 +66,7 @@ class Host:
         self._lock = RLock()  # for the brood, the injector and the conductor
         self._brood = Brood(premises, self._nursery, time)
         self._mirrors = Supervisor(self._nursery, KeepMirrors(), "the mirror server")
-        self._write_log = WriteLogService(premises.folder, premises.slots, self._nursery)
+        self._write_log = WriteLogService(premises.folder, premises.slots, premises.mirror, self._nursery)
         self._injector = Injector(premises, self._brood, time, self._write_log)
         self._gossip = Gossip(
             brief.rank, premises.hosts, brief.key, identity(brief, premises.placement), time
@@ -125,23 +126,41 @@ class Host:
 
     def _meet(self) -> bool:
         """Returns whether this is the run's very first start."""
-        premises, unused = self._premises, self._time.origin == 0
-        gather(self._brief, self._gossip, lambda: self._gossip.standing.interrupted)
-        fresh = align(self._gossip, self._time)
-        self._gossip.standing.phase = "starting"
-        self._write_log.recover()
+        premises, gossip, time, log = self._premises, self._gossip, self._time, self._write_log
+        gather(self._brief, gossip)
+        log.recover()
+        unused, restored, fresh = time.origin == 0, False, first_unused(gossip, time) == 0
+        if gossip.peers:
+            log.last_times = last_times(premises.disks())
+            if not fresh:
+                restored = restore(premises, gossip, None if unused else log.written())
+                log.last_times = last_times(premises.disks())
+                self._learn_faults()
+            Thread(target=self._inform_mirror, daemon=True).start()
+        time.start_at(first_unused(gossip, time))
+        gossip.standing.phase = "starting"
         if not fresh:
-            disks = {site: premises.folder.disk(site) for site in premises.clients}
-            try:
-                for rank in self._gossip.peers:
-                    self._reception.swap_faults(rank, 30)
-                restored = restore(disks, premises.vaults(), premises.key_for("mirrors"))
-            except OSError as error:
-                raise RunFailed(
-                    f"could not ask every other machine for its faults and mirrors: {error}"
-                ) from None
-            mend(premises, self._time, unused or restored)
+            mend(premises, time, unused or restored)
         return fresh
+
+    def _learn_faults(self) -> None:
+        try:
+            for rank in self._gossip.present().keys() & self._gossip.peers.keys():
+                self._reception.swap_faults(rank, 30)
+        except OSError as error:
+            raise RunFailed(f"could not ask the other machines for their faults: {error}") from None
+
+    def _inform_mirror(self) -> None:
+        """Only time that this thread was there to see counts as a machine's absence."""
+        peers, before = self._gossip.peers, 0.0
+        quiet = dict.fromkeys(peers, _ABSENT_AFTER)
+        while True:
+            quiet = {rank: 0 if peer.heard > before else quiet[rank] + 1 for rank, peer in peers.items()}
+            before = monotonic()
+            self._premises.mirror.set_present([rank for rank in peers if quiet[rank] < _ABSENT_AFTER])
+            with self._lock:
+                self._gossip.standing.written = self._write_log.written()
+            sleep(_TICK)
 
     def _start(self, fresh: bool) -> None:
         brood, gossip = self._brood, self._gossip
@@ -158,7 +177,7 @@ class Host:
         gossip.standing.phase = "ready"
         gossip.hurry()
         while not gossip.standing.interrupted:
-            gather(self._brief, gossip, lambda: gossip.standing.interrupted)
+            gather(self._brief, gossip)
             if all(s.phase not in ("gathering", "starting") for s in gossip.present().values()):
                 break
             self._attend(0.002)

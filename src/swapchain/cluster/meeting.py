@@ -1,6 +1,5 @@
 """How a host comes to be part of a run: it finds the others, agrees on the time, and mends its folder."""
 
-from collections.abc import Callable
 from hashlib import sha256
 from time import monotonic, sleep
 
@@ -11,6 +10,8 @@ from swapchain.cluster.brief import Brief
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.gossip import Gossip
 from swapchain.cluster.home import fingerprint
+from swapchain.cluster.mirror_choice import MirrorChoice
+from swapchain.cluster.mirror_restore import Mirrors
 from swapchain.cluster.premises import Premises
 from swapchain.engines.load import forget_requests
 from swapchain.errors import BadInput, RunFailed
@@ -29,10 +30,12 @@ def identity(brief: Brief, placement: list[int]) -> dict[str, str]:
     }
 
 
-def gather(brief: Brief, gossip: Gossip, stopped: Callable[[], bool]) -> None:
-    """Wait until every host has been heard. Any of them may hold the newest copy of one of our ledgers."""
+def gather(brief: Brief, gossip: Gossip) -> None:
+    """Wait until every host has been heard, or some that are running without the rest."""
     deadline = monotonic() + brief.patience
     while missing := sorted(gossip.peers.keys() - gossip.present().keys()):
+        if gossip.hears_a_run():
+            break
         peers = {f"machine {rank}, {brief.machines[rank]},": gossip.peers[rank] for rank in missing}
         for name, peer in peers.items():
             # Of two that disagree, the one that has started is right, or else the first in the list.
@@ -43,8 +46,7 @@ def gather(brief: Brief, gossip: Gossip, stopped: Callable[[], bool]) -> None:
             ):
                 sleep(0.3)  # so that it hears why, too
                 raise BadInput(f"turned away from the run: {name} {peer.objection}")
-        if stopped():
-            raise RunFailed("stopped before the run had begun")
+        _check_interrupt(gossip)
         if monotonic() > deadline:
             absences = (f"{name} {peer.objection or 'did not show up'}" for name, peer in peers.items())
             raise RunFailed(f"after {brief.patience:g} s of waiting, {'; '.join(absences)}")
@@ -53,11 +55,45 @@ def gather(brief: Brief, gossip: Gossip, stopped: Callable[[], bool]) -> None:
         raise RunFailed("the run that this host was to join is over")
 
 
-def align(gossip: Gossip, time: Timekeeper) -> bool:
-    """Start after every time that any machine may have used. True if none has used any."""
-    origin = max([time.origin, *(peer.beat.unused for peer in gossip.peers.values() if peer.beat)])
-    time.start_at(origin)
-    return origin == 0
+def _check_interrupt(gossip: Gossip) -> None:
+    if gossip.standing.interrupted:
+        raise RunFailed("stopped before the run had begun")
+
+
+def first_unused(gossip: Gossip, time: Timekeeper) -> int:
+    """The time after every one that these machines may have used."""
+    return max([time.origin, *(peer.beat.unused for peer in gossip.peers.values() if peer.beat)])
+
+
+def restore(premises: Premises, gossip: Gossip, written: int | None) -> bool:
+    """Replace each disk of which some mirror is newer. True if there was one.
+
+    `written` is as in a heartbeat, or None for a new folder. If the disks are older than the others remember, a
+    machine that is missing is waited for, unless it cannot hold the newest mirror.
+    """
+    brief, vaults = premises.brief, premises.vaults()
+    deadline = monotonic() + brief.patience
+    while True:
+        present = {rank: vaults[rank] for rank in gossip.present().keys() & vaults.keys()}
+        missing = [f"machine {rank}, {brief.machines[rank]}," for rank in vaults if rank not in present]
+        try:
+            mirrors = Mirrors(brief.rank, premises.disks(), present, brief.key)
+            current = not premises.clients or (written is not None and gossip.vouches_for(written))
+            if not missing or current or mirrors.include_the_newest():
+                if latest := mirrors.latest():
+                    MirrorChoice(premises.folder.path, vaults).adopt(*latest)
+                return mirrors.restore()
+            why = (
+                f"this machine's disks are empty or may be old, and {' or '.join(missing)} may hold their newest "
+                "mirror; start its host again, or an empty one in its place if that mirror is gone for good"
+            )
+        except OSError as error:
+            why = f"could not ask the other machines for their mirrors: {error}"
+        _check_interrupt(gossip)
+        if monotonic() > deadline:
+            raise RunFailed(f"after {brief.patience:g} s of waiting, {why}")
+        sleep(0.5)
+        gather(brief, gossip)
 
 
 def mend(premises: Premises, time: Timekeeper, outdated: bool) -> None:

@@ -1,55 +1,46 @@
-"""An endpoint's disk on one of several machines. A thread copies a write to the mirror while the write log syncs it."""
+"""An endpoint's disk on one of several machines.
 
-import os
-import traceback
+Two sites on one machine have, in effect, one disk, so an entry of their ledger must be on the mirror before it is
+agreed. It is agreed once the second site has stored it. So that site's write waits until the mirror has the first
+site's, which was sent there at least `disk_ms` earlier. No write waits for its own way to the mirror.
+"""
+
 from pathlib import Path
-from queue import SimpleQueue
-from threading import Event, Thread
-from typing import Final
+
+from mypy_extensions import i64
 
 from swapchain.cluster.disk import RealDisk
-from swapchain.cluster.line import Address
-from swapchain.cluster.mirror import Mirror
+from swapchain.cluster.mirror_state import MirrorState
 from swapchain.cluster.writes.slots import Slots
+from swapchain.protocol.ports import NEVER
 from swapchain.storage.store import peers_in
-
-_PATIENCE: Final = 1.0  # wall seconds
 
 
 class MirroredDisk(RealDisk):
-    """A write with entries of a ledger whose other end is on this machine too is done only when the mirror has it."""
+    """A write takes at least `duration`, and its entries are sent to no peer before that."""
 
-    def __init__(self, path: Path, site: int, slots: Slots, vaults: list[Address], key: bytes) -> None:
+    def __init__(self, path: Path, site: int, slots: Slots, mirror: MirrorState, duration: int) -> None:
         super().__init__(path, site, slots)
-        self._mirror = Mirror(self.open(), site, vaults, key)
-        self._requests: SimpleQueue[None] = SimpleQueue()
-        self._mirrored = Event()
-        self._mirrored.set()
-        self._late = False
-        Thread(target=self._work, daemon=True).start()
+        self._mirror = mirror
+        self._duration: i64 = duration
+        self._peers: list[int] = []  # the slots of the last write's peers
+        self._needed: i64 = 0  # their writes that began by then
+        mirror.wait(self._slot, self._slot, NEVER - 1, True)  # this life takes all that it reads as safe
 
     def write(self, time: int, frames: bytes) -> None:
         super().write(time, frames)
-        if not self._slots.of.keys().isdisjoint(peers_in(frames)):
-            self._mirrored.clear()
-            self._late = False
-            self._requests.put(None)
+        slot_of = self._slots.of
+        self._peers = [slot_of[peer] for peer in peers_in(frames) if peer in slot_of]
+        self._needed = time - self._duration
 
     def done(self) -> bool:
-        return super().done() and self._mirrored.is_set()
+        while self._peers and self._mirror.has(self._peers[-1], self._needed):
+            self._peers.pop()
+        return not self._peers and super().done()
 
     def wait(self) -> None:
-        """A lost mirror is waited for only once, and not for long."""
+        """A mirror that is late is not waited for."""
         super().wait()
-        if not self.failing() and not self._late:
-            self._late = not self._mirrored.wait(_PATIENCE)
-
-    def _work(self) -> None:
-        try:
-            while True:
-                self._requests.get()
-                self._mirror.catch_up()
-                self._mirrored.set()
-        except Exception:  # a node whose writes never end would look merely slow
-            traceback.print_exc()
-            os._exit(1)
+        if not self.failing():
+            for peer in self._peers:
+                self._mirror.wait(self._slot, peer, self._needed, False)

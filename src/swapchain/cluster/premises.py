@@ -1,11 +1,11 @@
 """All that a host prepares once, and that every node of its machine inherits."""
 
-import hmac
 import mmap
 import os
 import resource
 import socket
 from collections import defaultdict
+from pathlib import Path
 
 from swapchain.cluster import board
 from swapchain.cluster.brief import Brief
@@ -13,6 +13,7 @@ from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.line import Address
 from swapchain.cluster.machines import resolve
+from swapchain.cluster.mirror_state import MirrorState
 from swapchain.cluster.net.bridge_state import BridgeState
 from swapchain.cluster.net.inboxes import Inboxes
 from swapchain.cluster.writes.slots import Slots
@@ -45,6 +46,7 @@ class Premises:
         self.bounds = Bounds(self.planner.network, mine)
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.hosts))
+        self.mirror = MirrorState(len(self.clients), len(self.hosts))
         self.inboxes = Inboxes(len(mine) + 1)  # the last is the bridge's
 
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
@@ -60,13 +62,13 @@ class Premises:
             raise RunFailed(f"cannot take port {number}: {os.strerror(error.errno or 0)}") from None
         return port
 
-    def key_for(self, purpose: str) -> bytes:
-        return hmac.digest(self.brief.key, purpose.encode(), "sha256")
+    def vaults(self) -> dict[int, Address]:
+        """The other machines', by rank, starting with the next in the list."""
+        ring = [*range(self.brief.rank + 1, len(self.hosts)), *range(self.brief.rank)]
+        return {rank: (self.hosts[rank][0], self.hosts[rank][1] + 1) for rank in ring}
 
-    def vaults(self) -> list[Address]:
-        """The other machines', starting with the next in the list."""
-        ring = self.hosts[self.brief.rank + 1 :] + self.hosts[: self.brief.rank]
-        return [(address, port + 1) for address, port in ring]
+    def disks(self) -> dict[int, Path]:
+        return {site: self.folder.disk(site) for site in self.clients}
 
     def slot(self, node: int) -> memoryview:
         start = board.SLOT * self.places[node]

@@ -1,111 +1,160 @@
-"""Where a machine keeps the mirrors of other machines' disks: `DIR/mirrors.db`, served by a process of its own."""
+"""Where a machine keeps the mirrors of other machines' disks: `DIR/mirrors.db`, served by a process of its own.
+
+Its table has no index, so that a commit only adds to the end of the file, however many sites have written.
+"""
 
 import socket
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
-from queue import SimpleQueue
-from threading import Thread
+from threading import Lock
 from typing import Final
 
-from msgspec import Struct
+from msgspec import Struct, json
 
 from swapchain.cluster.line import Line, serve
 from swapchain.errors import BadInput
 from swapchain.storage.database import connect
-from swapchain.storage.store import FORMAT, Write, up_to
+from swapchain.storage.store import FORMAT, NumberedWrite
 
-BATCH: Final = 1 << 18  # bytes
+_FETCH: Final = 8 << 20  # bytes
+
+Position = tuple[int, int]  # a number of writes, and the time of the last
+_EMPTY: Final = 0, -1
 
 
 class Attach(Struct, tag=True):
-    """This line now speaks for the site, and no earlier one does. Answered with `Held`."""
+    """This line now speaks for the machine, and no earlier one does.
 
-    site: int
+    `counts` are how many writes each of its sites has. Answered with the mirror's `Position`s, up to those counts.
+    """
 
-
-class Keep(Struct, tag=True):
-    """After the first `count` writes come these, and no others. Answered with the new count once they are durable."""
-
-    site: int
-    count: int
-    writes: list[Write]
+    rank: int
+    counts: dict[int, int]
 
 
-class Held(Struct):
-    count: int
-    time: int  # of the last write
+class Append(Struct, tag=True):
+    """Each write takes the place of any with its number or a higher one.
+
+    Those that have come together share a sync, and then one answer, which is how many they were.
+    """
+
+    writes: list[NumberedWrite]
+
+
+class Successors(Struct, tag=True):
+    """This mirror is complete, and the machine's next is on one of these. The highest `epoch` is the latest word."""
+
+    epoch: int
+    ranks: list[int]
 
 
 class Inquire(Struct, tag=True):
-    """Answered with the time of the last write of each of these sites, or -1."""
+    """From a machine that starts again. Answered with `Held`."""
 
+    rank: int
     sites: list[int]
 
 
+class Held(Struct):
+    times: dict[int, int]  # of each site's last write
+    successors: Successors | None
+
+
 class Fetch(Struct, tag=True):
-    """Answered with the next writes after the first `count`."""
+    """Answered with these sites' next writes after this row, and the row of the last."""
 
-    site: int
-    count: int
+    sites: list[int]
+    row: int
 
 
-Request = Attach | Keep | Inquire | Fetch
+Request = Attach | Append | Successors | Inquire | Fetch
 
 
 class Vault:
-    """One thread does all that touches the file, so that the writes of many sites share a sync."""
-
     def __init__(self, path: Path, listener: socket.socket, key: bytes) -> None:
         self._db = connect(path)
         if self._db.execute("PRAGMA user_version").fetchone()[0] > FORMAT:
             raise BadInput(f"{path}: has a newer format than this swapchain's {FORMAT}; upgrade")
         self._db.executescript(
-            f"""PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA user_version = {FORMAT};
-            CREATE TABLE IF NOT EXISTS writes (site, place, time, frames, PRIMARY KEY (site, place));"""
+            f"""PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN; PRAGMA user_version = {FORMAT};
+            CREATE TABLE IF NOT EXISTS writes (site, place, time, frames);
+            CREATE TABLE IF NOT EXISTS successors (rank INTEGER PRIMARY KEY, word); COMMIT;"""
         )
-        self._requests: SimpleQueue[tuple[Line, Request]] = SimpleQueue()
-        self._speakers: dict[int, Line] = {}
-        Thread(target=self._work, daemon=True).start()
-        serve(listener, key, lambda line: self._requests.put((line, line.receive(Request))))
+        self._lock = Lock()
+        self._speakers: dict[Line, int] = {}
+        self._positions: dict[int, Position] = {}
+        self._known = False  # whether the positions are those of the file
+        serve(listener, key, self._talk)
 
-    def _work(self) -> None:
-        while True:
-            requests = [self._requests.get()]
-            while not self._requests.empty():
-                requests.append(self._requests.get())
+    def _talk(self, line: Line) -> None:
+        request = line.receive(Request)
+        appends = [request] if isinstance(request, Append) else []
+        while appends and line.has_message():
+            appends.append(line.receive(Append))
+        with self._lock:
             try:
-                with self._db:
-                    self._db.execute("BEGIN")
-                    answers = [self._answer(line, request) for line, request in requests]
-            except sqlite3.OperationalError:  # such as a full disk: the callers try another machine
-                answers = [None] * len(requests)
-            for (line, _), answer in zip(requests, answers, strict=True):
-                with suppress(OSError):
-                    if answer is None:
-                        line.socket.shutdown(socket.SHUT_RDWR)
-                    else:
-                        line.send(answer)
+                if not self._known:
+                    query = "SELECT site, max(place) + 1, time FROM writes GROUP BY site"
+                    self._positions = {site: (count, time) for site, count, time in self._db.execute(query)}
+                    self._known = True
+                answer = self._append(line, appends) if appends else self._answer(line, request)
+            except sqlite3.OperationalError as error:  # such as a full disk: the caller tries another machine
+                self._known = False
+                raise ConnectionAbortedError from error
+        line.send(answer)
 
-    def _answer(self, line: Line, request: Request) -> object:
-        if isinstance(request, Inquire):
-            return {site: self._held(site).time for site in request.sites}
+    def _answer(self, line: Line, request: Attach | Successors | Inquire | Fetch) -> object:
         if isinstance(request, Fetch):
-            query = "SELECT time, frames FROM writes WHERE site = ? AND place >= ? ORDER BY place"
-            with closing(self._db.execute(query, (request.site, request.count))) as later:
-                return up_to(BATCH, later)
-        site = request.site
-        if isinstance(request, Attach):
-            self._speakers[site] = line
-            return self._held(site)
-        if self._speakers.get(site) is not line:  # a delayed write must not undo later ones
+            return self._fetch(request)
+        if isinstance(request, Successors):
+            self._db.execute(
+                "REPLACE INTO successors VALUES (?, ?)", (self._rank(line), json.encode(request))
+            )
             return None
-        if request.writes:
-            self._db.execute("DELETE FROM writes WHERE site = ? AND place >= ?", (site, request.count))
-            rows = [(site, place, *write) for place, write in enumerate(request.writes, request.count)]
-            self._db.executemany("INSERT INTO writes VALUES (?, ?, ?, ?)", rows)
-        return request.count + len(request.writes)
+        self._speakers = {other: rank for other, rank in self._speakers.items() if rank != request.rank}
+        if isinstance(request, Attach):
+            self._speakers[line] = request.rank
+            return {site: self._position(site, count) for site, count in request.counts.items()}
+        word = self._db.execute("SELECT word FROM successors WHERE rank = ?", (request.rank,)).fetchone()
+        times = {site: self._positions.get(site, _EMPTY)[1] for site in request.sites}
+        return Held(times, json.decode(word[0], type=Successors) if word else None)
 
-    def _held(self, site: int) -> Held:
-        query = "SELECT place + 1, time FROM writes WHERE site = ? ORDER BY place DESC LIMIT 1"
-        return Held(*(self._db.execute(query, (site,)).fetchone() or (0, -1)))
+    def _rank(self, line: Line) -> int:
+        if line not in self._speakers:  # a delayed write must not undo later ones
+            raise ConnectionAbortedError
+        return self._speakers[line]
+
+    def _append(self, line: Line, appends: list[Append]) -> int:
+        self._rank(line)
+        with self._db:
+            self._db.execute("BEGIN")
+            for append in appends:
+                for write in append.writes:
+                    site, number, time, _ = write
+                    if number <= self._positions.get(site, _EMPTY)[0]:
+                        self._db.execute(
+                            "DELETE FROM writes WHERE site = ? AND place >= ? - 1", (site, number)
+                        )
+                    self._db.execute("INSERT INTO writes VALUES (?, ? - 1, ?, ?)", write)
+                    self._positions[site] = number, time
+        return len(appends)
+
+    def _position(self, site: int, most: int) -> Position:
+        if (position := self._positions.get(site, _EMPTY))[0] <= most:
+            return position
+        query = "SELECT place + 1, time FROM writes WHERE site = ? AND place = ?"
+        return self._db.execute(query, (site, most - 1)).fetchone() or _EMPTY
+
+    def _fetch(self, request: Fetch) -> tuple[list[NumberedWrite], int]:
+        writes: list[NumberedWrite] = []
+        sites, last, size = set(request.sites), request.row, 0
+        query = "SELECT site, place + 1, time, frames, rowid FROM writes WHERE rowid > ? ORDER BY rowid"
+        with closing(self._db.execute(query, (last,))) as rows:
+            for row in rows:
+                if row[0] in sites:
+                    writes.append(row[:4])
+                    last, size = row[4], size + len(row[3])
+                    if size >= _FETCH:
+                        break
+        return writes, last

@@ -3,12 +3,14 @@
 import gc
 import os
 import signal
+from collections.abc import Callable
 from contextlib import suppress
 from socket import SOCK_STREAM
 
 from swapchain.cluster import board
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.disk import RealDisk
+from swapchain.cluster.mirror import Mirror
 from swapchain.cluster.mirrored_disk import MirroredDisk
 from swapchain.cluster.net.bridge_loop import BridgeLoop
 from swapchain.cluster.net.dialler import Dialler
@@ -51,12 +53,12 @@ def work(premises: Premises, channel: Channel) -> None:
     premises.inboxes.close()
     if isinstance(order, KeepMirrors):
         listener = premises.bind(SOCK_STREAM, premises.hosts[premises.brief.rank][1] + 1)
-        Vault(premises.folder.path / "mirrors.db", listener, premises.key_for("mirrors"))
+        Vault(premises.folder.path / "mirrors.db", listener, premises.brief.key)
         channel.send(Done())
         channel.receive()
     elif isinstance(order, AppendWrites):
         channel.send(Done())
-        Appender(premises.folder.disks, premises.slots, order.lap_size).run()
+        Appender(premises.folder.disks, premises.slots, order.lap_size, _mirror(premises)).run()
     elif isinstance(order, MoveWrites):
         channel.send(Done())
         move_laps(premises.folder, premises.slots)
@@ -129,11 +131,26 @@ def _runtime(premises: Premises, order: Live) -> SocketRuntime:
     )
 
 
-def _disk(premises: Premises, me: int) -> RealDisk:
-    path, vaults = premises.folder.disk(me), premises.vaults()
+def _mirror(premises: Premises) -> Callable[[list[bytes]], None] | None:
+    brief, vaults = premises.brief, premises.vaults()
     if not vaults:
+        return None
+    return Mirror(
+        premises.folder,
+        premises.slots.of,
+        premises.mirror,
+        brief.rank,
+        vaults,
+        brief.key,
+        brief.terms.patience,
+    ).offer
+
+
+def _disk(premises: Premises, me: int) -> RealDisk:
+    path = premises.folder.disk(me)
+    if len(premises.hosts) == 1:
         return RealDisk(path, me, premises.slots)
-    return MirroredDisk(path, me, premises.slots, vaults, premises.key_for("mirrors"))
+    return MirroredDisk(path, me, premises.slots, premises.mirror, premises.planner.network.disk)
 
 
 def _make_endpoint(premises: Premises, order: Live, runtime: SocketRuntime) -> None:

@@ -1,5 +1,6 @@
 """The process that appends all pending writes to the write log, syncs once, and tells their sites."""
 
+from collections.abc import Callable
 from pathlib import Path
 from time import sleep
 from typing import Final
@@ -15,7 +16,10 @@ class Appender:
     the disk, and a failed sync is not tried again: its writes are still in their slots, and are written anew.
     """
 
-    def __init__(self, disks: Path, slots: Slots, lap_size: int) -> None:
+    def __init__(
+        self, disks: Path, slots: Slots, lap_size: int, mirror: Callable[[list[bytes]], None] | None = None
+    ) -> None:
+        self._mirror = mirror
         self._disks = disks
         self._slots = slots
         self._lap_size = lap_size
@@ -40,6 +44,8 @@ class Appender:
                 if slots.mover_failing():
                     slots.fail()
                 return False
+            if self._mirror is not None:
+                self._mirror(writes)
             lap.append(writes)
         except OSError:
             self._end_lap()

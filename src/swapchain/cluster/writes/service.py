@@ -3,6 +3,7 @@
 import sqlite3
 from functools import partial
 
+from swapchain.cluster.mirror_state import MirrorState
 from swapchain.cluster.nursery import Nursery
 from swapchain.cluster.orders import AppendWrites, MoveWrites
 from swapchain.cluster.supervisor import Supervisor
@@ -16,9 +17,12 @@ _LONGEST_LAP = 32 << 20
 
 
 class WriteLogService:
-    def __init__(self, folder: RunFolder, slots: Slots, nursery: Nursery) -> None:
+    def __init__(self, folder: RunFolder, slots: Slots, mirror: MirrorState, nursery: Nursery) -> None:
         self._folder = folder
         self._slots = slots
+        self._mirror = mirror
+        self.last_times: dict[int, int] = {}  # by site, of a write that is known to be on its disk
+        self._cuts: dict[int, int] = {}
         self._lap_size = min(_LAP_FOR_EACH_SITE * len(slots.of), _LONGEST_LAP)
         self._appender = Supervisor(nursery, AppendWrites(self._lap_size), "the write log's appender")
         self._mover = Supervisor(nursery, MoveWrites(), "the write log's mover")
@@ -39,7 +43,20 @@ class WriteLogService:
         slot = self._slots.of[site]
         with write_log.lock(self._folder.disks, self._mover.resume):
             self._slots.set_moved(slot, 0)
-            write_log.roll_back(self._folder.disk(site), site, self._slots.last_time(slot), time, now)
+            last_time = self._cuts[site] = self._slots.last_time(slot)
+            self.last_times[site] = -1
+            self._mirror.begin_rollback(slot, last_time)
+            try:
+                write_log.roll_back(self._folder.disk(site), site, last_time, time, now)
+            finally:
+                self._mirror.end_rollback()
+
+    def written(self) -> int:
+        """The sum of the times of the disks' last writes, or less. It is lower for an older copy of the disks."""
+        for site, slot in self._slots.of.items():
+            if (time := self._slots.last_time(slot)) > self._cuts.get(site, -1) and self._slots.durable(slot):
+                self.last_times[site] = time
+        return sum(self.last_times.get(site, -1) for site in self._slots.of)
 
     def stop(self) -> None:
         """The sites must be dead. On a full disk the log stays, and whoever reads the disks reads it too."""
