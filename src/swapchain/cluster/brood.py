@@ -57,7 +57,8 @@ class Brood:
     def start(self, node: int, faults: dict[int, Fault], fresh: bool) -> None:
         self._premises.slot(node)[board.ASK_SETTLED] = self._draining
         boot = 0 if fresh else self.earliest_change([node])
-        child = self.alive[node] = self._nursery.spawn(Live(node, boot, faults, self._asking))
+        order = Live(node, boot, faults, self._asking)
+        child = self.alive[node] = self._nursery.spawn(order, self._premises.inboxes_for(node))
         self._selector.register(child.channel, selectors.EVENT_READ, node)
         self.booting.add(node)
         self._became_present(node, boot)

@@ -62,6 +62,7 @@ class Host:
             premises.folder.path, premises.bounds, beat, edges, brief.terms.stay_up
         )
         self._nursery = Nursery(partial(work, premises))
+        premises.open_inboxes()
         self._bridge = Bridge(premises, self._nursery)
         self._lock = RLock()  # for the brood, the injector and the conductor
         self._brood = Brood(premises, self._nursery, time)

@@ -1,6 +1,7 @@
 """The fork server, which forks a host's children. It has no threads, and never changes, so every child starts warm.
 
 A second one stands by. If the first dies, the host inherits its children and the second takes over.
+A fork copies every open file, so the servers hold next to none. A child's files come with the request for it.
 """
 
 import ctypes
@@ -14,7 +15,7 @@ import struct
 import sys
 import traceback
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from threading import Lock
 from typing import Final, NoReturn
@@ -26,10 +27,13 @@ from swapchain.storage.space import is_no_room
 
 _PR_SET_CHILD_SUBREAPER: Final = 36
 _FORK_WORKER, _FORK_SERVER, _REAP, _LIST_CHANGES = range(4)
-_REQUEST: Final = struct.Struct("qq")  # one of those, and a process
+_REQUEST: Final = struct.Struct("qq")  # one of those, and a process or the number of files that follow
 _ANSWER: Final = struct.Struct("qd")  # a new process or an exit code, and CPU seconds
 _MOST_CHANGES: Final = 1024  # in one answer
+_MOST_FILES: Final = 250  # in one message
 _prctl = ctypes.CDLL(None).prctl
+
+Work = Callable[[Channel, list[int]], None]
 
 
 class Child:
@@ -57,8 +61,10 @@ class _Server:
     def dead(self) -> bool:
         return bool(self._poll.poll(0))
 
-    def ask(self, what: int, pid: int = 0, files: tuple[int, ...] = ()) -> bytes:
-        socket.send_fds(self.line, [_REQUEST.pack(what, pid)], files)
+    def ask(self, what: int, pid: int = 0, files: Sequence[int] = ()) -> bytes:
+        for first in range(0, len(files) or 1, _MOST_FILES):
+            end = min(first + _MOST_FILES, len(files))
+            socket.send_fds(self.line, [_REQUEST.pack(what, pid or len(files) - end)], files[first:end])
         while not self._poll.poll(10):
             os.kill(self.pid, signal.SIGCONT)  # in case somebody has stopped it
         if not (answer := self.line.recv(8 * (_MOST_CHANGES + 1))):
@@ -67,40 +73,42 @@ class _Server:
 
 
 class Nursery:
-    """Make it in the main thread, before any other. A child calls `work`, whose channel then has its first order."""
+    """Make it in the main thread, before any other. A child calls `work` with its channel and its files."""
 
-    def __init__(self, work: Callable[[Channel], None]) -> None:
+    def __init__(self, work: Work) -> None:
         self.cpu_s = 0.0  # of the children that have been reaped
         self._lock = Lock()
-        self._kill_pipes: dict[int, int] = {}  # by process, for all that are not yet reaped
+        self._unreaped: set[int] = set()
         self._forked: set[int] = set()  # by the present server, which must reap them; the host reaps the rest
         self._unreported: set[int] = set()
         self._signals, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         _prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
         _hear_children(wake)
         gc.freeze()  # or the collector would copy every page into every child
-        (line, theirs), pipe = socket.socketpair(type=socket.SOCK_SEQPACKET), os.pipe()
+        line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        kill_pipe, self._kill_pipe = os.pipe()
         if not (pid := os.fork()):
             line.close()
-            os.close(pipe[1])
+            os.close(self._kill_pipe)
             _serve(theirs, work)
         theirs.close()
-        self._tie(pid, pipe)
+        _tie(pid, kill_pipe)
+        self._unreaped.add(pid)
         self._server: _Server | None = _Server(pid, line)
         self._standby: _Server | None = None
         self._keep_standby()
 
     def pids(self) -> list[int]:
         """Of the fork servers and all children."""
-        return list(self._kill_pipes)
+        return list(self._unreaped)
 
     def fileno(self) -> int:
         """Readable when `changes` may have something to tell."""
         return self._signals
 
-    def spawn(self, order: Order) -> Child:
+    def spawn(self, order: Order, files: Sequence[int] = ()) -> Child:
         with self._lock:
-            pid, line = self._fork(_FORK_WORKER)
+            pid, line = self._fork(_FORK_WORKER, files)
         child = Child(pid, Channel(line.detach()))
         with suppress(ConnectionError):  # it is dead already, as its channel will show
             child.channel.send(order)
@@ -128,12 +136,12 @@ class Nursery:
                 pids.update(ours)
             pids, self._unreported = pids | self._unreported, set()
             self._keep_standby()
-            return pids & self._kill_pipes.keys()
+            return pids & self._unreaped
 
     def close(self) -> None:
         """Kill all that is left."""
         with self._lock:
-            for pid in self._kill_pipes:
+            for pid in self._unreaped:
                 with suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
             servers, self._server, self._standby = (self._server, self._standby), None, None
@@ -143,37 +151,24 @@ class Nursery:
             for pid in self.pids():
                 self._reap(pid)
 
-    def _fork(self, what: int) -> tuple[int, socket.socket]:
+    def _fork(self, what: int, files: Sequence[int] = ()) -> tuple[int, socket.socket]:
         while self._server is not None:
             kind = socket.SOCK_SEQPACKET if what == _FORK_SERVER else socket.SOCK_STREAM
-            (line, theirs), pipe = socket.socketpair(type=kind), os.pipe()
+            line, theirs = socket.socketpair(type=kind)
             try:
-                pid, _ = _ANSWER.unpack(self._server.ask(what, files=(theirs.fileno(), pipe[0])))
+                pid, _ = _ANSWER.unpack(self._server.ask(what, files=(theirs.fileno(), *files)))
             except ConnectionError:
                 pid = 0
             theirs.close()
             if pid > 0:
-                self._tie(pid, pipe)
+                self._unreaped.add(pid)
                 self._forked.add(pid)
                 return pid, line
-            for file in (line.detach(), *pipe):
-                os.close(file)
+            line.close()
             if pid < 0:
                 raise RunFailed(describe(OSError(-pid, os.strerror(-pid))))
             self._fail_over()
         raise RunFailed("cannot start another process: the fork server and its standby have both died")
-
-    def _tie(self, pid: int, pipe: tuple[int, int]) -> None:
-        """The process holds the pipe's reading end, and only the host the other.
-
-        When that closes, the kernel sends SIGKILL, which works on a stopped process and whoever its parent is.
-        """
-        reading, self._kill_pipes[pid] = pipe
-        fcntl.fcntl(reading, fcntl.F_SETSIG, signal.SIGKILL)
-        with suppress(ProcessLookupError):
-            fcntl.fcntl(reading, fcntl.F_SETOWN, pid)
-        fcntl.fcntl(reading, fcntl.F_SETFL, os.O_ASYNC)
-        os.close(reading)
 
     def _reap(self, pid: int) -> int:
         code, cpu_s = -signal.SIGKILL.value, 0.0
@@ -182,12 +177,11 @@ class Nursery:
                 code, cpu_s = _ANSWER.unpack(self._server.ask(_REAP, pid))
             except ConnectionError:
                 self._fail_over()
-        if pid in self._kill_pipes and pid not in self._forked:
+        if pid in self._unreaped and pid not in self._forked:
             with suppress(ChildProcessError):  # a server reaped it, and died before it could answer
                 code, cpu_s = _wait_for(pid)
         self._forked.discard(pid)
-        if pid in self._kill_pipes:
-            os.close(self._kill_pipes.pop(pid))
+        self._unreaped.discard(pid)
         self.cpu_s += cpu_s
         return code
 
@@ -213,6 +207,20 @@ class Nursery:
         server.line.close()
 
 
+def _tie(server: int, kill_pipe: int) -> None:
+    """The server and all that descend from it hold the pipe's reading end, and only the host the other.
+
+    When that closes, the kernel sends their process group SIGKILL, which works on a stopped process and whoever its
+    parent is. A host that a shell has started may share its group with strangers, so they get one of their own.
+    """
+    if os.getsid(0) != os.getpid():
+        os.setpgid(server, server)
+    fcntl.fcntl(kill_pipe, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(kill_pipe, fcntl.F_SETOWN, -os.getpgid(server))
+    fcntl.fcntl(kill_pipe, fcntl.F_SETFL, os.O_ASYNC)
+    os.close(kill_pipe)
+
+
 def _hear_children(pipe: int) -> None:
     """Each SIGCHLD writes a byte to the pipe, in the host and in its children, which inherit this."""
     signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -235,14 +243,13 @@ def _wait_for(pid: int) -> tuple[int, float]:
     return os.waitstatus_to_exitcode(status), usage.ru_utime + usage.ru_stime
 
 
-def _serve(line: socket.socket, work: Callable[[Channel], None]) -> NoReturn:
+def _serve(line: socket.socket, work: Work) -> NoReturn:
     try:
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # the host decides what they mean
             signal.signal(number, signal.SIG_IGN)
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         while True:
-            request, files, _, _ = socket.recv_fds(line, _REQUEST.size, 2)
-            what, pid = _REQUEST.unpack(request)
+            what, pid, files = _next_request(line)
             if what == _LIST_CHANGES:
                 line.send(array("q", [0, *_changed_children()]))  # an empty answer would read as a death
             elif what == _REAP:
@@ -251,13 +258,23 @@ def _serve(line: socket.socket, work: Callable[[Channel], None]) -> NoReturn:
                 for file in files:
                     os.close(file)
                 line.send(_ANSWER.pack(pid, 0))
-            else:  # the child, which keeps its kill pipe open
+            else:  # the child
                 line.close()
                 if what == _FORK_WORKER:
-                    _work(files[0], work)
+                    _work(files[0], files[1:], work)
                 line = socket.socket(fileno=files[0])
     finally:
         os._exit(1)
+
+
+def _next_request(line: socket.socket) -> tuple[int, int, list[int]]:
+    files: list[int] = []
+    while True:
+        request, more, _, _ = socket.recv_fds(line, _REQUEST.size, _MOST_FILES)
+        what, number = _REQUEST.unpack(request)
+        files += more
+        if not (more and number):
+            return what, number, files
 
 
 def _try_fork() -> int:
@@ -267,12 +284,12 @@ def _try_fork() -> int:
         return -(error.errno or 1)
 
 
-def _work(file: int, work: Callable[[Channel], None]) -> NoReturn:
+def _work(file: int, files: list[int], work: Work) -> NoReturn:
     os.dup2(file, 0)  # a number low enough for `select`
     os.close(file)
     channel, code = Channel(0), 1
     try:
-        work(channel)
+        work(channel, files)
         code = 0
     except Exception as error:
         odd = isinstance(error, OSError) and not is_no_room(error)  # it takes a traceback to see why

@@ -15,7 +15,7 @@ from swapchain.cluster.line import Address
 from swapchain.cluster.machines import resolve
 from swapchain.cluster.mirror_state import MirrorState
 from swapchain.cluster.net.bridge_state import BridgeState
-from swapchain.cluster.net.inboxes import Inboxes
+from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cluster.writes.slots import Slots
 from swapchain.engines.load import clients_by_site
 from swapchain.errors import RunFailed
@@ -47,7 +47,24 @@ class Premises:
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.hosts))
         self.mirror = MirrorState(len(self.clients), len(self.hosts))
-        self.inboxes = Inboxes(len(mine) + 1)  # the last is the bridge's
+        self._inboxes: list[int] = []  # by place; the last is the bridge's
+
+    def open_inboxes(self) -> None:
+        """Once the fork server is forked, so that no child inherits them."""
+        self._inboxes = [make_inbox() for _ in range(len(self.places) + 1)]
+
+    def places_near(self, node: int) -> list[int]:
+        """For each of a node's links, the place that it leads to."""
+        return [self.places.get(far, self.bounds.bridge) for far in self.planner.network.spans[node]]
+
+    def inboxes_for(self, node: int) -> list[int]:
+        """Its own, and then one for each link."""
+        return [self._inboxes[place] for place in (self.places[node], *self.places_near(node))]
+
+    def bridge_inboxes(self) -> list[int]:
+        """The same for the bridge."""
+        near = [self.places[span.near] for span in self.bounds.leaving]
+        return [self._inboxes[place] for place in (self.bounds.bridge, *near)]
 
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
         """On loopback if all hosts are. Otherwise on every address: a machine may not know which the others use."""

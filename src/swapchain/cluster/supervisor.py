@@ -2,6 +2,7 @@
 
 import os
 import signal
+from collections.abc import Sequence
 from contextlib import suppress
 from threading import Event, Lock, Thread
 
@@ -15,18 +16,19 @@ from swapchain.storage.space import log
 class Supervisor:
     """The process answers `order` with `Done` once it serves."""
 
-    def __init__(self, nursery: Nursery, order: Order, name: str) -> None:
+    def __init__(self, nursery: Nursery, order: Order, name: str, files: Sequence[int] = ()) -> None:
         self.errors: list[str] = []  # the first traceback
         self._nursery = nursery
         self._order = order
         self._name = name
+        self._files = files
         self._lock = Lock()  # so that no signal goes to a process that has been reaped
         self._child: Child | None = None
         self._stopped = Event()
         self._thread = Thread(target=self._supervise, daemon=True)
 
     def start(self) -> None:
-        self._child = self._nursery.spawn(self._order)
+        self._child = self._nursery.spawn(self._order, self._files)
         self._child.answer(self._name)
         self._thread.start()
 
@@ -55,7 +57,7 @@ class Supervisor:
             with self._lock, suppress(RunFailed):  # no process can be started just now
                 if self._stopped.is_set():
                     return
-                self._child = self._nursery.spawn(self._order)
+                self._child = self._nursery.spawn(self._order, self._files)
 
     def _await_death(self, child: Child) -> None:
         while (report := child.channel.receive()) is not None:

@@ -16,9 +16,8 @@ from swapchain.cluster.supervisor import Supervisor
 
 class Bridge:
     def __init__(self, premises: Premises, nursery: Nursery) -> None:
-        premises.inboxes.close()
         self._bounds, self._state = premises.bounds, premises.bridge_state
-        self._process = Supervisor(nursery, CarryLinks(), "the bridge")
+        self._process = Supervisor(nursery, CarryLinks(), "the bridge", premises.bridge_inboxes())
         self.errors = self._process.errors
         self._links: dict[int, set[tuple[int, int]]] = {}  # by the other machine's rank
         for span in self._bounds.leaving:

@@ -28,7 +28,7 @@ from swapchain.cluster.net.bridge_state import (
     BridgeState,
 )
 from swapchain.cluster.net.dialler import Dialler
-from swapchain.cluster.net.inboxes import Inboxes, try_send
+from swapchain.cluster.net.inboxes import try_send
 from swapchain.cluster.net.peer import HEARTBEAT, UNTIL, Peer
 from swapchain.protocol.ports import NEVER
 
@@ -50,7 +50,7 @@ class BridgeLoop:
     """`placement` has every node's rank, and `places` are of this machine's nodes."""
 
     def __init__(
-        self, bounds: Bounds, inboxes: Inboxes, state: BridgeState, placement: list[int],
+        self, bounds: Bounds, inboxes: list[int], state: BridgeState, placement: list[int],
         places: dict[int, int], dialler: Dialler, live: bool,
     ) -> None:  # fmt: skip
         leaving = bounds.leaving
@@ -60,7 +60,7 @@ class BridgeLoop:
         self._dialler = dialler
         self._patience: i64 = round((_LIVE_PATIENCE if live else _PATIENCE) / TICK)
         self._places = [places[span.near] for span in leaving]
-        self._inbox, self._inboxes = inboxes.take(bounds.bridge, self._places)
+        self._inbox, self._inboxes = inboxes[0], dict(zip(self._places, inboxes[1:], strict=True))
         by_rank: dict[int, list[int]] = {}
         for link, span in sorted(enumerate(leaving), key=lambda e: sorted((e[1].near, e[1].far))):
             by_rank.setdefault(placement[span.far], []).append(link)

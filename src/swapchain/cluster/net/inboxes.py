@@ -1,12 +1,11 @@
-"""Each node has one socket from which it reads, its *inbox*. Its neighbours, and nobody else, hold the other end.
+"""Each node has one socket from which it reads, its *inbox*. Its neighbours and the host, and nobody else, hold it too.
 
-They are Unix socket pairs: a datagram is there when `send` returns, is never lost, and needs no password.
+It is a Unix socket that is connected to itself, so it takes nothing from any other socket. A datagram is there when
+`send` returns, is never lost, and needs no password.
 """
 
-import os
 import socket
-from collections.abc import Iterable
-from itertools import groupby
+from contextlib import suppress
 from time import sleep
 from typing import Final
 
@@ -20,30 +19,16 @@ _send: Final = _native.send
 _BUFFER: Final = 4 << 20  # bytes, or as many as the system allows
 
 
-class Inboxes:
-    """By place. The fork server keeps them all open, so a node that restarts has the same one."""
-
-    def __init__(self, count: int) -> None:
-        self._reading: list[int] = []
-        self._writing: list[int] = []
-        for _ in range(count):
-            reading, writing = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-            writing.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER)
-            self._reading.append(reading.detach())
-            self._writing.append(writing.detach())
-        numbered = enumerate(sorted(self._reading + self._writing))
-        runs = [list(run) for _, run in groupby(numbered, lambda entry: entry[1] - entry[0])]
-        self._ranges = [(run[0][1], run[-1][1] + 1) for run in runs]
-
-    def take(self, own: int, others: Iterable[int]) -> tuple[int, dict[int, int]]:
-        """The reading end of one inbox, and the writing ends of these. This process closes all the rest."""
-        files = os.dup(self._reading[own]), {other: os.dup(self._writing[other]) for other in set(others)}
-        self.close()
-        return files
-
-    def close(self) -> None:
-        while self._ranges:
-            os.closerange(*self._ranges.pop())
+def make_inbox() -> int:
+    """The host keeps it open, so a node that restarts has the same one."""
+    inbox = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+    inbox.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER)
+    inbox.bind("")
+    inbox.connect(inbox.getsockname())
+    with suppress(BlockingIOError):
+        while True:
+            inbox.recv(1)  # whatever a stranger sent before it was connected
+    return inbox.detach()
 
 
 def try_send(bounds: Bounds, place: i64, inbox: int, batch: bytes) -> bool:

@@ -44,13 +44,12 @@ from swapchain.gateway.server import Gateway
 from swapchain.storage.traces import MappedTrace
 
 
-def work(premises: Premises, channel: Channel) -> None:
+def work(premises: Premises, channel: Channel, inboxes: list[int]) -> None:
     order = channel.receive()
     if isinstance(order, Live):
-        return live(premises, order, channel)
+        return live(premises, order, channel, inboxes)
     if isinstance(order, CarryLinks):
-        return _carry_links(premises, channel)
-    premises.inboxes.close()
+        return _carry_links(premises, channel, inboxes)
     if isinstance(order, KeepMirrors):
         listener = premises.bind(SOCK_STREAM, premises.hosts[premises.brief.rank][1] + 1)
         Vault(premises.folder.path / "mirrors.db", listener, premises.brief.key)
@@ -68,14 +67,15 @@ def work(premises: Premises, channel: Channel) -> None:
         channel.send(Done(carry_out(premises, order)))
 
 
-def live(premises: Premises, order: Live, channel: Channel) -> None:
+def live(premises: Premises, order: Live, channel: Channel, inboxes: list[int]) -> None:
     me, terms = order.node, premises.brief.terms
     gc.disable()  # the protocol breaks its own cycles
     keep_together(True)
     with suppress(PermissionError):  # a node that wakes does not interrupt one that is at work
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     _dispatch.enrol(premises.places[me])
-    runtime = _runtime(premises, order)
+    premises.slots.close_all_but(me)
+    runtime = _runtime(premises, order, inboxes)
     for peer, need in premises.needs.get(me, ()):
         premises.planner.offer(me, peer, need)
         premises.planner.offer(peer, me, need)
@@ -102,32 +102,30 @@ def live(premises: Premises, order: Live, channel: Channel) -> None:
         os.kill(os.getpid(), signal.SIGKILL)
 
 
-def _carry_links(premises: Premises, channel: Channel) -> None:
+def _carry_links(premises: Premises, channel: Channel, inboxes: list[int]) -> None:
     brief, bounds, state = premises.brief, premises.bounds, premises.bridge_state
     dialler = Dialler(brief.rank, premises.hosts, brief.key, lambda: bounds.wake(bounds.bridge))
     loop = BridgeLoop(
-        bounds, premises.inboxes, state, premises.placement, premises.places, dialler, brief.terms.stay_up
+        bounds, inboxes, state, premises.placement, premises.places, dialler, brief.terms.stay_up
     )
     dialler.listen(state.taking)
     channel.send(Done())
     loop.run()
 
 
-def _runtime(premises: Premises, order: Live) -> SocketRuntime:
+def _runtime(premises: Premises, order: Live, inboxes: list[int]) -> SocketRuntime:
     me, bounds, network = order.node, premises.bounds, premises.planner.network
     spans = network.spans[me].values()
-    places = [premises.places.get(span.far, bounds.bridge) for span in spans]
-    inbox, inboxes = premises.inboxes.take(premises.places[me], places)
     neighbours = [
         Neighbour(
-            span.far, list(network.spans[span.far]).index(me), span.back, place, inboxes[place],
+            span.far, list(network.spans[span.far]).index(me), span.back, place, inbox,
             bounds.leaving.index(span) if place == bounds.bridge else -1,
         )
-        for span, place in zip(spans, places, strict=True)
+        for span, place, inbox in zip(spans, premises.places_near(me), inboxes[1:], strict=True)
     ]  # fmt: skip
     trace = MappedTrace(premises.folder.trace(me), premises.brief.terms.stay_up)
     return SocketRuntime(
-        premises.planner, me, order.boot, trace, bounds, premises.places[me], inbox, neighbours
+        premises.planner, me, order.boot, trace, bounds, premises.places[me], inboxes[0], neighbours
     )
 
 

@@ -55,7 +55,7 @@ class Slots:
         self._durable: i64 = shared.first + _HANDED + column
         self._rows: i64 = shared.first + _HANDED + 2 * column
         self._bytes = mmap.mmap(-1, _ROOM * max(len(sites), 1))
-        self._long = [memory_file() for _ in sites]
+        self._long = vec[i64]([memory_file() for _ in sites])
         shared.make_semaphore(self._head + _APPENDER)
         shared.make_semaphore(self._head + _MOVER)
         for slot in range(self._count):
@@ -63,6 +63,13 @@ class Slots:
             self._cells[self._rows + _ROW * slot + _TIME] = -1
 
     # What a site does
+
+    def close_all_but(self, node: int) -> None:
+        """A node needs no site's files but its own."""
+        own: i64 = self.of.get(node, -1)
+        for slot in range(self._count):
+            if slot != own:
+                os.close(self._long[slot])
 
     def hand_over(self, slot: i64, time: i64, write: bytes) -> None:
         """Its last write must be `durable`."""
