@@ -1,5 +1,6 @@
 """Paths through the network: for messages, and for chains."""
 
+from functools import lru_cache
 from math import log
 from typing import Final
 
@@ -21,8 +22,10 @@ _CHAIN_BACK: Final = 6
 
 _DIVERSE_ROUTES: Final = 4
 _MOST_TREES: Final = 512
-_TREE_NODES: Final = 1 << 22  # in all trees together, each of which has arrays over the whole network
+_TREE_NODES: Final = 1 << 22  # in all trees together, were each to cover the whole network
 _PER_HOP: Final = 1 / 1024  # of a microsecond: among equally quick paths, the fewest hops win
+# A neighbour that one node cannot reach has most likely died, so passing it costs so many times the whole distance.
+_SUSPECT_TOLL: Final = 16
 _SAMPLE: Final = 7  # links in the made-up route that sets the price of a failure
 
 
@@ -33,7 +36,7 @@ class Router:
         # Every site needs these three. Made now, they are shared by the processes that are forked later.
         self._graphs = {metric: self._weigh(metric) for metric in (_OUT, _BACK, _COST)}
         self._steering = Steering(len(network.spans))
-        self._most_trees = min(_MOST_TREES, _TREE_NODES // len(network.spans))
+        self.most_trees = min(_MOST_TREES, _TREE_NODES // len(network.spans))
         self._trees: dict[tuple[int, int], Tree] = {}
         self._fastest: dict[tuple[int, int], Path] = {}
 
@@ -59,10 +62,12 @@ class Router:
     def diverse(self, src: int, dst: int, avoid: Avoid) -> list[Path]:
         """The path that costs the least memory time for its utility, then others that share few relays with it."""
         tree = self._tree(src, _COST)
-        tolls = _suspects(avoid, tree.reach(dst))
+        tolls: dict[int, float] = {}
         paths: list[Path] = []
         for _ in range(_DIVERSE_ROUTES):
-            path = self._steering.steer(tree, self._graph(_COST), dst, tolls, avoid)
+            path = self._steering.steer(
+                tree, self._graph(_COST), dst, tolls, avoid, _SUSPECT_TOLL * tree.reach(dst)
+            )
             if not path:
                 break
             if path not in paths:
@@ -88,14 +93,16 @@ class Router:
     def _steer(self, src: int, dst: int, metric: int, avoid: Avoid) -> Path:
         tree = self._tree(src, metric)
         reverse = self._graph(_BACK if metric == _OUT else _OUT if metric == _BACK else metric)
-        return self._steering.steer(tree, reverse, dst, _suspects(avoid, tree.reach(dst)), avoid)
+        return self._steering.steer(tree, reverse, dst, {}, avoid, _SUSPECT_TOLL * tree.reach(dst))
 
     def _tree(self, root: int, metric: int) -> Tree:
-        tree = self._trees.get((root, metric))
+        """The one that has gone unused for longest makes way."""
+        tree = self._trees.pop((root, metric), None)
         if tree is None:
-            if len(self._trees) >= self._most_trees:
+            if len(self._trees) >= self.most_trees:
                 del self._trees[next(iter(self._trees))]
-            tree = self._trees[root, metric] = Tree(self._graph(metric), root)
+            tree = Tree(self._graph(metric), root)
+        self._trees[root, metric] = tree
         return tree
 
     def _graph(self, metric: int) -> Graph:
@@ -152,11 +159,16 @@ def _typical_cost(network: Network) -> float:
     return plain / 2 + sum(hop.cost for hop in hops)
 
 
-def _suspects(avoid: Avoid, distance: float) -> dict[int, float]:
-    """A neighbour that one node cannot reach has most likely died, so its other links are a last resort."""
-    return {far: 16 * distance for _, far in avoid}
+@lru_cache(maxsize=64)
+def _suspects(avoid: Avoid) -> frozenset[int]:
+    return frozenset([far for _, far in avoid])
 
 
 def touches(path: Path, avoid: Avoid) -> bool:
     """Whether a path crosses a link to avoid, or passes through a node that some neighbour cannot reach."""
-    return any(far in path and (near in path or far in path[1:-1]) for near, far in avoid)
+    if not avoid or not path:
+        return False
+    suspects = _suspects(avoid)
+    if not suspects.isdisjoint(path[1:-1]):
+        return True
+    return any((near, end) in avoid for end in (path[0], path[-1]) if end in suspects for near in path)

@@ -6,6 +6,7 @@ import signal
 from collections.abc import Callable
 from contextlib import suppress
 from socket import SOCK_STREAM
+from typing import Final
 
 from swapchain.cluster import board
 from swapchain.cluster.clock import _dispatch
@@ -43,6 +44,10 @@ from swapchain.engines.traps import Died
 from swapchain.gateway.server import Gateway
 from swapchain.storage.traces import MappedTrace
 
+_MOST_TREES: Final = (
+    16  # of route searches: a site's own, and those of the peers that it has last planned for
+)
+
 
 def work(premises: Premises, channel: Channel, inboxes: list[int]) -> None:
     order = channel.receive()
@@ -76,6 +81,7 @@ def live(premises: Premises, order: Live, channel: Channel, inboxes: list[int]) 
     _dispatch.enrol(premises.places[me])
     premises.slots.close_all_but(me)
     runtime = _runtime(premises, order, inboxes)
+    premises.planner.router.most_trees = _MOST_TREES
     for peer, need in premises.needs.get(me, ()):
         premises.planner.offer(me, peer, need)
         premises.planner.offer(peer, me, need)
