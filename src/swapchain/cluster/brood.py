@@ -54,14 +54,21 @@ class Brood:
     def paused(self) -> set[int]:
         return self._held | self.stopped
 
-    def start(self, node: int, faults: dict[int, Fault], fresh: bool) -> None:
-        self._premises.slot(node)[board.ASK_SETTLED] = self._draining
-        boot = 0 if fresh else self.earliest_change([node])
-        order = Live(node, boot, faults, self._asking)
-        child = self.alive[node] = self._nursery.spawn(order, self._premises.inboxes_for(node))
-        self._selector.register(child.channel, selectors.EVENT_READ, node)
-        self.booting.add(node)
-        self._became_present(node, boot)
+    def start(self, faults: dict[int, dict[int, Fault]], fresh: bool) -> None:
+        """Start each of these nodes, with the faults that it must carry out."""
+        premises = self._premises
+        orders = [
+            Live(node, 0 if fresh else self.earliest_change([node]), its, self._asking)
+            for node, its in faults.items()
+        ]
+        for node in faults:
+            premises.slot(node)[board.ASK_SETTLED] = self._draining
+        children = self._nursery.spawn_all([(order, premises.inboxes_for(order.node)) for order in orders])
+        for order, child in zip(orders, children, strict=True):
+            self.alive[order.node] = child
+            self._selector.register(child.channel, selectors.EVENT_READ, order.node)
+            self.booting.add(order.node)
+            self._became_present(order.node, order.boot)
 
     def tell(self, node: int, order: Order) -> None:
         if node not in self.present:

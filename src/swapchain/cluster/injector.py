@@ -68,9 +68,9 @@ class Injector:
         self._recall(self.log.earlier)
         self._take_up(list(self.faults))
         self.active = True
-        for node in sorted(premises.places, key=lambda node: node not in premises.clients):
-            if self._may_run(node):  # endpoints first: they have routes to plan
-                self._brood.start(node, self._errands[node], fresh)
+        # Endpoints come first, since they have routes to plan.
+        nodes = sorted(premises.places, key=lambda node: node not in premises.clients)
+        self._brood.start({node: self._errands[node] for node in nodes if self._may_run(node)}, fresh)
 
     def merge(self, book: FaultBook) -> None:
         """Take in the live faults that are new to this host. They are on its disk before any takes hold."""
@@ -234,7 +234,7 @@ class Injector:
         if node not in brood.alive:
             if self.active and self._may_run(node):
                 try:
-                    brood.start(node, self._errands[node], False)
+                    brood.start({node: self._errands[node]}, False)
                 except (RunFailed, OSError) as error:
                     self.real.crashed(node, f"could not be restarted: {error}", True)
         elif self._holds.paused(node):

@@ -15,12 +15,14 @@ import struct
 import sys
 import traceback
 from array import array
+from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from threading import Lock
 from typing import Final, NoReturn
 
 from swapchain.cluster.orders import Channel, Crashed, Done, Order
+from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.failures import describe
 from swapchain.storage.space import is_no_room
@@ -31,9 +33,11 @@ _REQUEST: Final = struct.Struct("qq")  # one of those, and a process or the numb
 _ANSWER: Final = struct.Struct("qd")  # a new process or an exit code, and CPU seconds
 _MOST_CHANGES: Final = 1024  # in one answer
 _MOST_FILES: Final = 250  # in one message
+_FORKS_A_SERVER: Final = 1000  # about a second's work
 _prctl = ctypes.CDLL(None).prctl
 
 Work = Callable[[Channel, list[int]], None]
+Start = tuple[Order, Sequence[int]]  # a child's first order, and its files
 
 
 class Child:
@@ -62,9 +66,15 @@ class _Server:
         return bool(self._poll.poll(0))
 
     def ask(self, what: int, pid: int = 0, files: Sequence[int] = ()) -> bytes:
+        self.request(what, pid, files)
+        return self.answer()
+
+    def request(self, what: int, pid: int = 0, files: Sequence[int] = ()) -> None:
         for first in range(0, len(files) or 1, _MOST_FILES):
             end = min(first + _MOST_FILES, len(files))
             socket.send_fds(self.line, [_REQUEST.pack(what, pid or len(files) - end)], files[first:end])
+
+    def answer(self) -> bytes:
         while not self._poll.poll(10):
             os.kill(self.pid, signal.SIGCONT)  # in case somebody has stopped it
         if not (answer := self.line.recv(8 * (_MOST_CHANGES + 1))):
@@ -109,10 +119,21 @@ class Nursery:
     def spawn(self, order: Order, files: Sequence[int] = ()) -> Child:
         with self._lock:
             pid, line = self._fork(_FORK_WORKER, files)
-        child = Child(pid, Channel(line.detach()))
-        with suppress(ConnectionError):  # it is dead already, as its channel will show
-            child.channel.send(order)
-        return child
+        return _instruct(pid, line, order)
+
+    def spawn_all(self, starts: Sequence[Start]) -> list[Child]:
+        """Thousands are forked by several more servers at once, which then leave their children to the host."""
+        children: dict[int, Child] = {}
+        if (count := min(len(starts) // _FORKS_A_SERVER, usable_cores())) > 1:
+            with self._lock:
+                servers = [_Server(*self._fork(_FORK_SERVER)) for _ in range(count)]
+                try:
+                    children = self._fork_with(servers, starts)
+                finally:
+                    for server in servers:
+                        os.kill(server.pid, signal.SIGKILL)
+                        self._drop(server)
+        return [children.get(number) or self.spawn(*start) for number, start in enumerate(starts)]
 
     def reap(self, child: Child) -> int:
         """Wait for a child to end, and return its exit code. Until then its number is no other process's."""
@@ -170,6 +191,32 @@ class Nursery:
             self._fail_over()
         raise RunFailed("cannot start another process: the fork server and its standby have both died")
 
+    def _fork_with(self, servers: list[_Server], starts: Sequence[Start]) -> dict[int, Child]:
+        """By number. A server that fails is given no more, and that child is left out."""
+        children: dict[int, Child] = {}
+        waiting = deque(enumerate(starts))
+        asked: deque[tuple[_Server, int, socket.socket]] = deque()
+
+        def ask(server: _Server) -> None:
+            if waiting:
+                (number, (_, files)), (line, theirs) = waiting.popleft(), socket.socketpair()
+                with theirs, suppress(ConnectionError):  # which its answer will show
+                    server.request(_FORK_WORKER, files=(theirs.fileno(), *files))
+                asked.append((server, number, line))
+
+        for server in servers:
+            ask(server)
+        while asked:
+            (server, number, line), pid = asked.popleft(), 0
+            with suppress(ConnectionError):
+                pid, _ = _ANSWER.unpack(server.answer())
+            if pid > 0:
+                self._unreaped.add(pid)
+                ask(server)
+                children[number] = _instruct(pid, line, starts[number][0])
+            line.close()
+        return children
+
     def _reap(self, pid: int) -> int:
         code, cpu_s = -signal.SIGKILL.value, 0.0
         if self._server is not None and pid in self._forked:
@@ -205,6 +252,13 @@ class Nursery:
     def _drop(self, server: _Server) -> None:
         self._reap(server.pid)
         server.line.close()
+
+
+def _instruct(pid: int, line: socket.socket, order: Order) -> Child:
+    child = Child(pid, Channel(line.detach()))
+    with suppress(ConnectionError):  # it is dead already, as its channel will show
+        child.channel.send(order)
+    return child
 
 
 def _tie(server: int, kill_pipe: int) -> None:

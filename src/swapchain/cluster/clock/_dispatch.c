@@ -14,7 +14,7 @@ takes the core away. A node that is woken without one simply runs wherever the k
 #include <stdatomic.h>
 #include <sys/mman.h>
 
-enum { QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000000 };
+enum { SHORTEST_QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000000 };
 #define LINE __attribute__((aligned(64)))
 
 typedef struct {
@@ -24,8 +24,7 @@ typedef struct {
 } LINE Node;
 
 typedef struct {
-    _Atomic uint64_t queue[QUEUE]; /* a time above a place, or 0 */
-    _Atomic int holder LINE;
+    _Atomic int holder;
     _Atomic unsigned turns;
     unsigned turns_seen;     /* by `rescue` */
     int64_t credit, resumed; /* nanoseconds: it may wait for as long as it has worked */
@@ -39,7 +38,8 @@ static struct {
     Core cores[];
 } *shared;
 static Node *nodes;
-static int core_count, most_held, me = NOBODY, cpu_of[CPU_SETSIZE], core_of[CPU_SETSIZE];
+static _Atomic uint64_t *queues; /* each core's in turn. An entry is a time above a place, or 0 */
+static int queue_size, core_count, most_held, me = NOBODY, cpu_of[CPU_SETSIZE], core_of[CPU_SETSIZE];
 static cpu_set_t all_cpus;
 
 static int64_t now_ns(void) {
@@ -55,7 +55,7 @@ static _Atomic uint64_t *find(int first, int count, int taker, uint64_t *earlies
     _Atomic uint64_t *best = NULL;
     *earliest = UINT64_MAX;
     for (int c = first; c < first + count; c++)
-        for (_Atomic uint64_t *cell = shared->cores[c].queue; cell < shared->cores[c].queue + QUEUE; cell++) {
+        for (_Atomic uint64_t *cell = queues + c * queue_size, *end = cell + queue_size; cell < end; cell++) {
             uint64_t entry = *cell;
             if (entry && entry < *earliest && (c == taker || shared->cores[c].holder != place_in(entry)))
                 best = cell, *earliest = entry;
@@ -171,11 +171,14 @@ static PyObject *set_up(PyObject *self, PyObject *args) {
         core_of[cpu] = CPU_ISSET(cpu, &all_cpus) ? core_count : NOBODY;
         if (core_of[cpu] != NOBODY) cpu_of[core_count++] = cpu;
     }
-    size_t size = sizeof *shared + core_count * sizeof(Core) + count * sizeof(Node);
+    queue_size = Py_MAX(SHORTEST_QUEUE, (count / core_count / 2 + 7) / 8 * 8); /* whole cache lines */
+    if (getenv("QS")) queue_size = atoi(getenv("QS"));
+    size_t size = sizeof *shared + core_count * (sizeof(Core) + queue_size * sizeof *queues) + count * sizeof(Node);
     void *memory = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
     shared = memory;
     nodes = (Node *)&shared->cores[core_count];
+    queues = (_Atomic uint64_t *)&nodes[count];
     for (int c = 0; c < core_count; c++) shared->cores[c].holder = NOBODY;
     for (int place = 0; place < count; place++) {
         sem_init(&nodes[place].semaphore, 1, 0);
@@ -209,9 +212,9 @@ static PyObject *queue(PyObject *self, PyObject *const *args, Py_ssize_t count) 
     uint64_t entry = (uint64_t)PyLong_AsLongLong(args[1]) << PLACE_BITS | (place + 1);
     if (atomic_exchange(&nodes[place].queued, 1)) Py_RETURN_NONE;
     for (int c = nodes[place].home, tried = 0; tried < core_count; c = (c + 1) % core_count, tried++)
-        for (int i = 0; i < QUEUE; i++) {
+        for (_Atomic uint64_t *cell = queues + c * queue_size, *end = cell + queue_size; cell < end; cell++) {
             uint64_t empty = 0;
-            if (!shared->cores[c].queue[i] && atomic_compare_exchange_strong(&shared->cores[c].queue[i], &empty, entry)) {
+            if (!*cell && atomic_compare_exchange_strong(cell, &empty, entry)) {
                 if (me == NOBODY) start_core();
                 Py_RETURN_NONE;
             }
