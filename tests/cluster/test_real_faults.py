@@ -76,7 +76,7 @@ def failing_boot(rig, nodes):
     (rig.path / "sitecustomize.py").write_text(
         "from swapchain.cluster.node import main\n"
         "runtime = main._runtime\n"
-        f"main._runtime = lambda premises, order: 1 / 0 if order.node in {nodes} else runtime(premises, order)\n"
+        f"main._runtime = lambda p, order, files: 1 / 0 if order.node in {nodes} else runtime(p, order, files)\n"
     )
     return {"PYTHONPATH": str(rig.path)}
 

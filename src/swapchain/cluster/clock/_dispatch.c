@@ -172,7 +172,6 @@ static PyObject *set_up(PyObject *self, PyObject *args) {
         if (core_of[cpu] != NOBODY) cpu_of[core_count++] = cpu;
     }
     queue_size = Py_MAX(SHORTEST_QUEUE, (count / core_count / 2 + 7) / 8 * 8); /* whole cache lines */
-    if (getenv("QS")) queue_size = atoi(getenv("QS"));
     size_t size = sizeof *shared + core_count * (sizeof(Core) + queue_size * sizeof *queues) + count * sizeof(Node);
     void *memory = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
