@@ -126,6 +126,10 @@ class Booker(Alarm):
             age = min(now - booking.first_booked, _OLDEST * self._kit.network.beat) if hint else 0
             booking.delay = gap + age // 10
 
+    def retry_stranded(self, now: int) -> None:
+        self._stranded_until = now
+        self._kit.world.wake_by(self, now)
+
     def ring(self, now: int) -> None:
         """The endpoint asks for the `next` booking after every event, and this was one."""
 

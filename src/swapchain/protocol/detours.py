@@ -1,7 +1,8 @@
 """What an endpoint knows of broken links, and the paths that its mail takes round them.
 
-Nothing is flooded. A node that cannot reach a neighbour tells the endpoints whose messages it is handed. Each
-of those sends a scout the same way from time to time, and forgets the block once scouts stop bouncing.
+Nothing is flooded. A node that cannot reach a neighbour tells the endpoints whose messages it is handed, and
+tells them again when the link works. In case that word is lost, each of them sends a scout the same way from time to
+time, which is answered either way. A block that nobody confirms lapses.
 """
 
 from collections.abc import Callable
@@ -10,7 +11,7 @@ from typing import Final
 from librt.strings import BytesWriter
 from mypy_extensions import mypyc_attr
 
-from swapchain.planning.routes import Avoid, Path, Router
+from swapchain.planning.routes import Avoid, Path, Router, touches
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.mail import Blocked, Mail, encode_mail
@@ -20,11 +21,13 @@ from swapchain.protocol.row import Row
 from swapchain.protocol.spares import second_route
 
 
-def report_blocked(kit: Kit, path: Path) -> None:
-    """Tell the endpoint at the head of a path that its last link, which is this relay's, is down."""
+def report_blocked(kit: Kit, path: Path, over: bool = False) -> None:
+    """Tell the endpoint at the head of a path that its last link, which is this relay's, is down, or is no longer."""
     if kit.network.is_endpoint[path[0]]:
+        if not over:
+            kit.watches[path[-1]].waiting[path[0]] = path
         back = path[-2::-1]
-        kit.ports[back[1]].send(post_along(back, encode_mail(Blocked(path)), place=1))
+        kit.ports[back[1]].send(post_along(back, encode_mail(Blocked(path, over)), place=1))
 
 
 @mypyc_attr(acyclic=True)
@@ -54,6 +57,7 @@ class Detours(Alarm):
         self._router = router
         self._send = send
         self._blocks: dict[tuple[int, int], tuple[int, Path]] = {}  # when each lapses, and the way to it
+        self._since: dict[tuple[int, int], int] = {}  # when each began
         self._quickest = IdentityMap[Route]()
         self._ways_back: dict[int, int] = {}
         self._twice: bool = kit.network.scenario.protocol.second_route == "always"
@@ -118,19 +122,39 @@ class Detours(Alarm):
         round_trip = network.crossing(path) + network.crossing(path[::-1])
         self._blocks[link] = (now + 3 * self._interval + round_trip, path)
         if news:
+            self._since[link] = now
             self._changed()
             self._kit.world.wake_by(self, now + self._interval)
         return news
+
+    def on_unblocked(self, now: int, path: Path) -> bool:
+        """Note that the last link of a path from here works. Returns whether that is news."""
+        link = path[-2], path[-1]
+        if link not in self._blocks:
+            return False
+        self._forget(link)
+        for _, further in list(self._blocks.values()):  # word of these could not get past it
+            if touches(further, frozenset([link])):
+                self._send(now, post_along(further, b"", doubt=True))
+        return True
+
+    def may_be_pause(self, now: int, path: Path, deadline: int) -> bool:
+        """Whether a path has only just broken, and a request with this deadline could sit out a short outage."""
+        since = [time for link, time in self._since.items() if touches(path, frozenset([link]))]
+        return bool(since) and now < min(since) + 2 * self._interval < deadline
 
     def ring(self, now: int) -> None:
         for link, (lapses, path) in list(self._blocks.items()):
             if now < lapses:
                 self._send(now, post_along(path, b"", doubt=True))
             else:
-                del self._blocks[link]
-                self._changed()
+                self._forget(link)
         if self._blocks:
             self._kit.world.wake(self, now + self._interval)
+
+    def _forget(self, link: tuple[int, int]) -> None:
+        del self._blocks[link], self._since[link]
+        self._changed()
 
     def _changed(self) -> None:
         self.avoid = frozenset(self._blocks)

@@ -139,20 +139,31 @@ class Endpoint(Node):
                 held, account.held = account.held, {}
                 for request in held.values():
                     self.submit(now, sender, request)
+        elif isinstance(content, Blocked) and content.over:
+            self.report_unblocked(now, content.path)
         elif isinstance(content, Blocked):
             self.report_blocked(now, content.path)
         else:
             self._steward.on_mail(now, sender, content)
 
     def report_blocked(self, now: int, path: tuple[int, ...]) -> None:
+        if len(path) == 2:
+            self.kit.watches[path[1]].waiting[path[0]] = path
         if self.detours.on_blocked(now, path):
-            for account in self.accounts.values():
-                account.ledger.retry_now(now)
-                account.touch()
+            self._reroute(now)
             for part in list(self.parts.values()):
                 if part.row.place == 0 and touches(part.row.nodes, self.detours.avoid):
                     part.fail(now, records.UNWANTED)
-            self.kit.world.wake_by(self.booker, now)
+
+    def report_unblocked(self, now: int, path: tuple[int, ...]) -> None:
+        if self.detours.on_unblocked(now, path):
+            self._reroute(now)
+
+    def _reroute(self, now: int) -> None:
+        for account in self.accounts.values():
+            account.ledger.retry_now(now)
+            account.touch()
+        self.booker.retry_stranded(now)
 
     def account(self, peer: int) -> Account:
         account = self.accounts.get(peer)
@@ -197,6 +208,8 @@ class Endpoint(Node):
             self.kit.boot and request.id in account.orphans
         ):  # entered again, it would inherit those verdicts
             reason, retry, note = UNREACHABLE, beat, "the request was lost with both sites' disks"
+        elif not lanes and self.detours.may_be_pause(now, flow.offer.plans[0].table.nodes, request.deadline):
+            return False
         elif not lanes:
             reason, retry, note = UNREACHABLE, 2 * beat, "every route that would fit is broken"
         elif now - account.ledger.waiting_since > 4 * account.ledger.patience + 8 * beat:

@@ -19,6 +19,7 @@ _BLOCKED: Final = 2
 _QUERY: Final = 3
 _POLL: Final = 4
 _WATERMARK: Final = 5
+_UNBLOCKED: Final = 6
 
 _LETTER_NUMBERS: Final = 7
 _encode_repair: Final = msgpack.Encoder().encode
@@ -89,13 +90,14 @@ class Confirm(Mail):
 
 @mypyc_attr(acyclic=True)
 class Blocked(Mail):
-    """The last link of this path, which leads from the receiver, is down."""
+    """The last link of this path, which leads from the receiver, is down or, if it is `over`, works again."""
 
-    def __init__(self, path: tuple[int, ...]) -> None:
+    def __init__(self, path: tuple[int, ...], over: bool = False) -> None:
         self.path = path
+        self.over = over
 
     def write(self, out: BytesWriter) -> None:
-        out.append(_BLOCKED)
+        out.append(_UNBLOCKED if self.over else _BLOCKED)
         for node in self.path:
             write_i64_le(out, node)
 
@@ -153,8 +155,9 @@ def decode_mail(data: bytes) -> Mail:
     if kind == _CONFIRM:
         result, tries = _number(data, 1), _number(data, 2)
         return Confirm(_number(data, 0), result & 3, result >> 2, tries >> 16, tries & 0xFFFF)
-    if kind == _BLOCKED:
-        return Blocked(tuple([int(_number(data, place)) for place in range(len(data) // 8)]))
+    if kind in (_BLOCKED, _UNBLOCKED):
+        path = tuple([int(_number(data, place)) for place in range(len(data) // 8)])
+        return Blocked(path, kind == _UNBLOCKED)
     if kind == _QUERY:
         return Query(_number(data, 0))
     return Poll() if kind == _POLL else Watermark(_number(data, 0), _number(data, 1))

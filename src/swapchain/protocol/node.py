@@ -35,7 +35,7 @@ class Node:
         self._rows = IdentityMap[Row]()
         self.first_stamp = kit.first_stamp
         for watch in kit.watches.values():
-            watch.on_down = self._on_down
+            watch.on_down, watch.on_up = self._on_down, self.report_unblocked
 
     def receive(self, now: int, sender: int, message: Event) -> None:
         if isinstance(message, Post):
@@ -84,6 +84,8 @@ class Node:
         if post.doubt:
             watch = self.kit.watches[port.neighbour]
             watch.askers[post.node(0)] = post.path_to_next()
+            if post.place + 1 == post.last and not post.mail:  # a scout, at the link that it was sent to
+                watch.waiting[post.node(0)] = post.path_to_next()
             watch.doubt(now)
         if port.down:
             self.report_blocked(now, post.path_to_next())
@@ -92,6 +94,9 @@ class Node:
     def report_blocked(self, now: int, path: tuple[int, ...]) -> None:
         """The last link of a path, which is this node's, is down."""
         report_blocked(self.kit, path)
+
+    def report_unblocked(self, now: int, path: tuple[int, ...]) -> None:
+        report_blocked(self.kit, path, over=True)
 
     def _live_part(self, chain: i64) -> Part | None:
         part = self.parts.get(chain)

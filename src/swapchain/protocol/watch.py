@@ -8,6 +8,9 @@ from swapchain.protocol.messages import Ping
 from swapchain.protocol.ports import NEVER, Alarm, World
 
 _PINGS: Final = 3  # unanswered in a row, before a link counts as down
+_OUTAGE_PARTS: Final = (
+    16  # a link that is down is pinged so often that waiting adds one such part to the outage
+)
 
 
 class Watch(Alarm):
@@ -15,13 +18,18 @@ class Watch(Alarm):
         super().__init__()
         span = network.spans[me][neighbour]
         self.on_down: Callable[[int, int], None] | None = None  # is told the time and the neighbour
+        self.on_up: Callable[[int, tuple[int, ...]], None] | None = (
+            None  # the time, and a waiting site's path
+        )
         self.askers: dict[int, tuple[int, ...]] = {}  # who cast the doubt, and its path to the neighbour
+        self.waiting: dict[int, tuple[int, ...]] = {}  # likewise, the sites that take the link to be down
         self._world = world
         self._port = world.port(neighbour)
         self._patience = span.out + span.back + 2 * network.jitter + 2 * network.grace
         self._pause = network.grace
         self._rest = network.beat
         self._missed = 0
+        self._down_since = 0
         self._verdict_at = 0  # the latest at which silence can be blamed on the link
 
     def doubt(self, now: int) -> None:
@@ -34,10 +42,14 @@ class Watch(Alarm):
         if now > self._verdict_at:  # this node has stood still, and the answer may have been waiting
             self._missed = 0
         news = self._missed >= _PINGS and not self._port.down
-        self._port.down = self._port.down or news
+        if news:
+            self._port.down, self._down_since = True, now
         self._missed += 1
         self._port.send(Ping(now, False))
-        wait = self._rest if self._port.down else self._patience if self._missed == _PINGS else self._pause
+        if self._port.down:
+            wait = min(max((now - self._down_since) // _OUTAGE_PARTS, self._pause // 2), self._rest)
+        else:
+            wait = self._patience if self._missed == _PINGS else self._pause
         self._verdict_at = now + wait + self._pause
         self._world.wake(self, now + wait)
         if news and self.on_down is not None:
@@ -50,3 +62,7 @@ class Watch(Alarm):
             self._port.down = False
             self._world.cancel(self)
             self.askers.clear()
+            waiting, self.waiting = self.waiting, {}
+            if self.on_up is not None:
+                for path in waiting.values():
+                    self.on_up(now, path)
