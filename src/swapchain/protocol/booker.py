@@ -120,7 +120,8 @@ class Booker(Alarm):
     def on_declined(self, now: int, booking: Booking, hint: int) -> None:
         """A node named a start that would have done. Without one, the booking may have come too late."""
         if booking.lane is not None:
-            gap = hint - booking.soonest if hint else booking.lane.crowding(now) + self._kit.network.grace
+            had = min(booking.lane.crowding(now), booking.start - booking.soonest)  # so one outage counts once
+            gap = hint - booking.soonest if hint else had + self._kit.network.grace
             booking.lane.on_declined(now, gap)
             # The oldest look furthest ahead. Without a limit, each failure would make a wait a tenth longer.
             age = min(now - booking.first_booked, _OLDEST * self._kit.network.beat) if hint else 0
@@ -181,7 +182,7 @@ class Booker(Alarm):
         soonest = now + lane.lead
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * beat
         delay = max(0 if booking.urgent else lane.crowding(now), booking.delay if lane is booking.lane else 0)
-        wanted = max(soonest + delay, kit.usable_from)
+        wanted = max(soonest + delay, max(kit.usable_from, lane.usable_from))
         start: int = kit.calendar.earliest(now, lane.row.claims, wanted + 1, booking.urgent)
         too_far_ahead = start - max(wanted + beat // 4 + slot, now + _HORIZON * beat)
         if too_far_ahead > 0:

@@ -22,6 +22,7 @@ class Lane:
     def __init__(self, kit: Kit, router: Router, plan: Plan) -> None:
         self.plan = plan
         self.lead = plan.lead
+        self.usable_from = 0  # a node on it has restarted, and takes no chain that starts sooner
         self.price = 0.0  # as waiting: its memory time for a pair as good as its flow's first lane's
         self.quickest: int = plan.lead + plan.table.hold + (0 if kit.network.greedy else plan.table.opens)
         # No route gives pairs faster than its share of a node's memories allows.
@@ -96,7 +97,7 @@ class Flow:
         best: Lane | None = None
         least = 0.0
         for lane in self.lanes(avoid):
-            price = lane.crowding(now) + lane.price
+            price = max(lane.crowding(now), lane.usable_from - lane.lead - now) + lane.price
             if best is None or price < least:
                 best, least = lane, price
         return best

@@ -148,12 +148,16 @@ class Node:
         self.tidy(now)
         kit, part = self.kit, self.make_part(row, book)
         start = kit.calendar.earliest(now, row.claims, max(part.start, kit.usable_from), book.urgent)
-        if row.ahead.port.down and not row.last:
+        blocked = row.ahead.port.down and not row.last
+        if blocked:
             self.report_blocked(now, row.nodes[: row.place + 2])
         elif start == part.start and start < now + kit.calendar.reach:
             part.begin()
             return True
         part.finish(now)
         kit.trace.record(records.ABORT, part.chain, 0, 0, 0, records.DECLINED)
-        row.behind.port.send(Abort(part.chain, records.DECLINED, start))
+        if blocked or part.start < kit.usable_from:  # no sign of a crowd, so it must not be remembered as one
+            row.behind.port.send(Abort(part.chain, records.UNWANTED, kit.usable_from))
+        else:
+            row.behind.port.send(Abort(part.chain, records.DECLINED, start))
         return False

@@ -125,6 +125,8 @@ class Steward(Owner):
         if booking is not None and cause in (records.DECLINED, records.NO_HERALD):
             hint += booking.scatter(half.chain, half.row.opens + half.row.hold) if hint else 0
             self._endpoint.booker.on_declined(now, booking, hint)
+        elif booking is not None and booking.lane is not None and cause == records.UNWANTED:
+            booking.lane.usable_from = max(booking.lane.usable_from, hint)
         elif booking is not None and cause == records.LINK_FAILED and half.kit.network.greedy:
             booking.delay = booking.scatter(half.chain, half.row.opens + half.row.hold)
         if half.correction >= 0 and half.row.grade == CONFIRMED:
