@@ -120,7 +120,9 @@ class Booker(Alarm):
     def on_declined(self, now: int, booking: Booking, hint: int) -> None:
         """A node named a start that would have done. Without one, the booking may have come too late."""
         if booking.lane is not None:
-            had = min(booking.lane.crowding(now), booking.start - booking.soonest)  # so one outage counts once
+            had = min(
+                booking.lane.crowding(now), booking.start - booking.soonest
+            )  # so one outage counts once
             gap = hint - booking.soonest if hint else had + self._kit.network.grace
             booking.lane.on_declined(now, gap)
             # The oldest look furthest ahead. Without a limit, each failure would make a wait a tenth longer.

@@ -10,7 +10,7 @@ from swapchain.protocol.calendar import Calendar
 from swapchain.protocol.identity import LOAN
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.ports import Port, World
-from swapchain.protocol.watch import Watch
+from swapchain.protocol.watch import RestartNotice, Watch
 
 
 class Kit:
@@ -31,6 +31,8 @@ class Kit:
         for other in network.spans[me]:
             self.ports[other] = world.port(other)
         self.watches = {other: Watch(world, network, me, other) for other in network.spans[me]}
+        if boot:
+            world.wake(RestartNotice(self.ports.values()), world.clock())
         # An identity with an earlier stamp may have been known to, or made by, an earlier life of this node.
         self.first_stamp = boot + LOAN + 2 * network.error + 1 if boot else 1
         # Every lease that an earlier life gave is over by then, and every half that it left has faded.

@@ -73,9 +73,10 @@ class Abort(Message):
 
 @mypyc_attr(acyclic=True)
 class Ping(Message):
-    def __init__(self, sent: i64, echo: bool) -> None:
+    def __init__(self, sent: i64, echo: bool, restarted: bool = False) -> None:
         self.sent: Final = sent
         self.echo: Final = echo
+        self.restarted: Final = restarted  # the sender has forgotten its chains
 
 
 @mypyc_attr(acyclic=True)

@@ -5,7 +5,7 @@ from typing import Final
 
 from swapchain.planning.network import Network
 from swapchain.protocol.messages import Ping
-from swapchain.protocol.ports import NEVER, Alarm, World
+from swapchain.protocol.ports import NEVER, Alarm, Port, World
 
 _PINGS: Final = 3  # unanswered in a row, before a link counts as down
 _OUTAGE_PARTS: Final = (
@@ -56,13 +56,32 @@ class Watch(Alarm):
             self.on_down(now, self._port.neighbour)
 
     def on_ping(self, now: int, ping: Ping) -> None:
-        if not ping.echo:
+        if ping.restarted:  # an outage that is over, and that may have been too short to notice
+            if not self._port.down and self.on_down is not None:
+                self.on_down(now, self._port.neighbour)
+                self._tell_waiting(now)
+        elif not ping.echo:
             self._port.send(Ping(ping.sent, True))
         elif now - ping.sent <= self._patience:  # a link that has become much slower is no use for chains
             self._port.down = False
             self._world.cancel(self)
             self.askers.clear()
-            waiting, self.waiting = self.waiting, {}
-            if self.on_up is not None:
-                for path in waiting.values():
-                    self.on_up(now, path)
+            self._tell_waiting(now)
+
+    def _tell_waiting(self, now: int) -> None:
+        waiting, self.waiting = self.waiting, {}
+        if self.on_up is not None:
+            for path in waiting.values():
+                self.on_up(now, path)
+
+
+class RestartNotice(Alarm):
+    """Tells the neighbours, so that the chains of an earlier life are given up now and not each at its time."""
+
+    def __init__(self, ports: list[Port]) -> None:
+        super().__init__()
+        self._ports = ports
+
+    def ring(self, now: int) -> None:
+        for port in self._ports:
+            port.send(Ping(now, False, restarted=True))

@@ -57,7 +57,7 @@ def write_message(out: BytesWriter, due: i64, message: Message, tag: i64) -> Non
         _write(out, due, _ABORT, message.chain, message.cause, 0)
         write_i64_le(out, message.hint)
     elif isinstance(message, Ping):
-        _write(out, due, _PING, message.sent, int(message.echo), 0)
+        _write(out, due, _PING, message.sent, int(message.echo), int(message.restarted))
     elif isinstance(message, LossReport):
         _write(out, due, _LOSS_REPORT, message.first, message.count, message.hops)
 
@@ -107,7 +107,7 @@ class Reader:
             return Book(wide, table_id, table, start, expiry, request, second == 1, self._bytes(first))
         if kind == _LOSS_REPORT:
             return LossReport(wide, first, second)
-        return Abort(wide, first, self._number()) if kind == _ABORT else Ping(wide, first == 1)
+        return Abort(wide, first, self._number()) if kind == _ABORT else Ping(wide, first == 1, second == 1)
 
     def _number(self) -> i64:
         self._at += 8
