@@ -1,0 +1,171 @@
+"""Lossy links: first two ports alone, message by message, and then whole runs."""
+
+from collections import Counter
+from heapq import heappop, heappush
+from itertools import count
+from random import Random
+
+import pytest
+from faults.rig import UNREPAIRED, A, B, audited, line, network
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from swapchain.engines.lockstep import LocalStation, Lockstep
+from swapchain.hardware.trace import Trace
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
+from swapchain.protocol.link_layer import TAG_BITS
+from swapchain.protocol.messages import Abort, LossReport
+from swapchain.protocol.ports import NEVER
+from swapchain.scenario.model import Ask
+
+SENDER, RECEIVER = 2, 3
+GAP = 1000  # between messages
+
+
+class Link:
+    """Two relays 2 ms apart. They send to stand-ins, and `lose` picks what does not get from there to the other."""
+
+    def __init__(self):
+        self.planner = Planner(Network(network(line(2), "hardware.clock_error_ms=0")))
+        self.post = Lockstep(self.planner)
+        self.post.stations = [self.station(node, 0) for node in range(4)]
+        self.nodes = {node: self.station(node, 0) for node in (SENDER, RECEIVER)}
+        self.lose = lambda message: False
+        self.now, self.numbers, self.flying, self.order = 0, count(), [], count()
+        self.carried, self.passed_on, self.reports = Counter(), [], 0
+
+    def station(self, node, boot):
+        return LocalStation(self.post, self.planner, node, boot, Trace(vec[i64]([0] * 4096)))
+
+    def send(self, many):
+        """Returns their numbers."""
+        numbers = [next(self.numbers) for _ in range(many)]
+        for number in numbers:
+            self.nodes[SENDER].wires[RECEIVER].send(Abort(number, 0, 0))
+            self.wait(GAP)
+        self.wait(10 * GAP)
+        return numbers
+
+    def wait(self, time):
+        for self.now in range(self.now + 250, self.now + time + 1, 250):  # noqa: B020
+            for node, station in self.nodes.items():
+                station.advance(self.now)
+                station.move_to(self.now)
+                self.collect(node)
+            while self.flying and self.flying[0][0] <= self.now:
+                _, _, node, message, tag = heappop(self.flying)
+                accepted = self.nodes[node].wires[SENDER + RECEIVER - node].accept(self.now, message, tag)
+                if accepted and isinstance(message, Abort):
+                    self.passed_on.append(message.chain)
+
+    def collect(self, node):
+        stand_in = self.post.stations[node]
+        while (due := stand_in.next_due()) < NEVER:
+            message = stand_in._agenda.take()
+            if stand_in._agenda.sender in self.nodes:
+                self.reports += isinstance(message, LossReport)
+                self.carried.update([message.chain] if isinstance(message, Abort) else [])
+                if not self.lose(message):
+                    heappush(self.flying, (due, next(self.order), node, message, stand_in._agenda.tag))
+
+    def copies(self, many):
+        """The mean number of times that each of the next messages is sent."""
+        return sum(self.carried[number] for number in self.send(many)) / many
+
+
+def lossy(rate):
+    draw = Random(1)
+    return lambda message: draw.random() < rate
+
+
+@pytest.mark.parametrize(("rate", "least", "most"), [(0, 1, 1), (0.005, 2, 2.1), (0.05, 2.9, 4)])
+def test_a_link_repeats_as_its_measured_loss_calls_for(rate, least, most):
+    link = Link()
+    link.lose = lossy(rate)
+    link.send(1000)
+    assert least <= link.copies(500) <= most
+    assert sorted(link.passed_on)[-500:] == list(range(1000, 1500))
+    assert len(set(link.passed_on)) == len(link.passed_on)
+    assert (link.reports > 0) == (rate > 0)
+
+
+def test_a_link_that_has_healed_stops_repeating_and_keeps_nothing():
+    link = Link()
+    link.lose = lossy(0.05)
+    assert link.copies(300) > 2
+    link.lose = lossy(0)
+    link.send(4200)
+    assert link.copies(100) == 1
+    assert link.nodes[SENDER].wires[RECEIVER].history is None
+
+
+def burst(link, numbers):
+    """Lose the first sending of each of these."""
+    link.lose = lambda sent: (
+        isinstance(sent, Abort) and sent.chain in numbers and link.carried[sent.chain] == 1
+    )
+
+
+def test_a_burst_is_sent_again_and_leads_to_no_repeats():
+    link = Link()
+    burst(link, [*range(10, 15), *range(50, 60)])
+    link.send(100)
+    assert set(range(100)) - set(link.passed_on) == set(range(10, 15))  # until then, nothing was kept
+    assert link.copies(100) == 1
+
+
+def test_what_is_older_than_a_beat_is_not_sent_again():
+    link = Link()
+    burst(link, [*range(10, 15), *range(50, 150)])
+    link.send(200)
+    assert 60 not in link.passed_on and 140 in link.passed_on
+
+
+def test_numbers_go_round():
+    link = Link()
+    link.nodes[SENDER].wires[RECEIVER].sent = link.nodes[RECEIVER].wires[SENDER].expected = (
+        1 << TAG_BITS - 1
+    ) - 55
+    burst(link, [*range(10, 15), *range(50, 60)])
+    link.send(100)
+    assert sorted(link.passed_on)[10:] == list(range(15, 100))
+
+
+@pytest.mark.parametrize("node", [SENDER, RECEIVER])
+def test_a_restart_is_no_loss_and_costs_no_message(node):
+    link = Link()
+    link.send(50)
+    link.nodes[node] = link.station(node, link.now)
+    link.send(50)
+    assert (link.passed_on, link.reports) == (list(range(100)), 0)
+
+
+def summary(tmp_path, *settings, faults=()):
+    """Twelve hops, with no time for a query."""
+    scenario = network(line(11, 2.5), "duration_ms=2000", *settings, clients=[(Ask(A, B), 20)], faults=faults)
+    return audited(scenario, tmp_path).summary
+
+
+def test_a_long_line_keeps_its_rate_and_its_agreement_under_loss(tmp_path):
+    clean, repaired = summary(tmp_path), summary(tmp_path, "channel.loss=0.01")
+    unrepaired = summary(tmp_path, "channel.loss=0.01", UNREPAIRED)
+    assert repaired.delivered > 0.9 * clean.delivered > 1.5 * unrepaired.delivered
+    assert repaired.pairs_one_sided == 0 < unrepaired.pairs_one_sided
+
+
+def test_reordering_doubling_and_crashes_are_not_taken_for_loss(tmp_path):
+    noise = ("channel.jitter_ms=0.3", "channel.duplicate=0.02", "duration_ms=600")
+    faults = [
+        'at_ms = 200, do = "kill", nodes = ["r5"], for_ms = 10',
+        'at_ms = 400, do = "pause", nodes = ["r7"], for_ms = 40',
+    ]
+    on, off = summary(tmp_path, *noise, faults=faults), summary(tmp_path, *noise, UNREPAIRED, faults=faults)
+    assert on.delivered > 0 and on.messages_per_request == off.messages_per_request
+
+
+def test_short_cuts_cost_less_than_without_repair(tmp_path):
+    cuts = [f'at_ms = {at}, do = "cut", links = [["r5", "r6"]], for_ms = 1' for at in range(100, 2000, 97)]
+    assert (
+        summary(tmp_path, faults=cuts).delivered > 1.2 * summary(tmp_path, UNREPAIRED, faults=cuts).delivered
+    )
