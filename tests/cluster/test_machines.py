@@ -1,10 +1,13 @@
 """Several hosts, each on a loopback address of its own, as if on as many machines."""
 
+import json
 import os
 import secrets
 import shutil
 import signal
 import socket
+import sqlite3
+from contextlib import closing
 
 import pytest
 from cluster.rig import AMNESIA, FOREVER, PATIENCE, assert_clean, open_files, until
@@ -105,29 +108,76 @@ def test_without_outside_clients_a_machine_that_stalls_is_waited_for(rig, fleet)
 
 @pytest.mark.parametrize("comes_back", ["empty", "old"])
 def test_a_ledger_with_both_ends_on_one_machine_outlives_it(rig, fleet, comes_back):
-    nodes = fleet.up()["nodes"]
-    a, b = two_sites_on_one_machine(nodes)
-    rank, old = nodes[a]["machine"], rig.path / "old"
-    rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
-    shutil.copytree(fleet.folder(rank), old)
-    rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
-    with connect(fleet.folder(rank), a) as site:
-        request = site.submit(b, key="precious", kind="measure", pairs=5)
-        told = [event.pair for event in site.follow(request) if isinstance(event, Delivered)]
-
-    rig.kill_all(SLURM_PROCID=str(rank))
-    shutil.rmtree(fleet.folder(rank))
-    if comes_back == "old":
-        old.rename(fleet.folder(rank))
+    a, b, rank, old, told = precious_ledger(fleet)
+    lose(fleet, rank, comes_back, old)
     fleet.up(rank)
-    with connect(fleet.folder(rank), b) as site:
-        request = site.accept(a, "precious")
-        assert [event.pair for event in site.follow(request) if isinstance(event, Delivered)] == told
-    assert len(told) == 5
+    assert pairs_of(fleet, rank, b, a) == told and len(told) == 5
     rig.do("down", fleet.folder(0), status=1)
     summary = rig.summary(fleet.folder(0))
     assert not any(summary["violations"].values()), summary["findings"]
     assert summary["unsettled"] == 0 and any(a in words for words in summary["unchecked"])
+
+
+def precious_ledger(fleet):
+    """Two sites on one machine, its rank, a backup of its folder, and the pairs that came after that."""
+    nodes = fleet.up()["nodes"]
+    a, b = two_sites_on_one_machine(nodes)
+    rank, old = nodes[a]["machine"], fleet.rig.path / "old"
+    fleet.rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    shutil.copytree(fleet.folder(rank), old)
+    fleet.rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
+    return a, b, rank, old, deliver_five(fleet.folder(rank), a, b, "precious")
+
+
+def lose(fleet, rank, comes_back, old):
+    fleet.rig.kill_all(SLURM_PROCID=str(rank))
+    if comes_back != "whole":
+        shutil.rmtree(fleet.folder(rank))
+    if comes_back == "old":
+        old.rename(fleet.folder(rank))
+
+
+def pairs_of(fleet, rank, site, peer):
+    with connect(fleet.folder(rank), site, timeout_s=PATIENCE) as client:
+        request = client.accept(peer, "precious")
+        return [event.pair for event in client.follow(request) if isinstance(event, Delivered)]
+
+
+@pytest.mark.parametrize("comes_back", ["whole", "empty", "old"])
+def test_a_machine_joins_while_another_is_gone_for_good(rig, fleet, comes_back):
+    a, b, rank, old, told = precious_ledger(fleet)
+    gone, left = (rank + 1) % 3, (rank + 2) % 3
+    rig.kill_all(SLURM_PROCID=str(gone))
+    if comes_back != "whole":
+        choice = fleet.folder(rank) / "mirror.json"
+        until(lambda: json.loads(choice.read_text())["ranks"] == [left], "the last machine is its mirror")
+        deliver_five(fleet.folder(rank), a, b, "so that the mirror has been told")
+    lose(fleet, rank, comes_back, old)
+    fleet.start(rank, "--up", "--wait", "240", *FOREVER)
+    rig.wait_for(lambda s: [*s["machines"].values()].count("running") == 2, "it runs", fleet.folder(left))
+    assert pairs_of(fleet, rank, b, a) == told and len(told) == 5
+    assert len(deliver_five(fleet.folder(rank), a, b, "afterwards")) == 5
+    rig.do("down", fleet.folder(left), "--now", status=1)
+    assert not any(rig.summary(fleet.folder(left))["violations"].values())
+
+
+@pytest.mark.parametrize("comes_back", ["empty", "old"])
+def test_a_machine_without_its_disks_waits_for_one_that_may_have_their_mirror(rig, fleet, comes_back):
+    a, b, rank, old, told = precious_ledger(fleet)
+    rig.deliver(20, fleet.folder(rank))
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    missing = next(other for other in range(3) if other != rank and has_mirror(fleet.folder(other), rank))
+    rig.kill_all(SLURM_PROCID=str(missing))
+    lose(fleet, rank, comes_back, old)
+    words = rig.finish(fleet.start(rank, "--up", "--wait", "8", *FOREVER), 3)
+    assert f"machine {missing}, {fleet.addresses[missing]}:7400, may hold their newest mirror" in words
+    fleet.up(rank, missing)
+    assert pairs_of(fleet, rank, b, a) == told
+
+
+def has_mirror(folder, rank):
+    with closing(sqlite3.connect(folder / "mirrors.db")) as mirrors:
+        return mirrors.execute("SELECT 1 FROM successors WHERE rank = ?", (rank,)).fetchone()
 
 
 def test_a_machine_that_is_lost_for_good_is_named_by_the_audit(rig, fleet):

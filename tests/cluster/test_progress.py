@@ -1,5 +1,8 @@
 from swapchain.cli import progress
+from swapchain.cli.overview import overview
+from swapchain.cluster.brief import Machine
 from swapchain.cluster.control import Status
+from swapchain.scenario.load import load_scenario
 
 
 def draining(waiting_for):
@@ -14,3 +17,10 @@ def test_a_drains_progress_line_says_what_it_waits_for(monkeypatch, capsys):
     first, second = capsys.readouterr().err.splitlines()
     assert first.endswith("; draining, waiting for open requests or chains at aspen")
     assert second.endswith("; draining, waiting for other machines")
+
+
+def test_a_host_that_joins_does_not_set_the_clusters_phase():
+    joining = Status("starting", 9_000_000, 0.0, 10, 0, 0, 0, 0, 0.0)
+    view = overview(load_scenario("demo"), (Machine("a", 1), Machine("b", 1)), {0: joining, 1: draining("")})
+    assert (view.phase, view.time_ms, view.speed) == ("draining", 2000, 0.5)
+    assert view.machines == {"a:1": "starting", "b:1": "draining"}

@@ -105,7 +105,7 @@ def test_the_delay_doubles_up_to_a_limit_and_starts_again_after_a_long_life(monk
 
 
 @pytest.mark.parametrize("command", ["run", "up"])
-def test_a_real_stop_is_a_pause_and_the_run_ends_without_its_continue(rig, command):
+def test_a_real_stop_is_a_pause_and_a_drain_continues_the_node(rig, command):
     launcher = rig.start(command, "--out", rig.out, "--speed", "auto", *FOREVER, *SOON_OVER)
     nodes = rig.deliver()["nodes"]
     os.kill(nodes["n3"]["pid"], signal.SIGSTOP)
@@ -114,10 +114,12 @@ def test_a_real_stop_is_a_pause_and_the_run_ends_without_its_continue(rig, comma
     rig.wait_for(lambda status: status["nodes"]["n3"]["state"] == "up", "the continue is noticed")
     os.kill(nodes["clover"]["pid"], signal.SIGSTOP)
     rig.deliver()
-    rig.do("down", rig.out, status=None)
-    rig.finish(launcher, None)
-    assert real_events(rig) == [("pause", "n3", False), ("pause", "n3", True), ("pause", "clover", False)]
-    assert not any(rig.summary()["violations"].values()), rig.summary()["findings"]
+    rig.do("down", rig.out)
+    rig.finish(launcher)
+    assert real_events(rig) == [
+        ("pause", name, undone) for name in ("n3", "clover") for undone in (False, True)
+    ]
+    assert_clean(rig.summary())
     assert rig.summary()["node_crashes"] == 0
     rig.expect_no_processes()
 

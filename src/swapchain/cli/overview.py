@@ -8,6 +8,7 @@ from msgspec import Struct
 from swapchain.cli.progress import waiting_for
 from swapchain.cluster.brief import Machine
 from swapchain.cluster.control import Status
+from swapchain.cluster.gossip import STARTING
 from swapchain.scenario.faults import fault_table
 from swapchain.scenario.model import Scenario
 
@@ -47,7 +48,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
             view = NodeView("up", node.endpoint, rank, pid, node.memories, status.memories[number])
             view.state = "down" if pid is None else "paused" if number in status.paused else "up"
             nodes[node.name] = view
-    foremost = max(shares, key=lambda status: status.now)
+    foremost = max(shares, key=lambda status: (status.phase not in STARTING, status.now))
     return Overview(
         scenario.name,
         foremost.phase,

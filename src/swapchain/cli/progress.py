@@ -42,7 +42,7 @@ class ProgressLine:
             self._bar.stop()
 
     def show_hosts(self, statuses: "list[Status]") -> None:
-        first = min(statuses, key=lambda status: status.phase in ("gathering", "starting"))
+        first = min(statuses, key=lambda status: status.phase in ("gathering", "starting", "ready"))
         words = f"{sum(status.delivered for status in statuses):,} delivered"
         if first.phase in ("running", "draining"):
             late = sum(status.late for status in statuses) / max(

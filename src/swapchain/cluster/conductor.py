@@ -91,6 +91,8 @@ class Conductor:
             self._skipped_to = self._bridge.skip_to()
             self._injector.skip_to(self._skipped_to)
         self._injector.real.note_outages(self._bridge.take_outages())
+        if self._drain is not None:
+            self._injector.real.end_long_stops()
         self._count_deliveries()
         stop = min(self._injector.schedule.next_time(), self._next_check)
         return 0.0 if self.over else time.step(stop, self._speed())

@@ -99,9 +99,15 @@ class RealFaults:
         return bool(self.down or self._stopped)
 
     def healing(self) -> bool:
-        """Whether some node may well be back soon. One that keeps dying, or is never continued, is given up on."""
-        lately_stopped = bool(self._stopped) and monotonic() < self._last_stop + _DRAIN_WAITS_FOR_STOP
-        return lately_stopped or any(self._back_offs[node].delay < _DRAIN_WAITS_FOR for node in self.down)
+        """Whether some node may well be back soon. One that keeps dying is given up on."""
+        return bool(self._stopped) or any(
+            self._back_offs[node].delay < _DRAIN_WAITS_FOR for node in self.down
+        )
+
+    def end_long_stops(self) -> None:
+        """In a drain, which could otherwise wait for ever."""
+        if monotonic() > self._last_stop + _DRAIN_WAITS_FOR_STOP:
+            self._brood.continue_stopped()
 
     def _begin(self, do: Action, node: int) -> FaultEvent:
         return self._log_new(self._brood.stopped_at(node), do, (node,), ())

@@ -32,6 +32,7 @@ from swapchain.cluster.premises import Premises
 from swapchain.cluster.reception import Reception
 from swapchain.cluster.space_watch import SpaceWatch
 from swapchain.cluster.supervisor import Supervisor
+from swapchain.cluster.trace_sync import keep_syncing
 from swapchain.cluster.writes.service import WriteLogService
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import EngineFacts
@@ -196,6 +197,8 @@ class Host:
 
     def _watch(self) -> None:
         Thread(target=self._weigh, daemon=True).start()
+        traces = [self._premises.folder.trace(node) for node in self._premises.places]
+        Thread(target=keep_syncing, args=(traces,), daemon=True).start()
         seconds = 0.0
         while not self._gossip.standing.interrupted and not self._conductor.over:
             self._attend(seconds)
