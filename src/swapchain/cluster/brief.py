@@ -43,6 +43,10 @@ class Brief(Struct):
     elapsed: float = 0.0  # wall seconds that the command has taken so far
 
 
+class Starting(Struct, tag=True):
+    """The host has its brief. From now on it names any machine that does not show up."""
+
+
 class Listening(Struct, tag=True):
     """The folder is ready, and the host answers requests."""
 
@@ -60,4 +64,4 @@ class Failed(Struct, tag=True):
     bad_input: bool
 
 
-News = Listening | Running | Finished | Failed
+News = Starting | Listening | Running | Finished | Failed

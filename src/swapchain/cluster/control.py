@@ -111,4 +111,18 @@ class Tunnel(Struct, tag=True):
     site: int
 
 
-Request = Look | FaultBook | Inject | Heal | Close | Collect | Step | Rows | Verdict | Tunnel
+class GetOffer(Struct, tag=True):
+    """From a host that has no placement yet. The answer is a `HostOffer`."""
+
+    rank: int
+
+
+class HostOffer(Struct):
+    scenario: bytes  # its fingerprint
+    cores: int = 0
+    speed: float = 0.0  # of one core, if it was measured
+    nodes: list[int] = []  # whose files it holds, in a folder that does not record the placement
+    placement: list[int] = []  # if it has one
+
+
+Request = GetOffer | Look | FaultBook | Inject | Heal | Close | Collect | Step | Rows | Verdict | Tunnel

@@ -15,7 +15,7 @@ from msgspec import Raw
 
 from swapchain.cluster import board
 from swapchain.cluster.bailiff import Bailiff
-from swapchain.cluster.brief import Brief, Finished, Listening, Machine, News, Running
+from swapchain.cluster.brief import Brief, Finished, Listening, Machine, News, Running, Starting
 from swapchain.cluster.brood import Brood
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.conductor import Conductor
@@ -28,6 +28,7 @@ from swapchain.cluster.net.bridge import Bridge
 from swapchain.cluster.node.main import work
 from swapchain.cluster.nursery import Nursery
 from swapchain.cluster.orders import KeepMirrors
+from swapchain.cluster.placement_exchange import keep_placement
 from swapchain.cluster.premises import Premises
 from swapchain.cluster.reception import Reception
 from swapchain.cluster.space_watch import SpaceWatch
@@ -54,6 +55,7 @@ class Host:
         self._started = monotonic() - brief.elapsed
         self._brief = brief
         self._announce = announce
+        announce(Starting())
         self._premises = premises = Premises(occupy(brief), brief)
         self._space = SpaceWatch(premises.folder.path, brief.terms.stay_up)
         scenario = brief.scenario
@@ -133,6 +135,7 @@ class Host:
         log.recover()
         unused, restored, fresh = time.origin == 0, False, first_unused(gossip, time) == 0
         if gossip.peers:
+            keep_placement(premises.folder.path, premises.placement)
             log.last_times = last_times(premises.disks())
             if not fresh:
                 restored = restore(premises, gossip, None if unused else log.written())

@@ -18,7 +18,7 @@ from msgspec import DecodeError, json
 from msgspec.structs import replace
 
 from swapchain import __version__
-from swapchain.cluster.brief import Brief, Failed, Finished, Listening, News, Running
+from swapchain.cluster.brief import Brief, Failed, Finished, Listening, News, Running, Starting
 from swapchain.cluster.control import Status
 from swapchain.cluster.home import Directory, open_folder, write_directory
 from swapchain.cluster.remote import Remote
@@ -46,7 +46,7 @@ class Launcher:
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         self._news: SimpleQueue[tuple[int, News | str]] = SimpleQueue()  # or its last words
         self._remote: Remote | None = None
-        self._listening: set[int] = set()
+        self._heard: set[int] = set()
         self._running: set[int] = set()
         self._ended: dict[int, str] = {}
         self._interrupted = Event()
@@ -130,8 +130,9 @@ class Launcher:
                     progress(statuses)
 
     def _take(self, rank: int, news: News | str) -> None:
-        if isinstance(news, Listening):
-            self._listening.add(rank)
+        if isinstance(news, Starting):
+            self._heard.add(rank)
+        elif isinstance(news, Listening):
             self._remote = self._remote or Remote(self._path)
         elif isinstance(news, Running):
             self._running.add(rank)
@@ -145,7 +146,7 @@ class Launcher:
                 self._fail(rank, news, False)
 
     def _check_silence(self) -> None:
-        silent = self._processes.keys() - self._listening
+        silent = self._processes.keys() - self._heard
         if self._brief.machines and silent and monotonic() > self._started + self._brief.patience:
             self._fail(min(silent), f"did not show up within {self._brief.patience:g} s", False)
 

@@ -1,20 +1,49 @@
 """Shares the nodes out among machines: equal expected load for each core, and as few quick links cut as can be."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
-from statistics import mean
+from math import copysign, exp, log, sqrt
+from statistics import mean, median
 from typing import Final
 
 import pymetis
 
+from swapchain.cluster.control import HostOffer
 from swapchain.errors import BadInput
 from swapchain.planning.network import Network
 from swapchain.planning.routes import Router
 
 _UNIT: Final = 100  # METIS takes whole weights
-_DEAREST: Final = 10_000
-_SATURATES: Final = 3.0  # a relay's memories cap its work at about this many times the mean
-_ENDPOINT: Final = 5.0  # the work of an endpoint with the mean number of clients, against a mean relay's
+_DEAR: Final = 10_000
+# Fitted to the CPU time of each node's process. The unit is what the mean traffic costs a relay.
+_ENDPOINT: Final = 2.5
+_TURNS: Final = 0.4
+_MOST_TURNS: Final = 4.0  # times the mean; beyond that, a node has no event for most of them
+_IDLE: Final = 0.05
+# As logarithms of a measured speed over the median.
+_NOISE: Final = 0.05
+_MOST: Final = 1.0
+
+
+def shares(given: list[float], offers: list[HostOffer]) -> list[float]:
+    """The machines' shares of the load. `given` are from the hosts file, and all 1 if that names no cores."""
+    if not all(offer.speed for offer in offers):
+        return given
+    cores = given if set(given) != {1.0} else [float(offer.cores) for offer in offers]
+    usual = median(offer.speed for offer in offers)
+    gaps = [log(offer.speed / usual) for offer in offers]
+    factors = [exp(copysign(min(max(abs(gap) - _NOISE, 0), _MOST), gap)) for gap in gaps]
+    return [count * round(factor, 2) for count, factor in zip(cores, factors, strict=True)]
+
+
+def keep_held(placement: list[int], held: list[list[int]]) -> list[int]:
+    """Nodes stay on the machines that hold their files. The rest go to the machines that hold none."""
+    holders = {node: rank for rank, nodes in enumerate(held) for node in nodes}
+    empty = [rank for rank, nodes in enumerate(held) if not nodes]
+    return [
+        holders.get(node, empty[rank % len(empty)] if empty and held[rank] else rank)
+        for node, rank in enumerate(placement)
+    ]
 
 
 def place(network: Network, cores: list[float]) -> list[int]:
@@ -32,13 +61,15 @@ def place(network: Network, cores: list[float]) -> list[int]:
         for spans in network.spans
         for s in spans.values()
     ]
-    dearest = max(edges, default=1)
+    dear = (
+        sorted(edges)[len(edges) * 99 // 100] if edges else 1
+    )  # a few far quicker links must not hide the rest
     starts = list(accumulate(map(len, network.spans), initial=0))
     parts = pymetis.part_graph(
         len(cores),
         pymetis.CSRAdjacency(starts, [far for spans in network.spans for far in spans]),
-        vweights=[round(_UNIT * load) for load in _loads(network, visits)],
-        eweights=[1 + round(_DEAREST * edge / dearest) for edge in edges],
+        vweights=[1 + round(_UNIT * load) for load in _loads(network, visits)],
+        eweights=[1 + round(_DEAR * min(edge / dear, 10)) for edge in edges],
         tpwgts=_fractions(cores),
         recursive=True,
         options=pymetis.Options(seed=1, ncuts=8, ufactor=30),
@@ -52,29 +83,40 @@ def _fractions(cores: list[float]) -> list[float]:
     return [(high - low) / 65536 for low, high in pairwise(edges)]
 
 
-def _traffic(network: Network) -> tuple[Counter[int], Counter[tuple[int, int]]]:
-    """The clients whose quickest route passes each node and each link. Only pairs that are in use are routed."""
+def _traffic(network: Network) -> tuple[list[float], dict[tuple[int, int], float]]:
+    """The requests in a second that pass each node and each link, if all took their quickest route."""
     scenario, router = network.scenario, Router(network)
     clients: Counter[tuple[int, int]] = Counter()
     for row in scenario.demand:
         clients[row.ask.src, row.ask.dst] += row.clients
     clients.update((row.ask.src, row.ask.dst) for row in scenario.arrivals)
-    visits: Counter[int] = Counter()
-    crossings: Counter[tuple[int, int]] = Counter()
+    visits = [0.0] * len(network.names)
+    crossings: dict[tuple[int, int], float] = defaultdict(float)
     for (src, dst), count in sorted(clients.items()):
         path = router.fastest(src, dst)
-        visits.update(dict.fromkeys(path, count))
-        crossings.update({(min(link), max(link)): count for link in pairwise(path)})
+        rate = count * 1e6 / (network.crossing(path) + network.crossing(path[::-1]) + network.beat / 5)
+        for node in path:
+            visits[node] += rate
+        for link in pairwise(path):
+            crossings[min(link), max(link)] += rate
     return visits, crossings
 
 
-def _loads(network: Network, visits: Counter[int]) -> list[float]:
-    """Waking costs a node about as much as a mean relay's work, whatever its traffic."""
+def _loads(network: Network, visits: list[float]) -> list[float]:
+    """Work grows more slowly than traffic, since a busy node's chains go round it or wait for its memories."""
     usual = {
         kind: mean([visits[node] for node, end in enumerate(network.is_endpoint) if end == kind] or [0]) or 1
         for kind in (False, True)
     }
+    # A node takes about one turn in the time of its quickest link out and its quickest link in.
+    turns = [
+        1 / (min(s.out for s in spans.values()) + min(s.back for s in spans.values())) if spans else 0.0
+        for spans in network.spans
+    ]
+    usual_turns = mean(turns) or 1
     return [
-        1 + min(visits[node] / usual[end], _SATURATES) * (_ENDPOINT if end else 1)
+        _IDLE
+        + _TURNS * min(turns[node] / usual_turns, _MOST_TURNS)
+        + (_ENDPOINT if end else 1) * sqrt(visits[node] / usual[end])
         for node, end in enumerate(network.is_endpoint)
     ]

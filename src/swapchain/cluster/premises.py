@@ -5,6 +5,7 @@ import os
 import resource
 import socket
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
 from swapchain.cluster import board
@@ -16,6 +17,7 @@ from swapchain.cluster.machines import resolve
 from swapchain.cluster.mirror_state import MirrorState
 from swapchain.cluster.net.bridge_state import BridgeState
 from swapchain.cluster.net.inboxes import make_inbox
+from swapchain.cluster.placement_exchange import find_placement
 from swapchain.cluster.writes.slots import Slots
 from swapchain.engines.load import clients_by_site
 from swapchain.errors import RunFailed
@@ -34,7 +36,7 @@ class Premises:
         self.brief = brief
         self.planner = Planner(Network(scenario))
         self.hosts = [resolve(machine) for machine in brief.machines] or [(LOOPBACK, 0)]
-        self.placement = _place(self.planner.network, brief)
+        self.placement = self._place()
         mine = [node for node, rank in enumerate(self.placement) if rank == brief.rank]
         self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
         self.clients = {site: c for site, c in clients_by_site(scenario).items() if site in self.places}
@@ -65,6 +67,13 @@ class Premises:
         """The same for the bridge."""
         near = [self.places[span.near] for span in self.bounds.leaving]
         return [self._inboxes[place] for place in (self.bounds.bridge, *near)]
+
+    def _place(self) -> list[int]:
+        network, hosts = self.planner.network, self.hosts
+        if len(hosts) == 1:
+            return [0] * len(network.names)
+        listen = partial(self.bind, socket.SOCK_STREAM, hosts[self.brief.rank][1])
+        return find_placement(network, self.folder, self.brief, hosts, listen)
 
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
         """On loopback if all hosts are. Otherwise on every address: a machine may not know which the others use."""
@@ -100,14 +109,6 @@ class Premises:
             return memoryview(mmap.mmap(file, size)).cast("q")
         finally:
             os.close(file)
-
-
-def _place(network: Network, brief: Brief) -> list[int]:
-    if not brief.machines:
-        return [0] * len(network.names)
-    from swapchain.cluster.placement import place
-
-    return place(network, [machine.cores for machine in brief.machines])
 
 
 def _needs(scenario: Scenario) -> dict[int, list[tuple[int, Need]]]:

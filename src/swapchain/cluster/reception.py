@@ -16,7 +16,9 @@ from swapchain.cluster.conductor import Conductor
 from swapchain.cluster.control import (
     Close,
     FaultBook,
+    GetOffer,
     Heal,
+    HostOffer,
     Inject,
     Look,
     Request,
@@ -24,6 +26,7 @@ from swapchain.cluster.control import (
     Tunnel,
 )
 from swapchain.cluster.gossip import Gossip
+from swapchain.cluster.home import fingerprint
 from swapchain.cluster.injector import Injector
 from swapchain.cluster.line import Line, ask, serve
 from swapchain.cluster.net.bridge import Bridge
@@ -50,6 +53,7 @@ class Reception:
         self._time = time
         self._bailiff = bailiff
         self._bridge = bridge
+        self._scenario = fingerprint(premises.brief.scenario)
         self._waiting: set[Line] = set()  # for the summary
 
     def open(self, listener: socket.socket) -> None:
@@ -72,6 +76,8 @@ class Reception:
         if isinstance(request, Tunnel):
             premises = self._premises
             lead_to_site(line, premises.folder.path, premises.planner.network.names[request.site])
+        elif isinstance(request, GetOffer):
+            line.send(HostOffer(self._scenario, placement=self._premises.placement))
         elif isinstance(request, Look):
             line.send(self._status(request.in_detail))
         elif isinstance(request, FaultBook | Inject | Heal):

@@ -1,0 +1,129 @@
+"""How hosts come to have the same placement, before they start any node. From then on their folders keep it.
+
+Nothing here checks that they have: a host with another placement is turned away when they meet.
+"""
+
+import os
+import socket
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from time import monotonic, sleep
+from typing import Final
+
+from msgspec import DecodeError, json, msgpack
+
+from swapchain.cluster.brief import Brief
+from swapchain.cluster.control import GetOffer, HostOffer
+from swapchain.cluster.home import fingerprint
+from swapchain.cluster.line import Address, Line, WrongKey, ask, serve
+from swapchain.cluster.machine_speed import measure_speed
+from swapchain.cores import usable_cores
+from swapchain.errors import BadInput, RunFailed
+from swapchain.formats.folder import RunFolder
+from swapchain.planning.network import Network
+from swapchain.storage.files import write_durably
+
+_FILE: Final = "placement.json"
+_WORTH_MEASURING: Final = 25  # nodes for each machine; with fewer, it is round trips that set the pace
+_TIMEOUT: Final = 1.0  # wall seconds
+_STRANGER: Final = HostOffer(b"")  # a host of another run
+
+
+def keep_placement(folder: Path, placement: list[int]) -> None:
+    """Once the hosts have met."""
+    if not (folder / _FILE).exists():
+        write_durably(folder / _FILE, json.encode(placement))
+
+
+def find_placement(
+    network: Network, folder: RunFolder, brief: Brief, hosts: list[Address], listen: Callable[[], socket.socket]
+) -> list[int]:  # fmt: skip
+    """Each node's rank. Call it with no other thread running."""
+    if (folder.path / _FILE).exists():
+        return json.decode((folder.path / _FILE).read_bytes(), type=list[int])
+    from swapchain.cluster.placement import keep_held, place, shares  # with NumPy
+
+    held = [node for node in range(len(network.names)) if folder.trace(node).exists()]
+    speed = measure_speed() if len(network.names) >= _WORTH_MEASURING * len(hosts) else 0.0
+    mine = HostOffer(fingerprint(brief.scenario), usable_cores(), speed, held)
+    with listen() as listener:
+        offers = _in_a_child(partial(_exchange, brief, hosts, listener, mine))
+    if taken := _taken(brief, mine, offers):
+        return taken
+    known = [offers.get(rank, _STRANGER) for rank in range(len(hosts))]
+    if _needs_all(offers) and len(offers) < len(hosts):
+        absent = (
+            f"machine {r}, {m}, did not show up" for r, m in enumerate(brief.machines) if r not in offers
+        )
+        raise RunFailed(f"after {brief.patience:g} s of waiting, {'; '.join(absent)}")
+    if held and _STRANGER in known:
+        raise BadInput(f"machine {known.index(_STRANGER)} has another key or scenario")
+    placement = place(network, shares([machine.cores for machine in brief.machines], known))
+    return keep_held(placement, [offer.nodes for offer in known])
+
+
+def _taken(brief: Brief, mine: HostOffer, offers: dict[int, HostOffer]) -> list[int]:
+    """A placement that another host has already, if that can be ours."""
+    for placement in (offer.placement for offer in offers.values() if offer.placement):
+        if max(placement) < len(brief.machines) and all(placement[n] == brief.rank for n in mine.nodes):
+            return placement
+    return []
+
+
+def _needs_all(offers: dict[int, HostOffer]) -> bool:
+    return any(offer.speed or offer.nodes for offer in offers.values()) and _STRANGER not in offers.values()
+
+
+def _exchange(
+    brief: Brief, hosts: list[Address], listener: socket.socket, mine: HostOffer
+) -> dict[int, HostOffer]:
+    offers, answered = {brief.rank: mine}, {brief.rank}
+    parent, deadline = os.getppid(), monotonic() + brief.patience
+
+    def answer(line: Line) -> None:
+        rank = line.receive(GetOffer).rank
+        line.send(mine)
+        answered.add(rank)
+
+    def fetch(rank: int) -> None:
+        with suppress(OSError, DecodeError):
+            try:
+                offer = ask(hosts[rank], brief.key, GetOffer(brief.rank), HostOffer, _TIMEOUT)
+            except WrongKey:
+                offer = _STRANGER
+            offers[rank] = offer if offer.scenario == mine.scenario else _STRANGER
+
+    serve(listener, brief.key, answer)
+    with ThreadPoolExecutor(32) as pool:
+        while missing := [rank for rank in range(len(hosts)) if rank not in offers]:
+            list(pool.map(fetch, missing))
+            if _taken(brief, mine, offers) or not _needs_all(offers):
+                return offers
+            if monotonic() > deadline or os.getppid() != parent:
+                return offers
+            sleep(0.02)
+    deadline = monotonic() + _TIMEOUT  # whoever asks later has to wait until this host listens again
+    while len(answered) < len(hosts) and monotonic() < deadline:
+        sleep(0.005)
+    return offers
+
+
+def _in_a_child(work: Callable[[], dict[int, HostOffer]]) -> dict[int, HostOffer]:
+    """The work starts threads, and the host has yet to fork."""
+    reading, writing = os.pipe()
+    if not (pid := os.fork()):
+        try:
+            with open(writing, "wb") as pipe:
+                pipe.write(msgpack.encode(work()))
+        finally:
+            os._exit(0)
+    os.close(writing)
+    with open(reading, "rb") as answer:
+        result = answer.read()
+    os.waitpid(pid, 0)
+    if not result:
+        raise RunFailed("could not ask the other machines for the placement")
+    return msgpack.decode(result, type=dict[int, HostOffer])
