@@ -88,6 +88,7 @@ class Bounds:
         self.bridge_alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the bridge is woken
         self._cells = shared.cells
         _dispatch.set_up(len(degrees), usable_cores())
+        self._own_earliest: i64 = 0  # by this process's last search
         self._head: i64 = shared.first
         self._rows: i64 = shared.first + _HEAD
         self._longest: i64 = max([s.back for node in nodes for s in network.spans[node].values()], default=1)
@@ -285,12 +286,21 @@ class Bounds:
         place, number = self._entering[link]
         self._announce(place, self._mailbox(self._slots[place], number), first_due)
 
+    def entering(self, link: int) -> i64:
+        """Whatever is still to come over this link is due then or later."""
+        place, number = self._entering[link]
+        return self._cells[self._slots[place] + _UNTIL + number]
+
     def set_entering(self, link: int, until: i64) -> i64:
         """Returns the place of the link's node, for `pass_on`."""
         place, number = self._entering[link]
         _fence()
         self._cells[self._slots[place] + _UNTIL + number] = until
         return place
+
+    def own_earliest(self) -> i64:
+        """Unless more batches enter, no node here acts before this time. -1 if some node is awake."""
+        return self._own_earliest if self._search(_BRIDGE) else i64(-1)
 
     def pass_on(self, places: vec[i64]) -> None:
         _fence()
@@ -380,6 +390,7 @@ class Bounds:
         if self.any_awake():
             return False
         earliest: i64 = NEVER
+        own = limit
         for place, number in self._entering:
             earliest = min(earliest, cells[self._slots[place] + _UNTIL + number])
         _fence()
@@ -387,13 +398,13 @@ class Bounds:
         for other in range(self.bridge):
             row = self._rows + _ROW * other
             first = self._first(other) if cells[row + _MAIL] else max(cells[row + _NEXT], cells[row + _FROM])
-            earliest = min(earliest, first)
+            earliest, own = min(earliest, first), min(own, first)
             if first <= limit and first < earliest + self._longest and not cells[row + _AWAKE]:
                 due = append(due, other)
         _fence()
         if cells[head + _SEARCHER] != searcher:
             return False
-        floor = min(earliest, limit)
+        floor, self._own_earliest = min(earliest, limit), own
         cells[head + _EARLIEST], cells[head + _FLOOR] = earliest, max(floor, cells[head + _FLOOR])
         if earliest <= limit:
             cells[head + _BUSY] = len(due)

@@ -18,6 +18,7 @@ from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.net.bridge_state import (
     BREAKS,
     LEFT_BEHIND,
+    LOOKS,
     SILENT,
     SKIP_TO,
     SPEED,
@@ -28,22 +29,23 @@ from swapchain.cluster.net.bridge_state import (
     BridgeState,
 )
 from swapchain.cluster.net.dialler import Dialler
+from swapchain.cluster.net.idle_reports import Border, IdleReports
 from swapchain.cluster.net.inboxes import try_send
-from swapchain.cluster.net.peer import HEARTBEAT, UNTIL, Peer
+from swapchain.cluster.net.peer import COUNT, HEARTBEAT, NO_LINK, UNTIL, Peer
 from swapchain.protocol.ports import NEVER
 
 _receive: Final = _native.receive
 _TRAILER: Final = 16  # bytes, after a batch in the bridge's inbox: its link here, and its first due time
 
-# All in wall seconds.
-_PATIENCE: Final = 15.0  # going on without a machine changes a run's figures
-_LIVE_PATIENCE: Final = 1.0  # outside clients are waiting
-_LONGEST_GAP: Final = 0.004
 
 # A packet costs far more than what is in it. So a machine is sent one only so often, as a share of the wall time
 # that the round trip of the quickest link to it takes at the present speed.
 _GAP: Final = 0.3
 _IDLE_GAP: Final = 0.1  # while no node here is at work
+_LONGEST_GAP: Final = 0.004  # wall seconds
+_JUMP: Final = (
+    2  # round trips of the quickest link to another machine; bounds cross a shorter stretch as soon
+)
 
 
 class BridgeLoop:
@@ -51,14 +53,15 @@ class BridgeLoop:
 
     def __init__(
         self, bounds: Bounds, inboxes: list[int], state: BridgeState, placement: list[int],
-        places: dict[int, int], dialler: Dialler, live: bool,
+        places: dict[int, int], dialler: Dialler, patience: float,
     ) -> None:  # fmt: skip
         leaving = bounds.leaving
         self._bounds = bounds
         self._cells = state.cells
         self._head: i64 = state.head
         self._dialler = dialler
-        self._patience: i64 = round((_LIVE_PATIENCE if live else _PATIENCE) / TICK)
+        self._reports = IdleReports(dialler.rank)
+        self._patience: i64 = round(patience / TICK)
         self._places = [places[span.near] for span in leaving]
         self._inbox, self._inboxes = inboxes[0], dict(zip(self._places, inboxes[1:], strict=True))
         by_rank: dict[int, list[int]] = {}
@@ -70,6 +73,7 @@ class BridgeLoop:
         ]
         routes = {k: (peer, n) for peer in self._peers for n, k in enumerate(by_rank[peer.rank])}
         self._routes = [routes[link] for link in range(len(leaving))]
+        self._worth_a_jump: i64 = _JUMP * min(peer.round_trip for peer in self._peers)
         self._untils = vec[i64]([0] * len(leaving))
         self._by_file: dict[int, Peer] = {}
         self._poll = select.epoll()
@@ -105,7 +109,7 @@ class BridgeLoop:
                 self._keep_connections()
             wall, idle = monotonic(), not bounds.any_awake()
             if alerted or idle or 0 < look_at <= wall:
-                look_at = self._send_news(wall, _IDLE_GAP if idle else _GAP)
+                look_at = self._send_news(wall, _IDLE_GAP if idle else _GAP, idle and self._try_to_jump())
 
     def _take_in(self, peer: Peer, changed: vec[i64]) -> vec[i64]:
         """Adds the places whose links have new bounds."""
@@ -117,21 +121,55 @@ class BridgeLoop:
         while peer.next_record():
             peer.unheard = 0
             if cells[peer.row + SILENT]:
+                for link in peer.links:
+                    bounds.set_entering(link, 0)
                 cells[peer.row + LEFT_BEHIND] = bounds.highest() + 1
                 cells[peer.row + BREAKS] += 1
                 cells[peer.row + SILENT] = 0
             if peer.kind == UNTIL:
-                changed = append(changed, bounds.set_entering(peer.link, peer.time))
+                changed = self._raise_entering(peer.link, peer.time, changed)
             elif peer.kind == HEARTBEAT:
                 cells[self._head + SKIP_TO] = max(cells[self._head + SKIP_TO], peer.time)
+            elif peer.kind == COUNT:
+                peer.received = peer.time
+            elif peer.link == NO_LINK:
+                self._reports.take(peer.rank, peer.body)
             else:
                 place = self._places[peer.link]
-                while not try_send(bounds, place, self._inboxes[place], peer.batch):
+                while not try_send(bounds, place, self._inboxes[place], peer.body):
                     pass
                 bounds.entered(peer.link, peer.time)
+                peer.received += 1
         return changed
 
-    def _send_news(self, wall: float, share: float) -> float:
+    def _raise_entering(self, link: i64, until: i64, changed: vec[i64]) -> vec[i64]:
+        if until <= self._bounds.entering(link):
+            return changed
+        return append(changed, self._bounds.set_entering(link, until))
+
+    def _try_to_jump(self) -> bool:
+        """Returns whether this machine's next event is so far off that the others should hear of it."""
+        bounds = self._bounds
+        earliest = bounds.own_earliest()
+        if earliest < bounds.earliest() + self._worth_a_jump:
+            return False
+        self._sort_batches()  # so that the counts have all that was sent before
+        borders = {
+            peer.rank: Border(peer.sent, peer.received, min([bounds.entering(link) for link in peer.links]))
+            for peer in self._peers
+        }
+        self._cells[self._head + LOOKS] += 1
+        self._reports.make((bounds.highest(), self._cells[self._head + LOOKS]), earliest, borders)
+        time, group = self._reports.quiet_group()
+        changed = vec[i64]()
+        for peer in self._peers:
+            if peer.rank in group:
+                for link in peer.links:
+                    changed = self._raise_entering(link, time + bounds.leaving[link].back, changed)
+        bounds.pass_on(changed)
+        return True
+
+    def _send_news(self, wall: float, share: float, reporting: bool) -> float:
         """Returns when to look again, or 0 if the nodes are to say when."""
         untils = self._untils
         self._bounds.read_leaving(untils)
@@ -139,7 +177,8 @@ class BridgeLoop:
         speed = float(max(self._cells[self._head + SPEED], i64(1)))
         look_at = 0.0
         for peer in self._peers:
-            if not peer.speaking or not self._has_news(peer):
+            reports = self._reports.news_for(peer.rank, peer.reported) if reporting else []
+            if not peer.speaking or not (reports or self._has_news(peer)):
                 continue
             round_trip = float(peer.round_trip) / speed
             due = peer.sent_at + share * min(round_trip, _LONGEST_GAP / _GAP)
@@ -148,6 +187,10 @@ class BridgeLoop:
                     if (until := untils[peer.links[number]]) != peer.promised[number]:
                         peer.promised[number] = until
                         peer.add(UNTIL, number, until)
+                if reports:
+                    peer.reported = self._reports.serial
+                    for report in reports:
+                        peer.add_report(report)
                 self._send(peer)
                 peer.sent_at, due = wall, wall + min(_GAP * round_trip, _LONGEST_GAP)
             look_at = min(look_at, due) if look_at else due
@@ -208,7 +251,7 @@ class BridgeLoop:
             self._bounds.pass_on(vec[i64]([self._bounds.set_entering(link, NEVER) for link in peer.links]))
         elif peer.connection is not None:
             peer.speaking = True
-            peer.add(HEARTBEAT, 0, self._cells[peer.row + LEFT_BEHIND])
+            peer.add(HEARTBEAT, NO_LINK, self._cells[peer.row + LEFT_BEHIND])
             self._send(peer)
 
     def _disconnect(self, peer: Peer) -> None:

@@ -15,7 +15,8 @@ SPEED: Final = 1  # simulated microseconds per wall second
 TICKS_SEEN: Final = 2
 SKIP_TO: Final = 3  # another machine went on without this one until then
 STARTED: Final = 4
-_HEAD: Final = 5
+LOOKS: Final = 5  # for a jump in time
+_HEAD: Final = 6
 
 # A row for each machine.
 SILENT: Final = 0

@@ -27,7 +27,7 @@ class Dialler:
 
     def __init__(self, rank: int, hosts: list[Address], key: bytes, notify: Callable[[], None]) -> None:
         self.made: SimpleQueue[tuple[int, ssl.SSLSocket]] = SimpleQueue()
-        self._rank = rank
+        self.rank = rank
         self._hosts = hosts
         self._key = key
         self._notify = notify
@@ -37,7 +37,7 @@ class Dialler:
 
     def connect(self, rank: int) -> None:
         """There is no connection to that machine."""
-        if rank > self._rank:
+        if rank > self.rank:
             Thread(target=self._call, args=(rank,), daemon=True).start()
 
     def _take_calls(self, calls: socket.socket) -> None:
@@ -59,7 +59,7 @@ class Dialler:
             plain.settimeout(_GREET_WITHIN)
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection = on_failure.enter_context(tls.context(self._key, server).wrap_socket(plain, server))
-            connection.sendall(_RANK.pack(self._rank))
+            connection.sendall(_RANK.pack(self.rank))
             (rank,) = _RANK.unpack(connection.recv(_RANK.size))
             connection.setblocking(False)
             on_failure.pop_all()

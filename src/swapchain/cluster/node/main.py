@@ -112,7 +112,7 @@ def _carry_links(premises: Premises, channel: Channel, inboxes: list[int]) -> No
     brief, bounds, state = premises.brief, premises.bounds, premises.bridge_state
     dialler = Dialler(brief.rank, premises.hosts, brief.key, lambda: bounds.wake(bounds.bridge))
     loop = BridgeLoop(
-        bounds, inboxes, state, premises.placement, premises.places, dialler, brief.terms.stay_up
+        bounds, inboxes, state, premises.placement, premises.places, dialler, brief.terms.patience
     )
     dialler.listen(state.taking)
     channel.send(Done())
