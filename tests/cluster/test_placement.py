@@ -1,0 +1,79 @@
+"""How hosts come to have the same placement, and keep it."""
+
+import json
+import shutil
+
+from cluster.rig import FOREVER, assert_clean
+from cluster.test_machines import Fleet
+
+from swapchain.cluster.brief import Terms
+from swapchain.cluster.control import HostOffer
+from swapchain.cluster.home import Directory, open_folder, write_directory
+from swapchain.cluster.machines import read_machines
+from swapchain.cluster.placement import keep_held, shares
+from swapchain.scenario.load import load_scenario
+
+
+def offers(*speeds, cores=4):
+    return [HostOffer(b"", cores, speed) for speed in speeds]
+
+
+def test_a_slower_machine_gets_less_and_noise_changes_nothing():
+    assert shares([1, 1, 1], offers(100, 103, 97)) == [4, 4, 4]
+    slow, usual, _ = shares([8, 8, 8], offers(50, 100, 100))
+    assert usual == 8 and 4 <= slow < 4.5
+    assert shares([1, 1], [*offers(100), *offers(100, cores=16)]) == [4, 16]
+    assert shares([2, 1], offers(0, 0)) == [2, 1]
+
+
+def test_nodes_stay_where_their_files_are():
+    assert keep_held([0, 0, 1, 1, 2, 2], [[0, 2], [], [1, 4]]) == [0, 2, 0, 1, 2, 1]
+    assert keep_held([0, 1, 2], [[], [], []]) == [0, 1, 2]
+
+
+def placement_in(fleet, rank):
+    return json.loads((fleet.folder(rank) / "placement.json").read_text())
+
+
+def test_a_machine_that_is_replaced_takes_the_placement_that_was_measured(rig):
+    names = ["a", "b", *(f"r{n}" for n in range(50))]
+    roles = "".join(f"{name},{'relay' if name[1:] else 'endpoint'}\n" for name in names)
+    links = "".join(
+        f"{a},{b},2,2\n" for a, b in [("a", "r0"), *zip(["r0", *names[2:]], ["b", *names[3:]], strict=False)]
+    )
+    (rig.path / "nodes.csv").write_text("name,role\n" + roles)
+    (rig.path / "links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms\n" + links)
+    (rig.path / "scenario.toml").write_text('[network]\nnodes = "nodes.csv"\nlinks = "links.csv"\n')
+    fleet = Fleet(rig, 2)
+
+    def up(*ranks):
+        for rank in ranks:
+            fleet.start(rank, "scenario.toml", "--up", "--wait", "240")
+        rig.wait_for(lambda s: set(s["machines"].values()) == {"running"}, "both run", fleet.folder(1))
+
+    up(0, 1)
+    placement = placement_in(fleet, 0)
+    assert set(placement) == {0, 1} and placement_in(fleet, 1) == placement
+    rig.kill_all(SLURM_PROCID="1")
+    shutil.rmtree(fleet.folder(1))
+    up(1)
+    assert placement_in(fleet, 1) == placement
+
+
+def test_folders_that_do_not_record_their_placement_keep_their_nodes(rig):
+    """As an earlier version left them, which placed the nodes differently."""
+    fleet, scenario = Fleet(rig), load_scenario(None, FOREVER[1::2])
+    machines, earlier = read_machines(rig.path / "hosts"), [node % 3 for node in range(len(scenario.nodes))]
+    for rank in range(3):
+        open_folder(fleet.folder(rank), scenario, machines, rank)
+        write_directory(fleet.folder(rank), Directory(machines, Terms(), rank), bytes(32))
+        (fleet.folder(rank) / "placement.json").write_text(json.dumps(earlier))
+    for _ in range(2):
+        fleet.up()
+        rig.deliver(10, fleet.folder(0))
+        rig.do("down", fleet.folder(0))
+        for rank in range(3):
+            rig.finish(fleet.hosts[rank])
+            assert placement_in(fleet, rank) == earlier
+            (fleet.folder(rank) / "placement.json").unlink()
+        assert_clean(rig.summary(fleet.folder(0)))
