@@ -3,6 +3,7 @@
 from math import prod
 
 from swapchain.formats.entries import MEASURED
+from swapchain.planning.late_rounds import with_late_rounds
 from swapchain.planning.network import UTILITY_EXPONENT, Network
 from swapchain.planning.timetable import Timetable, encode
 from swapchain.planning.timing import Timing
@@ -23,10 +24,11 @@ class Plan:
             tail = max(expires - timing.opens - terms.hold - network.error, 0)
             leeway = (spare - 2 * tail) // max(len(hops) - 1, 1)
         nodes = (hops[0].span.near, *[hop.span.far for hop in hops])
+        tries, delay = with_late_rounds(network, timing, expires - timing.opens - terms.hold - network.error - network.margin // 4, leeway)
         self.table = Timetable(
-            nodes, tuple([hop.tries() for hop in hops]), tuple(loads), tuple(timing.ready),
+            nodes, tuple(tries), tuple(loads), tuple(timing.ready),
             timing.schedule.swaps is not None, timing.gates, terms.grade, timing.opens, terms.hold, expires,
-            timing.werner, leeway,
+            timing.werner, leeway, delay,
         )  # fmt: skip
         self.wire: bytes = encode(self.table)
         self.terms = terms

@@ -13,6 +13,8 @@ class Tries(Struct, array_like=True, frozen=True):
     period: int
     width: int
     firm: int  # so much of the width is booked; the rest is used where the calendar has room
+    late: int = 0
+    first: int = 0
 
 
 class Timetable(Struct, array_like=True, frozen=True):
@@ -32,6 +34,7 @@ class Timetable(Struct, array_like=True, frozen=True):
     leeway: (
         int  # by so much a node may exceed `planned_storage`, and the pair still has the fidelity asked for
     )
+    delay: int = 0
     spares: tuple[tuple[int, ...], tuple[int, ...]] = ((), ())  # a second way from each gate to its end
 
     def planned_storage(self, place: int) -> int:

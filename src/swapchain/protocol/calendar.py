@@ -6,8 +6,11 @@ It is an efficiency. Safety rests on the bank alone. A chain starts on the edge 
 from typing import Final
 
 from librt.vecs import vec
-from mypy_extensions import i16, i64, mypyc_attr
+from mypy_extensions import i32, i64, mypyc_attr
 
+import os
+RND: Final = 1
+UNIT: Final = 16
 _FEWEST_SLOTS: Final = 1 << 10  # the ring doubles whenever a booking lies beyond it
 _MOST_SLOTS: Final = 1 << 22
 
@@ -16,27 +19,30 @@ _MOST_SLOTS: Final = 1 << 22
 class Claims:
     """What a chain needs of one node, from stays given as (from, until, memories) in time since its start."""
 
-    def __init__(self, slot: int, stays: list[tuple[int, int, int]]) -> None:
-        spans = [(since // slot, until // slot + 1, count) for since, until, count in stays]
+    def __init__(self, slot: int, stays: list[tuple[int, int, float]]) -> None:
+        spans = [((since + RND * slot // 2) // slot, (until + RND * slot // 2) // slot + 1 - RND, round(count * UNIT)) for since, until, count in stays]
         edges = sorted({span[0] for span in spans} | {span[1] for span in spans})
         layers: list[int] = []
         for i in range(len(edges) - 1):
-            layers += [
-                edges[i],
-                edges[i + 1],
-                sum([count for first, end, count in spans if first <= edges[i] < end]),
-            ]
+            count = sum([count for first, end, count in spans if first <= edges[i] < end])
+            if layers and layers[-1] == count:
+                layers[-2] = edges[i + 1]
+            else:
+                layers += [edges[i], edges[i + 1], count]
         # The first slot, end slot and count of stretches that do not overlap.
         self.layers: Final = vec[i64](layers)
 
 
 class Calendar:
-    def __init__(self, memories: int, slot: int) -> None:
+    def __init__(self, memories: int, slot: int, end: bool) -> None:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
-        self._memories: i64 = memories
-        self._leeway: i64 = memories // 8
+        self._memories: i64 = memories * UNIT
+        e = "E" if end else "R"
+        self._kept: i64 = int(float(os.environ.get("H" + e, "0" if end else "2")) * memories * UNIT / 16)
+        self._urgent: i64 = int(float(os.environ.get("U" + e, "-2" if end else "1")) * memories * UNIT / 16)
+        self._spare: i64 = int(float(os.environ.get("S" + e, "0")) * memories * UNIT / 16)
         self._slot: i64 = slot
-        self._booked = vec[i16]([0] * _FEWEST_SLOTS)
+        self._booked = vec[i32]([0] * _FEWEST_SLOTS)
         self._size: i64 = _FEWEST_SLOTS
         self._today: i64 = 0  # the ring holds the slots from this one on
 
@@ -47,10 +53,10 @@ class Calendar:
         """
         self._turn_to(now // self._slot)
         layers, start = claims.layers, (soonest + self._slot - 1) // self._slot
-        spare = -self._leeway if urgent else i64(0)
+        spare = self._urgent if urgent else self._kept
         at: i64 = 0
         while at < len(layers):
-            full = self._last_full(start + layers[at], start + layers[at + 1], layers[at + 2] + spare)
+            full = self._last_full(start + layers[at], start + layers[at + 1], min(layers[at + 2] + spare, self._memories))
             if full < 0:
                 at += 3
             else:
@@ -63,12 +69,12 @@ class Calendar:
         for at in range(0, len(layers), 3):
             self._add(first + layers[at], first + layers[at + 1], sign * layers[at + 2])
 
-    def squeeze_in(self, since: i64, until: i64) -> bool:
+    def squeeze_in(self, since: i64, until: i64, count: i64, force: bool) -> bool:
         """Book one more memory, if there is room."""
         first, end = since // self._slot, until // self._slot + 1
-        if self._last_full(first, end, 1) >= 0:
+        if not force and self._last_full(first, end, count * UNIT + self._spare) >= 0:
             return False
-        self._add(first, end, 1)
+        self._add(first, end, count * UNIT)
         return True
 
     def _turn_to(self, today: i64) -> None:
@@ -89,10 +95,10 @@ class Calendar:
             self._grow()
         booked, ring = self._booked, self._size - 1
         for slot in range(max(first, self._today), min(end, self._today + self._size)):
-            booked[slot & ring] = i16(max(i64(booked[slot & ring]) + count, 0))
+            booked[slot & ring] = i32(max(i64(booked[slot & ring]) + count, 0))
 
     def _grow(self) -> None:
         old, size = self._booked, self._size
-        self._booked, self._size = vec[i16]([0] * (2 * size)), 2 * size
+        self._booked, self._size = vec[i32]([0] * (2 * size)), 2 * size
         for slot in range(self._today, self._today + size):
             self._booked[slot & 2 * size - 1] = old[slot & size - 1]

@@ -25,6 +25,7 @@ class Part(Chain):
         self.filed_until = start + row.first_load
         self.contributed = False  # its lease or swap result has left, so it may no longer abort
         self.over = False
+        self.booked = False
         self.behind: Final = Side(row.behind)
         self.ahead: Final = self.behind if row.ahead is row.behind else Side(row.ahead)
         self._parts: Final = parts
@@ -32,6 +33,7 @@ class Part(Chain):
 
     def begin(self) -> None:
         self.kit.calendar.book(self.row.claims, self.start)
+        self.booked = True
         self.behind.begin(self)
         if self.ahead is not self.behind:
             self.ahead.begin(self)
@@ -54,8 +56,13 @@ class Part(Chain):
             behind.send(abort)
         if ahead.neighbour != sender and ahead is not behind:
             ahead.send(abort)
-        self.kit.calendar.book(self.row.claims, self.start, -1)
+        self.give_back()
         self.finish(now)
+
+    def give_back(self) -> None:
+        if self.booked:
+            self.booked = False
+            self.kit.calendar.book(self.row.claims, self.start, -1)
 
     def finish(self, now: int) -> None:
         """Free whatever is still held. The part stays among the node's until `filed_until`."""

@@ -8,6 +8,7 @@ from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import Network
 from swapchain.planning.timetable import Timetable
 from swapchain.protocol.calendar import Claims
+from swapchain.protocol.claims import expected_stays
 from swapchain.protocol.kit import Kit
 
 
@@ -24,7 +25,9 @@ class Leg:
         self.period: i64 = tries.period
         self.width: i64 = tries.width
         # An end that loses a try loses its whole wait for the commit, so it books all of them.
-        self.firm: i64 = tries.firm if 0 < place < len(table.tries) and not network.greedy else tries.width
+        self.firm: i64 = tries.firm if 0 < place < len(table.tries) and not network.greedy else tries.first
+        self.late: i64 = tries.late
+        self.first: i64 = tries.first
         # How long after a load the other side's herald has come, at the latest.
         self.herald: i64 = network.spans[kit.me][neighbour].back + network.jitter + 2 * network.error
         self.timeout = self.herald + network.grace
@@ -66,6 +69,7 @@ class Row:
         self.eager: bool = table.grade == MEASURED or kit.network.greedy  # it opens as soon as it can
         # A greedy timetable allows for tries until the memories fade, but most chains are done far sooner.
         self.takes: int = 0 if kit.network.greedy else table.opens
+        self.delay: int = table.delay
         self.hold: int = table.hold
         self.expires: int = table.expires
         self.werner: float = table.werner
@@ -77,11 +81,7 @@ class Row:
         self.to_open = _time_to_open(kit.network, table, place) if kit.network.greedy else 0
         self.notice = self.to_open + max(self.hold, 1) + self.closes_early if kit.network.greedy else 0
 
-        done = self.opens + self.hold if len(legs) == 1 and self.grade != MEASURED else self.ready
-        spares = [
-            (leg.load, leg.load + (leg.rounds - 1) * leg.period + leg.herald, leg.firm - 1) for leg in legs
-        ]
-        stays = [] if kit.network.greedy else [(leg.load, done, 1) for leg in legs] + spares
+        stays = [] if kit.network.greedy else expected_stays(kit.network, table, place, [leg.firm for leg in legs])
         self.claims = Claims(kit.slot, stays)
 
 
