@@ -119,7 +119,7 @@ def test_a_lone_client_gets_the_planned_chance_and_fidelity(order, scheduler, ki
     assert plan.chance == pytest.approx(
         0.9**3
         * prod(
-            1 - (1 - link.success) ** (t.rounds * t.width)
+            1 - (1 - link.success) ** t.most()
             for link, t in zip(scenario.links, plan.table.tries, strict=True)
         )
     )

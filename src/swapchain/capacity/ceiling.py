@@ -1,7 +1,7 @@
 """The most that the planner's timetables could deliver if they packed perfectly: a linear programme.
 
 There is one variable for each plan of each stream: its requests per second. No node may give more memory time than
-it has. Every chain counts in full, failed or not, so a request takes its pairs' memory time over their chance.
+it has. Every chain counts for what it books, so a request takes its pairs' memory time over their chance.
 """
 
 from dataclasses import dataclass
@@ -15,6 +15,7 @@ from scipy.sparse import csr_array, vstack
 from swapchain.capacity.demand import Stream
 from swapchain.errors import RunFailed
 from swapchain.planning.planner import Planner
+from swapchain.planning.stays import booked_time
 
 _HOPELESS: Final = (
     1e9  # node-seconds for one request: beyond this a plan delivers nothing, and would upset the solver
@@ -52,7 +53,8 @@ def _matrices(
     for number, stream in enumerate(streams):
         for plan in stream.offer.plans:
             chains = stream.ask.pairs / max(plan.chance, 1e-300)
-            for node, time in zip(plan.table.nodes, plan.memory_times, strict=True):
+            for place, node in enumerate(plan.table.nodes):
+                time = booked_time(planner.network, plan.table, place)
                 shares.append(min(chains * time / 1e6 / memories[node], _HOPELESS))
                 nodes.append(node)
                 columns.append(len(owners))

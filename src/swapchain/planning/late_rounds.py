@@ -1,10 +1,9 @@
-"""Late rounds: a link whose planned rounds have all failed tries again, if the chain can wait for it.
+"""Late rounds: a link whose planned rounds have all failed tries again, for as long as the chain can wait.
 
-It can wait until the leases reach that link, and then for part of the time that the pair's window has to spare.
-Late rounds are seldom needed, so they are not booked.
+It can wait until a lease reaches that link, and then for the time that the pair's window has to spare. Links wait
+at the same time, so their delays do not add up. Late rounds are seldom needed, and are not booked.
 """
 
-import os
 from math import ceil
 from typing import Final
 
@@ -13,48 +12,46 @@ from swapchain.planning.timetable import Tries
 from swapchain.planning.timing import Timing
 from swapchain.planning.tries import MOST_TRIES
 
-_SURE: Final = float(os.environ.get("SURE", "6.5"))
-SHARE: Final = float(os.environ.get("SHARE", "1"))
-NARROW: Final = int(os.environ.get("NARROW", "2"))
-NARROWE: Final = int(os.environ.get("NARROWE", "2"))
+_SURE: Final = 6.5  # a link needs no more tries once its chance to fail is e to minus this, or 0.15%
 
 
 def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) -> tuple[list[Tries], int]:
-    """Each link's tries, and the most by which their late rounds can delay the pair."""
-    allowed = min(int(max(slack, 0) * SHARE), timing.opens, network.beat)
+    """Each link's tries, and the most that they can delay the pair.
+
+    `slack` is the delay that the window allows, and `leeway` the storage that the fidelity allows a relay.
+    """
+    if network.greedy:  # its rounds already go on until the memories fade
+        return [hop.tries(0) for hop in timing.hops], 0
+    allowed = min(max(slack, 0), min(timing.opens, network.beat))
     latest = _latest_ready(network, timing)
     tries: list[Tries] = []
     delay = 0
     for i, hop in enumerate(timing.hops):
-        planned = hop.tries()
-        free = min(latest[i] - hop.left, latest[i + 1] - hop.right) - timing.loads[i]
-        narrow = NARROW if 0 < i < len(timing.hops) - 1 else NARROWE
-        room = min(free + allowed, leeway) // hop.period
-        first = hop.width
-        if narrow and min(free if narrow == 1 else free + allowed, leeway) // hop.period >= max(narrow - 1, 1):
-            first = planned.firm
-        useful = ceil((_SURE / hop.span.gain - hop.rounds * first) / hop.width)
-        late = max(min(room, useful, MOST_TRIES // hop.width - hop.rounds), 0)
-        if network.greedy or not late:
-            late, first = 0, hop.width
+        left = min(timing.loads[i] + hop.left, timing.ready[i])
+        right = min(timing.loads[i] + hop.right, timing.ready[i + 1])
+        free = min(latest[i] - left, latest[i + 1] - right)
+        useful = ceil((_SURE / hop.span.gain - hop.rounds * hop.firm()) / hop.width)
+        fitting = min(min(free + allowed, leeway) // hop.period, MOST_TRIES // hop.width - hop.rounds)
+        late = max(min(useful, fitting), 0)
         delay = max(delay, late * hop.period - free)
-        tries.append(Tries(hop.rounds, hop.period, hop.width, planned.firm, late, first))
+        tries.append(hop.tries(late))
     return tries, delay
 
 
 def _latest_ready(network: Network, timing: Timing) -> list[int]:
     """For each node, the latest time at which it can swap or lease without delaying the pair."""
-    hops = timing.hops
     outward, homeward = [0], [0]  # a message's delay from node 0 to each node, and back
-    for hop in hops:
+    for hop in timing.hops:
         outward.append(outward[-1] + hop.forward)
         homeward.append(homeward[-1] + hop.backward)
     latest = [timing.opens] * len(outward)
-    for gate, onward, confirm in zip(
-        timing.gates, (homeward[timing.gates[0]], outward[-1] - outward[timing.gates[1]]), timing.terms.confirms, strict=True
+    first, second = timing.gates
+    from_first, from_last = timing.terms.confirms
+    for gate, rest in (
+        (first, homeward[first] + from_first),
+        (second, outward[-1] - outward[second] + from_last),
     ):
-        leaves = timing.opens - 2 * network.error - confirm - onward
         for node in range(len(latest)):
             to_gate = max(outward[gate] - outward[node], homeward[node] - homeward[gate])
-            latest[node] = min(latest[node], leaves - to_gate)
+            latest[node] = min(latest[node], timing.opens - 2 * network.error - rest - to_gate)
     return latest

@@ -1,10 +1,9 @@
 """A timetable, with what its planner wants to know of it."""
 
-from math import prod
-
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.late_rounds import with_late_rounds
 from swapchain.planning.network import UTILITY_EXPONENT, Network
+from swapchain.planning.stays import links_chance
 from swapchain.planning.timetable import Timetable, encode
 from swapchain.planning.timing import Timing
 
@@ -24,7 +23,8 @@ class Plan:
             tail = max(expires - timing.opens - terms.hold - network.error, 0)
             leeway = (spare - 2 * tail) // max(len(hops) - 1, 1)
         nodes = (hops[0].span.near, *[hop.span.far for hop in hops])
-        tries, delay = with_late_rounds(network, timing, expires - timing.opens - terms.hold - network.error - network.margin // 4, leeway)
+        unneeded = expires - timing.opens - terms.hold - network.error - network.margin
+        tries, delay = with_late_rounds(network, timing, unneeded, leeway)
         self.table = Timetable(
             nodes, tuple(tries), tuple(loads), tuple(timing.ready),
             timing.schedule.swaps is not None, timing.gates, terms.grade, timing.opens, terms.hold, expires,
@@ -33,10 +33,10 @@ class Plan:
         self.wire: bytes = encode(self.table)
         self.terms = terms
         self.memory_times = timing.memory_times()
-        self.chance = timing.chance
-        self.linked = prod([hop.chance for hop in hops])  # the chance that every link comes up
+        self.linked = links_chance(network, self.table)
+        self.chance: float = self.linked * network.swap_success ** (len(hops) - 1)
         self.cost = timing.cost  # memory time of one chain; each node's counts as a share of all its memories
-        self.cost_per_pair = self.cost / max(self.chance, 1e-12)
+        self.cost_per_pair = self.cost / max(timing.chance, 1e-12)
         self.utility = timing.utility
         self.cost_per_utility = timing.cost_per_utility()
         self.storage_utility: float = timing.decay**UTILITY_EXPONENT  # the share that storage leaves

@@ -13,8 +13,15 @@ class Tries(Struct, array_like=True, frozen=True):
     period: int
     width: int
     firm: int  # so much of the width is booked; the rest is used where the calendar has room
-    late: int = 0
-    first: int = 0
+    late: int = 0  # further rounds, if all those fail. They are not booked
+
+    def planned_width(self) -> int:
+        """The most that a planned round loads. Late rounds can do the work of spare tries, and more cheaply."""
+        return self.firm if self.late >= self.rounds else self.width
+
+    def most(self) -> int:
+        """All the tries that the link may make."""
+        return self.rounds * self.planned_width() + self.late * self.width
 
 
 class Timetable(Struct, array_like=True, frozen=True):
@@ -34,7 +41,7 @@ class Timetable(Struct, array_like=True, frozen=True):
     leeway: (
         int  # by so much a node may exceed `planned_storage`, and the pair still has the fidelity asked for
     )
-    delay: int = 0
+    delay: int = 0  # late rounds can make the pair open this much after `opens`
     spares: tuple[tuple[int, ...], tuple[int, ...]] = ((), ())  # a second way from each gate to its end
 
     def planned_storage(self, place: int) -> int:

@@ -13,9 +13,6 @@ from mypy_extensions import mypyc_attr
 from swapchain.planning.network import Network, Span
 from swapchain.planning.timetable import Tries
 
-import os
-LONG: Final = float(os.environ.get("LONG", "1"))
-ONE: Final = int(os.environ.get("ONE", "0"))
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
 _PACKING: Final = 4  # a booking as wide as a node's memories would waste so many times its own memory time
@@ -45,11 +42,14 @@ class Hop:
         self.cost: Final = near + (width * self.right + network.slot) / network.memories[span.far]
         self.burden: Final = self.cost * (1 + _waste(network, span, width))
 
-    def tries(self) -> Tries:
+    def firm(self) -> int:
         firm = 1
         while link_chance(self.span, firm * self.rounds) < _FIRM_SHARE * self.chance:
             firm += 1
-        return Tries(self.rounds, self.period, self.width, firm)
+        return firm
+
+    def tries(self, late: int) -> Tries:
+        return Tries(self.rounds, self.period, self.width, self.firm(), late)
 
 
 def link_chance(span: Span, tries: int) -> float:
@@ -86,9 +86,7 @@ def choose_hops(
 def choose_hop(network: Network, span: Span, chain_cost: float, longest: int, storage_loss: float) -> Hop:
     """The best tries for one link of a chain that costs `chain_cost` in all. Rounds may add `longest`."""
     period = _period(network, span)
-    most = 1 + max(min(int(longest * LONG), network.lifetime - period), 0) // period
-    if ONE and span.success > 0.8:
-        most = 1
+    most = 1 + max(min(longest, network.lifetime - period), 0) // period
     return choose_within(network, span, chain_cost, 1, most, storage_loss)
 
 

@@ -15,7 +15,6 @@ class Bank:
         self.device: Final = device
         self._next: Final = vec[i32]([after if after < memories else -1 for after in range(1, memories + 1)])
         self._free: i64 = 0
-        self.free: i64 = memories
 
     def in_use(self) -> i64:
         count, memory = len(self._next), self._free
@@ -29,7 +28,6 @@ class Bank:
     def load(self, chain: i64, fibre: Fibre, attempt: i64, batch: i64) -> i64:
         """Load a free memory and put it at the head of a batch. Returns its number, which now names the batch."""
         memory = self._free
-        self.free -= 1
         self._free = i64(self._next[memory])
         self._next[memory] = i32(batch)
         self.device.load(memory, chain, fibre, attempt)
@@ -53,5 +51,4 @@ class Bank:
     def _give_back(self, memory: i64) -> i64:
         self._next[memory] = i32(self._free)
         self._free = memory
-        self.free += 1
         return memory

@@ -5,7 +5,6 @@ retried at the head of the queue, and time that an abort gives back can be used 
 first served, with a head start for routes that take long, so that all of a busy site's clients wait alike.
 """
 
-import os
 from typing import Final
 
 from librt.vecs import append, vec
@@ -26,8 +25,8 @@ from swapchain.protocol.window import Window
 
 _MOST_FLOWS: Final = 20_000
 _MOST_CHAINS: Final = 16  # of one request at a time
-_HORIZON: Final = float(os.environ.get("HOR", "2"))  # beats for which an end fills its own calendar
-_URGENT_AFTER: Final = int(os.environ.get("URG", "6"))  # beats since a request's first booking
+_HORIZON: Final = 2  # beats for which an end fills its own calendar
+_URGENT_AFTER: Final = 6  # beats since a request's first booking
 _OLDEST: Final = 60  # beats; a request's age counts up to this
 _STUBBORN: Final = 6  # declines of one booking
 
@@ -187,7 +186,7 @@ class Booker(Alarm):
         delay = max(0 if booking.urgent else lane.crowding(now), booking.delay if lane is booking.lane else 0)
         wanted = max(soonest + delay, max(kit.usable_from, lane.usable_from))
         start: int = kit.calendar.earliest(now, lane.row.claims, wanted + 1, booking.urgent)
-        too_far_ahead = start - max(wanted + beat // 4 + slot, now + int(_HORIZON * beat))
+        too_far_ahead = start - max(wanted + beat // 4 + slot, now + _HORIZON * beat)
         if too_far_ahead > 0:
             self._resume = now + min(too_far_ahead, beat // 4)
             return False

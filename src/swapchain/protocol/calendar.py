@@ -8,39 +8,47 @@ from typing import Final
 from librt.vecs import vec
 from mypy_extensions import i32, i64, mypyc_attr
 
-import os
-RND: Final = 1
-UNIT: Final = 16
+from swapchain.planning.stays import Stay
+
 _FEWEST_SLOTS: Final = 1 << 10  # the ring doubles whenever a booking lies beyond it
 _MOST_SLOTS: Final = 1 << 22
+_WHOLE: Final = 16  # memories are booked in sixteenths
 
 
 @mypyc_attr(acyclic=True)
 class Claims:
-    """What a chain needs of one node, from stays given as (from, until, memories) in time since its start."""
+    """What a chain needs of one node, rounded outwards to whole slots."""
 
-    def __init__(self, slot: int, stays: list[tuple[int, int, float]]) -> None:
-        spans = [((since + RND * slot // 2) // slot, (until + RND * slot // 2) // slot + 1 - RND, round(count * UNIT)) for since, until, count in stays]
-        edges = sorted({span[0] for span in spans} | {span[1] for span in spans})
+    def __init__(self, slot: int, stays: list[Stay]) -> None:
+        changes: dict[int, int] = {}
+        for since, until, memories in stays:
+            changes[since] = changes.get(since, 0) + round(memories * _WHOLE)
+            changes[until] = changes.get(until, 0) - round(memories * _WHOLE)
+        steps: dict[int, int] = {}
+        for time, change in changes.items():
+            edge = time // slot if change > 0 else time // slot + 1
+            steps[edge] = steps.get(edge, 0) + change
+        edges = sorted([edge for edge, step in steps.items() if step])
         layers: list[int] = []
+        count = peak = 0
         for i in range(len(edges) - 1):
-            count = sum([count for first, end, count in spans if first <= edges[i] < end])
-            if layers and layers[-1] == count:
-                layers[-2] = edges[i + 1]
-            else:
-                layers += [edges[i], edges[i + 1], count]
+            count += steps[edges[i]]
+            peak = max(peak, count)
+            layers += [edges[i], edges[i + 1], count]
         # The first slot, end slot and count of stretches that do not overlap.
         self.layers: Final = vec[i64](layers)
+        self.peak: i64 = peak
+        self.length: i64 = (edges[-1] - 1) * slot if edges else 0  # until its last slot
 
 
 class Calendar:
-    def __init__(self, memories: int, slot: int, end: bool) -> None:
+    """A relay keeps an eighth of its memories unbooked, for spare tries and late rounds."""
+
+    def __init__(self, memories: int, slot: int, relay: bool) -> None:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
-        self._memories: i64 = memories * UNIT
-        e = "E" if end else "R"
-        self._kept: i64 = int(float(os.environ.get("H" + e, "0" if end else "2")) * memories * UNIT / 16)
-        self._urgent: i64 = int(float(os.environ.get("U" + e, "-2" if end else "1")) * memories * UNIT / 16)
-        self._spare: i64 = int(float(os.environ.get("S" + e, "0")) * memories * UNIT / 16)
+        self._memories: i64 = memories * _WHOLE
+        self._unbooked: i64 = memories // 8 * _WHOLE if relay else 0
+        self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
         self._booked = vec[i32]([0] * _FEWEST_SLOTS)
         self._size: i64 = _FEWEST_SLOTS
@@ -53,10 +61,12 @@ class Calendar:
         """
         self._turn_to(now // self._slot)
         layers, start = claims.layers, (soonest + self._slot - 1) // self._slot
-        spare = self._urgent if urgent else self._kept
+        # Wide claims leave gaps enough by themselves.
+        unbooked = max(self._unbooked - max(claims.peak - 2 * _WHOLE, 0), 0)
+        spare = unbooked - self._leeway if urgent else unbooked
         at: i64 = 0
         while at < len(layers):
-            full = self._last_full(start + layers[at], start + layers[at + 1], min(layers[at + 2] + spare, self._memories))
+            full = self._last_full(start + layers[at], start + layers[at + 1], layers[at + 2] + spare)
             if full < 0:
                 at += 3
             else:
@@ -69,13 +79,17 @@ class Calendar:
         for at in range(0, len(layers), 3):
             self._add(first + layers[at], first + layers[at + 1], sign * layers[at + 2])
 
-    def squeeze_in(self, since: i64, until: i64, count: i64, force: bool) -> bool:
+    def squeeze_in(self, since: i64, until: i64) -> bool:
         """Book one more memory, if there is room."""
         first, end = since // self._slot, until // self._slot + 1
-        if not force and self._last_full(first, end, count * UNIT + self._spare) >= 0:
+        if self._last_full(first, end, _WHOLE) >= 0:
             return False
-        self._add(first, end, count * UNIT)
+        self._add(first, end, _WHOLE)
         return True
+
+    def note(self, since: i64, until: i64, memories: i64) -> None:
+        """Enter memories that will be used whether or not there is room, so that spare tries keep out of their way."""
+        self._add(since // self._slot, until // self._slot + 1, memories * _WHOLE)
 
     def _turn_to(self, today: i64) -> None:
         booked, ring = self._booked, self._size - 1

@@ -114,9 +114,11 @@ class Half(Part):
         self._read_lease(now)
 
     def _lease_heralded(self, now: int) -> None:
-        # A lease that leaves late may use half of the slack, so that the commit still reaches both ends in time.
+        # A lease may be late by half of the slack, or by what late rounds need. The commit is then still in time.
         row = self.row
-        latest = self.start + row.ready + max(max(self.closes - self.start - row.opens - row.hold, 0) // 2, row.ahead.late * row.ahead.period)
+        slack = max(self.closes - self.start - row.opens - row.hold, 0)
+        retrying = row.ahead.late * row.ahead.period if self.may_run_late() else 0
+        latest = self.start + row.ready + max(slack // 2, retrying)
         job = self._owner.job(self)
         stale = row.grade == MEASURED and now - self.ahead.loaded > row.most_stored
         if now > latest or stale or self.too_late(now) or not self.ahead.fresh(now):
@@ -207,7 +209,7 @@ class Half(Part):
             self.job = job
             job.leases += 1
         opens = self.start + self.row.opens
-        self._overdue = opens + self.row.delay + kit.network.margin
+        self._overdue = opens + self.row.patience
         if kit.network.greedy:  # its timetable gives only the very latest time
             self._overdue = min(self._overdue, now + 2 * self.row.to_open + kit.network.grace)
         kit.world.wake(self, min(self._overdue if self.row.eager else opens, self.expiry + kit.network.error))

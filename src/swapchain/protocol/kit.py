@@ -1,6 +1,5 @@
 """What the parts of one node share."""
 
-import os
 from typing import Final
 
 from swapchain.hardware.device import Device
@@ -27,7 +26,7 @@ class Kit:
         self.trace: Final = trace
         self.bank: Final = Bank(device, network.memories[me])
         self.slot = max(network.slot, network.error // 2)  # finer than the clocks, it would only cost time
-        self.calendar: Final = Calendar(network.memories[me], self.slot, network.is_endpoint[me])
+        self.calendar: Final = Calendar(network.memories[me], self.slot, not network.is_endpoint[me])
         self.ports: Final = IdentityMap[Port]()
         for other in network.spans[me]:
             self.ports[other] = world.port(other)

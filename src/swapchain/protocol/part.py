@@ -8,7 +8,7 @@ from swapchain.formats import records
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.messages import Abort, Lease
-from swapchain.protocol.row import Row
+from swapchain.protocol.row import Leg, Row
 from swapchain.protocol.side import Chain, Side
 
 
@@ -25,15 +25,15 @@ class Part(Chain):
         self.filed_until = start + row.first_load
         self.contributed = False  # its lease or swap result has left, so it may no longer abort
         self.over = False
-        self.booked = False
         self.behind: Final = Side(row.behind)
         self.ahead: Final = self.behind if row.ahead is row.behind else Side(row.ahead)
+        self._booked_until: i64 = 0
         self._parts: Final = parts
         parts[chain] = self
 
     def begin(self) -> None:
         self.kit.calendar.book(self.row.claims, self.start)
-        self.booked = True
+        self._booked_until = self.start + self.row.claims.length
         self.behind.begin(self)
         if self.ahead is not self.behind:
             self.ahead.begin(self)
@@ -44,6 +44,24 @@ class Part(Chain):
     def too_late(self, now: i64) -> bool:
         """Whether a lease or a swap at this time might reach only one end before a deadline closes the window."""
         return self.row.notice > 0 and now + self.row.notice > self.expiry
+
+    def may_run_late(self) -> bool:
+        """Whether the window has the time for late rounds that the timetable gave it. A deadline may have cut it."""
+        row = self.row
+        return self.start + row.opens + row.delay + row.hold + row.closes_early <= self.expiry
+
+    def run_late(self, now: int, leg: Leg) -> bool:
+        if not self.may_run_late():
+            return False
+        waiting = 0 if self.ahead is self.behind else 1  # a relay's other half
+        self.kit.calendar.note(now, now + leg.period, leg.firm + waiting)
+        return True
+
+    def give_back(self, now: i64) -> None:
+        """The chain needs no memory here any more."""
+        if now < self._booked_until:
+            self._booked_until = 0
+            self.kit.calendar.book(self.row.claims, self.start, -1)
 
     def fail(self, now: int, cause: int, knows: int = -1) -> None:
         if not self.contributed and not self.over:
@@ -56,17 +74,12 @@ class Part(Chain):
             behind.send(abort)
         if ahead.neighbour != sender and ahead is not behind:
             ahead.send(abort)
-        self.give_back()
         self.finish(now)
-
-    def give_back(self) -> None:
-        if self.booked:
-            self.booked = False
-            self.kit.calendar.book(self.row.claims, self.start, -1)
 
     def finish(self, now: int) -> None:
         """Free whatever is still held. The part stays among the node's until `filed_until`."""
         self.over = True
+        self.give_back(now)
         self.kit.world.cancel(self)
         self.behind.drop()
         self.ahead.drop()

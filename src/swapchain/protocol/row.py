@@ -6,30 +6,28 @@ from mypy_extensions import i64
 
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import Network
+from swapchain.planning.stays import LinkUse, expected_stays, link_uses
 from swapchain.planning.timetable import Timetable
 from swapchain.protocol.calendar import Claims
-from swapchain.protocol.claims import expected_stays
 from swapchain.protocol.kit import Kit
 
 
 class Leg:
     """The row's part in one link."""
 
-    def __init__(self, kit: Kit, table: Timetable, place: int, link: int) -> None:
-        network, tries = kit.network, table.tries[link]
-        neighbour = table.nodes[link if link < place else link + 1]
+    def __init__(self, kit: Kit, table: Timetable, place: int, use: LinkUse) -> None:
+        network, link, tries = kit.network, use.link, table.tries[use.link]
+        neighbour = use.span.far
         self.port: Final = kit.ports[neighbour]
         self.fibre: Final = kit.bank.device.fibres[neighbour]
         self.load: i64 = table.loads[link]
         self.rounds: i64 = tries.rounds
         self.period: i64 = tries.period
         self.width: i64 = tries.width
-        # An end that loses a try loses its whole wait for the commit, so it books all of them.
-        self.firm: i64 = tries.firm if 0 < place < len(table.tries) and not network.greedy else tries.first
+        self.planned_width: i64 = tries.planned_width()
+        self.firm: i64 = use.firm
         self.late: i64 = tries.late
-        self.first: i64 = tries.first
-        # How long after a load the other side's herald has come, at the latest.
-        self.herald: i64 = network.spans[kit.me][neighbour].back + network.jitter + 2 * network.error
+        self.herald: i64 = use.herald
         self.timeout = self.herald + network.grace
         self.lifetime: i64 = network.lifetime
         # A `measure` pair's end leases the bit that it has measured, so it waits for the herald.
@@ -50,7 +48,8 @@ class Row:
 
     def __init__(self, kit: Kit, table: Timetable) -> None:
         place, hops = table.nodes.index(kit.me), len(table.tries)
-        legs = [Leg(kit, table, place, link) for link in (place - 1, place) if 0 <= link < hops]
+        uses = link_uses(kit.network, table, place)
+        legs = [Leg(kit, table, place, use) for use in uses]
         self.behind: Final = legs[0]
         self.ahead: Final = legs[-1]
         self.previous: i64 = table.nodes[place - 1] if place else -1
@@ -70,6 +69,9 @@ class Row:
         # A greedy timetable allows for tries until the memories fade, but most chains are done far sooner.
         self.takes: int = 0 if kit.network.greedy else table.opens
         self.delay: int = table.delay
+        # An end queries when late rounds can no longer explain the silence, but leaves half the time for queries.
+        querying = table.expires - table.opens - table.hold - 2 * self.crossing
+        self.patience: int = kit.network.margin + min(table.delay, max(querying // 2, 0))
         self.hold: int = table.hold
         self.expires: int = table.expires
         self.werner: float = table.werner
@@ -80,9 +82,9 @@ class Row:
         # A deadline can end a greedy lease before the timetable does. The node must act `notice` before the expiry.
         self.to_open = _time_to_open(kit.network, table, place) if kit.network.greedy else 0
         self.notice = self.to_open + max(self.hold, 1) + self.closes_early if kit.network.greedy else 0
-
-        stays = [] if kit.network.greedy else expected_stays(kit.network, table, place, [leg.firm for leg in legs])
-        self.claims = Claims(kit.slot, stays)
+        self.claims = Claims(
+            kit.slot, [] if kit.network.greedy else expected_stays(kit.network, table, place, uses)
+        )
 
 
 def spare_loop(table: Timetable, last: bool) -> tuple[int, ...]:

@@ -9,8 +9,7 @@ from swapchain.protocol.kit import Kit
 from swapchain.protocol.messages import Herald, Lease
 from swapchain.protocol.ports import Alarm
 from swapchain.protocol.row import Leg
-import os
-LSQ: Final = int(os.environ.get("LSQ", "0"))
+
 
 class Chain(Alarm):
     """What a side works for."""
@@ -31,6 +30,10 @@ class Chain(Alarm):
 
     def on_round_failed(self) -> None:
         """None of the tries that an end has just loaded made a link pair."""
+        raise NotImplementedError
+
+    def run_late(self, now: int, leg: Leg) -> bool:
+        """Make room for a late round, if the chain has time for one. Both sides of a link answer alike."""
         raise NotImplementedError
 
     def fail(self, now: int, cause: int, knows: int = -1) -> None:
@@ -103,8 +106,9 @@ class Side(Alarm):
     def _load(self, now: i64, owner: Chain) -> None:
         kit, leg = owner.kit, self.leg
         count: i64 = 0
-        while count < (leg.first if self._round < leg.rounds else leg.width) and kit.bank.has_room():
-            if count >= leg.firm and not kit.calendar.squeeze_in(now, now + leg.herald, 1, False):
+        width = leg.planned_width if self._round < leg.rounds else leg.width
+        while count < width and kit.bank.has_room():
+            if count >= leg.firm and not kit.calendar.squeeze_in(now, now + leg.herald):
                 break
             self._trying = kit.bank.load(
                 owner.chain, leg.fibre, self._round * leg.width + count, self._trying
@@ -131,21 +135,10 @@ class Side(Alarm):
             return
         if leg.may_ride:
             owner.on_round_failed()
-        if leg.rounds <= self._round < leg.rounds + leg.late and not self._room(now, owner):
-            owner.fail(now, records.LINK_FAILED)
-        elif self._round < leg.rounds + leg.late:
+        if self._round < leg.rounds or (self._round < leg.rounds + leg.late and owner.run_late(now, leg)):
             owner.kit.world.wake(self, owner.start + leg.load + self._round * leg.period)
         else:
             owner.fail(now, records.LINK_FAILED, leg.port.neighbour)
-
-    def _room(self, now: int, owner: Chain) -> bool:
-        if LSQ == 0:
-            return True
-        if LSQ == 3 and self._heard_count == 0:
-            return False
-        leg = self.leg
-        until = owner.start + leg.load + self._round * leg.period + leg.herald
-        return owner.kit.calendar.squeeze_in(now, until, leg.firm + (0 if owner.kit.network.is_endpoint[owner.kit.me] else 1), LSQ != 2)
 
     def _choose(self, owner: Chain, shared: i64) -> None:
         """Keep the first try that worked among those numbered below `shared`, and release the others."""

@@ -11,9 +11,7 @@ from swapchain.protocol.messages import Lease, post_along
 from swapchain.protocol.part import Part
 from swapchain.protocol.row import Row
 from swapchain.protocol.side import Side
-import os
-from typing import Final
-GB: Final = int(os.environ.get("GB", "0"))
+
 
 class Swap(Part):
     def __init__(
@@ -44,8 +42,7 @@ class Swap(Part):
             self.fail(now, records.TOO_LATE)
             return
         self._outcome = self.kit.bank.swap(behind.take(), ahead.take(), self.chain)
-        if GB and now + self.kit.slot < self.start + self.row.ready:
-            self.give_back()
+        self.give_back(now)
         if self._outcome < 0:
             self.fail(now, records.SWAP_FAILED)
         else:

@@ -1,0 +1,83 @@
+"""What a chain books at one node: not the most memories that it could hold, but nearer what it is likely to hold.
+
+A link that has come up needs no more rounds, and an abort frees an end's half. Such time comes free too late to be
+booked again, so it is discounted in advance. The more memories a node has, the more surely that evens out.
+"""
+
+from math import prod, sqrt
+from typing import Final
+
+from swapchain.formats.entries import MEASURED
+from swapchain.planning.network import Network
+from swapchain.planning.timetable import Timetable
+from swapchain.planning.tries import link_chance
+
+_STEPS: Final = 4  # a link's rounds are booked in so many stretches at most
+
+Stay = tuple[int, int, float]  # from, until, and memories. Times count from the chain's start
+
+
+class LinkUse:
+    """How one node books one link of a chain."""
+
+    def __init__(self, network: Network, table: Timetable, place: int, link: int) -> None:
+        tries = table.tries[link]
+        self.link: Final = link
+        self.span: Final = network.spans[table.nodes[place]][table.nodes[link if link < place else link + 1]]
+        self.load: Final[int] = table.loads[link]
+        self.rounds: Final[int] = tries.rounds
+        self.period: Final[int] = tries.period
+        # An end that loses a try loses its whole wait for the commit, so it books all of them.
+        relay = 0 < place < len(table.tries) and not network.greedy
+        self.firm: Final[int] = tries.firm if relay else tries.planned_width()
+        # How long after a load the other side's herald has come, at the latest.
+        self.herald: Final = self.span.back + network.jitter + 2 * network.error
+        self.heralded: Final = self.load + (self.rounds - 1) * self.period + self.herald
+
+    def up_by(self, time: int) -> float:
+        """The chance that the node knows the link to be up."""
+        rounds = (time - self.load - self.herald) // self.period + 1
+        return link_chance(self.span, self.firm * min(max(rounds, 0), self.rounds))
+
+
+def expected_stays(network: Network, table: Timetable, place: int, links: list[LinkUse]) -> list[Stay]:
+    trust = 1 - 1 / sqrt(
+        network.memories[table.nodes[place]]
+    )  # the share of a likely saving that is counted on
+    keeps = len(links) == 1 and table.grade != MEASURED
+    leaves_early = not keeps and not (table.wait_to_swap and len(links) == 2)
+    stays: list[Stay] = []
+    for link in links:
+        steps = min(link.rounds, _STEPS)
+        edges = [link.load + link.rounds * step // steps * link.period for step in range(steps)]
+        done = max(table.ready[place], link.heralded)
+        for since, until in zip(edges, [*edges[1:], link.heralded], strict=True):
+            stays.append((since, until, (link.firm - 1) * (1 - trust * link.up_by(since))))
+            gone = prod([each.up_by(since) for each in links]) if leaves_early else 0.0
+            stays.append((since, done if until == link.heralded else until, 1 - trust * gone))
+    if keeps:
+        inward = network.crossing(table.nodes if place else table.nodes[::-1])
+        heard = min(links[0].heralded + inward // 2, table.opens)  # of an abort, on average
+        stays.append((links[0].heralded, heard, 1.0))
+        chance: float = links_chance(network, table) * network.swap_success ** (len(table.tries) - 1)
+        stays.append((heard, table.opens + table.hold, 1 - trust * (1 - chance)))
+    return stays
+
+
+def link_uses(network: Network, table: Timetable, place: int) -> list[LinkUse]:
+    return [
+        LinkUse(network, table, place, link) for link in (place - 1, place) if 0 <= link < len(table.tries)
+    ]
+
+
+def booked_time(network: Network, table: Timetable, place: int) -> float:
+    """The memory time that one chain books at a node."""
+    stays = expected_stays(network, table, place, link_uses(network, table, place))
+    return sum([(until - since) * memories for since, until, memories in stays])
+
+
+def links_chance(network: Network, table: Timetable) -> float:
+    """The chance that every link comes up."""
+    return prod(
+        [link_chance(span, table.tries[i].most()) for i, span in enumerate(network.along(table.nodes))]
+    )
