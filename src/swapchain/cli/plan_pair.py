@@ -11,6 +11,7 @@ from swapchain.planning.plan import Plan
 from swapchain.planning.planner import Need, Offer, Planner
 from swapchain.planning.refusals import decimals_to_tell_apart
 from swapchain.planning.timing import Timing
+from swapchain.planning.tries import link_chance
 from swapchain.scenario.model import micros
 from swapchain.scenario.rules import suggest, tidy
 
@@ -36,7 +37,7 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     if plan is None:
         return
     timing = planner.draft(plan.table.nodes, plan.terms).best()
-    for part in (_facts(network, offer, plan), _timetable(network, timing)):
+    for part in (_facts(network, offer, plan), _timetable(network, plan, timing)):
         console.print()
         console.print(part)
     if plan.table.grade != MEASURED:
@@ -115,14 +116,17 @@ def _facts(network: Network, offer: Offer, plan: Plan) -> Table:
     return facts
 
 
-def _timetable(network: Network, timing: Timing) -> Table:
-    table = columns("Link", "Out, ms", "Back, ms", "Loads at", "Rounds x width", "Chance", "Swap by")
+def _timetable(network: Network, plan: Plan, timing: Timing) -> Table:
+    table = columns(
+        "Link", "Out, ms", "Back, ms", "Loads at", "Rounds x width", "If late", "Chance", "Swap by"
+    )
     for i, hop in enumerate(timing.hops):
         span, swap = hop.span, _ms(timing.ready[i + 1]) if i + 1 < len(timing.hops) else ""
-        link, tries = f"{network.names[span.near]} - {network.names[span.far]}", f"{hop.rounds} x {hop.width}"
-        table.add_row(
-            link, _ms(span.out), _ms(span.back), _ms(timing.loads[i]), tries, f"{hop.chance:.3f}", swap
-        )
+        link, tries = f"{network.names[span.near]} - {network.names[span.far]}", plan.table.tries[i]
+        planned = f"{tries.rounds} x {tries.planned_width()}"
+        late = f"{tries.late} x {tries.width}" if tries.late else ""
+        chance = f"{link_chance(span, tries.most()):.3f}"
+        table.add_row(link, _ms(span.out), _ms(span.back), _ms(timing.loads[i]), planned, late, chance, swap)
     return table
 
 
