@@ -169,8 +169,8 @@ GUARDS = {
     "a restarted end books nothing while it rests": seen(
         "a_restarted_end_rests_its_memories",
         "booker",
-        "max(soonest + delay, kit.usable_from)",
-        "soonest + delay",
+        "max(kit.usable_from, lane.usable_from)",
+        "lane.usable_from",
     ),
     # Unique identities
     "a reading is used once": guard(

@@ -117,9 +117,7 @@ def _facts(network: Network, offer: Offer, plan: Plan) -> Table:
 
 
 def _timetable(network: Network, plan: Plan, timing: Timing) -> Table:
-    table = columns(
-        "Link", "Out, ms", "Back, ms", "Loads at", "Rounds x width", "If late", "Chance", "Swap by"
-    )
+    table = columns("Link", "Out, ms", "Back, ms", "Loads at", "Tries", "Late", "Chance", "Swap by")
     for i, hop in enumerate(timing.hops):
         span, swap = hop.span, _ms(timing.ready[i + 1]) if i + 1 < len(timing.hops) else ""
         link, tries = f"{network.names[span.near]} - {network.names[span.far]}", plan.table.tries[i]
