@@ -11,6 +11,7 @@ from contextlib import closing
 
 import pytest
 from cluster.rig import AMNESIA, FOREVER, PATIENCE, assert_clean, open_files, until
+from msgspec import msgpack
 
 from swapchain.client import Delivered, Refusal, connect
 from swapchain.cluster.control import Inject
@@ -317,3 +318,45 @@ def test_a_mirror_server_that_is_killed_comes_back(rig):
     rig.do("down", fleet.folder(0))
     assert_clean(rig.summary(fleet.folder(0)))
     rig.expect_no_processes()
+
+
+def rounds(folder):
+    file = folder / "audit" / "checkpoint"
+    return msgpack.decode(file.read_bytes())["rounds"] if file.exists() else 0
+
+
+def test_hosts_that_drop_their_traces_find_what_sim_does(rig, fleet):
+    scenario = ["line8", "--set", "duration_ms=16000"]
+    for host in [fleet.start(rank, *scenario, "--speed", "0.5", "--drop-traces") for rank in range(3)]:
+        rig.finish(host)
+    summary, merged = rig.summary(fleet.folder(1)), rig.path / "merged"
+    assert_clean(summary)
+    assert summary["audited_live_until_ms"] > 0
+    for rank in range(3):
+        assert any(t.read_bytes()[:4096] == bytes(4096) for t in fleet.folder(rank).glob("traces/*.trace"))
+        shutil.copytree(fleet.folder(rank), merged, dirs_exist_ok=True)
+    rig.do("check", merged)
+    rig.do("sim", *scenario, "--out", rig.path / "sim")
+    for name in ("submitted", "delivered", "pairs_delivered", "by_hops", "wait_ms", "unchecked"):
+        assert rig.summary(merged)[name] == summary[name] == rig.summary(rig.path / "sim")[name]
+
+
+@pytest.mark.parametrize("comes_back", ["whole", "empty", "old", "never"])
+def test_dropped_traces_and_a_lost_machine_make_no_false_violation(rig, fleet, comes_back):
+    options, old = ("--up", "--speed", "auto", "--wait", "240", "--drop-traces", *FOREVER), rig.path / "old"
+    for rank in range(3):
+        fleet.start(rank, *options)
+    until(lambda: rounds(fleet.folder(1)), "a round is done")
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="1")
+    shutil.copytree(fleet.folder(1), old)
+    rig.signal_all(signal.SIGCONT, SLURM_PROCID="1")
+    until(lambda: rounds(fleet.folder(1)) > rounds(old), "another is done")
+    lose(fleet, 1, comes_back, old)
+    if comes_back != "never":
+        before = rounds(fleet.folder(0))
+        fleet.start(1, *options)
+        until(lambda: rounds(fleet.folder(1)) > before, "the rounds go on")
+    rig.do("down", fleet.folder(0), status=0 if comes_back == "whole" else 1)
+    summary = rig.summary(fleet.folder(0))
+    assert not any(summary["violations"].values()), summary["findings"]
+    assert summary["audited_live_until_ms"] > 0 and summary["delivered"] > 0

@@ -16,7 +16,7 @@ from typing import Any, Final
 
 import numpy as np
 
-from swapchain.audit.checkpoint import Round, checkpoint_of
+from swapchain.audit.checkpoint import Round, RoundExchange, checkpoint_of
 from swapchain.audit.exchange import Exchange, FileExchange
 from swapchain.audit.phases import Auditor, Buckets
 from swapchain.audit.rows import PAIR, REQUEST, Rows
@@ -70,7 +70,9 @@ def _audit(folder: RunFolder, workers: int | None, keep_rows: bool) -> Tables:
         else:
             path = Path(stack.enter_context(_scratch(world)))
             auditor = (
-                Round(world, earlier, path) if earlier.rounds else Auditor(world, FileExchange(path), buckets)
+                Round(world, earlier, RoundExchange(folder, path, earlier.rounds))
+                if earlier.rounds
+                else Auditor(world, FileExchange(path), buckets)
             )
         auditor.keep_rows = keep_rows
         surveys = run_phases(auditor, surveys, tally, workers)

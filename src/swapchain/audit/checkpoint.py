@@ -5,6 +5,9 @@ wait for the next round. A ledger can tell of a pair any time later, so the thir
 
     audit/checkpoint   where each trace has been read to, and what was found so far
     audit/N/           round N's `told`, `ends` and `misses`, packed, and, for the latest round, its waiting chains
+
+On many machines the checkpoint is *shared*. Each machine has the same one, and the rows of its own nodes. Their surveys
+are in the latest round's `surveys-RANK`, so the machines' folders can be copied into one.
 """
 
 import fcntl
@@ -22,13 +25,15 @@ from swapchain.audit.exchange import FileExchange
 from swapchain.audit.phases import Auditor, Buckets
 from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, pick
 from swapchain.audit.tally import Tally
-from swapchain.audit.traces import Survey
+from swapchain.audit.traces import Survey, read_chunks
 from swapchain.audit.world import World
 from swapchain.errors import BadInput
 from swapchain.formats.entries import ID_NODES
+from swapchain.formats.folder import RunFolder
 from swapchain.scenario.model import micros
 
 FORMAT: Final = 2  # format 1 has no `misses`, and needs none
+SHARED_FORMAT: Final = 3
 KEPT: Final = {"told": ACT.itemsize, "ends": END.itemsize, "misses": MISS.itemsize}
 WAITING: Final = {"halves": "halves-waiting", "acts": "acts-waiting"}
 
@@ -40,6 +45,14 @@ class Checkpoint(Struct):
     buckets: Buckets
     surveys: list[Survey]
     tally: Tally
+
+    @classmethod
+    def first(cls, world: World, shared: bool = False) -> "Checkpoint":
+        # The run's length is not known yet, so the network's size decides the buckets.
+        nodes, endpoints = len(world.names), int(world.endpoint.sum())
+        buckets = Buckets(chains=1 + nodes // 16, ledgers=2 * endpoints)
+        surveys = [] if shared else [Survey(node) for node in range(nodes)]
+        return cls(SHARED_FORMAT if shared else FORMAT, 0, -NEVER, buckets, surveys, Tally())
 
 
 def audit_folder(world: World) -> Path:
@@ -54,23 +67,50 @@ def checkpoint_of(world: World, exclusive: bool = False) -> Iterator[Checkpoint]
         fcntl.flock(lock, fcntl.LOCK_EX if exclusive else fcntl.LOCK_SH)
         if file.exists():
             checkpoint = msgspec.msgpack.decode(file.read_bytes(), type=Checkpoint)
-            if checkpoint.format > FORMAT:
+            if checkpoint.format > SHARED_FORMAT:
                 raise BadInput(
                     f"{file}: has format {checkpoint.format}, newer than this swapchain's; upgrade"
                 )
+            if checkpoint.format == SHARED_FORMAT:
+                kept = kept_surveys(world.folder, checkpoint)
+                nodes = range(len(world.names))
+                checkpoint.surveys = [kept.get(n) or _lost_survey(world, n, checkpoint.until) for n in nodes]
             yield checkpoint
         else:
-            # The run's length is not known yet, so the network's size decides the buckets.
-            nodes, endpoints = len(world.names), int(world.endpoint.sum())
-            buckets = Buckets(chains=1 + nodes // 16, ledgers=2 * endpoints)
-            yield Checkpoint(FORMAT, 0, -NEVER, buckets, [Survey(node) for node in range(nodes)], Tally())
+            yield Checkpoint.first(world)
 
 
-def pack(exchange: FileExchange, table: str, bucket: int) -> None:
+def save_surveys(path: Path, rank: int, until: int, surveys: list[Survey]) -> None:
+    path.mkdir(parents=True, exist_ok=True)
+    (path / f"surveys-{rank}").write_bytes(msgspec.msgpack.encode((until, surveys)))
+
+
+def kept_surveys(folder: RunFolder, checkpoint: Checkpoint) -> dict[int, Survey]:
+    """By node, those that this folder has of a shared checkpoint."""
+    files = folder.path.glob(f"audit/{checkpoint.rounds - 1}/surveys-*")
+    parts = [msgspec.msgpack.decode(file.read_bytes(), type=tuple[int, list[Survey]]) for file in files]
+    return {
+        survey.node: survey for until, surveys in parts if until == checkpoint.until for survey in surveys
+    }
+
+
+def _lost_survey(world: World, node: int, until: int) -> Survey:
+    """The node's machine has lost its part of the audit so far. What its trace has of that time is left out."""
+    survey = Survey(node)
+    for first, chunk in read_chunks(world.folder.trace(node)):
+        if chunk["time"][0] >= until:
+            break
+        survey.read = first + int(np.searchsorted(chunk["time"], until))
+    if survey.read:
+        survey.note_hole(until)
+    return survey
+
+
+def pack(exchange: FileExchange, table: str, bucket: int, source: str) -> None:
     """Byte by byte down the columns, rows are much alike and compress well."""
     if rows := exchange.read(table, bucket):
         exchange.write(
-            f"{table}-packed", bucket, "rows", zlib.compress(_transposed(rows, (-1, KEPT[table])), 1)
+            f"{table}-packed", bucket, source, zlib.compress(_transposed(rows, (-1, KEPT[table])), 1)
         )
 
 
@@ -78,24 +118,34 @@ def _transposed(data: bytes, shape: tuple[int, int]) -> bytes:
     return np.frombuffer(data, np.uint8).reshape(shape).T.tobytes()
 
 
-class _RoundExchange(FileExchange):
-    def __init__(self, path: Path, earlier: list[Path]) -> None:
+class RoundExchange(FileExchange):
+    """Writes under `path`, and also reads what so many earlier rounds have left."""
+
+    def __init__(self, folder: RunFolder, path: Path, rounds: int) -> None:
         super().__init__(path)
-        self._earlier = [FileExchange(folder) for folder in earlier]
+        self._folder = folder
+        self._rounds = rounds
 
     def read(self, table: str, bucket: int) -> bytes:
-        packed = [earlier.read(f"{table}-packed", bucket) for earlier in self._earlier if table in KEPT]
-        parts = [_transposed(zlib.decompress(data), (KEPT[table], -1)) for data in packed if data]
-        parts += [last.read(WAITING[table], bucket) for last in self._earlier[-1:] if table in WAITING]
-        return b"".join([*parts, super().read(table, bucket)])
+        parts, rounds = [], list(range(self._rounds))
+        if rounds and table in KEPT:
+            packed = self._files(f"{table}-packed", bucket, rounds)
+            parts = [_transposed(zlib.decompress(data), (KEPT[table], -1)) for data in packed]
+        elif rounds and table in WAITING:
+            parts = self._files(WAITING[table], bucket, rounds[-1:])
+        return b"".join([*parts, *self._files(table, bucket, [])])
+
+    def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
+        return self._folder.audit_rows(self.path, table, bucket, rounds)
 
 
 class Round(Auditor):
-    """Goes on from a checkpoint, and writes under `path`. Without `until` it is the last round."""
+    """Goes on from a checkpoint. Without `until` it is the last round."""
 
-    def __init__(self, world: World, checkpoint: Checkpoint, path: Path, until: int = NEVER) -> None:
-        earlier = [audit_folder(world) / str(number) for number in range(checkpoint.rounds)]
-        super().__init__(world, _RoundExchange(path, earlier), checkpoint.buckets)
+    def __init__(
+        self, world: World, checkpoint: Checkpoint, exchange: RoundExchange, until: int = NEVER
+    ) -> None:
+        super().__init__(world, exchange, checkpoint.buckets)
         self.until = until
         # A chain is over within 100 of each thing that it can wait for. One that is not becomes unchecked.
         disk_and_jitter = micros(world.scenario.hardware.disk_ms + world.scenario.channel.jitter_ms)

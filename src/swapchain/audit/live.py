@@ -1,6 +1,8 @@
 """Audits the past of a run that is still going, so that its raw traces need not be kept."""
 
 import mmap
+from collections.abc import Iterator
+from contextlib import contextmanager
 from itertools import product
 from pathlib import Path
 from shutil import rmtree
@@ -8,9 +10,18 @@ from shutil import rmtree
 import msgspec
 
 from swapchain.audit.check import default_workers, run_phases, unread
-from swapchain.audit.checkpoint import KEPT, Checkpoint, Round, audit_folder, checkpoint_of, pack
+from swapchain.audit.checkpoint import (
+    KEPT,
+    Checkpoint,
+    Round,
+    RoundExchange,
+    audit_folder,
+    checkpoint_of,
+    pack,
+)
 from swapchain.audit.exchange import FileExchange
 from swapchain.audit.findings import Findings
+from swapchain.audit.traces import Survey
 from swapchain.audit.world import World
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
@@ -25,43 +36,55 @@ def advance(folder: RunFolder, until: int, drop: bool = True, workers: int | Non
     as if it had read everything itself. A call that is killed half-way loses nothing.
     """
     world = World(folder)
-    home = audit_folder(world)
     with checkpoint_of(world, exclusive=True) as checkpoint:
         if until > checkpoint.until:
-            path = home / str(checkpoint.rounds)
-            rmtree(path, ignore_errors=True)
-            path.mkdir(parents=True)
             workers = workers or default_workers(sum(unread(folder, survey) for survey in checkpoint.surveys))
-            this_round = Round(world, checkpoint, path, until)
-            try:
+            with next_round(world, checkpoint, "rows", list(range(len(world.names)))) as path:
+                this_round = Round(world, checkpoint, RoundExchange(folder, path, checkpoint.rounds), until)
                 checkpoint.surveys = run_phases(this_round, checkpoint.surveys, checkpoint.tally, workers)
-                checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
-                _pack_and_sync(checkpoint, path)
-            except OSError:  # such as a full disk, which needs the room back
-                rmtree(path, ignore_errors=True)
-                raise
-            _save(checkpoint, home, path)
-        for survey in checkpoint.surveys if drop else ():
-            _drop(folder.trace(survey.node), survey.read)
+            checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
+            save(folder, checkpoint)
+        if drop:
+            drop_traces(folder, checkpoint.surveys)
         return checkpoint.tally.findings
 
 
-def _pack_and_sync(checkpoint: Checkpoint, latest: Path) -> None:
-    """Everything is on the disk before the checkpoint is, and the checkpoint before any trace is dropped."""
-    for name, bucket in product(KEPT, range(checkpoint.buckets.ledgers)):
-        pack(FileExchange(latest), name, bucket)
-    for table in latest.iterdir():
-        if not table.name.endswith(("-packed", "-waiting")):
-            rmtree(table)
-    for path in (*latest.rglob("*"), latest, latest.parent, latest.parent.parent):
-        sync(path)
+@contextmanager
+def next_round(world: World, checkpoint: Checkpoint, source: str, nodes: list[int]) -> Iterator[Path]:
+    """An empty folder for the round's rows, which are packed afterwards.
+
+    They and the nodes' traces are on the disk before the checkpoint is, and that before any trace is dropped.
+    """
+    path = audit_folder(world) / str(checkpoint.rounds)
+    rmtree(path, ignore_errors=True)
+    path.mkdir(parents=True)
+    try:
+        yield path
+        for name, bucket in product(KEPT, range(checkpoint.buckets.ledgers)):
+            pack(FileExchange(path), name, bucket, source)
+        for table in path.glob("*/"):
+            if not table.name.endswith(("-packed", "-waiting")):
+                rmtree(table)
+        traces = filter(Path.exists, map(world.folder.trace, nodes))
+        for part in (*traces, *path.rglob("*"), path, path.parent, path.parent.parent):
+            sync(part)
+    except OSError:  # such as a full disk, which needs the room back
+        rmtree(path, ignore_errors=True)
+        raise
 
 
-def _save(checkpoint: Checkpoint, home: Path, latest: Path) -> None:
+def save(folder: RunFolder, checkpoint: Checkpoint) -> None:
+    home = folder.path / "audit"
+    home.mkdir(exist_ok=True)
     write_durably(home / "checkpoint", msgspec.msgpack.encode(checkpoint))
-    for table in home.glob("*/*-waiting"):
-        if table.parent != latest:
-            rmtree(table)
+    for table in (*home.glob("*/*-waiting"), *home.glob("*/surveys-*")):
+        if table.parent.name != str(checkpoint.rounds - 1):
+            rmtree(table) if table.is_dir() else table.unlink()
+
+
+def drop_traces(folder: RunFolder, surveys: list[Survey]) -> None:
+    for survey in surveys:
+        _drop(folder.trace(survey.node), survey.read)
 
 
 def _drop(trace: Path, records: int) -> None:

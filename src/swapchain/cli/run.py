@@ -53,7 +53,7 @@ def run(
     from swapchain.scenario.load import load_scenario
 
     machines = _machines(hosts)
-    terms = _terms(speed, False, drop_traces, machines)
+    terms = _terms(speed, False, drop_traces)
     scenario = load_scenario(source, overrides or ())
     path = out_folder(out, scenario.name)
     if is_used(path):
@@ -98,9 +98,7 @@ def up(
     path, machines = out_folder(out, scenario.name), _machines(hosts)
     if before and not machines and not before.directory.alone:
         machines = before.directory.machines
-    brief = Brief(
-        str(path), scenario, _terms(speed, True, drop_traces, machines), new_key(), machines, 0, wait
-    )
+    brief = Brief(str(path), scenario, _terms(speed, True, drop_traces), new_key(), machines, 0, wait)
     ranks = set(range(len(machines) or 1))
     if before and (
         answering := before.look()
@@ -138,6 +136,7 @@ def host(
     speed: UpSpeedOption = None,
     stay_up: Annotated[bool, typer.Option("--up", help="Stay up for outside clients until `down`.")] = False,
     wait: WaitOption = 60,
+    drop_traces: DropTracesOption = False,
 ) -> None:
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
@@ -148,7 +147,7 @@ def host(
     from swapchain.scenario.load import load_scenario
 
     machines = _machines(hosts)
-    rank, terms = find_rank(rank, machines), _terms(speed, stay_up, False, machines)
+    rank, terms = find_rank(rank, machines), _terms(speed, stay_up, drop_traces)
     path, scenario = out / f"host-{rank}", load_scenario(source, overrides or ())
     if not stay_up and (path / "summary.json").exists():
         raise BadInput(f"{path}: holds a finished run, and is never overwritten; choose another --out")
@@ -201,10 +200,8 @@ def _machines(hosts: Path | None) -> "tuple[Machine, ...]":
     return () if hosts is None else read_machines(hosts)
 
 
-def _terms(speed: str | None, stay_up: bool, drop_traces: bool, machines: "tuple[Machine, ...]") -> "Terms":
+def _terms(speed: str | None, stay_up: bool, drop_traces: bool) -> "Terms":
     from swapchain.cluster.brief import Terms
 
-    if drop_traces and len(machines) > 1:
-        raise BadInput("--drop-traces: works on one machine only")
     fastest = SPEED_FOR_CLIENTS if stay_up and speed is None else Terms().fastest
     return Terms(read_speed(speed or "auto"), fastest, stay_up, drop_traces)

@@ -13,32 +13,28 @@ from typing import Any
 from msgspec import json, msgpack
 from msgspec.structs import replace
 
+from swapchain.audit import live
 from swapchain.audit.check import audit, default_workers, map_phase, reduce_phase, unread
-from swapchain.audit.exchange import FileExchange
-from swapchain.audit.live import advance
+from swapchain.audit.checkpoint import Checkpoint, Round, RoundExchange, checkpoint_of, kept_surveys
 from swapchain.audit.phases import Auditor, Buckets
 from swapchain.audit.summary import Summary, summarise
 from swapchain.audit.tally import Tally
 from swapchain.audit.traces import Survey
 from swapchain.audit.world import World
-from swapchain.cluster.bailiff import SCRATCH
+from swapchain.cluster.bailiff import scratch_of
 from swapchain.cluster.control import Collect, Outcome, Rows, Share, Step, Verdict
 from swapchain.cluster.line import Line, ask
-from swapchain.cluster.orders import Audit, AuditPast, AuditStep
+from swapchain.cluster.orders import Audit, AuditStep
 from swapchain.cluster.premises import Premises
 from swapchain.errors import RunFailed
 from swapchain.formats.folder import EngineFacts
 
-_Result = tuple[list[Survey], Tally]
+Result = tuple[list[Survey], Tally]
 
 
-def carry_out(premises: Premises, order: Audit | AuditPast | AuditStep) -> bytes:
+def carry_out(premises: Premises, order: Audit | AuditStep) -> bytes:
     if isinstance(order, AuditStep):
         return msgpack.encode(_step(premises, order.step))
-    if isinstance(order, AuditPast):
-        os.nice(19)  # the nodes have deadlines
-        advance(premises.folder, order.until)
-        return b""
     summary = audit(premises.folder) if len(premises.hosts) == 1 else _lead(premises, order.party)
     summary.wall_s = round(monotonic() - order.started, 3)
     text = json.format(json.encode(summary)) + b"\n"
@@ -49,33 +45,47 @@ def carry_out(premises: Premises, order: Audit | AuditPast | AuditStep) -> bytes
 
 
 def _lead(premises: Premises, party: list[int]) -> Summary:
-    def ask_all(request: object, kind: Any) -> list[Any]:
-        with ThreadPoolExecutor(len(party)) as pool:
-            return list(pool.map(lambda rank: _ask(premises, rank, request, kind), party))
-
-    shares: list[Share] = ask_all(Collect(), Share)
+    shares: list[Share] = ask_all(premises, party, Collect(), Share)
     started, records = monotonic(), sum(share.records for share in shares)
     workers = min(sum(share.cores for share in shares), max(len(party), records // 150_000))
     buckets = Buckets.for_records(records, workers)
     facts = _combine([share.facts for share in shares], len(premises.placement), len(premises.hosts))
     faults = {rank: share.faults for rank, share in zip(party, shares, strict=True)}
-    step = Step("map", party, (buckets.chains, buckets.ledgers), facts, faults, b"")
-    surveys: list[Survey] = []
-    tally = Tally()
-    for phase in ("map", "chains", "ledgers"):
-        for answer in ask_all(replace(step, phase=phase), Outcome):
-            found = msgpack.decode(answer.result, type=_Result)
-            surveys += found[0]
-            tally.merge(found[1])
-        surveys.sort(key=lambda survey: survey.node)
-        step.surveys = msgpack.encode([replace(survey, memories=b"") for survey in surveys])
+    earlier = latest_checkpoint([share.checkpoint for share in shares])
+    checkpoint, tally = (msgpack.encode(earlier), earlier.tally) if earlier else (b"", Tally())
+    step = Step("map", party, (buckets.chains, buckets.ledgers), facts, faults, b"", checkpoint)
+    surveys = run_step(premises, step, tally)
+    step = replace(step, faults={}, surveys=msgpack.encode(surveys), checkpoint=b"")
+    for phase in ("chains", "ledgers"):
+        run_step(premises, replace(step, phase=phase), tally)
     summary = summarise(World(premises.folder), surveys, tally, monotonic() - started)
+    summary.audited_live_until_ms = earlier.until / 1000 if earlier and earlier.rounds else None
     summary.unchecked[:0] = [
         f"all that machine {rank}, {machine}, recorded: it took no part in the audit"
         for rank, machine in enumerate(premises.brief.machines)
         if rank not in party
     ]
     return summary
+
+
+def latest_checkpoint(files: list[bytes]) -> Checkpoint | None:
+    checkpoints = [msgpack.decode(file, type=Checkpoint) for file in files if file]
+    return max(checkpoints, key=lambda checkpoint: checkpoint.rounds, default=None)
+
+
+def run_step(premises: Premises, step: Step, tally: Tally) -> list[Survey]:
+    """Has every host do it, and adds what they find to `tally`. Returns the surveys that they have made."""
+    surveys: list[Survey] = []
+    for answer in ask_all(premises, step.party, step, Outcome):
+        found = msgpack.decode(answer.result, type=Result)
+        surveys += [replace(survey, memories=b"") for survey in found[0]]
+        tally.merge(found[1])
+    return sorted(surveys, key=lambda survey: survey.node)
+
+
+def ask_all(premises: Premises, party: list[int], request: object, kind: Any) -> list[Any]:
+    with ThreadPoolExecutor(len(party)) as pool:
+        return list(pool.map(lambda rank: _ask(premises, rank, request, kind), party))
 
 
 def _ask(premises: Premises, rank: int, request: object, kind: Any) -> Any:
@@ -106,19 +116,26 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
     )
 
 
-def _step(premises: Premises, step: Step) -> _Result:
+def _step(premises: Premises, step: Step) -> Result:
     folder, place, tally = premises.folder, step.party.index(premises.brief.rank), Tally()
-    exchange = _Spread(premises, step.party)
     if step.phase == "map":
-        _take_in(premises, step)
+        rmtree(scratch_of(folder), ignore_errors=True)
+        take_in(premises, step)
+    world = World(folder)
+    with checkpoint_of(world) as earlier:
+        exchange = Spread(premises, step, earlier.rounds)
+    auditor = (
+        Round(world, earlier, exchange)
+        if earlier.rounds
+        else Auditor(world, exchange, Buckets(*step.buckets))
+    )
+    if step.phase == "map":
         # The first machine also stands in for those that are missing, and finds their traces missing.
         ranks = {premises.brief.rank} | (set() if place else set(premises.placement) - set(step.party))
-        surveys = [Survey(node) for node, rank in enumerate(premises.placement) if rank in ranks]
-        auditor = Auditor(World(folder), exchange, Buckets(*step.buckets))
+        surveys = [earlier.surveys[node] for node, rank in enumerate(premises.placement) if rank in ranks]
         workers = default_workers(sum(unread(folder, survey) for survey in surveys))
         return map_phase(auditor, surveys, tally, workers) if surveys else [], tally
     surveys = msgpack.decode(step.surveys, type=list[Survey])
-    auditor = Auditor(World(folder), exchange, Buckets(*step.buckets))
     phase, count = auditor.reducers()[step.phase == "ledgers"]
     if step.phase == "chains":
         exchange.prefetch("reach")
@@ -127,24 +144,30 @@ def _step(premises: Premises, step: Step) -> _Result:
     return [], tally
 
 
-def _take_in(premises: Premises, step: Step) -> None:
-    """The folder gets the whole run's facts and faults, which every check needs."""
+def take_in(premises: Premises, step: Step) -> None:
+    """The folder gets the whole run's facts and faults, which every check needs, and its latest checkpoint."""
     folder = premises.folder
-    rmtree(folder.path / SCRATCH, ignore_errors=True)
-    folder.write_facts(step.facts)
+    if step.facts is not None:
+        folder.write_facts(step.facts)
     for rank, events in step.faults.items():
         if rank != premises.brief.rank:
             folder.fault_log(rank).unlink(missing_ok=True)
             folder.log_faults(events, rank)
+    if checkpoint := latest_checkpoint([step.checkpoint]):
+        if not kept_surveys(
+            folder, checkpoint
+        ):  # this machine has lost rounds, so its earlier ones must go too
+            rmtree(folder.path / "audit", ignore_errors=True)
+        live.save(folder, checkpoint)
 
 
-class _Spread(FileExchange):
+class Spread(RoundExchange):
     """Writes to this machine, and reads from all."""
 
-    def __init__(self, premises: Premises, party: list[int]) -> None:
-        super().__init__(premises.folder.path / SCRATCH)
+    def __init__(self, premises: Premises, step: Step, rounds: int) -> None:
+        super().__init__(premises.folder, scratch_of(premises.folder, step.until), rounds)
         self._premises = premises
-        self._party = party
+        self._step = step
         self._fetched: dict[str, bytes] = {}
         self._lines: dict[tuple[int, int], Line] = {}  # by process and rank: workers are forked
 
@@ -153,12 +176,14 @@ class _Spread(FileExchange):
         self._fetched[table] = self.read(table, 0)
 
     def read(self, table: str, bucket: int) -> bytes:
-        if table in self._fetched:
-            return self._fetched[table]
-        lines = [self._line(rank) for rank in self._party if rank != self._premises.brief.rank]
+        return self._fetched[table] if table in self._fetched else super().read(table, bucket)
+
+    def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
+        lines = [self._line(rank) for rank in self._step.party if rank != self._premises.brief.rank]
         for line in lines:
-            line.send(Rows(table, bucket))  # type: ignore[arg-type]
-        return b"".join([super().read(table, bucket), *(line.receive(bytes) for line in lines)])
+            line.send(Rows(table, bucket, rounds, self._step.until))
+        own = super()._files(table, bucket, rounds)
+        return own + [file for line in lines for file in line.receive(list[bytes])]
 
     def _line(self, rank: int) -> Line:
         key = os.getpid(), rank

@@ -1,9 +1,9 @@
 """The fixed requests that a host answers on its control port. None of them names a program or a path."""
 
 from hashlib import sha256
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from swapchain.cluster.gossip import Phase
 from swapchain.formats.folder import EngineFacts, FaultEvent
@@ -72,17 +72,30 @@ class Share(Struct):
     faults: list[FaultEvent]
     records: int
     cores: int
+    checkpoint: bytes  # of the live audit, if there was one
+
+
+class Recall(Struct, tag=True):
+    """Answered with `Past`, while the host's nodes run."""
+
+
+class Past(Struct):
+    until: int  # its traces and its faults are complete up to this time
+    faults: list[FaultEvent]
+    checkpoint: bytes
 
 
 class Step(Struct, tag=True):
-    """Do your part of a phase of the audit: see `assize`."""
+    """Do your part of a phase of the audit: see `assize` and `audit_rounds`."""
 
-    phase: Literal["map", "chains", "ledgers"]
+    phase: Literal["map", "chains", "ledgers", "keep", "commit"]
     party: list[int]  # the ranks that take part
     buckets: tuple[int, int]
-    facts: EngineFacts
+    facts: EngineFacts | None
     faults: dict[int, list[FaultEvent]]  # by rank
     surveys: bytes
+    checkpoint: bytes
+    until: int = 0  # only for a round of the live audit
 
 
 class Outcome(Struct):
@@ -93,10 +106,12 @@ class Outcome(Struct):
 
 
 class Rows(Struct, tag=True):
-    """Answered with what the host's part of the audit has left in this bucket."""
+    """Answered with the files that the host's part of the audit, or these earlier rounds, have left in this bucket."""
 
-    table: Literal["halves", "acts", "told", "disks", "reach", "ends", "misses"]
+    table: Annotated[str, Meta(pattern=r"^[a-z-]+\Z")]
     bucket: int
+    rounds: list[int]
+    until: int  # as in `Step`
 
 
 class Verdict(Struct, tag=True):
@@ -125,4 +140,6 @@ class HostOffer(Struct):
     placement: list[int] = []  # if it has one
 
 
-Request = GetOffer | Look | FaultBook | Inject | Heal | Close | Collect | Step | Rows | Verdict | Tunnel
+Request = (
+    GetOffer | Look | FaultBook | Inject | Heal | Close | Collect | Recall | Step | Rows | Verdict | Tunnel
+)

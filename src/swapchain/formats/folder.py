@@ -119,6 +119,11 @@ class RunFolder:
             (e for log in logs for e in decoder.decode_lines(whole_lines(log))), key=lambda e: e.time
         )
 
+    def audit_rows(self, scratch: Path, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
+        """The files of one bucket that these rounds of the live audit have left or, with none, that `scratch` has."""
+        homes = [self.path / "audit" / str(number) for number in rounds] or [scratch]
+        return [file.read_bytes() for home in homes for file in sorted(home.glob(f"{table}/{bucket}/*"))]
+
     def write_facts(self, facts: EngineFacts) -> None:
         write_durably(self.path / "engine.json", msgspec.json.encode(facts))
 

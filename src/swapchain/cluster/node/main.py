@@ -67,9 +67,12 @@ def work(premises: Premises, channel: Channel, inboxes: list[int]) -> None:
         channel.send(Done())
         move_laps(premises.folder, premises.slots)
     elif isinstance(order, Audit | AuditStep | AuditPast):
-        from swapchain.cluster.assize import carry_out  # with NumPy, which no node needs
+        from swapchain.cluster import assize, audit_rounds  # with NumPy, which no node needs
 
-        channel.send(Done(carry_out(premises, order)))
+        if isinstance(order, AuditPast) or (isinstance(order, AuditStep) and order.step.until):
+            channel.send(Done(audit_rounds.carry_out(premises, order)))
+        else:
+            channel.send(Done(assize.carry_out(premises, order)))
 
 
 def live(premises: Premises, order: Live, channel: Channel, inboxes: list[int]) -> None:
