@@ -344,6 +344,7 @@ def test_hosts_that_drop_their_traces_find_what_sim_does(rig, fleet):
 @pytest.mark.parametrize("comes_back", ["whole", "empty", "old", "never"])
 def test_dropped_traces_and_a_lost_machine_make_no_false_violation(rig, fleet, comes_back):
     options, old = ("--up", "--speed", "auto", "--wait", "240", "--drop-traces", *FOREVER), rig.path / "old"
+    options += ("--set", "load.deadline_ms=200")
     for rank in range(3):
         fleet.start(rank, *options)
     until(lambda: rounds(fleet.folder(1)), "a round is done")

@@ -5,7 +5,7 @@ import os
 import signal
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, is_worker, parent_of, state_of, until
+from cluster.rig import FOREVER, appender_of, assert_clean, is_worker, parent_of, state_of, until
 
 from swapchain.cluster import crashes
 from swapchain.formats.folder import RunFolder
@@ -177,6 +177,23 @@ def test_nodes_outlive_their_fork_servers_and_are_still_restarted(rig):
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     assert rig.summary()["node_crashes"] == 4
+    rig.expect_no_processes()
+
+
+def test_both_fork_servers_may_die_at_once(rig):
+    rig.do("up", "--out", rig.out, *FOREVER)
+    server = parent_of(rig.deliver()["nodes"]["n1"]["pid"])
+    host = parent_of(server)
+    for name in ("clover", "n3"):
+        standby = standby_of(rig, server)
+        os.kill(host, signal.SIGSTOP)
+        for pid in (server, standby, appender_of(rig)):
+            os.kill(pid, signal.SIGKILL)
+        os.kill(host, signal.SIGCONT)
+        server = parent_of(kill_and_await_restart(rig, name))
+        rig.deliver()
+    rig.do("down", rig.out)
+    assert_clean(rig.summary())
     rig.expect_no_processes()
 
 

@@ -1,6 +1,7 @@
 """The fork server, which forks a host's children. It has no threads, and never changes, so every child starts warm.
 
 A second one stands by. If the first dies, the host inherits its children and the second takes over.
+Only if both die does the host, which has threads by then, fork another itself.
 A fork copies every open file, so the servers hold next to none. A child's files come with the request for it.
 """
 
@@ -94,17 +95,10 @@ class Nursery:
         self._signals, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         _prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
         _hear_children(wake)
-        gc.freeze()  # or the collector would copy every page into every child
-        line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        kill_pipe, self._kill_pipe = os.pipe()
-        if not (pid := os.fork()):
-            line.close()
-            os.close(self._kill_pipe)
-            _serve(theirs, work)
-        theirs.close()
-        _tie(pid, kill_pipe)
-        self._unreaped.add(pid)
-        self._server: _Server | None = _Server(pid, line)
+        self._work = work
+        self._first_files = _open_files()
+        self._closed = False
+        self._server: _Server | None = self._fork_from_host()
         self._standby: _Server | None = None
         self._keep_standby()
 
@@ -167,13 +161,34 @@ class Nursery:
                     os.kill(pid, signal.SIGKILL)
             servers, self._server, self._standby = (self._server, self._standby), None, None
             self._forked.clear()
+            self._closed = True
             for server in filter(None, servers):
                 self._drop(server)
             for pid in self.pids():
                 self._reap(pid)
 
+    def _fork_from_host(self) -> _Server:
+        """The server keeps only the files that the host had at first."""
+        line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        kill_pipe = os.pipe()[0]  # the other end stays open as long as the host lives
+        gc.freeze()  # or the collector would copy every page into every child
+        if not (pid := os.fork()):
+            for file, _ in _open_files() - self._first_files:
+                if file > 2 and file not in (theirs.fileno(), kill_pipe):
+                    os.close(file)
+            _serve(theirs, self._work)
+        theirs.close()
+        _tie(pid, kill_pipe)
+        self._unreaped.add(pid)
+        return _Server(pid, line)
+
     def _fork(self, what: int, files: Sequence[int] = ()) -> tuple[int, socket.socket]:
-        while self._server is not None:
+        for _ in range(0 if self._closed else 3):  # the server, its standby, and a new one
+            if self._server is None:
+                try:
+                    self._server = self._fork_from_host()
+                except OSError as error:
+                    raise RunFailed(describe(error)) from None
             kind = socket.SOCK_SEQPACKET if what == _FORK_SERVER else socket.SOCK_STREAM
             line, theirs = socket.socketpair(type=kind)
             try:
@@ -189,7 +204,7 @@ class Nursery:
             if pid < 0:
                 raise RunFailed(describe(OSError(-pid, os.strerror(-pid))))
             self._fail_over()
-        raise RunFailed("cannot start another process: the fork server and its standby have both died")
+        raise RunFailed("cannot start another process: the fork servers keep dying")
 
     def _fork_with(self, servers: list[_Server], starts: Sequence[Start]) -> dict[int, Child]:
         """By number. A server that fails is given no more, and that child is left out."""
@@ -259,6 +274,15 @@ def _instruct(pid: int, line: socket.socket, order: Order) -> Child:
     with suppress(ConnectionError):  # it is dead already, as its channel will show
         child.channel.send(order)
     return child
+
+
+def _open_files() -> set[tuple[int, int]]:
+    """Each one's descriptor and inode."""
+    files = set()
+    for file in map(int, os.listdir("/proc/self/fd")):
+        with suppress(OSError):  # the listing's own
+            files.add((file, os.fstat(file).st_ino))
+    return files
 
 
 def _tie(server: int, kill_pipe: int) -> None:
