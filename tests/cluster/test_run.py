@@ -72,6 +72,12 @@ def test_real_processes_do_exactly_what_sim_does_also_under_faults(rig, scenario
     assert_same_as_sim(rig, *scenario)
 
 
+def test_real_processes_repair_loss_exactly_as_sim_does(rig):
+    noise = ["--set=channel.loss=0.02", "--set=channel.duplicate=0.02", "--set=channel.jitter_ms=0.2"]
+    rig.do("run", *noise, "--out", rig.out)
+    assert_same_as_sim(rig, *noise)
+
+
 def test_a_speed_far_beyond_the_machine_changes_nothing(rig):
     rig.do("run", "crowd300", "--out", rig.out, "--speed", "3000")
     assert_clean(rig.summary())

@@ -28,7 +28,7 @@ from swapchain.protocol.mail import Blocked, Letter, decode_mail
 from swapchain.protocol.messages import Book
 from swapchain.protocol.node import Node
 from swapchain.protocol.part import Part
-from swapchain.protocol.ports import Applications, Outlines
+from swapchain.protocol.ports import NEVER, Applications, Outlines
 from swapchain.protocol.restore import Download
 from swapchain.protocol.row import Row
 from swapchain.protocol.settle import Follower, Sequencer
@@ -149,21 +149,31 @@ class Endpoint(Node):
     def report_blocked(self, now: int, path: tuple[int, ...]) -> None:
         if len(path) == 2:
             self.kit.watches[path[1]].waiting[path[0]] = path
+        if (path[-2], path[-1]) not in self.detours.avoid:
+            self._retry_across(now, path)
         if self.detours.on_blocked(now, path):
-            self._reroute(now)
             for part in list(self.parts.values()):
                 if part.row.place == 0 and touches(part.row.nodes, self.detours.avoid):
+                    self._retry(now, self.account(part.row.nodes[-1]))  # a letter may have ridden on it
                     part.fail(now, records.UNWANTED)
 
     def report_unblocked(self, now: int, path: tuple[int, ...]) -> None:
         if self.detours.on_unblocked(now, path):
-            self._reroute(now)
+            self._retry_across(now, path)
+            self.booker.retry_stranded(now)
 
-    def _reroute(self, now: int) -> None:
+    def _retry_across(self, now: int, path: tuple[int, ...]) -> None:
+        """Send again the unanswered letters whose way is by the last link of a path."""
+        link = frozenset([(path[-2], path[-1])])
         for account in self.accounts.values():
-            account.ledger.retry_now(now)
-            account.touch()
-        self.booker.retry_stranded(now)
+            if account.ledger.waiting_since != NEVER and touches(
+                self.detours.quickest(account.peer).path, link
+            ):
+                self._retry(now, account)
+
+    def _retry(self, now: int, account: Account) -> None:
+        account.ledger.retry_now(now)
+        account.touch()
 
     def account(self, peer: int) -> Account:
         account = self.accounts.get(peer)
