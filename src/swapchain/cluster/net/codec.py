@@ -1,6 +1,6 @@
 """What nodes put in a datagram.
 
-It is a *batch*: the number of its link among the receiver's links, then messages, each with its tag and due time.
+It is a *batch*: the number of its link among the receiver's links, then messages, each with its tag, delay and due time.
 Messages are written field by field, since a general codec would box every number.
 """
 
@@ -8,16 +8,17 @@ from typing import Final
 
 from librt.strings import (
     BytesWriter,
-    read_i32_le,
     read_i64_le,
     read_u16_le,
-    write_i32_le,
     write_i64_le,
     write_u16_le,
 )
-from mypy_extensions import i32, i64
+from mypy_extensions import i64
 
+from swapchain.protocol.link_layer import TAG_BITS
 from swapchain.protocol.messages import Abort, Book, Herald, Lease, LossReport, Message, Ping, Post
+
+_LONGEST_DELAY: Final = (1 << 62 - TAG_BITS) - 1  # twelve days
 
 _BOOK: Final = 0
 _HERALD: Final = 1
@@ -33,8 +34,8 @@ def write_head(out: BytesWriter, link: int) -> None:
     write_u16_le(out, link)
 
 
-def write_message(out: BytesWriter, due: i64, message: Message, tag: i64) -> None:
-    write_i32_le(out, i32(tag))
+def write_message(out: BytesWriter, sent: i64, due: i64, message: Message, tag: i64) -> None:
+    write_i64_le(out, min(due - sent, i64(_LONGEST_DELAY)) << TAG_BITS | tag)
     if isinstance(message, Herald):
         kind = _LEASED_HERALD if message.leased else _HERALD
         _write(out, due, kind, message.chain, message.round, message.count)
@@ -75,6 +76,7 @@ class Reader:
 
     def __init__(self) -> None:
         self.due: i64 = 0  # of the message last read
+        self.sent: i64 = 0
         self.tag: i64 = 0
         self._batch = b""
         self._at: i64 = 0
@@ -89,11 +91,12 @@ class Reader:
         if at >= len(batch):
             self._batch = b""
             return None
-        self.tag = i64(read_i32_le(batch, at))
-        at += 4
+        label = read_i64_le(batch, at)
+        at += 8
         stamp, wide = read_i64_le(batch, at), read_i64_le(batch, at + 8)
         first, second = i64(read_u16_le(batch, at + 16)), i64(read_u16_le(batch, at + 18))
         self.due, kind, self._at = stamp >> 3, stamp & 7, at + 20
+        self.sent, self.tag = self.due - (label >> TAG_BITS), label & (1 << TAG_BITS) - 1
         if kind in (_HERALD, _LEASED_HERALD):
             return Herald(wide, first, second, kind == _LEASED_HERALD)
         if kind == _LEASE:

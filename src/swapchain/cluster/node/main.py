@@ -127,7 +127,7 @@ def _runtime(premises: Premises, order: Live, inboxes: list[int]) -> SocketRunti
     spans = network.spans[me].values()
     neighbours = [
         Neighbour(
-            span.far, list(network.spans[span.far]).index(me), span.back, place, inbox,
+            span.far, list(network.spans[span.far]).index(me), place, inbox,
             bounds.leaving.index(span) if place == bounds.bridge else -1,
         )
         for span, place, inbox in zip(spans, premises.places_near(me), inboxes[1:], strict=True)

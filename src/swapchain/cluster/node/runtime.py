@@ -21,17 +21,16 @@ _FULL: Final = 1 << 15  # bytes; a batch this long leaves at once
 
 
 class Neighbour:
-    """`link` is our link's number among the neighbour's, and `delay` is from the neighbour to us.
+    """`link` is our link's number among the neighbour's.
 
     If the neighbour is on another machine, `place` and `inbox` are the bridge's, and `via` is the link's number there.
     """
 
-    def __init__(self, node: int, link: int, delay: int, place: int, inbox: int, via: int) -> None:
+    def __init__(self, node: int, link: int, place: int, inbox: int, via: int) -> None:
         self.batch = BytesWriter()
         self.first_due: i64 = NEVER  # in the batch
         self.node = node
         self.link = link
-        self.delay: i64 = delay
         self.place: i64 = place
         self.inbox = inbox
         self.via: i64 = via
@@ -58,7 +57,7 @@ class SocketRuntime(Station):
             write_head(neighbour.batch, neighbour.link)
             self._filling.append(wire)
         neighbour.first_due = min(neighbour.first_due, due)
-        write_message(neighbour.batch, due, message, tag)
+        write_message(neighbour.batch, self.now, due, message, tag)
         if len(neighbour.batch) > _FULL:
             self.send_all()
 
@@ -82,7 +81,7 @@ class SocketRuntime(Station):
         for batch in batches:
             neighbour = self._neighbours[reader.start(batch)]
             while (message := reader.next()) is not None:
-                if reader.due - neighbour.delay >= self._boot:  # what was sent to a dead node is lost
+                if reader.sent >= self._boot:  # what was sent to a dead node is lost
                     self.deliver(neighbour.node, reader.due, message, reader.tag)
 
     def await_write(self) -> None:
