@@ -115,6 +115,10 @@ class Detours(Alarm):
         if way_back:
             self._send(now, post_along(way_back[::-1], b"", doubt=True))
 
+    def is_peer(self, node: int) -> bool:
+        """No route passes through a site, so a link to one matters for no other peer."""
+        return self._kit.network.is_endpoint[node] and node != self._kit.me
+
     def on_blocked(self, now: int, path: Path) -> bool:
         """Note that the last link of a path from here is down. Returns whether that is news."""
         link, network = (path[-2], path[-1]), self._kit.network
@@ -123,7 +127,7 @@ class Detours(Alarm):
         self._blocks[link] = (now + 3 * self._interval + round_trip, path)
         if news:
             self._since[link] = now
-            self._changed()
+            self._changed(link)
             self._kit.world.wake_by(self, now + self._interval)
         return news
 
@@ -154,9 +158,13 @@ class Detours(Alarm):
 
     def _forget(self, link: tuple[int, int]) -> None:
         del self._blocks[link], self._since[link]
-        self._changed()
+        self._changed(link)
 
-    def _changed(self) -> None:
+    def _changed(self, link: tuple[int, int]) -> None:
         self.avoid = frozenset(self._blocks)
-        self._quickest = IdentityMap[Route]()
-        self._ways_back.clear()
+        if self.is_peer(link[1]):
+            self._quickest.pop(link[1])
+            self._ways_back.pop(link[1], None)
+        else:
+            self._quickest = IdentityMap[Route]()
+            self._ways_back.clear()

@@ -164,8 +164,8 @@ class Endpoint(Node):
 
     def _retry_across(self, now: int, path: tuple[int, ...]) -> None:
         """Send again the unanswered letters whose way is by the last link of a path."""
-        link = frozenset([(path[-2], path[-1])])
-        for account in self.accounts.values():
+        far, link = path[-1], frozenset([(path[-2], path[-1])])
+        for account in [self.account(far)] if self.detours.is_peer(far) else self.accounts.values():
             if account.ledger.waiting_since != NEVER and touches(
                 self.detours.quickest(account.peer).path, link
             ):
