@@ -1,7 +1,7 @@
 """What nodes put in a datagram.
 
-It is a *batch*: the number of its link among the receiver's links, then messages, each with its tag, delay and due time.
-Messages are written field by field, since a general codec would box every number.
+It is a *batch*: the number of its link among the receiver's links, then messages, each with its tag, delay and
+due time. Messages are written field by field, since a general codec would box every number.
 """
 
 from typing import Final
