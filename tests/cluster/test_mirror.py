@@ -115,6 +115,14 @@ def test_only_the_second_site_to_store_an_entry_waits_for_the_mirror(machine):
     assert copy.done() and machine.restored(1, 2, 3) == [10]
 
 
+def test_a_write_that_was_waited_for_stays_done_when_a_peer_that_is_behind_writes(machine):
+    copy = machine.write(B, 15, A)
+    copy.wait()
+    hold(machine, 1, 2, 3)
+    machine.write(A, 10, B)
+    assert copy.done()
+
+
 def test_a_site_does_not_start_again_before_its_writes_are_mirrored(machine):
     hold(machine, 1, 2, 3)
     machine.write(A, 10, B)

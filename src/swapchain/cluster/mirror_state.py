@@ -46,14 +46,16 @@ class MirrorState:
         """Whether the mirror has that site's durable writes that began by then."""
         return self._cells[self._rows + _ROW * slot + _LACKS] > time
 
-    def wait(self, waiter: i64, slot: i64, time: i64, even_if_late: bool) -> None:
+    def wait(self, waiter: i64, slot: i64, time: i64, even_if_late: bool) -> bool:
+        """Until it `has` them. False if the mirror is late."""
         cells, row = self._cells, self._rows + _ROW * waiter
         cells[row + _AWAITED_TIME] = time
         cells[row + _AWAITED] = slot + 1
         _fence()
-        while not self.has(slot, time) and (even_if_late or not cells[self._head + _LATE]):
+        while not (done := self.has(slot, time)) and (even_if_late or not cells[self._head + _LATE]):
             _await_post(self._address + 8 * row)
         cells[row + _AWAITED] = 0
+        return done
 
     # What the mirror's client does
 

@@ -39,8 +39,9 @@ class MirroredDisk(RealDisk):
         return not self._peers and super().done()
 
     def wait(self) -> None:
-        """A mirror that is late is not waited for."""
+        """A peer that has been seen to be mirrored is not looked at again: it may be behind us, and write since."""
         super().wait()
-        if not self.failing():
-            for peer in self._peers:
-                self._mirror.wait(self._slot, peer, self._needed, False)
+        while self._peers and not self.failing():
+            if not self._mirror.wait(self._slot, self._peers[-1], self._needed, False):
+                return
+            self._peers.pop()
