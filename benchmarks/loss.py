@@ -9,7 +9,10 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
-from swapchain.engines.sim import simulate
+from swapchain.engines.sim import Simulation
+from swapchain.formats.folder import RunFolder
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario
 from swapchain.scenario.model import Fault
 
@@ -17,6 +20,7 @@ SETTINGS = {
     "clean": [],
     "0.1%": ["channel.loss=0.001"],
     "1%": ["channel.loss=0.01"],
+    "few-1%": ["channel.loss=0.01"],  # on one link in twenty
     "5%": ["channel.loss=0.05"],
     "noisy": ["channel.duplicate=0.01", "channel.jitter_ms=0.05"],
     "noisy+1%": ["channel.duplicate=0.01", "channel.jitter_ms=0.05", "channel.loss=0.01"],
@@ -40,8 +44,15 @@ def measure(name, case, seed, overrides):
     scenario = load_scenario(name, [f"seed={seed}", *SETTINGS.get(case, []), *overrides])
     if case in CUTS:
         scenario = replace(scenario, faults=tuple(cuts(scenario, *CUTS[case])))
-    with TemporaryDirectory() as folder:
-        s = audit_tables(simulate(scenario, Path(folder)), workers=1).summary
+    with TemporaryDirectory() as path:
+        folder = RunFolder.create(Path(path), scenario, "sim")
+        simulation = Simulation(Planner(Network(scenario)), folder)
+        if case == "few-1%":  # a scenario has one rate for all its links
+            stations = simulation._lockstep.stations
+            for link in set(scenario.links) - set(scenario.links[5::20]):
+                stations[link.a].wires[link.b].loss = stations[link.b].wires[link.a].loss = 0
+        simulation.run(None)
+        s = audit_tables(folder, workers=1).summary
     assert s.exit_status == 0, (s.findings, s.unchecked)
     return (
         f"{case:9} seed {seed}: {s.delivered_per_sim_s:,.0f} a simulated second, {s.starved_clients} starved, "

@@ -90,6 +90,14 @@ def test_a_link_repeats_as_its_measured_loss_calls_for(rate, least, most):
     assert (link.reports > 0) == (rate > 0)
 
 
+def test_a_loss_nearby_makes_a_young_link_repeat_until_it_knows_better():
+    link = Link()
+    link.nodes[SENDER].wires[RECEIVER].accept(0, LossReport(0, 0, 0), 0)
+    assert link.copies(100) == 2
+    link.send(700)
+    assert link.copies(100) == 1
+
+
 def test_a_link_that_has_healed_stops_repeating_and_keeps_nothing():
     link = Link()
     link.lose = lossy(0.05)

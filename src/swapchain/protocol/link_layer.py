@@ -14,9 +14,9 @@ from mypy_extensions import i64
 
 from swapchain.hardware.chance import mix_wide
 from swapchain.planning.network import Network
-from swapchain.protocol.loss_rate import LossRate
+from swapchain.protocol.loss_rate import BURST, LossRate
 from swapchain.protocol.mail import is_confirm
-from swapchain.protocol.messages import Event, Lease, LossReport, Message, Post
+from swapchain.protocol.messages import Event, Herald, Lease, LossReport, Message, Post
 from swapchain.protocol.ports import NEVER, Alarm, Port, World
 
 TAG_BITS: Final = 22
@@ -61,7 +61,7 @@ class LinkLayer(Alarm):
         if hops > self._warned:
             self._warned = hops
             for port in self.ports:
-                port.expect_loss()
+                port.expect_loss().rate.warned = True
                 if hops:
                     port.send(LossReport(0, 0, hops - 1))
 
@@ -131,8 +131,8 @@ class NumberedPort(Port):
         return not repeat if gaps is None else gaps.fill(number, repeat)
 
     def _on_report(self, now: i64, report: LossReport) -> None:
-        self.layer.warn(report.hops)
         if not report.count:
+            self.layer.warn(report.hops)
             return
         history = self.expect_loss()
         history.rate.on_gap(self.sent - self._first, report.count)
@@ -194,7 +194,8 @@ class _Gaps(Alarm):
             _, first, end = unreported.popleft()
             lost = [number for number in range(first, end) if number in self._missing]
             if lost:
-                port.layer.warn(_WARNING_HOPS)
+                if len(lost) < BURST:  # a burst is a fault of this link alone
+                    port.layer.warn(_WARNING_HOPS)
                 port.send(LossReport(lost[0] & _NUMBERS, lost[-1] + 1 - lost[0], 0))
         if unreported:
             port.layer.world.wake(self, unreported[0][0])
@@ -207,5 +208,10 @@ def _distance(start: i64, number: i64) -> i64:
 
 
 def _decisive(message: Message) -> bool:
-    """Whether its loss could leave a pair open at one end only, or a lossy link unnoticed."""
-    return is_confirm(message) if isinstance(message, Post) else isinstance(message, (Lease, LossReport))
+    """Whether its loss could leave a pair open at one end only, or a lossy link unnoticed.
+
+    A herald counts because, if it has to be asked for, its chain may commit too late for one end.
+    """
+    return (
+        is_confirm(message) if isinstance(message, Post) else isinstance(message, (Herald, Lease, LossReport))
+    )
