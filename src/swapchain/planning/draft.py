@@ -6,6 +6,7 @@ from typing import Final
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import Network, Path
 from swapchain.planning.orders import Order, natural_head_start, tilted
+from swapchain.planning.prices import Prices
 from swapchain.planning.timing import Terms, Timing
 from swapchain.planning.tries import MOST_TRIES, Hop, choose_hops, choose_within
 
@@ -16,12 +17,21 @@ _GOOD_LINK: Final = 0.85  # a chance
 class Draft:
     """`aligned` says that the order is `auto`, under which no link's rounds keep another link waiting."""
 
-    def __init__(self, network: Network, order: Order, aligned: bool, path: Path, terms: Terms) -> None:
+    def __init__(
+        self,
+        network: Network,
+        order: Order,
+        aligned: bool,
+        path: Path,
+        terms: Terms,
+        prices: Prices | None = None,
+    ) -> None:
         self.network = network
         self._order = order
         self.aligned = aligned
         self.terms = terms
-        self.spans = network.along(path)
+        self.spans = network.along(path, prices)
+        self._priced = prices is not None
 
     def best(self) -> Timing:
         """The cheapest timing that fits or, if none does, the one that comes nearest."""
@@ -46,7 +56,8 @@ class Draft:
         schedules = self._order(hops)
         best = Timing(network, terms, hops, schedules[0])
         head_start = terms.confirms[0] - terms.confirms[1]
-        if self.aligned and not best.fits and self._tiltable(hops):
+        # A tilt also shortens one end's wait at a relay's expense, which may pay where that end is dear.
+        if self.aligned and (self._priced or not best.fits) and self._tiltable(hops):
             schedules.append(tilted(hops, head_start))
             needs = Timing(network, terms, hops, schedules[-1]).needs
             schedules.append(tilted(hops, head_start + needs[0] - needs[-1]))  # evens out the two ends

@@ -4,6 +4,7 @@ from math import log
 from statistics import median_low
 from typing import Final
 
+from swapchain.planning.prices import Prices
 from swapchain.scenario.model import Link, Scenario, micros
 
 Path = tuple[int, ...]
@@ -17,7 +18,9 @@ UTILITY_EXPONENT: Final = 2
 class Span:
     """A link, seen from one of its nodes."""
 
-    def __init__(self, near: int, far: int, out: int, back: int, link: Link) -> None:
+    def __init__(
+        self, near: int, far: int, out: int, back: int, link: Link, near_price: float, far_price: float
+    ) -> None:
         self.near = near
         self.far = far
         self.out = out
@@ -27,6 +30,13 @@ class Span:
         self.gain = max(-log(max(1.0 - self.success, 1e-18)), 1e-12)
         self.werner = (4 * link.fidelity - 1) / 3
         self.link = link
+        # What one memory's time costs at each node: without `Prices`, its share of all that node's memories.
+        self.near_price = near_price
+        self.far_price = far_price
+
+    def priced(self, prices: Prices) -> "Span":
+        near, far = self.near_price * prices.of(self.near), self.far_price * prices.of(self.far)
+        return Span(self.near, self.far, self.out, self.back, self.link, near, far)
 
 
 class Network:
@@ -41,8 +51,9 @@ class Network:
         self.spans: list[dict[int, Span]] = [{} for _ in scenario.nodes]
         for link in scenario.links:
             ab, ba = micros(link.delay_ab_ms), micros(link.delay_ba_ms)
-            self.spans[link.a][link.b] = Span(link.a, link.b, ab, ba, link)
-            self.spans[link.b][link.a] = Span(link.b, link.a, ba, ab, link)
+            a, b = 1 / max(self.memories[link.a], 1), 1 / max(self.memories[link.b], 1)
+            self.spans[link.a][link.b] = Span(link.a, link.b, ab, ba, link, a, b)
+            self.spans[link.b][link.a] = Span(link.b, link.a, ba, ab, link, b, a)
 
         self.swap_success = float(hardware.swap_success)
         self.coherence = hardware.coherence_ms * 1000.0
@@ -62,8 +73,9 @@ class Network:
         self.slot = max(typical // 8, self.beat // 256)  # the calendar's unit
         self.commit_gap = 3 * self.disk  # an endpoint groups its writes, and starts one at most this often
 
-    def along(self, path: Path) -> list[Span]:
-        return [self.spans[path[i]][path[i + 1]] for i in range(len(path) - 1)]
+    def along(self, path: Path, prices: Prices | None = None) -> list[Span]:
+        spans = [self.spans[path[i]][path[i + 1]] for i in range(len(path) - 1)]
+        return spans if prices is None else [span.priced(prices) for span in spans]
 
     def crossing(self, path: Path) -> int:
         """The longest that a message takes along a path."""

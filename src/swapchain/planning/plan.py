@@ -1,11 +1,18 @@
 """A timetable, with what its planner wants to know of it."""
 
+from typing import Final
+
+from librt.vecs import vec
+
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.late_rounds import with_late_rounds
 from swapchain.planning.network import UTILITY_EXPONENT, Network
-from swapchain.planning.stays import links_chance
+from swapchain.planning.prices import Prices
+from swapchain.planning.stays import booked_time, links_chance
 from swapchain.planning.timetable import Timetable, encode
 from swapchain.planning.timing import Timing
+
+_TRIPS: Final = 1.5  # round trips of its route for which a client waits for one chain
 
 
 class Plan:
@@ -32,7 +39,6 @@ class Plan:
         )  # fmt: skip
         self.wire: bytes = encode(self.table)
         self.terms = terms
-        self.memory_times = timing.memory_times()
         self.linked = links_chance(network, self.table)
         self.chance: float = self.linked * network.swap_success ** (len(hops) - 1)
         self.cost = timing.cost  # memory time of one chain; each node's counts as a share of all its memories
@@ -43,6 +49,10 @@ class Plan:
         self.slack = timing.slack
         self.needed = network.lifetime - timing.slack  # the longest that any half must last
         self.fidelity = timing.fidelity
+        self.round_trip = sum([hop.forward + hop.backward for hop in hops])
+        self._nodes: Final = nodes
+        self._network: Final = network
+        self._booked_times = vec[float]()
         self.lead = 0  # a booking must leave this long before the start
         arrival = 0
         for i, hop in enumerate(hops):
@@ -51,3 +61,21 @@ class Plan:
         # A request often travels with its first booking, and the far end leases only once it is on its disk.
         self.lead = max(self.lead, arrival + network.commit_gap + network.disk - timing.ready[-1])
         self.lead = max(self.lead, network.commit_gap + network.disk - timing.ready[0])
+
+    def booked_times(self) -> vec[float]:
+        """For each node, the memory time that one chain books there."""
+        if not len(self._booked_times):
+            places = range(len(self._nodes))
+            self._booked_times = vec[float]([booked_time(self._network, self.table, at) for at in places])
+        return self._booked_times
+
+    def cost_at(self, prices: Prices) -> float:
+        """What one chain costs in its client's time, and in memory time at these prices."""
+        network, times = self._network, self.booked_times()
+        cost = _TRIPS * self.round_trip / network.memories[self._nodes[0]]
+        for i, node in enumerate(self._nodes):
+            cost += (times[i] + 2 * network.slot) * prices.of(node) / network.memories[node]
+        return cost
+
+    def cost_per_utility_at(self, prices: Prices) -> float:
+        return self.cost_at(prices) / max(self.chance, 1e-12) / self.utility

@@ -9,6 +9,7 @@ from swapchain.planning.greedy import GreedyDraft
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.plan import Plan
+from swapchain.planning.prices import Prices
 from swapchain.planning.refusals import no_route_note, too_far_note, too_noisy_note
 from swapchain.planning.routes import Router
 from swapchain.planning.timing import Terms, Timing
@@ -99,6 +100,23 @@ class Planner:
             )
             plans = self._cheapest(timings)
         return Offer(plans) if plans else self._refusal(timings)
+
+    def replan(self, plan: Plan, prices: Prices, avoid: Avoid) -> list[Plan]:
+        """The best timetables at these prices for a plan's route, and for the route that now seems cheapest."""
+        network, path = self.network, plan.table.nodes
+        # A link holds each of its nodes for about its round trip, which is that share of the route's.
+        scale = plan.round_trip / plan.cost_at(prices)
+        shares = {node: scale * extra / network.memories[node] for node, extra in prices.surcharges.items()}
+        other = self.router.cheapest(path[0], path[-1], shares, avoid)
+        paths = [path, other] if other and other != path else [path]
+        plans: list[Plan] = []
+        for path in paths:
+            priced = Draft(network, self._order, self._aligned, path, plan.terms, prices).best()
+            if priced.fits:  # a plan's own costs are free of prices
+                spans = network.along(path)
+                hops = [Hop(network, spans[i], hop.rounds, hop.width) for i, hop in enumerate(priced.hops)]
+                plans.append(Plan(network, Timing(network, plan.terms, hops, priced.schedule)))
+        return plans
 
     def draft(self, path: Path, terms: Terms) -> Draft:
         if self.network.greedy:

@@ -19,6 +19,11 @@ _NOISE: Final = 3  # what it takes from the fidelity
 _TRIP: Final = 4  # both delays
 _CHAIN_OUT: Final = 5  # the first two again, but only of links that a chain can use
 _CHAIN_BACK: Final = 6
+_COST_OUT: Final = (
+    7  # the cost, with more weight on the delay away from the site, for which it keeps its half
+)
+_COST_BACK: Final = 8  # and on that towards it, for which the far end does
+_REVERSE: Final = {_OUT: _BACK, _BACK: _OUT, _COST_OUT: _COST_BACK, _COST_BACK: _COST_OUT}
 
 _DIVERSE_ROUTES: Final = 4
 _MOST_TREES: Final = 512
@@ -26,6 +31,9 @@ _TREE_NODES: Final = 1 << 22  # in all trees together, were each to cover the wh
 _PER_HOP: Final = 1 / 1024  # of a microsecond: among equally quick paths, the fewest hops win
 # A neighbour that one node cannot reach has most likely died, so passing it costs so many times the whole distance.
 _SUSPECT_TOLL: Final = 16
+_DEARER: Final = 0.1  # an end whose surcharge exceeds the other's by this share gets a route that favours it
+_LEAN: Final = 0.9  # such a route weighs that end's direction by 1 plus this, and the other by 1 minus this
+_RISK: Final = 2.0  # and a failure by so much more
 _SAMPLE: Final = 7  # links in the made-up route that sets the price of a failure
 
 
@@ -33,8 +41,8 @@ class Router:
     def __init__(self, network: Network) -> None:
         self._network = network
         self._failure_cost = _typical_cost(network)
-        # Every site needs these three. Made now, they are shared by the processes that are forked later.
-        self._graphs = {metric: self._weigh(metric) for metric in (_OUT, _BACK, _COST)}
+        # Every site needs these. Made now, they are shared by the processes that are forked later.
+        self._graphs = {metric: self._weigh(metric) for metric in (_OUT, _BACK, _COST, _COST_OUT, _COST_BACK)}
         self._steering = Steering(len(network.spans))
         self.most_trees = min(_MOST_TREES, _TREE_NODES // len(network.spans))
         self._trees: dict[tuple[int, int], Tree] = {}
@@ -76,6 +84,15 @@ class Router:
                 tolls[relay] = tolls.get(relay, 0.0) + tree.reach(dst) / (2 * len(path))
         return paths
 
+    def cheapest(self, src: int, dst: int, surcharges: dict[int, float], avoid: Avoid) -> Path:
+        """The first of `diverse`, were each node's links dearer by its share in `surcharges`."""
+        self._steering.surcharge(surcharges)
+        lean = surcharges.get(src, 0.0) - surcharges.get(dst, 0.0)
+        metric = _COST_OUT if lean > _DEARER else _COST_BACK if lean < -_DEARER else _COST
+        path = self._steer(src, dst, metric, avoid)
+        self._steering.surcharge(dict.fromkeys(surcharges, 0.0))
+        return path
+
     def tightest(self, src: int, dst: int, confirms: tuple[int, int], avoid: Avoid) -> Path:
         """The path on which the ends keep their halves for the shortest time, whatever it costs the relays."""
         trees = self._tree(src, _OUT), self._tree(src, _BACK)
@@ -92,7 +109,7 @@ class Router:
 
     def _steer(self, src: int, dst: int, metric: int, avoid: Avoid) -> Path:
         tree = self._tree(src, metric)
-        reverse = self._graph(_BACK if metric == _OUT else _OUT if metric == _BACK else metric)
+        reverse = self._graph(_REVERSE.get(metric, metric))
         return self._steering.steer(tree, reverse, dst, {}, avoid, _SUSPECT_TOLL * tree.reach(dst))
 
     def _tree(self, root: int, metric: int) -> Tree:
@@ -133,9 +150,12 @@ class Router:
             return noise
         hop = choose_hop(network, span, self._failure_cost, network.lifetime, 0.0)
         risk = UTILITY_EXPONENT * noise - log(max(hop.chance * network.swap_success, 1e-12))
-        weight = (
-            hop.cost + round_trip / network.scenario.hardware.endpoint_memories + risk * self._failure_cost
-        )
+        weight = hop.cost + round_trip / network.scenario.hardware.endpoint_memories
+        if metric != _COST:
+            lopsided = (span.out - span.back) / max(round_trip, 1)
+            weight *= 1 + _LEAN * (lopsided if metric == _COST_OUT else -lopsided)
+            risk *= _RISK
+        weight += risk * self._failure_cost
         # A link whose herald outlasts a memory is a last resort, which serves to explain a refusal.
         return weight * 1e6 if max(hop.left, hop.right) >= network.lifetime else weight
 

@@ -178,11 +178,17 @@ class Steering(_Search):
         self.grow(nodes)
         self._so_far: Final = vec[float]([0.0] * nodes)
         self._tolls: Final = vec[float]([0.0] * nodes)
+        self._surcharges: Final = vec[float]([0.0] * nodes)
         self._seen: Final = vec[i32]([0] * nodes)
         # These describe `_avoid`, and stay for the next search, which most often has the same.
         self._avoid: Avoid = frozenset()
         self._avoiding: Final = vec[u8]([0] * nodes)  # a link of the node is to be avoided
         self._suspect: Final = vec[u8]([0] * nodes)  # some neighbour cannot reach it
+
+    def surcharge(self, shares: dict[int, float]) -> None:
+        """Until this is undone with zeros, each node's links are heavier by its share."""
+        for node, share in shares.items():
+            self._surcharges[node] = share
 
     def steer(
         self,
@@ -231,7 +237,8 @@ class Steering(_Search):
             return
         if not (self._avoiding[node] and self._avoiding[far] and _avoided(node, far, self._avoid)):
             toll = self._tolls[far] + suspect_toll if self._suspect[far] else self._tolls[far]
-            total = self._so_far[node] + reverse.weights[link] + toll
+            weight = reverse.weights[link] * (1.0 + self._surcharges[node] + self._surcharges[far])
+            total = self._so_far[node] + weight + toll
             self._offer(far, total, tree.at_least(far, reached), node)
 
     def _offer(self, node: i64, so_far: float, to_go: float, parent: i64) -> None:

@@ -58,8 +58,8 @@ class Timing:
             stored += left + right - (min(hops[i - 1].retrying, hop.retrying) if i and swaps is None else 0)
             self.chance *= hop.chance * (network.swap_success if i else 1.0)
             self.werner *= hop.span.werner
-            self.cost += hop.cost + (left - hop.left) / network.memories[hop.span.near]
-            self.cost += (right - hop.right) / network.memories[hop.span.far]
+            self.cost += hop.cost + (left - hop.left) * hop.span.near_price
+            self.cost += (right - hop.right) * hop.span.far_price
             guard = 4 * network.error
             self.needs.append(1 + max(left + guard * self._keeps(i), right + guard * self._keeps(i + 1)))
         self.slack = network.lifetime - max(self.needs)
@@ -78,14 +78,6 @@ class Timing:
     def kept(self, link: int, node: int) -> int:
         """How long a node may have to keep its half of a link."""
         return (self.opens + self.terms.hold if self._keeps(node) else self.ready[node]) - self.loads[link]
-
-    def memory_times(self) -> list[int]:
-        """For each node, the memory time that one chain takes there."""
-        times = [0] * (len(self.hops) + 1)
-        for i, hop in enumerate(self.hops):
-            times[i] += self.kept(i, i) + (hop.width - 1) * hop.left
-            times[i + 1] += self.kept(i, i + 1) + (hop.width - 1) * hop.right
-        return times
 
     def cost_per_utility(self) -> float:
         """What routes are ranked by."""

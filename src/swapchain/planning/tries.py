@@ -37,9 +37,9 @@ class Hop:
         )  # from the first load until the left node knows the result
         self.right: Final = last_load + self.forward
         self.chance: Final = link_chance(span, rounds * width)
-        # Memory time until the heralds; each node's counts as a share of all its memories.
-        near = (width * self.left + network.slot) / network.memories[span.near]
-        self.cost: Final = near + (width * self.right + network.slot) / network.memories[span.far]
+        # Memory time until the heralds; at each node's price.
+        near = (width * self.left + network.slot) * span.near_price
+        self.cost: Final = near + (width * self.right + network.slot) * span.far_price
         self.burden: Final = self.cost * (1 + _waste(network, span, width))
 
     def firm(self) -> int:
@@ -94,7 +94,7 @@ def choose_within(
     network: Network, span: Span, chain_cost: float, fewest: int, most: int, storage_loss: float
 ) -> Hop:
     """The best width, and the best number of rounds within these bounds."""
-    near, far = chain_cost * network.memories[span.near], chain_cost * network.memories[span.far]
+    near, far = chain_cost / span.near_price, chain_cost / span.far_price
     margin = network.jitter + 2 * network.error
     first_round = (span.back + margin) / near + (span.out + margin) / far
     period = _period(network, span)

@@ -21,6 +21,7 @@ from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ports import NEVER, Alarm
+from swapchain.protocol.pricing import HeardPrices
 from swapchain.protocol.window import Window
 
 _MOST_FLOWS: Final = 20_000
@@ -64,6 +65,7 @@ class Booker(Alarm):
         super().__init__()
         self.window = Window(kit.network.memories[kit.me]) if kit.network.greedy else None
         self.detours: Final = detours
+        self.prices: Final = HeardPrices(kit)
         self._kit: Final = kit
         self._planner = planner
         self._identities: Final = identities
@@ -87,7 +89,7 @@ class Booker(Alarm):
         if flow is None:
             if len(self._flows) >= _MOST_FLOWS:
                 self._flows.clear()
-            flow = self._flows[key] = Flow(self._kit, self._planner, peer, Need(*key[1:]))
+            flow = self._flows[key] = Flow(self._kit, self._planner, self.prices, peer, Need(*key[1:]))
         return flow
 
     def top_up(self, now: int, job: Job) -> None:

@@ -46,6 +46,7 @@ class Calendar:
 
     def __init__(self, memories: int, slot: int, relay: bool) -> None:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
+        self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
         self._unbooked: i64 = memories // 8 * _WHOLE if relay else 0
         self._leeway: i64 = memories * _WHOLE // 16
@@ -91,9 +92,14 @@ class Calendar:
         """Enter memories that will be used whether or not there is room, so that spare tries keep out of their way."""
         self._add(since // self._slot, until // self._slot + 1, memories * _WHOLE)
 
+    def used(self) -> int:
+        """The memory time that was booked in all the slots that are past."""
+        return int(self._used) * int(self._slot) // _WHOLE
+
     def _turn_to(self, today: i64) -> None:
         booked, ring = self._booked, self._size - 1
         for past in range(max(self._today, today - self._size), today):
+            self._used += i64(booked[past & ring])
             booked[past & ring] = 0
         self._today = max(self._today, today)
 

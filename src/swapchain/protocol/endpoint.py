@@ -24,7 +24,7 @@ from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import Ledger
-from swapchain.protocol.mail import Blocked, Letter, decode_mail
+from swapchain.protocol.mail import Blocked, Letter, Surcharge, decode_mail
 from swapchain.protocol.messages import Book
 from swapchain.protocol.node import Node
 from swapchain.protocol.part import Part
@@ -141,10 +141,17 @@ class Endpoint(Node):
                     self.submit(now, sender, request)
         elif isinstance(content, Blocked) and content.over:
             self.report_unblocked(now, content.path)
+        elif isinstance(content, Surcharge):
+            self.booker.prices.hear(now, sender, content.thousandths / 1000)
         elif isinstance(content, Blocked):
             self.report_blocked(now, content.path)
         else:
             self._steward.on_mail(now, sender, content)
+
+    def review_prices(self, now: int) -> None:
+        self.price.review(now, self.booker.backlog(now))
+        self.booker.prices.hear(now, self.kit.me, self.price.surcharge)
+        self.booker.prices.forget_old(now)
 
     def report_blocked(self, now: int, path: tuple[int, ...]) -> None:
         if len(path) == 2:

@@ -3,16 +3,25 @@
 from math import exp
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats.entries import CONFIRMED
 from swapchain.planning import timetable
 from swapchain.planning.plan import Plan
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.routes import Avoid, Path, Router, touches
 from swapchain.protocol.kit import Kit
+from swapchain.protocol.pricing import HeardPrices
 from swapchain.protocol.row import Row, spare_loop
 from swapchain.protocol.spares import with_spares
 
 _LEARNING: Final = 0.3  # one decline may be bad luck, so a lane believes only this much of its hint
+_REPRICE: Final = 4  # beats between two looks at the nodes' prices
+_FIRST_REPLAN: Final = 4  # choices of a lane before a flow is planned again; then twice as many
+_RAREST_REPLAN: Final = 256
+_DRIFT: Final = 1.1  # a lane is planned again only once its price has moved by this factor
+_GAIN: Final = 0.99  # a new timetable must cost less than this share of the one that it replaces
+_MORE_LANES: Final = 2  # than the first plans have
 _PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
 
 
@@ -24,6 +33,7 @@ class Lane:
         self.lead = plan.lead
         self.usable_from = 0  # a node on it has restarted, and takes no chain that starts sooner
         self.price = 0.0  # as waiting: its memory time for a pair as good as its flow's first lane's
+        self.planned_price = 0.0  # when the planner last looked for a better timetable
         self.quickest: int = plan.lead + plan.table.hold + (0 if kit.network.greedy else plan.table.opens)
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
@@ -55,6 +65,11 @@ class Lane:
         """Whether a second route is broken, or a link that the second routes had to avoid works again."""
         return not avoid >= self._avoided or any([touches(spare, avoid) for spare in self._spares])
 
+    def succeed(self, old: "Lane") -> None:
+        """Take over from a lane on the same route."""
+        self._crowding, self._noted = old._crowding, old._noted
+        self.usable_from = old.usable_from
+
     def crowding(self, now: int) -> int:
         """How much further ahead than the soonest possible a booking should start."""
         return int(self._crowding * exp((self._noted - now) / self._memory)) if self._crowding else 0
@@ -66,12 +81,17 @@ class Lane:
 
 
 class Flow:
-    def __init__(self, kit: Kit, planner: Planner, peer: int, need: Need) -> None:
+    def __init__(self, kit: Kit, planner: Planner, prices: HeardPrices, peer: int, need: Need) -> None:
         self.offer = planner.offer(kit.me, peer, need)
         self.reason = self.offer.reason  # why no route will do, or 0
         self._kit = kit
         self._planner = planner
         self._peer = peer
+        self._prices: Final = prices
+        self._priced: i64 = 0  # the version of them that the lanes' prices are from
+        self._reprice_at: i64 = 0
+        self._choices: i64 = 0  # since it was last planned
+        self._patience: i64 = _FIRST_REPLAN
         self.need = need
         self.service = 0  # how long its pairs have lately taken, from their first booking
         self._usual = [Lane(kit, planner.router, plan) for plan in self.offer.plans]
@@ -89,18 +109,56 @@ class Flow:
                 lanes = [Lane(self._kit, self._planner.router, plan) for plan in plans]
             for lane in lanes:
                 lane.price = lane.plan.cost_per_utility * lanes[0].plan.utility * _PRICE
-            self._lanes = lanes
+            self._lanes, self._priced, self._reprice_at = lanes, 0, 0
         return self._lanes
 
     def choose(self, now: int, avoid: Avoid) -> Lane | None:
         """The lane that promises a pair soonest, counting what its memory time costs others, and its fidelity."""
         best: Lane | None = None
         least = 0.0
-        for lane in self.lanes(avoid):
+        if self.lanes(avoid) and self._priced != self._prices.version and now >= self._reprice_at:
+            self._reprice_at = now + _REPRICE * self._kit.network.beat
+            self._reprice(avoid)
+        self._choices += 1
+        for lane in self._lanes:
             price = max(lane.crowding(now), lane.usable_from - lane.lead - now) + lane.price
             if best is None or price < least:
                 best, least = lane, price
         return best
+
+    def _reprice(self, avoid: Avoid) -> None:
+        self._priced = self._prices.version
+        best = self._lanes[0]
+        for lane in self._lanes:
+            lane.price = self._price_of(lane.plan)
+            best = lane if lane.price < best.price else best
+        steady = best.planned_price / _DRIFT < best.price < best.planned_price * _DRIFT
+        if self._choices >= self._patience and not steady and best in self._usual:
+            self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
+            best.planned_price = best.price
+            for plan in self._planner.replan(best.plan, self._prices, avoid):
+                self._consider(plan, best.price)
+            self._lanes = self._whole(self._usual, avoid) or self._lanes
+
+    def _consider(self, plan: Plan, cheapest: float) -> None:
+        """A new plan replaces a dearer one on the same route, or adds a route. The first plans' routes all stay."""
+        lanes, price = self._usual, self._price_of(plan)
+        same = [lane for lane in lanes if lane.row.nodes == plan.table.nodes]
+        if price >= (_GAIN * same[0].price if same else _DRIFT * cheapest):
+            return
+        new = Lane(self._kit, self._planner.router, plan)
+        new.price = new.planned_price = price
+        if same:
+            new.succeed(same[0])
+            lanes[lanes.index(same[0])] = new
+            return
+        added = lanes[len(self.offer.plans) :]
+        if len(added) >= _MORE_LANES:
+            lanes.remove(max(added, key=lambda lane: lane.price))
+        lanes.append(new)
+
+    def _price_of(self, plan: Plan) -> float:
+        return plan.cost_per_utility_at(self._prices) * self.offer.plans[0].utility * _PRICE
 
     def _whole(self, lanes: list[Lane], avoid: Avoid) -> list[Lane]:
         whole = [lane for lane in lanes if not touches(lane.row.nodes, avoid)]

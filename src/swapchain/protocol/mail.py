@@ -20,6 +20,7 @@ _QUERY: Final = 3
 _POLL: Final = 4
 _WATERMARK: Final = 5
 _UNBLOCKED: Final = 6
+_SURCHARGE: Final = 7
 
 _LETTER_NUMBERS: Final = 7
 _encode_repair: Final = msgpack.Encoder().encode
@@ -136,6 +137,18 @@ class Watermark(Mail):
         write_i64_le(out, self.length)
 
 
+@mypyc_attr(acyclic=True)
+class Surcharge(Mail):
+    """How much dearer the sender's memory time is than an idle node's."""
+
+    def __init__(self, thousandths: int) -> None:
+        self.thousandths = thousandths
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_SURCHARGE)
+        write_i64_le(out, self.thousandths)
+
+
 def encode_mail(mail: Mail) -> bytes:
     out = BytesWriter()
     mail.write(out)
@@ -160,6 +173,8 @@ def decode_mail(data: bytes) -> Mail:
         return Blocked(path, kind == _UNBLOCKED)
     if kind == _QUERY:
         return Query(_number(data, 0))
+    if kind == _SURCHARGE:
+        return Surcharge(_number(data, 0))
     return Poll() if kind == _POLL else Watermark(_number(data, 0), _number(data, 1))
 
 

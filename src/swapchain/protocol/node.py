@@ -21,6 +21,7 @@ from swapchain.protocol.messages import (
     post_along,
 )
 from swapchain.protocol.part import Part
+from swapchain.protocol.pricing import OwnPrice
 from swapchain.protocol.row import Row
 from swapchain.protocol.swap import Swap
 
@@ -31,6 +32,7 @@ class Node:
     def __init__(self, kit: Kit) -> None:
         self.kit: Final = kit
         self.parts: Final = IdentityMap[Part]()
+        self.price: Final = OwnPrice(kit)
         self._tidy_at = 0
         self._rows = IdentityMap[Row]()
         self.first_stamp = kit.first_stamp
@@ -70,10 +72,14 @@ class Node:
     def make_part(self, row: Row, book: Book) -> Part:
         return Swap(self.kit, row, book.chain, book.start, book.expiry, self.parts)
 
+    def review_prices(self, now: int) -> None:
+        self.price.review(now, 0)
+
     def tidy(self, now: int) -> None:
         """Now and then, drop the parts that were kept on file, or whose last message never came."""
         if now >= self._tidy_at:
             self._tidy_at = now + 4 * self.kit.network.beat
+            self.review_prices(now)
             for part in self.parts.unordered():
                 if part.idle() and now > max(part.expiry, part.filed_until):
                     part.finish(now)
@@ -135,6 +141,8 @@ class Node:
             and chain not in self.parts
         )
         booked = new and self._answer(now, row, book)
+        if new:
+            self.price.on_booking(row, booked)
         if row.last:
             if book.mail:
                 self.on_mail(now, row.nodes[0], book.mail)

@@ -53,6 +53,7 @@ class Row:
         self.behind: Final = legs[0]
         self.ahead: Final = legs[-1]
         self.previous: i64 = table.nodes[place - 1] if place else -1
+        self.planner: i64 = table.nodes[0]
         self.last: bool = place == hops
         self.first_load: i64 = min([leg.load for leg in legs])
         self.swap: i64 = table.ready[place] if table.wait_to_swap else 0

@@ -1,0 +1,91 @@
+"""How a node prices its memory time by its load, and how the ends that book it learn of that.
+
+A node tells an end of a new surcharge when that end next books it, so an idle network sends nothing. Prices only
+steer routes and tries: one that is lost or stale costs time at worst.
+"""
+
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.planning.prices import Prices
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.kit import Kit
+from swapchain.protocol.mail import Surcharge, encode_mail
+from swapchain.protocol.messages import post_along
+from swapchain.protocol.row import Row
+
+# The parts of a surcharge. The first grows steeply with the share of the calendar that was used.
+_FULL_RELAY: Final = 16.0
+_FULL_SITE: Final = 4.0
+_STEEPNESS: Final = 4.0
+_ALL_DECLINED: Final = 20.0
+_BEAT_OF_BACKLOG: Final = 1.5
+_FEW: Final = 20  # bookings: a decline among fewer may be bad luck
+
+_LEARNING: Final = 0.4  # how much of one review a node believes
+_NEWS: Final = 1.4  # a price is announced again once it has moved by this factor
+_CHEAP: Final = 0.5  # added to both sides of that comparison, so that a small surcharge is no news
+_REPEAT: Final = 64  # beats after which a surcharge is announced again. An end forgets it after twice as many
+
+
+class OwnPrice:
+    def __init__(self, kit: Kit) -> None:
+        self._bookings: i64 = 0  # since the last review
+        self._declines: i64 = 0
+        self._told: IdentityMap[bool] | None = None  # the ends that know the surcharge; None if all do
+        self.surcharge = 0.0  # as announced
+        self._kit: Final = kit
+        self._estimate = 0.0
+        self._used = 0
+        self._reviewed = self._announced = kit.boot
+
+    def on_booking(self, row: Row, booked: bool) -> None:
+        self._bookings += 1
+        self._declines += i64(not booked)
+        told = self._told
+        if told is not None and row.planner not in told:
+            told[row.planner] = True
+            mail = encode_mail(Surcharge(round(1000 * self.surcharge)))
+            row.behind.port.send(post_along(row.nodes[row.place :: -1], mail, place=1))
+
+    def review(self, now: int, backlog: int) -> None:
+        """`backlog` is how long requests wait in this node's own queue."""
+        kit = self._kit
+        network, elapsed = kit.network, now - self._reviewed
+        if elapsed < network.beat or network.greedy:
+            return
+        used = kit.calendar.used()
+        share = min((used - self._used) / elapsed / network.memories[kit.me], 1.0)
+        seen: float = (_FULL_SITE if network.is_endpoint[kit.me] else _FULL_RELAY) * share**_STEEPNESS
+        seen += _ALL_DECLINED * int(self._declines) / (int(self._bookings) + _FEW)
+        seen += _BEAT_OF_BACKLOG * backlog / network.beat
+        self._estimate += _LEARNING * (seen - self._estimate)
+        self._used, self._reviewed, self._bookings, self._declines = used, now, 0, 0
+        moved = not 1 / _NEWS < (self._estimate + _CHEAP) / (self.surcharge + _CHEAP) < _NEWS
+        if moved or now > self._announced + _REPEAT * network.beat:
+            self.surcharge = self._estimate if self._estimate + _CHEAP >= _CHEAP * _NEWS else 0.0
+            self._told = IdentityMap[bool]() if moved or self.surcharge else None
+            self._announced = now
+
+
+class HeardPrices(Prices):
+    """What one end knows: the surcharges of the nodes that it has lately booked."""
+
+    def __init__(self, kit: Kit) -> None:
+        super().__init__(kit.network.is_endpoint)
+        self.version: i64 = 0  # counts the changes
+        self._heard: dict[int, int] = {}
+        self._lasts = 2 * _REPEAT * kit.network.beat
+
+    def hear(self, now: int, node: int, surcharge: float) -> None:
+        self._heard[node] = now
+        if surcharge != self.surcharges.get(node, 0.0):
+            self.surcharges[node] = surcharge
+            self.version += 1
+
+    def forget_old(self, now: int) -> None:
+        for node in [node for node, heard in self._heard.items() if heard + self._lasts < now]:
+            del self._heard[node]
+            if self.surcharges.pop(node, 0.0):
+                self.version += 1
