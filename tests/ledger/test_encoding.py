@@ -6,7 +6,17 @@ from msgspec import msgpack
 
 from swapchain.formats.entries import Frame, Void
 from swapchain.protocol.ledger_messages import Fetch, Repair
-from swapchain.protocol.mail import Blocked, Confirm, Letter, Poll, Query, Watermark, decode_mail, encode_mail
+from swapchain.protocol.mail import (
+    Blocked,
+    Confirm,
+    Letter,
+    Poll,
+    Query,
+    Surcharge,
+    Watermark,
+    decode_mail,
+    encode_mail,
+)
 from swapchain.protocol.packed import pack
 from swapchain.protocol.ports import World
 from swapchain.protocol.stream import Stream
@@ -31,6 +41,7 @@ def test_a_streams_frame_is_what_a_store_reads(first, count):
         (Blocked, {"path": (65_535, 0, 7)}),
         (Query, {"chain": HUGE}),
         (Poll, {}),
+        (Surcharge, {"thousandths": 20_500}),
         (Watermark, {"time": HUGE, "length": 9}),
     ],
 )
