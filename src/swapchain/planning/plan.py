@@ -12,6 +12,7 @@ from swapchain.planning.stays import booked_time, links_chance
 from swapchain.planning.timetable import Timetable, encode
 from swapchain.planning.timing import Timing
 
+_PER_NODE: Final = 0.06  # each node's messages count as this share of a chain's cost
 _TRIPS: Final = 1.5  # round trips of its route for which a client waits for one chain
 
 
@@ -78,4 +79,6 @@ class Plan:
         return cost
 
     def cost_per_utility_at(self, prices: Prices) -> float:
-        return self.cost_at(prices) / max(self.chance, 1e-12) / self.utility
+        return (
+            self.cost_at(prices) * (1 + _PER_NODE * len(self._nodes)) / max(self.chance, 1e-12) / self.utility
+        )

@@ -34,6 +34,7 @@ _SUSPECT_TOLL: Final = 16
 _DEARER: Final = 0.1  # an end whose surcharge exceeds the other's by this share gets a route that favours it
 _LEAN: Final = 0.9  # such a route weighs that end's direction by 1 plus this, and the other by 1 minus this
 _RISK: Final = 2.0  # and a failure by so much more
+_MESSAGES: Final = 0.05  # and a link's messages like this chance of one
 _SAMPLE: Final = 7  # links in the made-up route that sets the price of a failure
 
 
@@ -154,7 +155,7 @@ class Router:
         if metric != _COST:
             lopsided = (span.out - span.back) / max(round_trip, 1)
             weight *= 1 + _LEAN * (lopsided if metric == _COST_OUT else -lopsided)
-            risk *= _RISK
+            risk = _RISK * risk + _MESSAGES
         weight += risk * self._failure_cost
         # A link whose herald outlasts a memory is a last resort, which serves to explain a refusal.
         return weight * 1e6 if max(hop.left, hop.right) >= network.lifetime else weight

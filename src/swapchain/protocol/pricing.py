@@ -38,6 +38,7 @@ class OwnPrice:
         self._kit: Final = kit
         self._estimate = 0.0
         self._used = 0
+        self._contended_until = 0  # memory time that nobody has had to wait for is free
         self._reviewed = self._announced = kit.boot
 
     def on_booking(self, row: Row, booked: bool) -> None:
@@ -60,7 +61,9 @@ class OwnPrice:
         seen: float = (_FULL_SITE if network.is_endpoint[kit.me] else _FULL_RELAY) * share**_STEEPNESS
         seen += _ALL_DECLINED * int(self._declines) / (int(self._bookings) + _FEW)
         seen += _BEAT_OF_BACKLOG * backlog / network.beat
-        self._estimate += _LEARNING * (seen - self._estimate)
+        if self._declines or backlog:
+            self._contended_until = now + _REPEAT * network.beat
+        self._estimate += _LEARNING * ((seen if now < self._contended_until else 0.0) - self._estimate)
         self._used, self._reviewed, self._bookings, self._declines = used, now, 0, 0
         moved = not 1 / _NEWS < (self._estimate + _CHEAP) / (self.surcharge + _CHEAP) < _NEWS
         if moved or now > self._announced + _REPEAT * network.beat:
