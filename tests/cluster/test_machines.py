@@ -326,8 +326,8 @@ def rounds(folder):
 
 
 def test_hosts_that_drop_their_traces_find_what_sim_does(rig, fleet):
-    scenario = ["line8", "--set", "duration_ms=16000"]
-    for host in [fleet.start(rank, *scenario, "--speed", "0.5", "--drop-traces") for rank in range(3)]:
+    scenario = ["demo", "--set", "duration_ms=4000", "--set", "hardware.fade_ms=20"]
+    for host in [fleet.start(rank, *scenario, "--speed", "0.15", "--drop-traces") for rank in range(3)]:
         rig.finish(host)
     summary, merged = rig.summary(fleet.folder(1)), rig.path / "merged"
     assert_clean(summary)

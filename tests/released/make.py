@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tarfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -78,10 +79,20 @@ def store(name, told=None):
             file.write_bytes(file.read_bytes().replace(boot, b"0" * len(boot)))
     with tarfile.open(STORED / f"{name}.tar.xz", "w:xz") as archive:
         archive.add(name, filter=anonymous)
-    if name != "sweep":
+    if name not in ("sweep", "hosts"):
         swapchain("check", name)
         expected = {"summary": json.loads(Path(name, "summary.json").read_text()), "told": told}
         (STORED / f"{name}.json").write_text(json.dumps(expected) + "\n")
+
+
+def two_hosts():
+    """The first has the mirror of the second, which has two sites."""
+    Path("hosts.txt").write_text("127.77.2.1\n127.77.2.2\n")
+    Path("key").write_text(os.urandom(32).hex())
+    command = ["host", "scenario", "--hosts", "hosts.txt", "--key", "key", "--out", "hosts", "--rank"]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda rank: swapchain(*command, rank), "01"))
+    store("hosts")
 
 
 def main():
@@ -104,6 +115,7 @@ def main():
     wait_for("checkpoint/audit/1/ends-packed")
     swapchain("down", "checkpoint")
     store("checkpoint", told)
+    two_hosts()
 
 
 if __name__ == "__main__":

@@ -1,0 +1,53 @@
+"""A mirror that an earlier release stored still restores its disks."""
+
+import secrets
+import shutil
+import socket
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from cluster.rig import Rig, until
+
+from swapchain.storage.store import Store
+
+
+@pytest.fixture
+def rig(tmp_path):
+    rig = Rig(tmp_path)
+    yield rig
+    rig.dismantle()
+
+
+def listens(address):
+    with socket.socket() as probe:
+        return not probe.connect_ex((address, 7400))
+
+
+def writes(folder):
+    found = {}
+    for disk in folder.glob("disks/*.db"):
+        with closing(Store(disk, read_only=True)) as store:
+            found[disk.name] = store.writes(0, 1 << 30)
+    return found
+
+
+@pytest.mark.parametrize("stored", ["format1", "format2"])
+def test_a_replaced_machine_gets_its_disks_from_an_old_mirror(rig, stored):
+    with tarfile.open(Path(__file__).parent / stored / "hosts.tar.xz") as archive:
+        archive.extractall(rig.path, filter="data")
+    lost, kept = (rig.path / "hosts").rename(rig.out) / "host-1", rig.out / "host-0"
+    before = writes(lost)
+    shutil.rmtree(lost)
+    addresses = rig.write_hosts(2)
+    (rig.path / "key").write_text(secrets.token_hex(32))
+    for rank in range(2):
+        rig.start("host", kept, "--hosts", "hosts", "--key", "key", "--out", rig.out, "--rank", rank, "--up")
+        until(lambda: listens(addresses[0]), "the machine that has its files is there")
+    rig.wait_for(lambda status: set(status["machines"].values()) == {"running"}, "both run", lost)
+    rig.do("down", lost, status=1)
+    after = writes(lost)
+    assert len(before) == 2 and all(len(old) > 20 for old in before.values())
+    assert {name: after[name][: len(old)] for name, old in before.items()} == before
+    assert not any(rig.summary(lost)["violations"].values()), rig.summary(lost)["findings"]
