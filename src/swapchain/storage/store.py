@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
+from threading import Lock
 
 import msgspec
 
@@ -24,6 +25,7 @@ class _PackedFrame(msgspec.Struct, array_like=True, gc=False):
     entries: msgspec.Raw
 
 
+_inserting = Lock()  # or threads would take turns at every row, which is slower
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(list[Frame]).decode
 _decode_packed = msgspec.msgpack.Decoder(list[_PackedFrame]).decode
@@ -161,7 +163,8 @@ class Store:
         with self._db:
             self._db.execute("BEGIN")
             count, writes = self.following(logged)
-            self._db.executemany("INSERT INTO writes VALUES (?, ?)", [write[2:] for write in writes])
+            with _inserting:
+                self._db.executemany("INSERT INTO writes VALUES (?, ?)", [write[2:] for write in writes])
         return count
 
     def overwrite(self, after: int, writes: list[Write]) -> None:

@@ -15,6 +15,7 @@ import secrets
 import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -37,6 +38,8 @@ _MAGIC: Final = b"swapwlog"
 _HEAD: Final = struct.Struct("<8sIQIQI")
 _LIST: Final = struct.Struct(">BI")  # how MessagePack starts a long list
 _ZEROS: Final = bytes(BLOCK)
+_SITES_A_THREAD: Final = 128
+_MOST_THREADS: Final = 8
 
 _decode: Final = msgpack.Decoder(list[NumberedWrite]).decode
 
@@ -161,6 +164,14 @@ def move(disk: Path, writes: list[NumberedWrite]) -> int:
         return store.take_in(writes)
 
 
+def move_all(
+    logged: dict[int, list[NumberedWrite]], move_one: Callable[[int, list[NumberedWrite]], object]
+) -> None:
+    """Call `move_one` for each site. A move waits for three syncs, so with many sites several are under way at once."""
+    with ThreadPoolExecutor(min(1 + len(logged) // _SITES_A_THREAD, _MOST_THREADS)) as pool:
+        list(pool.map(move_one, logged, logged.values()))
+
+
 def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> None:
     """`Store.roll_back` for a dead site, whose last write began at `last_time`. Hold the `lock`."""
     disks = disk.parent
@@ -173,10 +184,7 @@ def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> Non
 
 def remove(disks: Path, disk_of: Callable[[int], Path]) -> None:
     """Move all of a log that nobody is writing, if there is one, and delete it."""
-    for site, writes in (
-        LogReader(disks).read().items()
-    ):  # threads would take turns at every row, and be slower
-        with_reserve(partial(move, disk_of(site), writes))
+    move_all(LogReader(disks).read(), lambda site, writes: with_reserve(partial(move, disk_of(site), writes)))
     for file in (lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)):  # the cuts must outlast the laps
         with suppress(FileNotFoundError):
             file.unlink()

@@ -26,8 +26,12 @@ def move_lap(folder: RunFolder, slots: Slots) -> bool:
         if announced_full():  # as in `WriteLogService.stop`
             return False
         with write_log.lock(folder.disks):
-            for site, writes in write_log.LogReader(folder.disks, range(lap, lap + 1)).read().items():
-                slots.set_moved(slots.of[site], write_log.move(folder.disk(site), writes))
+            write_log.move_all(
+                write_log.LogReader(folder.disks, range(lap, lap + 1)).read(),
+                lambda site, writes: slots.set_moved(
+                    slots.of[site], write_log.move(folder.disk(site), writes)
+                ),
+            )
         moved = True
     except (OSError, sqlite3.OperationalError) as error:
         if isinstance(error, OSError) and not is_no_room(error):

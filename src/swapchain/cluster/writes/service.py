@@ -13,7 +13,7 @@ from swapchain.storage import write_log
 from swapchain.storage.space import announced_full, is_no_room
 
 _LAP_FOR_EACH_SITE = 256 << 10  # bytes. Moving a lap costs a commit for each site, however little it wrote
-_LONGEST_LAP = 32 << 20
+_LONGEST_LAP = 64 << 20  # a site that restarts reads the whole log
 
 
 class WriteLogService:
