@@ -17,6 +17,7 @@ from swapchain.protocol.ports import NEVER
 # A horizon is so many typical delays, but at most so many of the shortest, which bounds the steps that it takes.
 _TYPICAL_DELAYS: Final = 8
 _SHORTEST_DELAYS: Final = 32
+_MANY_LINKS: Final = 16  # with more, it costs too much to look for the slowest neighbour again after each
 
 
 class Lockstep:
@@ -73,7 +74,8 @@ class Lockstep:
     def _bring(self, node: i64, goal: i64) -> None:
         """Have a node handle all its events before the goal, and any later ones that are safe."""
         incoming = self._incoming[node]
-        while True:
+        safe = self._latest
+        while self._earliest + self._lookahead[node] < self._latest:
             safe, slowest = self._latest, i64(0)
             for at in range(0, len(incoming), 2):
                 soonest = max(self._done[incoming[at]], self._earliest) + incoming[at + 1]
@@ -82,6 +84,10 @@ class Lockstep:
             if safe >= goal:
                 break
             self._bring(incoming[slowest], goal - incoming[slowest + 1])
+            if len(incoming) > 2 * _MANY_LINKS:
+                for at in range(0, len(incoming), 2):
+                    if max(self._done[incoming[at]], self._earliest) + incoming[at + 1] < goal:
+                        self._bring(incoming[at], goal - incoming[at + 1])
         if self._next_turn[node] < safe:
             self._next_turn[node] = NEVER
             station = self.stations[node]
