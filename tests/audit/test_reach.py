@@ -1,7 +1,7 @@
 import networkx as nx
 import numpy as np
 
-from swapchain.audit.reach import Reach, delays_to, row_type
+from swapchain.audit.reach import Reach, delays_near
 from swapchain.audit.world import World
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.load import load_scenario
@@ -20,7 +20,7 @@ def test_a_search_that_stops_early_gives_the_same_delays(tmp_path):
     truth = nx.single_source_dijkstra_path_length(inward, end)
     nodes = np.array(list(truth))  # nearest first
 
-    near = delays_to(world, end, [nodes[20]])
-    assert 20 < (near >= 0).sum() < len(nodes) / 2
-    reach = Reach(world, np.array([(end, near)], row_type(world)))
+    near = delays_near(world, end, [next(node for node in nodes[20:] if world.endpoint[node])])
+    assert 20 < len(near) < len(nodes) / 2
+    reach = Reach(world, near)
     assert reach.delays(nodes, np.full(len(nodes), end)).tolist() == list(truth.values())

@@ -26,7 +26,7 @@ from swapchain.audit.leases import Ends
 from swapchain.audit.ledgers import Ledger
 from swapchain.audit.memories import Stretch
 from swapchain.audit.pairs import Pairs, request_rows
-from swapchain.audit.reach import Reach, delays_to, row_type
+from swapchain.audit.reach import REACH, Reach, delays_near
 from swapchain.audit.rows import (
     ACT,
     END,
@@ -104,9 +104,7 @@ class Auditor:
         for survey in surveys:
             peers = self._map_trace(survey, out, tally.findings)
             if self.world.endpoint[survey.node]:
-                reach = np.array(
-                    [(survey.node, delays_to(self.world, survey.node, peers))], row_type(self.world)
-                )
+                reach = delays_near(self.world, survey.node, peers)
                 self.exchange.write("reach", 0, source, reach.tobytes())
                 if self.until == NEVER:
                     self._map_disk(survey, source)
@@ -167,7 +165,7 @@ class Auditor:
 
     @cached_property
     def _reach(self) -> Reach:
-        return Reach(self.world, self.exchange.rows("reach", 0, row_type(self.world)))
+        return Reach(self.world, self.exchange.rows("reach", 0, REACH))
 
     def reducers(self) -> list[tuple[Callable[[int, list[Survey]], Tally], int]]:
         """The phases that follow `map_nodes`, in order, each with its number of buckets."""

@@ -6,34 +6,52 @@ beyond its farthest peer, and the rare chain that goes further has the search do
 
 from collections.abc import Collection
 from heapq import heappop, heappush
+from itertools import chain
 from math import inf
 from typing import Final
 
 import numpy as np
 
-from swapchain.audit.rows import Rows
+from swapchain.audit.rows import Index, Rows
 from swapchain.audit.world import World
+from swapchain.formats.entries import ID_NODES
 
+REACH: Final = np.dtype([("key", "<i8"), ("delay", "<i4")])  # an end and a node, and the delay to the end
 UNREACHABLE: Final = (1 << 31) - 1
 _NOT_SEARCHED: Final = -1
 _BEYOND: Final = 1.25  # times the delay from the farthest peer
 
 
-def delays_to(world: World, end: int, peers: Collection[int] | None = None) -> Rows:
-    """By node. With `peers`, nodes that lie well beyond all of them are left out, as negative."""
-    return _search(world, world.senders, end, peers)
+def delays_to(world: World, end: int) -> Rows:
+    """By node."""
+    return _for_all(world, _search(world, world.senders, end))
 
 
 def delays_from(world: World, end: int) -> Rows:
-    return _search(world, world.receivers, end, None)
+    return _for_all(world, _search(world, world.receivers, end))
+
+
+def delays_near(world: World, end: int, peers: Collection[int]) -> Rows:
+    """`REACH` rows for an end's peers, and for the relays that do not lie well beyond all of them."""
+    from_peers: dict[int, list[tuple[int, int]]] = {}
+    for peer in peers:
+        if peer < len(world.names) and world.endpoint[peer]:
+            for near, delay in world.receivers[peer]:
+                from_peers.setdefault(near, []).append((peer, delay))
+    found = _search(world, world.sending_relays, end, from_peers, set(peers))
+    return np.array([(end * ID_NODES + node, delay) for node, delay in found.items()], REACH)
 
 
 def _search(
-    world: World, neighbours: list[list[tuple[int, int]]], end: int, peers: Collection[int] | None
-) -> Rows:
-    endpoint = world.endpoint.tolist()
-    missing = set(peers or ())
-    limit = inf if missing or peers is None else 0.0
+    world: World,
+    neighbours: list[list[tuple[int, int]]],
+    end: int,
+    more: dict[int, list[tuple[int, int]]] | None = None,
+    missing: set[int] | None = None,
+) -> dict[int, int]:
+    """Some nodes have `more` neighbours. With `missing` nodes, it stops a little after it has found them."""
+    endpoint, more = world.endpoint, more or {}
+    limit = inf if missing or missing is None else 0.0
     found: dict[int, int] = {}
     queue = [(0, end)]
     while queue and queue[0][0] <= limit:
@@ -41,36 +59,35 @@ def _search(
         if node in found:
             continue
         found[node] = min(delay, UNREACHABLE)
-        if node in missing:
+        if missing and node in missing:
             missing.remove(node)
             limit = inf if missing else _BEYOND * delay
         if node == end or not endpoint[node]:
-            for neighbour, hop in neighbours[node]:
+            for neighbour, hop in chain(neighbours[node], more.get(node, ())):
                 if neighbour not in found:
                     heappush(queue, (delay + hop, neighbour))
-    delays = np.full(len(neighbours), _NOT_SEARCHED if queue else UNREACHABLE, np.int32)
+    return found
+
+
+def _for_all(world: World, found: dict[int, int]) -> Rows:
+    delays = np.full(len(world.names), UNREACHABLE, np.int32)
     delays[list(found)] = list(found.values())
     return delays
 
 
-def row_type(world: World) -> np.dtype[np.void]:
-    """An endpoint, and its `delays_to`."""
-    return np.dtype([("node", "<i4"), ("delays", "<i4", (len(world.names),))])
-
-
 class Reach:
-    """`table` has a row for each endpoint."""
+    """`table` has every endpoint's `delays_near`."""
 
     def __init__(self, world: World, table: Rows) -> None:
         self._world = world
-        self._delays = table["delays"].ravel()
-        self._rows = np.zeros(len(world.names), np.int64)
-        self._rows[table["node"]] = np.arange(len(table)) * len(world.names)
+        table = table.take(np.argsort(table["key"]))
+        self._index = Index(table["key"].copy())
+        self._delays = np.append(table["delay"], np.int32(_NOT_SEARCHED))
         self._whole: dict[int, Rows] = {}
 
     def delays(self, nodes: Rows, ends: Rows) -> Rows:
         """From each node to its end."""
-        delays: Rows = self._delays.take(self._rows.take(ends) + nodes)
+        delays: Rows = self._delays.take(self._index.find(ends.astype(np.int64) * ID_NODES + nodes))
         beyond = np.flatnonzero(delays < 0)
         for end in np.unique(ends[beyond]).tolist():
             if end not in self._whole:

@@ -84,6 +84,12 @@ class World:
         return self._neighbours(self._here, self._there)
 
     @cached_property
+    def sending_relays(self) -> list[list[tuple[int, int]]]:
+        """The `senders` that are relays."""
+        endpoint = self.endpoint.tolist()
+        return [[sender for sender in near if not endpoint[sender[0]]] for near in self.senders]
+
+    @cached_property
     def receivers(self) -> list[list[tuple[int, int]]]:
         """For each node, its neighbours and its messages' delays to them."""
         return self._neighbours(self._there, self._here)
