@@ -36,6 +36,7 @@ _MOST_CHANGES: Final = 1024  # in one answer
 _MOST_FILES: Final = 250  # in one message
 _FORKS_A_SERVER: Final = 1000  # about a second's work
 _prctl = ctypes.CDLL(None).prctl
+_fork = ctypes.PyDLL(None, use_errno=True).fork
 
 Work = Callable[[Channel, list[int]], None]
 Start = tuple[Order, Sequence[int]]  # a child's first order, and its files
@@ -356,10 +357,9 @@ def _next_request(line: socket.socket) -> tuple[int, int, list[int]]:
 
 
 def _try_fork() -> int:
-    try:
-        return os.fork()
-    except OSError as error:
-        return -(error.errno or 1)
+    """Negative for an error number. `os.fork` would renew the locks of other threads, which costs each child 370 KB."""
+    pid: int = _fork()
+    return pid if pid >= 0 else -ctypes.get_errno()
 
 
 def _work(file: int, files: list[int], work: Work) -> NoReturn:

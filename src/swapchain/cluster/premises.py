@@ -27,6 +27,7 @@ from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, need_of
 from swapchain.scenario.model import Scenario
 from swapchain.storage.space import extend
+from swapchain.storage.traces import trace_window
 
 
 class Premises:
@@ -49,6 +50,7 @@ class Premises:
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.hosts))
         self.mirror = MirrorState(len(self.clients), len(self.hosts))
+        self.trace_window = trace_window()
         self._inboxes: list[int] = []  # by place; the last is the bridge's
 
     def open_inboxes(self) -> None:

@@ -30,6 +30,11 @@ class BufferedTrace(Trace):
         self.used = 0
 
 
+def trace_window() -> MappedCells:
+    """Where one `MappedTrace` maps its file. Nodes that inherit it each have their own, at less cost."""
+    return MappedCells(_WINDOW // 8)
+
+
 class MappedTrace(Trace):
     """Continues the file after its last whole record.
 
@@ -37,8 +42,7 @@ class MappedTrace(Trace):
     A trace `with_spare_room` first has some thousands of records to go.
     """
 
-    def __init__(self, path: Path, with_spare_room: bool = False) -> None:
-        window = MappedCells(_WINDOW // 8)
+    def __init__(self, path: Path, window: MappedCells, with_spare_room: bool = False) -> None:
         super().__init__(window.cells)
         self._window = window
         self.while_waiting: Callable[[], None] = lambda: None

@@ -91,7 +91,8 @@ def live(premises: Premises, order: Live, channel: Channel, inboxes: list[int]) 
 
     counters = premises.counters
     host = HostLink(runtime, channel, counters.cells, counters.first + board.SLOT * premises.places[me])
-    host.saboteur.plan({number: fault for number, fault in order.faults.items() if fault.when is None})
+    if order.faults:
+        host.saboteur.plan({number: fault for number, fault in order.faults.items() if fault.when is None})
     if me in premises.clients:
         _make_endpoint(premises, order, runtime)
         if terms.stay_up:
@@ -100,7 +101,8 @@ def live(premises: Premises, order: Live, channel: Channel, inboxes: list[int]) 
             gateway.on_offer = host.clients.on_offer
             if not order.asking:
                 host.clients.cancel_soon()
-    host.saboteur.plan(order.faults)
+    if order.faults:
+        host.saboteur.plan(order.faults)
     channel.send(Ready())
     try:
         take_turns(runtime, host, host.clients)
@@ -132,7 +134,7 @@ def _runtime(premises: Premises, order: Live, inboxes: list[int]) -> SocketRunti
         )
         for span, place, inbox in zip(spans, premises.places_near(me), inboxes[1:], strict=True)
     ]  # fmt: skip
-    trace = MappedTrace(premises.folder.trace(me), premises.brief.terms.stay_up)
+    trace = MappedTrace(premises.folder.trace(me), premises.trace_window, premises.brief.terms.stay_up)
     return SocketRuntime(
         premises.planner, me, order.boot, trace, bounds, premises.places[me], inboxes[0], neighbours
     )
