@@ -9,10 +9,11 @@ import pytest
 from swapchain.planning.search import Graph, Steering, Tree
 
 
+@pytest.mark.parametrize("nodes", [40, 300])
 @pytest.mark.parametrize("seed", range(5))
-def test_each_of_many_steered_searches_finds_a_lightest_path(seed):
-    chance, nodes, sites = random.Random(seed), 40, range(5)
-    links = nx.gnm_random_graph(nodes, 70, seed)
+def test_each_of_many_steered_searches_finds_a_lightest_path(seed, nodes):
+    chance, sites = random.Random(seed), range(5)
+    links = nx.gnm_random_graph(nodes, nodes * 7 // 4, seed)
     nx.set_edge_attributes(links, {link: float(chance.randint(1, 4)) for link in links.edges}, "weight")
     near = [[(far, link["weight"]) for far, link in links[node].items()] for node in range(nodes)]
     graph, steering = Graph(near, [node in sites for node in range(nodes)]), Steering(nodes)
@@ -34,3 +35,11 @@ def test_each_of_many_steered_searches_finds_a_lightest_path(seed):
             )
         else:
             assert path == ()
+
+
+def test_a_tree_on_a_hub_holds_only_the_sites_that_it_was_asked_for():
+    spokes = range(1, 1000)
+    links = [[(site, float(site)) for site in spokes], *([(0, 1.0)] for _ in spokes)]
+    tree = Tree(Graph(links, [False, *(True for _ in spokes)]), 1)
+    assert [tree.reach(900), tree.reach(7), tree.path(500)] == [901.0, 8.0, (1, 0, 500)]
+    assert tree.count == 5 and len(tree.nodes) < 100

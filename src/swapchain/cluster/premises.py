@@ -5,6 +5,7 @@ import os
 import resource
 import socket
 from collections import defaultdict
+from collections.abc import Container
 from functools import partial
 from pathlib import Path
 
@@ -41,7 +42,7 @@ class Premises:
         mine = [node for node, rank in enumerate(self.placement) if rank == brief.rank]
         self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
         self.clients = {site: c for site, c in clients_by_site(scenario).items() if site in self.places}
-        self.needs = _needs(scenario)
+        self.needs = _needs(scenario, self.places)
         self.counters = SharedCells(board.SLOT * max(len(mine), 1))
         self.cells = self.counters.view()[: board.SLOT * max(len(mine), 1)]
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -113,10 +114,11 @@ class Premises:
             os.close(file)
 
 
-def _needs(scenario: Scenario) -> dict[int, list[tuple[int, Need]]]:
-    """For each site, the peers and needs that the built-in load will ask it to plan for."""
+def _needs(scenario: Scenario, here: Container[int]) -> dict[int, list[tuple[int, Need]]]:
+    """For each site that is `here`, the peers and needs that the built-in load will ask it to plan for."""
     needs: dict[int, list[tuple[int, Need]]] = defaultdict(list)
-    for ask in dict.fromkeys(row.ask for rows in (scenario.demand, scenario.arrivals) for row in rows):
+    asks = (row.ask for rows in (scenario.demand, scenario.arrivals) for row in rows)
+    for ask in dict.fromkeys(ask for ask in asks if ask.src in here or ask.dst in here):
         need = need_of(ask)
         needs[ask.src].append((ask.dst, need))
         needs[ask.dst].append((ask.src, need))

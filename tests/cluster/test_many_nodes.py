@@ -1,0 +1,66 @@
+"""What a machine with thousands of nodes depends on, tried with a few."""
+
+import os
+import signal
+import socket
+import subprocess
+import sys
+
+import pytest
+from cluster.rig import FOREVER, PATIENCE, assert_clean, parent_of, until
+
+from swapchain.cluster.net.inboxes import make_inbox
+
+HAND_OVER_FILES = """
+import os
+from swapchain.cluster.nursery import Nursery
+from swapchain.cluster.orders import Done, MoveWrites
+
+def work(channel, files):
+    channel.receive()
+    channel.send(Done(" ".join(str(os.eventfd_read(file)) for file in files).encode()))
+
+nursery = Nursery(work)
+for count in (0, 249, 250, 600):
+    child = nursery.spawn(MoveWrites(), files := [os.eventfd(n + 1) for n in range(count)])
+    assert child.answer("it").split() == [b"%d" % (n + 1) for n in range(count)]
+    list(map(os.close, files))
+nursery.close()
+"""
+
+
+def test_a_child_gets_all_its_files_in_order():
+    assert subprocess.run([sys.executable, "-c", HAND_OVER_FILES], timeout=PATIENCE).returncode == 0
+
+
+def test_an_inbox_takes_many_datagrams_but_none_from_another_socket():
+    with (
+        socket.socket(fileno=make_inbox()) as inbox,
+        socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as other,
+    ):
+        with pytest.raises(PermissionError):
+            other.sendto(b"x", inbox.getsockname())
+        for number in range(100):
+            inbox.send(bytes([number]))
+        assert [inbox.recv(9)[0] for _ in range(100)] == list(range(100))
+
+
+def test_nodes_from_several_fork_servers_become_the_hosts(rig):
+    (rig.path / "sitecustomize.py").write_text(
+        "from swapchain.cluster import nursery\nnursery._FORKS_A_SERVER = 2\nnursery.usable_cores = lambda: 3\n"
+    )
+    rig.finish(rig.start("up", "--out", rig.out, *FOREVER, PYTHONPATH=str(rig.path)))
+    pids = {name: node["pid"] for name, node in rig.deliver()["nodes"].items()}
+    (host,) = set(map(parent_of, pids.values()))
+    os.kill(pids["n1"], signal.SIGSTOP)
+    rig.wait_for(lambda status: status["nodes"]["n1"]["state"] == "paused", "the stop is noticed")
+    os.kill(pids["n1"], signal.SIGCONT)
+    os.kill(pids["n3"], signal.SIGKILL)
+    again = until(
+        lambda: (pid := rig.status()["nodes"]["n3"]["pid"]) != pids["n3"] and pid, "it is restarted"
+    )
+    assert parent_of(parent_of(again)) == host
+    rig.deliver()
+    rig.do("down", rig.out)
+    assert_clean(rig.summary())
+    rig.expect_no_processes()
