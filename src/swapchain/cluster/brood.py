@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from swapchain.cluster import board
 from swapchain.cluster.clock import _dispatch
@@ -21,6 +21,8 @@ from swapchain.cluster.nursery import Child, Nursery
 from swapchain.cluster.orders import Crashed, Dying, Live, Order, Ready, Refusals, StopAsking
 from swapchain.cluster.premises import Premises
 from swapchain.scenario.model import Fault
+
+_MOST_WEIGHED: Final = 1000
 
 
 class Crash(NamedTuple):
@@ -171,10 +173,17 @@ class Brood:
         return [nodes[place] for place in self._bounds.awake()]
 
     def memory_mb(self) -> float:
-        """The proportional set sizes of the host and its children, which count a shared page once."""
-        pids = [os.getpid(), *self._nursery.pids()]
+        """The proportional set sizes of the host and its children, which count a shared page once.
+
+        Reading one takes milliseconds, so of thousands of nodes only every so many are read.
+        """
+        sites = self._premises.clients
+        nodes = [child.pid for _, child in sorted(self.alive.copy().items(), key=lambda e: e[0] in sites)]
+        sample = nodes[:: 1 + len(nodes) // _MOST_WEIGHED]
+        others = {os.getpid(), *self._nursery.pids()}.difference(nodes)
         with ThreadPoolExecutor(8) as pool:
-            return sum(pool.map(_pss_kb, pids)) / 1024
+            of_nodes = sum(pool.map(_pss_kb, sample)) * len(nodes) / max(len(sample), 1)
+            return (of_nodes + sum(pool.map(_pss_kb, others))) / 1024
 
     def _became_present(self, node: int, time: int) -> None:
         """It has been started or continued. After an outside SIGCONT it has already run for a moment."""

@@ -212,7 +212,8 @@ class Host:
     def _weigh(self) -> None:
         while True:
             sleep(_WEIGH_EVERY)
-            self._facts.peak_memory_mb = max(self._facts.peak_memory_mb, self._brood.memory_mb())
+            memory_mb = self._brood.memory_mb()  # first, since the run may end meanwhile
+            self._facts.peak_memory_mb = max(self._facts.peak_memory_mb, memory_mb)
 
     def _close(self) -> None:
         brood, facts, folder = self._brood, self._facts, self._premises.folder
