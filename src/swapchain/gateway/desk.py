@@ -20,6 +20,8 @@ from swapchain.storage.space import announced_full
 
 _HOLDS: Final = (5000, 2000, 1000)  # a request that names no hold gets the longest of these that fits
 _RECONCILING: Final = ""  # in place of a key: waits for the whole ledger
+_CLOSING: Final = "the network is shutting down"
+_CLOSING_RETRY_MS: Final = 1000.0
 
 
 class Desk:
@@ -27,7 +29,7 @@ class Desk:
         kit = endpoint.kit
         self.peers = {kit.network.names[node]: node for node in kit.network.endpoints if node != kit.me}
         self.stalled = False  # time stands still for lack of room, so the endpoint must be left alone
-        self.closing = False  # the run could never end if new requests kept coming
+        self._closing = False  # the run could never end if new requests kept coming
         self._endpoint = endpoint
         self._history = history
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
@@ -37,6 +39,11 @@ class Desk:
         self._unrecalled = set(
             self.peers.values() if kit.boot else ()
         )  # whose ledgers the history still lacks
+
+    def close(self, now: int) -> None:
+        """Refuse new requests from now on, and those that wait for admission."""
+        self._closing = True
+        self._endpoint.refuse_waiting(now, micros(_CLOSING_RETRY_MS), _CLOSING)
 
     def reconciled(self, peer: str) -> bool:
         account = self._endpoint.accounts.get(self.peers[peer])
@@ -99,8 +106,8 @@ class Desk:
         endpoint, app = self._endpoint, reader.connection.app
         if self.stalled or announced_full():
             raise self.disk_full()
-        if self.closing:
-            raise Refusal("unreachable", "the network is shutting down", 1000.0)
+        if self._closing:
+            raise Refusal("unreachable", _CLOSING, _CLOSING_RETRY_MS)
         if len(self._open.get(app, ())) >= MOST_OPEN:
             message = f"an application may have {MOST_OPEN} unfinished requests at a site"
             raise Refusal("too_many_requests", message, endpoint.kit.network.beat / 1000)

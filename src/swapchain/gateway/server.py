@@ -93,8 +93,8 @@ class Gateway:
         self.serve(self._endpoint.kit.trace.now)
         self._desk.stalled = False
 
-    def refuse_new_requests(self) -> None:
-        self._desk.closing = True
+    def refuse_new_requests(self, now: int) -> None:
+        self._desk.close(now)
 
     def close(self) -> None:
         for connection in self._connections:

@@ -72,7 +72,7 @@ class Account(Alarm):
         # After a loss of both disks, verdicts may be left without what they answer. A backup may yet bring that back.
         self.orphans: dict[int, list[Packed]] = {}  # by request: each `Delivered` and `Ended`
         self._judged: set[int] = set()  # chains that had a verdict and no report at the restart
-        self.admission: Final = Admission(kit.network)
+        self.admission: Final = Admission(kit.network.beat)
         self.teller: Final = Teller(self.peer, self.jobs, applications)
         self.touched = False
         self.next_touched: Account | None = None
@@ -100,7 +100,8 @@ class Account(Alarm):
         return self.ledger.next_deadline()
 
     def settled(self) -> bool:
-        return self.ready and not self.jobs and not self.held and self.ledger.settled()
+        unanswered = bool(self.held) or self.admission.waiting is not None
+        return self.ready and not self.jobs and not unanswered and self.ledger.settled()
 
     def find(self, key: str) -> Job | None:
         """The latest request that was submitted here under this key."""
@@ -203,7 +204,7 @@ class Account(Alarm):
     def _open_job(self, now: int, packed: Packed, request: Request, mine: bool, index: int) -> Job:
         job = packed.job = Job(self.peer, request, packed.data, mine, index)
         self.jobs[job.id] = job
-        self.admission.on_request(now)
+        self.admission.on_request(now, job)
         self.on_request(now, job)
         if mine:
             self._remember_key(request.key, job)
@@ -231,21 +232,21 @@ class Account(Alarm):
         booking = job.take_booking(packed.chain)
         if packed.tag == DELIVERED_TAG:
             job.delivered += 1
-            self.admission.on_pair(now)
+            self.admission.forecast.on_pair(now)
             if job.delivered == job.pairs:
-                self._end(job, DELIVERED, 0)
+                self._end(now, job, DELIVERED, 0)
             if booking is not None:
                 self._booker.on_delivered(now, booking)
         elif packed.tag == ENDED_TAG:
             ended = cast(Ended, packed.entry())
-            self._end(job, ended.outcome, ended.reason)
+            self._end(now, job, ended.outcome, ended.reason)
         elif booking is not None:
             self._booker.enqueue(booking)
 
-    def _end(self, job: Job, outcome: int, reason: int) -> None:
+    def _end(self, now: int, job: Job, outcome: int, reason: int) -> None:
         job.outcome, job.reason = outcome, reason
         job.drop_bookings()
-        self.admission.on_ended()
+        self.admission.on_ended(now, job, max(self._booker.backlog(now), self.ledger.peer_backlog))
 
     def _start_stored(self, now: int) -> None:
         waiting: i64 = 0
@@ -282,7 +283,7 @@ class Account(Alarm):
         for job in self.jobs.values():
             job.told_accepted = True
         self.ready, self._judged = True, replay.unreported()
-        self.admission.reset(now)
+        self.admission.reset()
         for report in replay.unanswered():
             if isinstance(report, Cancel):
                 self.on_cancel(now, report)

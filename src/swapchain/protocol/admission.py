@@ -1,40 +1,188 @@
-"""Judges whether a new request to one peer can meet its deadline, from how fast that ledger has lately moved."""
+"""Decides which of this site's new requests enter one ledger. The others wait a while, and are then refused.
+
+A request enters if its forecast is within a limit, which is a share of its deadline. The limit grows with the time
+for which its client has been kept out. So the longest kept out go first, among all ledgers that share a bottleneck.
+
+A forecast can only be corrected by trying. So when the site has no request in the ledger, one enters whatever its
+forecast: a *trial*. If requests still come too late, there are pauses between trials.
+"""
 
 from typing import Final
 
-from swapchain.planning.network import Network
-from swapchain.protocol.flow import Lane
+from swapchain.formats.entries import DELIVERED, EXPIRED
+from swapchain.hardware.chance import RANGE, mix_wide
+from swapchain.protocol.forecast import Forecast
+from swapchain.protocol.identity import stamp_of
+from swapchain.protocol.job import Job
+from swapchain.protocol.ports import NEVER
+from swapchain.protocol.waiting_list import Applicant, WaitingList
 
-_MOST_OPEN: Final = 20_000  # requests in one ledger
-_FEW: Final = 8  # so many open requests are always let in, or a ledger could never show that it has sped up
+_MOST_OPEN: Final = 20_000  # requests in one ledger, and as many may wait
+_MOST_ENDLESS: Final = (
+    8  # requests for more pairs than their route could ever give in time: for whatever comes
+)
+
+# Shares of the time from a request's submission to its deadline.
+_QUEUE: Final = 0.1  # a newcomer's limit, beyond what it would take in a quiet network
+_NEWCOMER: Final = 0.55  # the most that this limit can be
+_LONGEST_WAIT: Final = 0.6
+_FRESH: Final = 0.2  # a request that has waited longer is no trial
+_CLOSE_CALL: Final = 0.1  # left over at the end
+
+_MOST_OF_REST: Final = 0.72  # no limit is above this share of the time that is left
+_SENIORITY: Final = 3.0  # a limit grows by up to so many times its size
+_NEARLY_AS_LONG: Final = 0.8
+_CHAIN_TIMES: Final = 4.0  # that a request takes in a quiet network
+
+# How a request's end changes the pause and the caution. They balance when a few requests in a hundred expire.
+_PAUSE_UP: Final = 0.6  # after an expiry
+_PAUSE_NUDGE: Final = 0.1  # after a close call
+_PAUSE_DOWN: Final = 0.03
+_CAUTION_UP: Final = 0.1
+_CAUTION_DOWN: Final = 0.002
+_LONGEST_PAUSE: Final = 4.0  # deadlines
+_MOST_CAUTION: Final = 3.0
 
 
 class Admission:
-    def __init__(self, network: Network) -> None:
-        self._beat = network.beat
-        self._open = 0
-        self._gap = 0.0  # between delivered pairs, while there are open requests
-        self._since = 0
+    def __init__(self, beat: int) -> None:
+        self.forecast: Final = Forecast(beat)
+        self.waiting: WaitingList | None = None  # never empty
+        self._beat = beat
+        self._mine = 0  # open requests that were submitted here
+        self._caution = 1.0  # multiplies forecasts
+        self._pause = 0.0
+        self._last_end = 0
+        self._gave_up = -NEVER  # when a request last waited in vain
+        self._turn = 0.0  # for how long the clients that entered lately had been kept out
+        self._kept_for = 0  # the next trial is for a client that has been kept out since then,
+        self._kept_until = 0  # if it is back by this time
 
-    def on_request(self, now: int) -> None:
-        if not self._open:
-            self._since = now
-        self._open += 1
+    def on_request(self, now: int, job: Job) -> None:
+        self.forecast.on_request(now, job.pairs)
+        self._mine += int(job.mine)
 
-    def on_pair(self, now: int) -> None:
-        self._gap += (now - self._since - self._gap) / 16
-        self._since = now
+    def on_ended(self, now: int, job: Job, backlog: int) -> None:
+        """An expiry counts only if pairs were coming or a site had a long queue. Otherwise a fault caused it."""
+        self.forecast.on_ended(now, job.pairs)
+        if not job.mine:
+            return
+        self._mine -= 1
+        self._last_end, allowed = now, job.deadline - stamp_of(job.id)
+        if job.outcome == DELIVERED:
+            self._learn(
+                _PAUSE_NUDGE if job.deadline - now < _CLOSE_CALL * allowed else -_PAUSE_DOWN, -_CAUTION_DOWN
+            )
+        elif job.outcome == EXPIRED and (
+            now - self.forecast.last_pair < allowed // 2 or backlog > allowed // 2
+        ):
+            self._learn(_PAUSE_UP, _CAUTION_UP)
 
-    def on_ended(self) -> None:
-        self._open -= 1
+    def on_admitted(self, now: int, applicant: Applicant) -> None:
+        self._turn += (now - applicant.since - self._turn) / 4
 
-    def reset(self, now: int) -> None:
-        self._gap, self._since = 0.0, now
+    def reset(self) -> None:
+        self.forecast.reset()
+        self._caution, self._pause = 1.0, 0.0
 
-    def excess(self, now: int, lane: Lane, time_left: int) -> int:
-        """0 if the request should be let in. Otherwise, how long its client should wait before asking again."""
-        if time_left <= lane.quickest or self._open >= _MOST_OPEN:
-            return 4 * self._beat
-        gap = max(max(self._gap, (now - self._since) / 16), lane.least_gap)
-        wait = int(self._open * gap) - time_left // 3  # the estimate trails a growing queue
-        return 0 if self._open < _FEW or wait <= 0 else max(min(wait, time_left), self._beat)
+    def admits_new(self, now: int, applicant: Applicant) -> bool:
+        """It may not pass a refused client that has been kept out for longer, unless it is easier to serve."""
+        if self.waiting is not None:
+            first = self.waiting.longest_kept_out()
+            junior = first.returned and now - applicant.since < _NEARLY_AS_LONG * (now - first.since)
+            easier = applicant.pairs < first.pairs or _NEARLY_AS_LONG * applicant.allowed > first.allowed
+            if junior and not easier:
+                return False
+        return self._admits(now, applicant)
+
+    def keep_waiting(self, now: int, applicant: Applicant) -> bool:
+        """Let a request wait, unless those before it are known to take too long."""
+        allowed, waiting = applicant.allowed, self.waiting or WaitingList()
+        longest = _LONGEST_WAIT * allowed
+        gap = self.forecast.gap() if now - self._gave_up < allowed else applicant.least_gap
+        hopeless = allowed <= applicant.chain_time or (
+            waiting.pairs * gap > longest and not applicant.returned
+        )
+        if hopeless or len(waiting.applicants) >= _MOST_OPEN:
+            return False
+        applicant.gives_up = now + int(min(allowed - self._limit(applicant) / _MOST_OF_REST, longest))
+        waiting.add(applicant)
+        self.waiting = waiting
+        return True
+
+    def next_admitted(self, now: int) -> Applicant | None:
+        if self.waiting is None or not self._admits(now, first := self.waiting.longest_kept_out()):
+            return None
+        return self._remove(self.waiting, first)
+
+    def next_refused(self, now: int) -> Applicant | None:
+        """One that has waited in vain, or whose turn for a trial has come too late. Ask `next_admitted` first."""
+        if self.waiting is None:
+            return None
+        first = self.waiting.longest_kept_out()
+        if now < self._trial_from(first):
+            first = self.waiting.first_to_give_up()
+            if now < first.gives_up:
+                return None
+        self._gave_up = now
+        return self._remove(self.waiting, first)
+
+    def dismiss_outside_clients(self) -> list[Applicant]:
+        waiting = self.waiting
+        if waiting is None:
+            return []
+        outside = [applicant for applicant in waiting.applicants.values() if not applicant.request.serial]
+        return [self._remove(waiting, applicant) for applicant in outside]
+
+    def next_deadline(self) -> int:
+        waiting = self.waiting
+        if waiting is None:
+            return NEVER
+        return min(waiting.first_to_give_up().gives_up, self._trial_from(waiting.longest_kept_out()))
+
+    def retry_hint(self, now: int, applicant: Applicant) -> int:
+        """Half of the time until the client's turn. A trial that is due is kept for a client known to return."""
+        if applicant.returned and now >= self._trial_from(applicant):
+            self._kept_for, self._kept_until = applicant.since, now + self._beat
+            return self._beat // 10
+        wait = min((self._turn - (now - applicant.since)) / 2, applicant.allowed / 2)
+        return int(max(wait, self._beat) * _scatter(applicant.id))
+
+    def _admits(self, now: int, applicant: Applicant) -> bool:
+        allowed, left = applicant.allowed, applicant.deadline - now
+        if left <= applicant.chain_time or self.forecast.requests >= _MOST_OPEN:
+            return False
+        age = now - applicant.since
+        limit = self._limit(applicant) * (1.0 + _SENIORITY * age / (age + allowed))
+        if self._forecast(now, applicant) * self._caution <= min(limit, _MOST_OF_REST * left):
+            return True
+        if applicant.pairs * applicant.least_gap > allowed:
+            return self._mine < _MOST_ENDLESS
+        return now >= self._trial_from(applicant) and allowed - left <= _FRESH * allowed
+
+    def _limit(self, applicant: Applicant) -> float:
+        quiet = _CHAIN_TIMES * applicant.chain_time + (applicant.pairs - 1) * self.forecast.gap()
+        return min(quiet + _QUEUE * applicant.allowed, _NEWCOMER * applicant.allowed)
+
+    def _forecast(self, now: int, applicant: Applicant) -> float:
+        return self.forecast.duration(now, applicant.pairs, applicant.chain_time)
+
+    def _trial_from(self, applicant: Applicant) -> int:
+        if self._mine:
+            return NEVER
+        paused = self._last_end + int(self._pause * applicant.allowed * _scatter(self._last_end))
+        return paused if applicant.since <= self._kept_for else max(paused, self._kept_until)
+
+    def _learn(self, pause: float, caution: float) -> None:
+        self._pause = min(max(self._pause + pause, 0.0), _LONGEST_PAUSE)
+        self._caution = min(max(self._caution + caution, 1.0), _MOST_CAUTION)
+
+    def _remove(self, waiting: WaitingList, applicant: Applicant) -> Applicant:
+        if len(waiting.applicants) == 1:
+            self.waiting = None
+        return waiting.remove(applicant)
+
+
+def _scatter(number: int) -> float:
+    """From a half to one and a half, so that those who were stopped together do not start together."""
+    return 0.5 + mix_wide(0, number) / RANGE

@@ -29,14 +29,17 @@ from swapchain.protocol.messages import Book
 from swapchain.protocol.node import Node
 from swapchain.protocol.part import Part
 from swapchain.protocol.ports import NEVER, Applications, Outlines
+from swapchain.protocol.refused_clients import RefusedClients
 from swapchain.protocol.restore import Download
 from swapchain.protocol.row import Row
 from swapchain.protocol.settle import Follower, Sequencer
 from swapchain.protocol.steward import Steward
+from swapchain.protocol.waiting_list import Applicant
 from swapchain.protocol.writer import Writer
 
 _MOST_HELD: Final = 20_000  # for one unreconciled ledger, which would take no more open requests either
 _SILENT: Final = "the other site does not answer"
+_TOO_BUSY: Final = "the request would not be served before its deadline"
 
 
 class Endpoint(Node):
@@ -52,6 +55,7 @@ class Endpoint(Node):
         self._writer: Final = Writer(kit)
         self._steward: Final = Steward(self)
         self._touched: Final = Touched()
+        self._refused: Final = RefusedClients()
         self._downloads: set[Download] = set()
         if kit.boot:  # an empty disk names no peers, so every site is asked
             on_disk = kit.world.outlines()
@@ -74,8 +78,7 @@ class Endpoint(Node):
         elif known is not None and known.serial == request.serial:
             account.teller.repeat(now, known)
         elif not self._refuse(now, account, flow, request):
-            request.planner = self._choose_planner(now, account, flow)
-            account.submit(now, request).flow = flow
+            self._apply(now, account, flow, request)
 
     def cancel(self, now: int, job: Job) -> None:
         """The request fails as `cancelled`, unless it ends otherwise first. Its leases are kept."""
@@ -110,10 +113,18 @@ class Endpoint(Node):
         self._writer.on_stored(now)
         self._steward.on_stored(now)
 
+    def refuse_waiting(self, now: int, retry: int, note: str) -> None:
+        """Outside clients' requests that wait for admission are refused as `unreachable`."""
+        for account in self.accounts.values():
+            for applicant in account.admission.dismiss_outside_clients():
+                self.applications.refused(now, account.peer, applicant.request, UNREACHABLE, retry, note)
+
     def flush(self, now: int) -> None:
         while (booking := self.booker.next(now)) is not None:
             self._steward.book(now, booking)
         while (account := self._touched.pop()) is not None:
+            if account.admission.waiting is not None:
+                self._answer_waiting(now, account)
             while (letter := account.ledger.next_letter(now, self.booker.backlog(now))) is not None:
                 doubt = letter.again or account.ledger.unheard
                 self.forward(now, self.detours.quickest(account.peer).post(letter, doubt))
@@ -232,11 +243,44 @@ class Endpoint(Node):
         elif now - account.ledger.waiting_since > 4 * account.ledger.patience + 8 * beat:
             reason, retry, note = UNREACHABLE, 2 * beat, _SILENT
         else:
-            retry = account.admission.excess(now, lanes[0], request.deadline - now)
-            reason, note = OVERLOADED, "the request would not be served before its deadline"
-        if retry:
-            self.applications.refused(now, account.peer, request, reason, retry, note)
-        return retry > 0
+            return False
+        self.applications.refused(now, account.peer, request, reason, retry, note)
+        return True
+
+    def _apply(self, now: int, account: Account, flow: Flow, request: Request) -> None:
+        since = self._refused.take(now, account.peer, request)
+        applicant = Applicant(now, request, flow.lanes(self.detours.avoid)[0], since)
+        if account.admission.admits_new(now, applicant):
+            self._enter(now, account, flow, applicant)
+        elif account.admission.keep_waiting(now, applicant):
+            account.touch()
+        else:
+            self._refuse_as_overloaded(now, account, applicant)
+
+    def _answer_waiting(self, now: int, account: Account) -> None:
+        admission = account.admission
+        while (
+            applicant := (admitted := admission.next_admitted(now)) or admission.next_refused(now)
+        ) is not None:
+            flow = self.booker.flow(account.peer, applicant.request)
+            if self._refuse(now, account, flow, applicant.request):
+                continue
+            if admitted is None:
+                self._refuse_as_overloaded(now, account, applicant)
+            else:
+                self._enter(now, account, flow, applicant)
+        self.kit.world.wake_by(account, admission.next_deadline())
+
+    def _refuse_as_overloaded(self, now: int, account: Account, applicant: Applicant) -> None:
+        retry = account.admission.retry_hint(now, applicant)
+        self._refused.add(account.peer, applicant.request, applicant.since, now + retry)
+        self.applications.refused(now, account.peer, applicant.request, OVERLOADED, retry, _TOO_BUSY)
+
+    def _enter(self, now: int, account: Account, flow: Flow, applicant: Applicant) -> None:
+        account.admission.on_admitted(now, applicant)
+        request = applicant.request
+        request.planner = self._choose_planner(now, account, flow)
+        account.submit(now, request).flow = flow
 
     def _choose_planner(self, now: int, account: Account, flow: Flow) -> int:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is."""

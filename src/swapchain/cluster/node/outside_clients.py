@@ -28,7 +28,7 @@ class Gateway(Protocol):
     def serve_stalled(self) -> None:
         """Answer what takes no simulated time."""
 
-    def refuse_new_requests(self) -> None: ...
+    def refuse_new_requests(self, now: int) -> None: ...
 
 
 class OutsideClients(Alarm):
@@ -131,7 +131,7 @@ class _Cancel(Alarm):
         self._cancelled: set[int] = set()
 
     def ring(self, now: int) -> None:
-        self._gateway.refuse_new_requests()
+        self._gateway.refuse_new_requests(now)
         for account in self._endpoint.accounts.values():
             for job in account.jobs.values() if account.ready else []:
                 if not job.serial and job.id not in self._cancelled:

@@ -1,0 +1,66 @@
+"""Under overload, what is accepted is delivered, the rest is refused, and clients take turns."""
+
+import numpy as np
+import pytest
+from faults.rig import A, B, audited, line, network
+from msgspec.structs import replace
+
+from swapchain.formats.entries import DELIVERED
+from swapchain.scenario.model import Ask
+
+SMALL = ("duration_ms=4000", "warmup_ms=1000")
+
+
+def overloaded(tmp_path, *settings, **load):
+    scenario = network(line(1), *SMALL, *settings, **load)
+    nodes = tuple(replace(node, memories=4) for node in scenario.nodes)
+    return audited(replace(scenario, nodes=nodes), tmp_path)
+
+
+@pytest.fixture(scope="module")
+def capacity(tmp_path_factory):
+    """Pairs a second, with a load that is just enough."""
+    summary = overloaded(tmp_path_factory.mktemp("capacity"), clients=[(Ask(A, B), 24)]).summary
+    assert summary.refused == 0
+    return summary.delivered_per_sim_s
+
+
+def assert_copes(summary, pairs, capacity):
+    assert summary.refused > 0 and summary.expired <= 0.05 * summary.accepted
+    assert summary.delivered_per_sim_s * pairs >= 0.85 * capacity
+
+
+@pytest.mark.parametrize(("pairs", "deadline_ms"), [(1, 300), (1, 1500), (10, 500), (40, 1500)])
+def test_ten_times_the_capacity_is_cut_down_to_what_can_be_served(tmp_path, capacity, pairs, deadline_ms):
+    ask, gap_ms = Ask(A, B, pairs=pairs, deadline_ms=deadline_ms), 100 * pairs / capacity
+    run = overloaded(tmp_path, requests=[(ask, at) for at in np.arange(0, 4000, gap_ms).tolist()])
+    assert_copes(run.summary, pairs, capacity)
+
+
+def test_clients_that_are_refused_get_their_turn_at_both_ends(tmp_path, capacity):
+    count = int(capacity)
+    clients = [(Ask(A, B, deadline_ms=1000), count), (Ask(B, A, deadline_ms=1000), count)]
+    summary = overloaded(tmp_path, clients=clients).summary
+    assert_copes(summary, 1, capacity)
+    assert summary.starved_clients == 0
+
+
+@pytest.mark.parametrize("pairs", [1, 20])
+def test_a_burst_on_an_idle_network_is_refused_only_if_it_is_too_large(tmp_path, capacity, pairs):
+    ask, fits = Ask(A, B, pairs=pairs, deadline_ms=2000), int(capacity / pairs)  # in half the deadline
+    assert overloaded(tmp_path, requests=[(ask, 0)] * fits).summary.delivered == fits
+    summary = overloaded(tmp_path, requests=[(ask, 0)] * 10 * fits).summary
+    assert summary.delivered >= 1.3 * fits and summary.expired <= 0.05 * summary.accepted
+
+
+def test_a_very_large_request_does_not_keep_small_ones_out(tmp_path):
+    small = [(Ask(A, B, deadline_ms=1000), at) for at in range(500, 2500, 50)]
+    run = overloaded(tmp_path, requests=[(Ask(A, B, pairs=60_000, deadline_ms=4000), 0), *small])
+    assert np.count_nonzero(run.tables.requests["outcome"] == DELIVERED) == len(small)
+
+
+def test_requests_that_wait_when_their_site_crashes_are_answered(tmp_path):
+    requests = [(Ask(A, B, pairs=20, deadline_ms=2000), 0)] * 100
+    fault = 'at_ms=300, do="kill", nodes=["a"], for_ms=20'
+    summary = overloaded(tmp_path, requests=requests, faults=[fault]).summary
+    assert summary.accepted + summary.refused == 100 and summary.delivered > 0
