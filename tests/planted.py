@@ -19,6 +19,9 @@ import swapchain
 SHORT = ("duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
 LOSSY = ("channel.loss=0.03", "protocol.link_repair=false")
 RESTART = ('fault=[{at_ms = 200, do = "wipe", nodes = ["aspen"], for_ms = 100}]',)
+BLINKS = "fault=[{}]".format(
+    ", ".join(f'{{at_ms = {at}, do = "kill", nodes = ["beech"], for_ms = 1}}' for at in (100, 237, 371))
+)
 
 
 @dataclass(frozen=True)
@@ -60,6 +63,10 @@ BUGS = {
         ),
     ),
     "load a busy memory": bug("memory", "still held", "bank", "device.load(memory,", "device.load(memory & 6,"),
+    "load at once after a restart": bug(
+        "memory", "loaded over", "kit", "if boot and network.is_endpoint[me] else 0", "if False else 0",
+        ("hardware.fade_ms=1000", "load.hold_ms=50", BLINKS),
+    ),
     "reuse an identity after a restart": Bug(
         "memory", "identity",
         (

@@ -93,3 +93,22 @@ def test_the_lease_model_reaches_a_use(tmp_path, grade):
 )
 def test_each_rule_of_pairs_is_needed(tmp_path, switches, promise):
     assert broken_promise(tmp_path, "lease", f"{switches} ONLY={promise}") == promise
+
+
+def test_a_restarted_end_keeps_the_promises_and_need_not_wait_for_the_fade(tmp_path):
+    assert broken_promise(tmp_path, "restart", "") is None
+    assert broken_promise(tmp_path, "restart", "ONLY=waits_out_the_lease") == "waits_out_the_lease"
+
+
+@pytest.mark.parametrize(
+    ("switch", "promise"),
+    [
+        ("NO_WAIT", "other_end_has_it"),
+        ("TRUST_THE_CLOCK", "other_end_has_it"),
+        ("KEEP_UNLEASED", "other_end_has_it"),
+        ("LATE_BOOKING", "other_end_has_it"),
+        ("NAME_NO_CHAINS", "verdict_first"),
+    ],
+)
+def test_each_rule_of_restarts_is_needed(tmp_path, switch, promise):
+    assert broken_promise(tmp_path, "restart", f"{switch} ONLY={promise}") == promise

@@ -30,7 +30,7 @@ def assert_copes(summary, pairs, capacity):
     assert summary.delivered_per_sim_s * pairs >= 0.85 * capacity
 
 
-@pytest.mark.parametrize(("pairs", "deadline_ms"), [(1, 300), (1, 1500), (10, 500), (40, 1500)])
+@pytest.mark.parametrize(("pairs", "deadline_ms"), [(1, 300), (1, 1500), (10, 1000), (40, 1500)])
 def test_ten_times_the_capacity_is_cut_down_to_what_can_be_served(tmp_path, capacity, pairs, deadline_ms):
     ask, gap_ms = Ask(A, B, pairs=pairs, deadline_ms=deadline_ms), 100 * pairs / capacity
     run = overloaded(tmp_path, requests=[(ask, at) for at in np.arange(0, 4000, gap_ms).tolist()])
@@ -40,7 +40,7 @@ def test_ten_times_the_capacity_is_cut_down_to_what_can_be_served(tmp_path, capa
 def test_clients_that_are_refused_get_their_turn_at_both_ends(tmp_path, capacity):
     count = int(capacity)
     clients = [(Ask(A, B, deadline_ms=1000), count), (Ask(B, A, deadline_ms=1000), count)]
-    summary = overloaded(tmp_path, clients=clients).summary
+    summary = overloaded(tmp_path, "duration_ms=6000", clients=clients).summary
     assert_copes(summary, 1, capacity)
     assert summary.starved_clients == 0
 

@@ -172,6 +172,36 @@ GUARDS = {
         "max(kit.usable_from, lane.usable_from)",
         "lane.usable_from",
     ),
+    "a restarted end waits for its peer's leases": seen(
+        "a_restarted_end_rests_its_memories", "endpoint", "end = max(end, half.expiry)", "pass"
+    ),
+    "a restarted end waits for every peer": guard(
+        "faults/test_restarts.py::test_a_restarted_end_waits_for_every_peer",
+        "restart_wait",
+        "if not self._silent:",
+        "if True:",
+    ),
+    "a peer gives up unleased chains at a restart": seen(
+        "a_peer_gives_up_unleased_chains_at_a_restart", "endpoint", "half.fail(now, records.UNWANTED)", "pass"
+    ),
+    "a booking of an earlier life is ignored": seen(
+        "a_booking_of_an_earlier_life_is_ignored",
+        "node",
+        "row.last and self.planner_restarted(row.nodes[0], chain)",
+        "False",
+    ),
+    "the follower names what it never opened": seen(
+        "a_pair_that_only_a_crashed_sequencer_opened_is_void",
+        "endpoint",
+        "unopened[half.chain] = half.request",
+        "pass",
+    ),
+    "nothing is booked with a restoring peer": seen(
+        "nothing_is_booked_with_a_restoring_peer",
+        "booker",
+        "self._restoring.add(peer)",
+        "pass",
+    ),
     # Unique identities
     "a reading is used once": guard(
         IDENTITIES + "a_burst_gets_distinct_identities_and_then_has_to_wait",
@@ -187,7 +217,7 @@ GUARDS = {
     ),
     "a life starts beyond the loan": guard(
         IDENTITIES + "a_restarted_end_starts_beyond_what_its_last_life_borrowed",
-        "kit",
+        "identity",
         "boot + LOAN + ",
         "boot + ",
     ),

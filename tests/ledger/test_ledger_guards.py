@@ -127,11 +127,11 @@ GUARDS = {
     # and fence.
     "the boot fence": scripted(
         "a_letter_from_an_earlier_life_does_not_land_on_a_reused_place",
-        "ledger", "if boot < self._peer_boot:", "if False:",
+        "ledger", "if boot < self.peer_boot:", "if False:",
     ),
     "the boot fence, in a whole network": guard(
         "faults/test_ledger_faults.py::test_a_letter_from_before_a_wipe_does_not_land_on_a_reused_place",
-        "ledger", "if boot < self._peer_boot:", "if False:",
+        "ledger", "if boot < self.peer_boot:", "if False:",
     ),
     "the to_boot fence": scripted(
         "an_answer_to_an_earlier_life_does_not_pass_for_an_answer_to_this_one",
@@ -139,7 +139,7 @@ GUARDS = {
     ),
     "forget an earlier life's stage": scripted(
         "a_restarted_end_asks_and_then_marks_its_era",
-        "ledger", "self._peer_boot, self._peer_stage = boot, ASKING", "self._peer_boot = boot",
+        "ledger", "self.peer_boot, self._peer_stage = boot, ASKING", "self.peer_boot = boot",
     ),
     "forget an earlier life's acknowledgements": scripted(
         "what_an_earlier_life_acknowledged_does_not_count",

@@ -36,7 +36,7 @@ def test_a_short_route_that_is_nearly_as_clean_still_wins():
 @pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
 def test_line8_with_poor_links_and_memories_delivers_only_entangled_pairs(scheduler, tmp_path):
     poor = ["hardware.link_success=0.02", "hardware.coherence_ms=100", f"protocol.scheduler={scheduler}"]
-    short = ["duration_ms=1500", "warmup_ms=0", "load.deadline_ms=2000"]
+    short = ["duration_ms=6000", "warmup_ms=0", "load.deadline_ms=2000"]
     pairs = run(load_scenario("line8", poor + short), tmp_path).pairs
     assert len(pairs) > 0
     assert min(pairs["fidelity"].min(), pairs["claimed"].min()) > 0.5

@@ -9,6 +9,7 @@ from swapchain.audit.disturbances import FaultMap
 from swapchain.audit.findings import Findings, Heading, ms
 from swapchain.audit.reach import Reach
 from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, distinct, find, join, pick, stable_order
+from swapchain.audit.traces import Survey
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
 
@@ -105,14 +106,14 @@ class Ends:
             ),
         )
 
-    def check(self) -> None:
+    def check(self, surveys: list[Survey]) -> None:
         self._findings.skip(
             "both ends' hold on, and the correction and fidelity of, pairs that cross a gap in a trace",
             self._murky_pairs(),
         )
         self._check_opens()
         self._check_uses()
-        self._check_leases_kept()
+        self._check_leases_kept(surveys)
         self._check_physics()
 
     def _murky_pairs(self) -> int:
@@ -171,7 +172,7 @@ class Ends:
             return "faded"
         return {r.RELEASE: "was released", r.LOAD: "was loaded over"}.get(half["fate"], "was consumed")
 
-    def _check_leases_kept(self) -> None:
+    def _check_leases_kept(self, surveys: list[Survey]) -> None:
         half, expiry = self.half, self.lease["value"]
         committed = np.minimum(self.commit["time"], self._far(self.commit["time"])) < NEVER
         leased = (self.lease["time"] < NEVER) & ~self.measured
@@ -183,6 +184,10 @@ class Ends:
             lambda i: f"until {ms(expiry[i])}, and its half fades at {ms(half['fades'][i])}",
         )
         keeps, lost = leased & (self.used == NEVER), half["ended"]
+        for i in np.flatnonzero(
+            keeps & (half["fate"] == r.LOAD) & (lost < np.minimum(expiry, half["fades"]))
+        ):
+            keeps[i] = self._relied_on(int(i), surveys)
         self._flag(
             "use",
             keeps & committed & (lost < np.minimum(expiry, half["fades"])),
@@ -197,6 +202,17 @@ class Ends:
             half["ended"],
             lambda i: f"had leased it until {ms(expiry[i])}",
         )
+
+    def _relied_on(self, i: int, surveys: list[Survey]) -> bool:
+        """As a restarted end loaded over a leased half: did the other end have, or later take, a lease on the chain?"""
+        rank, lost = self._chains.rank[self.at], self.half["ended"][i]
+        for far in range(*np.searchsorted(rank, [rank[i], rank[i] + 1])):
+            half, lease = self.half[far], self.lease[far]
+            if half["node"] == self.far[i] and lease["time"] < NEVER:
+                crashed = any(lease["time"] <= boot <= lost for boot in surveys[half["node"]].boots[1:])
+                if not crashed and lost < min(half["ended"], lease["value"]):
+                    return True
+        return False
 
     def _check_physics(self) -> None:
         known, truth = self.clear & self.joined, self.paths.correction

@@ -182,7 +182,7 @@ class Auditor:
         ends = Ends(chains, acts, self._reach, murky, tally.findings)
         chains.check_identities()
         chains.check_heralds(ends.spread(ends.lease["time"], NEVER), ends.spread(ends.rode, False), murky)
-        ends.check()
+        ends.check(surveys)
         tally.add("uses_before_result", ends.uses_before_result())
         tally.stranded = chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
         self._to_ledgers("ends", ends.truth())

@@ -102,9 +102,12 @@ class Verdicts:
         self, chain: int, both: tuple[End, End], planned: int, story: Story, void: Voided | None
     ) -> None:
         if void is None or void.place > story.last_entry:
-            if not all(
+            forgotten = all(
                 self._restarted(side, end.opened) for side, end in enumerate(both) if end.opened < NEVER
-            ):
+            )
+            if self._world.recalls_leases and both[1].opened == NEVER:
+                forgotten = forgotten and self._restarted(1, planned)
+            if not forgotten:
                 self._report(
                     "outcome",
                     chain,

@@ -33,6 +33,9 @@ class World:
         self.header = folder.header()
         # Format 1 predates the rules on verdicts, on faults that fire twice and on the scenario's least fidelity.
         self.strict = (self.header.first_format or self.header.format) >= 2
+        self.recalls_leases = (
+            self.header.first_format or self.header.format
+        ) >= 3  # for a restarted sequencer
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()

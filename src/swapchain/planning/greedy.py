@@ -5,11 +5,16 @@ Nothing is booked, so more rounds cost nothing until they are needed. The order 
 
 from collections.abc import Callable
 from itertools import accumulate
+from math import ceil
+from typing import Final
 
 from swapchain.planning.draft import Draft
 from swapchain.planning.orders import Schedule
 from swapchain.planning.timing import Timing
 from swapchain.planning.tries import MOST_TRIES, Hop, choose_hops
+
+_SURE: Final = 20.0  # a link has tries enough when all fail with a chance of e to minus this
+_SHORTEST_TRYING: Final = 100_000
 
 
 class GreedyDraft(Draft):
@@ -22,7 +27,9 @@ class GreedyDraft(Draft):
             first, _most(0, 2 * self.network.lifetime + first.opens, self._common(first))
         )
         for link in range(len(rounds)):
-            rounds[link] = _most(rounds[link], MOST_TRIES, self._alone(first, rounds, link))
+            rounds[link] = _most(
+                rounds[link], self._most_rounds(first.hops[link]), self._alone(first, rounds, link)
+            )
         return self._widened(first, rounds)
 
     def _first_round(self) -> Timing:
@@ -36,9 +43,14 @@ class GreedyDraft(Draft):
                 return passing
         return Timing(self.network, self.terms, hops, Schedule(self.time(hops).loads))
 
+    def _most_rounds(self, hop: Hop) -> int:
+        """Leases last as long as the rounds, and a fault can strand one. So rounds end even if halves do not fade."""
+        in_a_crowd = max(_SHORTEST_TRYING, 4 * self.network.beat) // hop.period
+        return min(max(in_a_crowd, ceil(_SURE / hop.span.gain)), MOST_TRIES)
+
     def _rounds_until(self, first: Timing, end: int) -> list[int]:
         rounds = [(end - first.loads[i]) // hop.period for i, hop in enumerate(first.hops)]
-        return [min(max(count, 1), MOST_TRIES) for count in rounds]
+        return [min(max(rounds[i], 1), self._most_rounds(hop)) for i, hop in enumerate(first.hops)]
 
     def _common(self, first: Timing) -> Callable[[int], bool]:
         return lambda end: self._with(first, self._rounds_until(first, end)).fits

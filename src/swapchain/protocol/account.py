@@ -158,6 +158,13 @@ class Account(Alarm):
     def on_miss(self, now: int, half: Half) -> None:
         """A chain is over and has not opened here, so it can never be delivered."""
 
+    def missed(self) -> dict[int, int]:
+        """At the follower: the open request of each chain that is over, and may have opened at the sequencer only."""
+        return {}
+
+    def on_reconciled(self) -> None:
+        """The replay is done. Its reports and cancels come next."""
+
     def fail(self, now: int, job: Job, reason: int) -> None:
         raise NotImplementedError
 
@@ -284,6 +291,7 @@ class Account(Alarm):
             job.told_accepted = True
         self.ready, self._judged = True, replay.unreported()
         self.admission.reset()
+        self.on_reconciled()
         for report in replay.unanswered():
             if isinstance(report, Cancel):
                 self.on_cancel(now, report)

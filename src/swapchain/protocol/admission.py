@@ -3,15 +3,15 @@
 A request enters if its forecast is within a limit, which is a share of its deadline. The limit grows with the time
 for which its client has been kept out. So the longest kept out go first, among all ledgers that share a bottleneck.
 
-A forecast can only be corrected by trying. So when the site has no request in the ledger, one enters whatever its
-forecast: a *trial*. If requests still come too late, there are pauses between trials.
+A forecast can only be corrected by trying. So when the site has next to nothing in the ledger, a request enters
+whatever its forecast: a *trial*. If requests still come too late, there are pauses between trials.
 """
 
 from typing import Final
 
 from swapchain.formats.entries import DELIVERED, EXPIRED
 from swapchain.hardware.chance import RANGE, mix_wide
-from swapchain.protocol.forecast import Forecast
+from swapchain.protocol.forecast import FREE_PAIRS, Forecast
 from swapchain.protocol.identity import stamp_of
 from swapchain.protocol.job import Job
 from swapchain.protocol.ports import NEVER
@@ -25,7 +25,7 @@ _MOST_ENDLESS: Final = (
 # Shares of the time from a request's submission to its deadline.
 _QUEUE: Final = 0.1  # a newcomer's limit, beyond what it would take in a quiet network
 _NEWCOMER: Final = 0.55  # the most that this limit can be
-_LONGEST_WAIT: Final = 0.6
+_LONGEST_WAIT: Final = 0.75
 _FRESH: Final = 0.2  # a request that has waited longer is no trial
 _CLOSE_CALL: Final = 0.1  # left over at the end
 
@@ -50,6 +50,7 @@ class Admission:
         self.waiting: WaitingList | None = None  # never empty
         self._beat = beat
         self._mine = 0  # open requests that were submitted here
+        self._my_pairs = 0
         self._caution = 1.0  # multiplies forecasts
         self._pause = 0.0
         self._last_end = 0
@@ -60,23 +61,27 @@ class Admission:
 
     def on_request(self, now: int, job: Job) -> None:
         self.forecast.on_request(now, job.pairs)
-        self._mine += int(job.mine)
+        if job.mine:
+            self._mine += 1
+            self._my_pairs += job.pairs
 
     def on_ended(self, now: int, job: Job, backlog: int) -> None:
-        """An expiry counts only if pairs were coming or a site had a long queue. Otherwise a fault caused it."""
+        """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck."""
         self.forecast.on_ended(now, job.pairs)
         if not job.mine:
             return
         self._mine -= 1
+        self._my_pairs -= job.pairs
         self._last_end, allowed = now, job.deadline - stamp_of(job.id)
-        if job.outcome == DELIVERED:
-            self._learn(
-                _PAUSE_NUDGE if job.deadline - now < _CLOSE_CALL * allowed else -_PAUSE_DOWN, -_CAUTION_DOWN
-            )
-        elif job.outcome == EXPIRED and (
-            now - self.forecast.last_pair < allowed // 2 or backlog > allowed // 2
-        ):
-            self._learn(_PAUSE_UP, _CAUTION_UP)
+        queued = backlog > allowed // 2
+        if job.outcome == DELIVERED and job.pairs == 1:
+            self._learn(-self._pause, -_CAUTION_DOWN)
+        elif job.outcome == DELIVERED:
+            close_call = job.deadline - now < _CLOSE_CALL * allowed
+            self._learn(_PAUSE_NUDGE if close_call else -_PAUSE_DOWN, -_CAUTION_DOWN)
+        elif job.outcome == EXPIRED and (queued or now - self.forecast.last_pair < allowed // 2):
+            unlucky = job.pairs == 1 and not (queued and now - self.forecast.last_pair > 2 * allowed)
+            self._learn(0.0 if unlucky else _PAUSE_UP, _CAUTION_UP)
 
     def on_admitted(self, now: int, applicant: Applicant) -> None:
         self._turn += (now - applicant.since - self._turn) / 4
@@ -165,10 +170,10 @@ class Admission:
         return min(quiet + _QUEUE * applicant.allowed, _NEWCOMER * applicant.allowed)
 
     def _forecast(self, now: int, applicant: Applicant) -> float:
-        return self.forecast.duration(now, applicant.pairs, applicant.chain_time)
+        return self.forecast.duration(now, applicant.pairs, applicant.pair_time)
 
     def _trial_from(self, applicant: Applicant) -> int:
-        if self._mine:
+        if self._mine and (self._pause > 0.0 or self._my_pairs + applicant.pairs > FREE_PAIRS):
             return NEVER
         paused = self._last_end + int(self._pause * applicant.allowed * _scatter(self._last_end))
         return paused if applicant.since <= self._kept_for else max(paused, self._kept_until)

@@ -78,6 +78,15 @@ class Booker(Alarm):
         self._count = 0
         self._resume = 0
         self._stranded_until = 0
+        self._restoring: set[int] = set()
+
+    def on_peer_stage(self, now: int, peer: int, restoring: bool) -> None:
+        """A peer that is restoring its ledger cannot lease, so nothing is booked with it."""
+        if restoring:
+            self._restoring.add(peer)
+        elif peer in self._restoring:
+            self._restoring.remove(peer)
+            self._stranded_until = now
 
     def backlog(self, now: int) -> int:
         """About how long a new request would wait in the queue."""
@@ -145,7 +154,10 @@ class Booker(Alarm):
                 self.enqueue(stranded)
             self._stranded = vec[Booking]()
         while (booking := self._head) is not None and now >= self._resume:
-            lane = booking.flow.choose(now, self.detours.avoid) if booking.job.wants_pairs() else None
+            wanted = booking.job.wants_pairs() and not (
+                self._restoring and booking.job.peer in self._restoring
+            )
+            lane = booking.flow.choose(now, self.detours.avoid) if wanted else None
             if lane is not None and not self._place(now, booking, lane):
                 break
             del self._queued[self._turns.pop()]
@@ -184,6 +196,9 @@ class Booker(Alarm):
             self._resume = now + 2 * slot
             return False
         soonest = now + lane.lead
+        if kit.usable_from > soonest + _HORIZON * beat:  # the wait after a restart may yet be cut short
+            self._resume = now + beat // 4
+            return False
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * beat
         delay = max(0 if booking.urgent else lane.crowding(now), booking.delay if lane is booking.lane else 0)
         wanted = max(soonest + delay, max(kit.usable_from, lane.usable_from))

@@ -19,17 +19,19 @@ from swapchain.protocol.booker import Booker
 from swapchain.protocol.detours import Detours
 from swapchain.protocol.flow import Flow
 from swapchain.protocol.half import Half
-from swapchain.protocol.identity import Identities, stamp_of
+from swapchain.protocol.identity import Identities, first_stamp, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ledger import Ledger
+from swapchain.protocol.ledger_messages import OldLeases
 from swapchain.protocol.mail import Blocked, Letter, Surcharge, decode_mail
 from swapchain.protocol.messages import Book
 from swapchain.protocol.node import Node
 from swapchain.protocol.part import Part
 from swapchain.protocol.ports import NEVER, Applications, Outlines
 from swapchain.protocol.refused_clients import RefusedClients
+from swapchain.protocol.restart_wait import RestartWait
 from swapchain.protocol.restore import Download
 from swapchain.protocol.row import Row
 from swapchain.protocol.settle import Follower, Sequencer
@@ -57,9 +59,11 @@ class Endpoint(Node):
         self._touched: Final = Touched()
         self._refused: Final = RefusedClients()
         self._downloads: set[Download] = set()
+        peers = list(planner.router.reachable(kit.me)) if kit.boot else []
+        self._restart_wait: Final = RestartWait(kit, peers)
         if kit.boot:  # an empty disk names no peers, so every site is asked
             on_disk = kit.world.outlines()
-            for peer in planner.router.reachable(kit.me):
+            for peer in peers:
                 self._open_account(peer, on_disk).touch()
 
     # What applications do
@@ -137,6 +141,12 @@ class Endpoint(Node):
 
     # What the network does
 
+    def planner_restarted(self, planner: int, chain: int) -> bool:
+        account = self.accounts.get(planner)
+        return account is not None and stamp_of(chain) < first_stamp(
+            account.ledger.peer_boot, self.kit.network.error
+        )
+
     def make_part(self, row: Row, book: Book) -> Part:
         return Half(self.kit, row, book.chain, book.start, book.expiry, book.request, self._steward)
 
@@ -144,8 +154,13 @@ class Endpoint(Node):
         content = decode_mail(mail)
         if isinstance(content, Letter):
             account = self.account(sender)
-            was_ready = account.ready
+            was_ready, reconciling = account.ready, account.ledger.reconciling()
+            if content.boot > account.ledger.peer_boot:
+                reconciling = True
+                self._on_peer_restarted(now, account)
             account.on_letter(now, content)
+            if reconciling:
+                self._on_reconciling(now, account.ledger)
             if account.ready and not was_ready:
                 held, account.held = account.held, {}
                 for request in held.values():
@@ -212,6 +227,23 @@ class Endpoint(Node):
         self.accounts[peer] = account
         return account
 
+    def _on_peer_restarted(self, now: int, account: Account) -> None:
+        """Give up the chains with the peer that are not leased, and note the rest for it."""
+        end, unopened = now + 1, account.missed()
+        for half in self.parts.values():
+            if isinstance(half, Half) and half.peer == account.peer:
+                half.fail(now, records.UNWANTED)
+                if not half.over:
+                    end = max(end, half.expiry)
+                    if not half.opened and half.may_be_open_at_peer():
+                        unopened[half.chain] = half.request
+        account.ledger.old_leases = OldLeases(end, unopened)
+
+    def _on_reconciling(self, now: int, ledger: Ledger) -> None:
+        self.booker.on_peer_stage(now, ledger.peer, ledger.peer_restoring())
+        if ledger.peers_old_leases is not None:
+            self._restart_wait.on_answer(ledger.peer, ledger.peers_old_leases.end)
+
     def _resent(self, request: Request) -> bool:
         return request.serial != 0 and stamp_of(request.id) < self.first_stamp
 
@@ -249,7 +281,7 @@ class Endpoint(Node):
 
     def _apply(self, now: int, account: Account, flow: Flow, request: Request) -> None:
         since = self._refused.take(now, account.peer, request)
-        applicant = Applicant(now, request, flow.lanes(self.detours.avoid)[0], since)
+        applicant = Applicant(now, request, (flow.lanes(self.detours.avoid) or flow.usual)[0], since)
         if account.admission.admits_new(now, applicant):
             self._enter(now, account, flow, applicant)
         elif account.admission.keep_waiting(now, applicant):

@@ -94,8 +94,8 @@ class Flow:
         self._patience: i64 = _FIRST_REPLAN
         self.need = need
         self.service = 0  # how long its pairs have lately taken, from their first booking
-        self._usual = [Lane(kit, planner.router, plan) for plan in self.offer.plans]
-        self._lanes = self._usual
+        self.usual = [Lane(kit, planner.router, plan) for plan in self.offer.plans]
+        self._lanes = self.usual
         self._avoid: Avoid | None = None  # for which they were chosen
 
     def lanes(self, avoid: Avoid) -> list[Lane]:
@@ -103,8 +103,8 @@ class Flow:
         if avoid is not self._avoid:
             mended = self._avoid is not None and not avoid >= self._avoid
             self._avoid = avoid
-            lanes = self._whole(self._usual, avoid) or ([] if mended else self._whole(self._lanes, avoid))
-            if not lanes and self._usual:
+            lanes = self._whole(self.usual, avoid) or ([] if mended else self._whole(self._lanes, avoid))
+            if not lanes and self.usual:
                 plans = self._planner.detour(self._kit.me, self._peer, self.need, avoid).plans
                 lanes = [Lane(self._kit, self._planner.router, plan) for plan in plans]
             for lane in lanes:
@@ -133,16 +133,16 @@ class Flow:
             lane.price = self._price_of(lane.plan)
             best = lane if lane.price < best.price else best
         steady = best.planned_price / _DRIFT < best.price < best.planned_price * _DRIFT
-        if self._choices >= self._patience and not steady and best in self._usual:
+        if self._choices >= self._patience and not steady and best in self.usual:
             self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
             best.planned_price = best.price
             for plan in self._planner.replan(best.plan, self._prices, avoid):
                 self._consider(plan, best.price)
-            self._lanes = self._whole(self._usual, avoid) or self._lanes
+            self._lanes = self._whole(self.usual, avoid) or self._lanes
 
     def _consider(self, plan: Plan, cheapest: float) -> None:
         """A new plan replaces a dearer one on the same route, or adds a route. The first plans' routes all stay."""
-        lanes, price = self._usual, self._price_of(plan)
+        lanes, price = self.usual, self._price_of(plan)
         same = [lane for lane in lanes if lane.row.nodes == plan.table.nodes]
         if price >= (_GAIN * same[0].price if same else _DRIFT * cheapest):
             return

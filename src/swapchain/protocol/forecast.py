@@ -2,7 +2,7 @@
 
 from typing import Final
 
-_FREE_PAIRS: Final = 8.0  # about so many can be under way before they slow each other
+FREE_PAIRS: Final = 8.0  # about so many can be under way before they slow each other
 _AT_ONCE: Final = 16  # pairs of a large request that a small one has to wait for
 _SHORTEST_MEMORY: Final = 16  # pairs; between these two, it is as many as are open
 _LONGEST_MEMORY: Final = 256
@@ -47,14 +47,14 @@ class Forecast:
     def gap(self) -> float:
         return self._busy / max(self._delivered, 1.0)
 
-    def duration(self, now: int, pairs: int, chain_time: int) -> float:
+    def duration(self, now: int, pairs: int, pair_time: float) -> float:
         """Until a pair has come, it is taken that only one chain at a time gets through."""
         self._note(now)
         load = float(min(self._pairs, self.requests * max(pairs, _AT_ONCE)) + pairs)
         if self._delivered == 0.0 or self._busy == 0.0:
-            return max(float(chain_time), self._busy / _FREE_PAIRS) * load
+            return max(pair_time, self._busy / FREE_PAIRS) * load
         usual = self._load / self._busy
-        return self.gap() * usual * (load + _FREE_PAIRS) / (usual + _FREE_PAIRS)
+        return self.gap() * usual * (load + FREE_PAIRS) / (usual + FREE_PAIRS)
 
     def _note(self, now: int) -> None:
         passed, self._noted = now - self._noted, now

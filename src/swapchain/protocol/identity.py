@@ -13,6 +13,10 @@ def stamp_of(identity: int) -> int:
     return identity // ID_NODES
 
 
+def first_stamp(boot: int, clock_error: int) -> int:
+    return boot + LOAN + 2 * clock_error + 1 if boot else 1
+
+
 class Identities:
     def __init__(self, me: int, first: int) -> None:
         self._me = me

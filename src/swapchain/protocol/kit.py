@@ -7,7 +7,7 @@ from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
 from swapchain.protocol.bank import Bank
 from swapchain.protocol.calendar import Calendar
-from swapchain.protocol.identity import LOAN
+from swapchain.protocol.identity import first_stamp
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.ports import Port, World
 from swapchain.protocol.watch import RestartNotice, Watch
@@ -34,8 +34,8 @@ class Kit:
         if boot:
             world.wake(RestartNotice(self.ports.values()), world.clock())
         # An identity with an earlier stamp may have been known to, or made by, an earlier life of this node.
-        self.first_stamp = boot + LOAN + 2 * network.error + 1 if boot else 1
-        # Every lease that an earlier life gave is over by then, and every half that it left has faded.
+        self.first_stamp = first_stamp(boot, network.error)
+        # A relay gives no lease. An end's old leases are over when their halves have faded; see also `RestartWait`.
         hardware = network.scenario.hardware
         longest = round((hardware.fade_ms + hardware.fade_spread_ms) * 1000)
-        self.usable_from = boot + longest + 2 * network.error + 1 if boot else 0
+        self.usable_from = boot + longest + 2 * network.error + 1 if boot and network.is_endpoint[me] else 0

@@ -24,7 +24,7 @@ from librt.strings import BytesWriter
 
 from swapchain.formats.entries import Era
 from swapchain.protocol.kit import Kit
-from swapchain.protocol.ledger_messages import Chunk, Fetch, Outline, Repair
+from swapchain.protocol.ledger_messages import Chunk, Fetch, OldLeases, Outline, Repair
 from swapchain.protocol.mail import Letter
 from swapchain.protocol.packed import Packed, pack
 from swapchain.protocol.ports import NEVER, Outlines
@@ -58,9 +58,11 @@ class Ledger:
         self.waiting_since = NEVER  # for an answer to what was sent
         self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
         self.peer_backlog = 0  # as its latest letter gave it
+        self.old_leases: OldLeases | None = None  # this end's, for a peer that has restarted
+        self.peers_old_leases: OldLeases | None = None
         self._kit: Final = kit
         self._boot = kit.boot
-        self._peer_boot = 0
+        self.peer_boot = 0
         self._peer_stage = READY if fresh else ASKING
         self._all_downloads = downloads  # the endpoint's
         self._downloads: list[Download] = []  # by stream, once the peer has said what it holds
@@ -96,6 +98,9 @@ class Ledger:
     def reconciling(self) -> bool:
         return self.stage != READY or self._peer_stage != READY
 
+    def peer_restoring(self) -> bool:
+        return self._peer_stage != READY
+
     def settled(self) -> bool:
         complete = self.acknowledged >= self.own.length and self._reported == self.copy.length
         return complete and not self.reconciling() and self._reply_at == NEVER
@@ -129,9 +134,9 @@ class Ledger:
 
     def on_letter(self, now: int, letter: Letter) -> None:
         boot, self.peer_backlog = letter.boot, letter.backlog
-        if boot < self._peer_boot:
+        if boot < self.peer_boot:
             return
-        if boot > self._peer_boot:
+        if boot > self.peer_boot:
             self._fence(boot)
         news, self._latest = letter.number > self._latest, max(self._latest, letter.number)
         if letter.to_boot != self._boot:
@@ -190,7 +195,7 @@ class Ledger:
         again, self._complaint = self._retrying() or self._complaint, False
         self._letters += 1
         return Letter(
-            self._boot, self._peer_boot, self._letters, self.stage, self.copy.durable, first,
+            self._boot, self.peer_boot, self._letters, self.stage, self.copy.durable, first,
             self.own.packed(first, end), repair, urgent, again, backlog,
         )  # fmt: skip
 
@@ -226,7 +231,7 @@ class Ledger:
 
     def _fence(self, boot: int) -> None:
         """The peer has restarted: forget all that its last life said of itself."""
-        self._peer_boot, self._peer_stage = boot, ASKING
+        self.peer_boot, self._peer_stage = boot, ASKING
         self.acknowledged = _UNKNOWN
         self._sent = self._latest = self._retries = 0
         self._to_answer.clear()
@@ -240,6 +245,7 @@ class Ledger:
 
     def _reconcile(self, now: int, peer_stage: int, repair: Repair) -> None:
         if self.stage == ASKING and repair.outlines is not None:
+            self.peers_old_leases = repair.old_leases
             self._align(peer_stage != ASKING, repair.outlines[0], repair.outlines[1])
             self.stage, self._reply_at = RESTORING, now
             self._answered(now)
@@ -301,7 +307,8 @@ class Ledger:
             chunk = Chunk(
                 fetch, (own if fetch.stream == own.number else copy).between(fetch.first, fetch.end)
             )
-        return Repair(self._offered(), copy.length, outlines, fetches, chunk)
+        old_leases = self.old_leases if outlines else None
+        return Repair(self._offered(), copy.length, outlines, fetches, chunk, old_leases)
 
     def _offered(self) -> int:
         """How much of our own stream the peer may fetch: all but what this life has appended and not yet stored.

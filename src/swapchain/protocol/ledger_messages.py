@@ -26,6 +26,13 @@ class Chunk(Struct, array_like=True, gc=False):
     entries: list[Entry]
 
 
+class OldLeases(Struct, array_like=True, gc=False):
+    """The leases that an end had with its peer's earlier lives, as it heard of the restart."""
+
+    end: int  # none of their pairs opens or is used from then on
+    unopened: dict[int, int]  # the request of each chain that may have opened at the peer only
+
+
 class Repair(Struct, array_like=True, gc=False):
     """Part of each letter for as long as either end may lack entries."""
 
@@ -34,3 +41,4 @@ class Repair(Struct, array_like=True, gc=False):
     outlines: tuple[Outline, Outline] | None  # of the same two streams, for a receiver that is `ASKING`
     fetches: list[Fetch]
     chunk: Chunk | None
+    old_leases: OldLeases | None = None  # goes with the outlines

@@ -69,6 +69,10 @@ class Node:
     def on_mail(self, now: int, sender: int, mail: bytes) -> None:
         """Mail has reached the end of its path, which only a relay's never does."""
 
+    def planner_restarted(self, planner: int, chain: int) -> bool:
+        """At the last node of a chain: whether it has heard of a restart of the end that booked the chain."""
+        return False
+
     def make_part(self, row: Row, book: Book) -> Part:
         return Swap(self.kit, row, book.chain, book.start, book.expiry, self.parts)
 
@@ -139,6 +143,7 @@ class Node:
             now < book.start + row.first_load
             and stamp_of(chain) >= self.first_stamp
             and chain not in self.parts
+            and not (row.last and self.planner_restarted(row.nodes[0], chain))
         )
         booked = new and self._answer(now, row, book)
         if new:
@@ -165,7 +170,8 @@ class Node:
         part.finish(now)
         kit.trace.record(records.ABORT, part.chain, 0, 0, 0, records.DECLINED)
         if blocked or part.start < kit.usable_from:  # no sign of a crowd, so it must not be remembered as one
-            row.behind.port.send(Abort(part.chain, records.UNWANTED, kit.usable_from))
+            retry = min(kit.usable_from, part.start + 2 * kit.network.beat)  # the wait may yet be cut short
+            row.behind.port.send(Abort(part.chain, records.UNWANTED, retry))
         else:
             row.behind.port.send(Abort(part.chain, records.DECLINED, start))
         return False

@@ -19,7 +19,7 @@ from swapchain.formats.entries import EXPIRED, FAILED, MEASURED, OPEN, Cancel, D
 from swapchain.protocol.account import Account, Touched
 from swapchain.protocol.booker import Booker
 from swapchain.protocol.half import Half
-from swapchain.protocol.identity import stamp_of
+from swapchain.protocol.identity import LOAN, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
@@ -29,8 +29,25 @@ from swapchain.protocol.packed import Packed
 from swapchain.protocol.part import Part
 from swapchain.protocol.ports import NEVER, Applications
 
+_MOST_MISSED: Final = 1024  # the sequencer has long since judged any that are older
+
 
 class Follower(Account):
+    def __init__(
+        self, kit: Kit, ledger: Ledger, booker: Booker, applications: Applications, due: Touched
+    ) -> None:
+        super().__init__(kit, ledger, booker, applications, due)
+        self._missed: dict[int, int] = {}
+
+    def missed(self) -> dict[int, int]:
+        return {chain: request for chain, request in self._missed.items() if request in self.jobs}
+
+    def on_miss(self, now: int, half: Half) -> None:
+        if half.contributed and not half.aborted and half.may_be_open_at_peer():
+            self._missed[half.chain] = half.request
+            if len(self._missed) > _MOST_MISSED:
+                del self._missed[next(iter(self._missed))]
+
     def on_open(self, now: int, half: Half, job: Job) -> None:
         self.append(now, Opened(half.chain, job.id, half.basis, half.bit))
 
@@ -68,6 +85,8 @@ class Sequencer(Account):
         self._complete_until = 0  # every pair that opened at the follower before then has been reported
         self._review_at = NEVER
         self._next_poll = 0
+        self._in_doubt: dict[int, int] = {}  # by chain, the request: an earlier life may have opened these
+        self._old_leases_end = 0
 
     def next_deadline(self) -> int:
         return min(self.ledger.next_deadline(), self._review_at)
@@ -107,7 +126,18 @@ class Sequencer(Account):
         if isinstance(part, Half) and part.contributed and not part.over:
             self._reported[chain] = report
         else:  # this end has restarted, and cannot know whether the pair opened here
+            self._judged.add(chain)
             self.append(now, Void(chain, report.request), True)
+
+    def on_reconciled(self) -> None:
+        old = self.ledger.peers_old_leases
+        if old is not None:
+            latest = (
+                self.kit.boot + LOAN + self.kit.network.error
+            )  # of a chain that was booked before this life
+            self._in_doubt = {chain: job for chain, job in old.unopened.items() if stamp_of(chain) <= latest}
+            self._old_leases_end = old.end
+            self._review_by(old.end)
 
     def on_unanswered(self, now: int, report: Packed) -> None:
         self.on_report(now, report)
@@ -138,6 +168,7 @@ class Sequencer(Account):
         job = half.job
         assert job is not None
         if report is not None and half.opened and job.outcome == OPEN:
+            self._void_in_doubt(now)
             if job.leases > 1 and job.delivered + 1 == job.pairs:
                 self._judge_replaced(now, job)
             basis, bit = _measurement(report) if half.row.grade == MEASURED else (0, 0)
@@ -161,6 +192,18 @@ class Sequencer(Account):
         for half in [half for half in self._unreported.values() if half.job is job]:
             self._judge_unreported(now, half)
 
+    def _void_in_doubt(self, now: int, only: Job | None = None) -> None:
+        """The pairs' leases are over, so the follower will not open them after their verdicts."""
+        if not self._in_doubt:
+            return
+        for chain, request in list(self._in_doubt.items()):
+            if only is None or only.id == request:
+                del self._in_doubt[chain]
+                job = self.jobs.get(request)
+                if job is not None and job.outcome == OPEN and chain not in self._judged:
+                    self._judged.add(chain)
+                    self.append(now, Void(chain, request), True)
+
     def _report_may_be_lost(self, half: Half) -> bool:
         """Whether the follower may have opened the pair, and crashed before its report was on disk."""
         restarted: int = max(self.ledger.copy.eras.values(), default=-NEVER)
@@ -182,16 +225,19 @@ class Sequencer(Account):
         if self._complete_until < self._old_leases_over(job):
             self._review_by(max(self._old_leases_over(job), self._next_poll))
         else:
+            self._void_in_doubt(now, job)
             self.append(now, Ended(job.id, FAILED if job.cancel_reason else EXPIRED, job.cancel_reason), True)
 
     def _old_leases_over(self, job: Job) -> int:
         """When the last lease that an earlier life of this end may have sent for a request is over."""
-        return min(self.kit.usable_from, job.deadline) if stamp_of(job.id) < self.kit.first_stamp else 0
+        return min(self._old_leases_end, job.deadline) if stamp_of(job.id) < self.kit.first_stamp else 0
 
     def _review(self, now: int) -> None:
         """Act on the deadlines that have passed and on the latest watermark, and poll if that is not enough."""
         self._review_at = poll_at = NEVER
         self._apply_watermark()
+        if self._in_doubt and self._is_due(now, self._old_leases_end):
+            self._void_in_doubt(now)
         for half in self._unreported.values():
             if half.closes <= self._complete_until:
                 self._judge_unreported(now, half)

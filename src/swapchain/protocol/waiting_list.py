@@ -20,6 +20,7 @@ class Applicant:
         self.deadline: int = request.deadline
         self.allowed = self.deadline - now
         self.chain_time = lane.quickest
+        self.pair_time = lane.quickest / max(lane.plan.chance, 1e-9)  # with one chain at a time
         self.least_gap = lane.least_gap
         self.since = since
         self.returned = since < now  # after a refusal
