@@ -29,8 +29,28 @@ clients were waiting for ledger messages, so no chain was being booked. A retrie
 passed before they failed, and only the next retry bounced, after a doubled wait. On a busy network other traffic
 hides this.
 
-## Left as it is
+## Short and repeated outages
 
-Healing met its target from the start: every outage is back above 90% within 800 ms. The first 400 ms are slow, since a
-block lapses only after three scouts have not bounced. An echo for a scout that gets through would cut that, at the
-price of another kind of message. The target did not call for it.
+At first a block lapsed only after three scouts had not bounced, 300 ms. That met the target for outages of a second, so we left it.
+It was wrong for short ones: a relay that paused for 60 ms in every 211 was blocked again before its last block had lapsed, and a line gave
+14 requests a second where 158 are usual. The measure that shows this is the service lost to each outage (`benchmarks/outages.py`), in ms:
+
+| Design | Line: pause of 60 | Line: relay crash of 5 | Line: site crash of 60 | Ring: relay crash of 20 | `skew12`: relay crash of 5 |
+|---|---|---|---|---|---|
+| Blocks lapse (c4320e5) | 360 | 197 | 460 | 109 | 279 |
+| The node at the link says when it works again, and requests are taken meanwhile (2df06e8) | 81 | 197 | 239 | 139 | 279 |
+| An outage is not taken for a crowd (346c46d) | 70 | 78 | 127 | 83 | 272 |
+| A restarted node tells its neighbours (19a97a2) | | 43 | 127 | 45 | 133 |
+
+- The second row made the ring worse. Sites came back to a relay that was still resting its memories, took its declines for a crowd, and booked
+  far ahead for the next 300 ms. The long block had hidden that. Such a decline now names a time, which holds for that route and then is gone.
+  Likewise, eight missed heralds in one pause had each pushed the route further ahead.
+- A crash of 5 ms cost more than one of 60, because pings never found the link down. The dead chains stayed in the calendars until their times, and lost
+  letters waited for their timeout.
+- Pings on a link that is down come after a sixteenth of the outage so far, between 2.5 and 50 ms. So waiting for one adds at most 6% to a long outage, and a
+  link that is dead for good costs what it did.
+- A site used to retry all its ledgers at each block. Doing so at each end of a block too took `continental` under 200 relay crashes from 129
+  message-hops a request to 144. Retrying only those that went that way gives 100 (d064e93), and 19,037 requests a second against 18,318.
+
+What is left on `skew12` is the route's own length: about 90 ms to fill the line again. A site's crash costs about 280 ms there beyond its length, against
+80 for a pause; we take the difference to be the round trips of reconciling.
