@@ -20,8 +20,8 @@ from swapchain.planning.planner import Planner
 from swapchain.protocol.endpoint import Endpoint
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
-from swapchain.protocol.link_layer import LinkLayer, NumberedPort, in_turn
-from swapchain.protocol.messages import LossReport, Message
+from swapchain.protocol.link_layer import LinkLayer, NumberedPort
+from swapchain.protocol.messages import Message
 from swapchain.protocol.node import Node
 from swapchain.protocol.ports import NEVER, Alarm, Outlines, Port, World
 from swapchain.scenario.model import Fault
@@ -93,9 +93,7 @@ class Station(World):
         self.trap: Trap | None = None
         self._agenda: Final = Agenda()
         self.wires: Final = IdentityMap[Wire]()
-        layer = LinkLayer(self, network, boot, len(network.spans[me]))
-        self._expected: Final = layer.expected
-        self._deaf = False
+        layer = LinkLayer(self, network, boot)
         for number, span in enumerate(network.spans[me].values()):
             self.wires[span.far] = Wire(self, layer, number, span.far, span.out)
         self.site: Site | None = None
@@ -148,13 +146,13 @@ class Station(World):
                 self.move_to(due)
                 event.fall_due(self.now + self.skew)
             else:
-                if self._deaf and self.wires[sender].deaf:
+                wire = self.wires[sender]
+                if wire.deaf:
                     continue
                 self.messages += 1
                 self.late_messages += i64(due < self.now)
                 self.move_to(due)
-                plain = not isinstance(event, LossReport) and in_turn(self._expected, sender, agenda.tag)
-                if not plain and not self.wires[sender].accept(self.now + self.skew, event, agenda.tag):
+                if not wire.accept(self.now + self.skew, event, agenda.tag):
                     continue
                 node.receive(self.now + self.skew, sender, event)
             node.flush(self.now + self.skew)
@@ -176,7 +174,6 @@ class Station(World):
         if deaf and not wire.deaf:  # what is in flight is lost, however short the cut
             self._agenda.cancel_from(neighbour)
         wire.mute, wire.deaf, wire.slowed = mute, deaf, slowed
-        self._deaf = any(other.deaf for other in self.wires.unordered())
 
     def arm(self, fault: Fault) -> None:
         """Set the trap of a fault with a `when`. From now on, any call into the node may raise `traps.Died`."""

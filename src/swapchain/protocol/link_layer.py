@@ -10,7 +10,6 @@ A message travels with a *tag*: twice its number, plus one if it is a repeat.
 from collections import deque
 from typing import Final
 
-from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.hardware.chance import mix_wide
@@ -26,21 +25,17 @@ _NUMBERS: Final = _TAGS >> 1
 _WINDOW: Final = 1024  # a number further than this from the expected one starts a new sequence
 _KEPT: Final = 256  # messages that can be asked for again
 _WARNING_HOPS: Final = 4
-_NODES: Final = 1 << 16
-_FREE: Final = _NODES - 1
 
 
 class LinkLayer(Alarm):
     """What a node's links share: the queue of repeats, and the warning that there is loss nearby."""
 
-    def __init__(self, world: World, network: Network, boot: int, links: int) -> None:
+    def __init__(self, world: World, network: Network, boot: int) -> None:
         super().__init__()
         self.world: Final = world
         self.network: Final = network
         self.boot: Final = boot
         self.repairs: Final[bool] = network.scenario.protocol.link_repair
-        # A hash table, so that a message in turn touches no port: the next number to come, times _NODES, plus its sender.
-        self.expected: Final = vec[i64]([_FREE] * (1 << links.bit_length()))
         self.ports: Final[list[NumberedPort]] = []
         self._spacing = network.margin // 4  # so that three repeats fit in a timetable's margin
         self._repeats: Final = deque[tuple[int, NumberedPort, Message, int, int]]()
@@ -78,8 +73,7 @@ class NumberedPort(Port):
         super().__init__(neighbour)
         # A new life starts far from its last, and from its neighbours' present numbers, all but surely.
         self.sent: i64 = mix_wide(0, layer.boot) & _NUMBERS if layer.boot else i64(0)
-        self._place: i64 = _place(layer.expected, neighbour, _FREE)
-        layer.expected[self._place] = (_NUMBERS >> 1 if layer.boot else 0) * _NODES + neighbour
+        self.expected: i64 = _NUMBERS >> 1 if layer.boot else i64(0)
         self.history: _History | None = None  # only while loss is expected
         self.layer: Final = layer
         self._first: i64 = self.sent
@@ -102,7 +96,9 @@ class NumberedPort(Port):
 
     def accept(self, now: i64, message: Event, tag: i64) -> bool:
         """Whether a message that has arrived is for the node."""
-        if not in_turn(self.layer.expected, self.neighbour, tag) and not self._accept_out_of_turn(now, tag):
+        if tag == self.expected << 1 & _TAGS:
+            self.expected += 1
+        elif not self._accept_out_of_turn(now, tag):
             return False
         if isinstance(message, LossReport):
             self._on_report(now, message)
@@ -120,20 +116,18 @@ class NumberedPort(Port):
             self.layer.repeat(self, message, number << 1 & _TAGS, times)
 
     def _accept_out_of_turn(self, now: i64, tag: i64) -> bool:
-        table = self.layer.expected
-        expected = table[self._place] >> 16
-        repeat, ahead = tag & 1 == 1, _distance(expected, tag >> 1)
+        repeat, ahead = tag & 1 == 1, _distance(self.expected, tag >> 1)
         if ahead > _WINDOW or ahead < -_WINDOW or not self.layer.repairs:
             if not repeat:
-                table[self._place] += (ahead + 1) * _NODES
+                self.expected += ahead + 1
                 self._gaps = None
             return not repeat
-        gaps, number = self._gaps, expected + ahead
+        gaps, number = self._gaps, self.expected + ahead
         if ahead >= 0:
             if gaps is None:
                 gaps = self._gaps = _Gaps(self)
-            gaps.add(now, expected, number + 1)
-            table[self._place] += (ahead + 1) * _NODES
+            gaps.add(now, self.expected, number + 1)
+            self.expected = number + 1
         return not repeat if gaps is None else gaps.fill(number, repeat)
 
     def _on_report(self, now: i64, report: LossReport) -> None:
@@ -205,22 +199,6 @@ class _Gaps(Alarm):
                 port.send(LossReport(lost[0] & _NUMBERS, lost[-1] + 1 - lost[0], 0))
         if unreported:
             port.layer.world.wake(self, unreported[0][0])
-
-
-def in_turn(expected: vec[i64], sender: i64, tag: i64) -> bool:
-    """Whether a message is the next on its link. If so, it is counted."""
-    place = _place(expected, sender, sender)
-    if tag != expected[place] >> 16 << 1 & _TAGS:
-        return False
-    expected[place] += _NODES
-    return True
-
-
-def _place(table: vec[i64], sender: i64, wanted: i64) -> i64:
-    place = sender & len(table) - 1
-    while table[place] & _FREE != wanted:
-        place = place + 1 & len(table) - 1
-    return place
 
 
 def _distance(start: i64, number: i64) -> i64:
