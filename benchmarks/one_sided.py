@@ -19,7 +19,12 @@ def count(fade_ms: int, scheduler: str, grade: str, seed: int) -> tuple[int, int
     kind, commit = ("measure", "auto") if grade == "measured" else ("keep", grade)
     asks = [Ask(n % 2, 1 - n % 2, kind=kind, pairs=2500, deadline_ms=3e6) for n in range(4)]
     scenario = Scenario(NODES, LINKS, duration_ms=500, arrivals=tuple(Arrival(ask, 0) for ask in asks))
-    settings = [f"seed={seed}", f"hardware.fade_ms={fade_ms}", "channel.loss=0.01"]
+    settings = [
+        f"seed={seed}",
+        f"hardware.fade_ms={fade_ms}",
+        "channel.loss=0.01",
+        "protocol.link_repair=false",
+    ]
     settings += [f"protocol.scheduler={scheduler}", f"protocol.commit={commit}"]
     with tempfile.TemporaryDirectory() as folder:
         tables = audit_tables(simulate(with_overrides(scenario, settings), Path(folder) / "run"), workers=1)

@@ -37,7 +37,9 @@ def row(choice):
     settings = ["duration_ms=3000", "warmup_ms=1000", f"protocol.second_route={choice}", *sys.argv[1:]]
     scenario = load_scenario("continental", settings)
     calm, crashing = audited(scenario), audited(with_crashes(scenario))
-    lossy = audited(load_scenario("continental", [*settings, "channel.loss=0.001"]))
+    lossy = audited(
+        load_scenario("continental", [*settings, "channel.loss=0.001", "protocol.link_repair=false"])
+    )
     return (
         f"| `{choice}` | {crashing.pairs_one_sided / CRASHES:.2f} | {lossy.pairs_one_sided} "
         f"| {calm.delivered_per_sim_s:,.0f} | {calm.messages_per_request:.1f} |"

@@ -38,7 +38,7 @@ It was wrong for short ones: a relay that paused for 60 ms in every 211 was bloc
 | Design | Line: pause of 60 | Line: relay crash of 5 | Line: site crash of 60 | Ring: relay crash of 20 | `skew12`: relay crash of 5 |
 |---|---|---|---|---|---|
 | Blocks lapse (c4320e5) | 360 | 197 | 460 | 109 | 279 |
-| The node at the link says when it works again, and requests are taken meanwhile (2df06e8) | 81 | 197 | 239 | 139 | 279 |
+| The node at the link says when it works again, and requests are taken meanwhile (39f27cf) | 81 | 197 | 239 | 139 | 279 |
 | An outage is not taken for a crowd (346c46d) | 70 | 78 | 127 | 83 | 272 |
 | A restarted node tells its neighbours (19a97a2) | | 43 | 127 | 45 | 133 |
 

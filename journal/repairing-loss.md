@@ -65,6 +65,16 @@ I had blamed the start for all of them. Their times showed that half came later:
 went on some milliseconds late. The last row sends fewer messages than the one before it. Twelve hops would reach all of `continental` from one short
 cut on a quiet link, which looks like a scattered loss.
 
+## What it costs
+
+On a clean `continental` the messages are the same to the last one. CPU in `sim` rose by 0.5 to 3.5%, 2% on average, in four pairs of runs that shared one core.
+I blamed the look-up of the port for each message, and tried a flat table of expected numbers (52bc890). It saved under 1%, which five such pairs
+could not tell from nothing, so it went out again.
+
+Under loss the price is messages: 2.7 times as many at 1%. The warning is the weak spot. With 1% loss on only one link in twenty, nearly every link is within four
+hops of one, and a run of 4 s sends 1.8 times as many. That ends as each link passes 4,096 messages. With 1,024 (11bc994), `skew12` at 0.1% loss had a one-sided pair in two
+runs of three; now it has one in 4 of 50.
+
 ## What it hides
 
 With the layer on, 5% loss left four tests without the one-sided pairs that they were about, and the explorer would seldom have lost a

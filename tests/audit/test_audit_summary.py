@@ -130,3 +130,10 @@ def test_late_messages_and_refusals_are_spelled_out(demo, capsys):
     assert not summary.rates_trusted
     assert summary.reasons["too_far"] > 0
     assert summary.starved_clients == 0
+
+
+def test_messages_that_an_injected_pause_made_late_cast_no_doubt_on_the_rates(demo):
+    run = demo('fault=[{at_ms = 100, do = "pause", nodes = ["n4"], for_ms = 400}]')
+    run.set_header(engine="run")
+    run.set_facts(late_messages=run.facts().messages // 20)
+    assert audit(run).rates_trusted

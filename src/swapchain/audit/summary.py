@@ -129,6 +129,7 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
     findings.merge(tally.findings)
     check_faults_fired_once(world, findings)
     real_faults = len({event.fault for event in world.faults if event.fault < 0})
+    late_by_design = world.header.engine == "sim" or any(event.do == "pause" for event in world.faults)
     return Summary(
         scenario=world.scenario.name,
         engine=world.header.engine,
@@ -157,7 +158,7 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
         else None,
         late_share=late_share,
         # Under `sim`, only a pause makes a message late.
-        rates_trusted=not real_faults and (world.header.engine == "sim" or late_share <= _TRUSTED_LATE_SHARE),
+        rates_trusted=not real_faults and (late_by_design or late_share <= _TRUSTED_LATE_SHARE),
         real_faults=real_faults,
         interrupted=not world.drained,
         faults_fired=len({event.fault for event in world.faults if event.fault >= 0 and not event.undone}),
