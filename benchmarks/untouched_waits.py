@@ -2,20 +2,25 @@
 
 DIR holds every `host-RANK` of a run, and the ranks are the machines that failed. A request touches a machine if the
 quickest route between its sites has a node there. Waits are in simulated time, of the requests made in the window.
+The same sites' waits under `sim`, where no machine fails, are given beside them.
 """
 
 import json
 import sys
+from functools import cache
 from pathlib import Path
 from shutil import copytree
 from tempfile import TemporaryDirectory
 
+import msgspec
 import networkx
 import numpy as np
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.rows import NONE, OUTCOMES
+from swapchain.engines.sim import simulate
 from swapchain.formats.folder import RunFolder
+from swapchain.scenario.model import Scenario
 
 
 def link(source, target):
@@ -49,6 +54,16 @@ def describe(path, ranks):
             copytree(host, merged, copy_function=link, dirs_exist_ok=True)
         scenario, tables = RunFolder(Path(merged)).scenario(), audit_tables(RunFolder(Path(merged)))
     touches = touching(scenario, {node for node, rank in enumerate(placement) if rank in ranks})
+    return f"{figures(tables, touches)}; under sim {figures(undisturbed(msgspec.json.encode(scenario)), touches)}"
+
+
+@cache
+def undisturbed(scenario):
+    with TemporaryDirectory() as folder:
+        return audit_tables(simulate(msgspec.json.decode(scenario, type=Scenario), Path(folder) / "run"))
+
+
+def figures(tables, touches):
     requests, (start, end) = tables.requests, tables.summary.window_ms
     requests = requests[(requests["submitted"] >= 1000 * start) & (requests["submitted"] < 1000 * end)]
     requests = requests[~touches[requests["src"], requests["dst"]]]

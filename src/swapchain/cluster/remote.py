@@ -1,14 +1,15 @@
 """A cluster that is up, as commands reach it through its folder."""
 
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from threading import Thread
 from typing import Any, Final
 
 from swapchain.cluster.control import Look, Status
 from swapchain.cluster.home import read_directory, read_key
-from swapchain.cluster.line import WrongKey, ask
+from swapchain.cluster.line import Line, WrongKey, ask
 from swapchain.errors import RunFailed
 
 _PATIENCE: Final = 5.0  # wall seconds
@@ -21,6 +22,9 @@ class Remote:
         self.key = read_key(path / "key")
         self._wrong_key = False
         self._glanced: list[Status] = []
+        self._lines: dict[
+            int, Line
+        ] = {}  # kept for `glance`, since a handshake costs milliseconds of CPU time
         self._glancing: Thread | None = None
 
     def ask(self, rank: int, request: object, kind: Any, timeout: float | None = _PATIENCE) -> Any:
@@ -44,13 +48,27 @@ class Remote:
     def look(self, in_detail: bool = False) -> dict[int, Status]:
         """By rank, each host that answers."""
 
+        return self._from_all(lambda rank: self.ask(rank, Look(in_detail), Status))
+
+    def _look_again(self, rank: int) -> Status:
+        machine = self.directory.machines[rank]
+        with ExitStack() as on_failure:
+            line = self._lines.pop(rank, None) or Line.call(
+                (machine.address, machine.port), self.key, _PATIENCE
+            )
+            on_failure.callback(line.close)
+            status: Status = line.ask(Look(), Status)
+            on_failure.pop_all()
+        self._lines[rank] = line
+        return status
+
+    def _from_all(self, look: Callable[[int], Status]) -> dict[int, Status]:
         def status(rank: int) -> Status | None:
             try:
-                answer: Status = self.ask(rank, Look(in_detail), Status)
+                return look(rank)
             except OSError as error:
                 self._wrong_key |= isinstance(error, WrongKey)
                 return None
-            return answer
 
         count = len(self.directory.machines)
         with ThreadPoolExecutor(count) as pool:
@@ -61,7 +79,7 @@ class Remote:
 
         def refresh() -> None:
             with suppress(RuntimeError):  # the interpreter is ending
-                self._glanced = list(self.look().values())
+                self._glanced = list(self._from_all(self._look_again).values())
 
         if self._glancing is None or not self._glancing.is_alive():
             self._glancing = Thread(target=refresh, daemon=True)
