@@ -114,7 +114,6 @@ def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
     assert (after["delivered"], after["unsettled"]) == (before["summary"]["delivered"] + 1, 0)
 
 
-@pytest.mark.parametrize("stored", ["format1"], indirect=True)
 def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
     folder, scenario = unpack(rig, stored, "sweep"), HERE / "scenario"
     log, rows = (folder / "runs.jsonl").read_text().splitlines(), figures(folder)
@@ -122,6 +121,8 @@ def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
     now = (folder / "runs.jsonl").read_text().splitlines()
     assert (now[:4], len(now)) == (log, 6)
     assert len(rows) == 4 and rows < figures(folder)
+    with (folder / "results.csv").open() as file:
+        assert [row["earlier_version"] for row in csv.DictReader(file)].count("true") == 4
 
 
 def figures(folder):

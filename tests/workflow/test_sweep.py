@@ -247,9 +247,14 @@ def test_a_large_grid_gives_every_row_and_names_a_bad_value_whenever_it_meets_it
     assert table["hardware.fade_ms"].to_list() == [40, 45, 50] and table["held"].all()
 
 
-def test_a_run_of_format_1_stands_only_for_a_scenario_that_uses_no_later_key():
-    digests = [
-        next(iter(grid.make_grid("demo", {}, 1, changes))).format1_digest
-        for changes in ([], ["load.min_fidelity=0.5"], ["load.min_fidelity=0.9"])
-    ]
-    assert digests[0] == digests[1] != digests[2]
+def test_a_run_of_an_earlier_format_stands_only_for_a_scenario_that_uses_no_later_key():
+    usual, spelled_out, faithful, unrepaired = (
+        set(next(iter(grid.make_grid("demo", {}, 1, changes))).earlier_digests)
+        for changes in (
+            [],
+            ["load.min_fidelity=0.5"],
+            ["load.min_fidelity=0.9"],
+            ["protocol.link_repair=false"],
+        )
+    )
+    assert usual == spelled_out and not usual & (faithful | unrepaired)

@@ -19,7 +19,7 @@ from swapchain.scenario.model import Scenario
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.sweep.axes import MAX_RUNS
-from swapchain.sweep.format1 import format1_digest
+from swapchain.sweep.earlier import earlier_digests
 from swapchain.sweep.settings import Where, as_word, load
 
 CHECKED_FIRST: Final = 200  # settings; loading one takes from 1 ms to seconds
@@ -35,15 +35,15 @@ class Point:
     seed: int
     scenario: bytes  # shared by all the seeds of a setting
     digest: str  # of all that decides the result, the seed aside
-    format1_digest: str
+    earlier_digests: tuple[str, ...]
 
     @property
     def key(self) -> str:
         return run_key(self.digest, self.seed)
 
     @property
-    def format1_key(self) -> str:
-        return run_key(self.format1_digest, self.seed)
+    def earlier_keys(self) -> list[str]:
+        return [run_key(digest, self.seed) for digest in self.earlier_digests]
 
     def resolve(self) -> Scenario:
         return replace(msgspec.msgpack.decode(self.scenario, type=Scenario), seed=self.seed)
@@ -52,7 +52,7 @@ class Point:
 class _Setting(NamedTuple):
     scenario: bytes
     digest: str
-    format1_digest: str
+    earlier_digests: tuple[str, ...]
     seeds: Sequence[int]
 
 
@@ -78,7 +78,7 @@ class Grid:
             self._keys[words] = loaded.digest, loaded.seeds
             setting = dict(zip(self.axes, words, strict=True))
             for seed in loaded.seeds:
-                yield Point(setting, seed, loaded.scenario, loaded.digest, loaded.format1_digest)
+                yield Point(setting, seed, loaded.scenario, loaded.digest, loaded.earlier_digests)
 
     def visited(self) -> Iterator[tuple[Words, int, str]]:
         """The values, seed and key of each run that iterating has reached. This loads nothing."""
@@ -100,7 +100,7 @@ class Grid:
         digest = hashlib.sha256(__version__.encode() + code + encoded).hexdigest()[:24]
         if isinstance(seeds, range):
             seeds = range(scenario.seed, scenario.seed + len(seeds))
-        return _Setting(encoded, digest, format1_digest(seedless, code), seeds)
+        return _Setting(encoded, digest, earlier_digests(seedless, code), seeds)
 
 
 def run_key(digest: str, seed: int) -> str:

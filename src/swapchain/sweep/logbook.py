@@ -10,8 +10,8 @@ from msgspec import Struct
 from swapchain.errors import BadInput
 from swapchain.sweep.grid import Point
 
-FORMAT: Final = 2
-EARLIER: Final = "earlier_version"  # a column that marks the runs taken from a log of format 1
+FORMAT: Final = 3
+EARLIER: Final = "earlier_version"  # a column that marks the runs taken from a log of an earlier format
 
 
 class Line(Struct):
@@ -25,7 +25,7 @@ class Logbook:
 
     def __init__(self, folder: Path | None) -> None:
         self.done: dict[str, dict[str, Any]] = {}
-        self._format1: dict[str, dict[str, Any]] = {}
+        self._earlier: dict[str, dict[str, Any]] = {}
         self._file = folder and folder / "runs.jsonl"
         if self._file:
             self._open(self._file)
@@ -42,14 +42,15 @@ class Logbook:
                 line = msgspec.json.decode(text, type=Line)
                 if line.format > FORMAT:
                     raise BadInput(f"{file}: has format {line.format}, newer than this swapchain's; upgrade")
-                (self.done if line.format == FORMAT else self._format1)[line.key] = line.figures
+                (self.done if line.format == FORMAT else self._earlier)[line.key] = line.figures
         if written and not written.endswith(b"\n"):
             self._append(b"")
 
     def holds(self, point: Point) -> bool:
         """If so, its figures are in `done`, under its key."""
-        if point.key not in self.done and (figures := self._format1.get(point.format1_key)):
-            self.done[point.key] = figures | {EARLIER: True}
+        for key in point.earlier_keys:
+            if key in self._earlier:
+                self.done.setdefault(point.key, self._earlier[key] | {EARLIER: True})
         return point.key in self.done
 
     def add(self, key: str, figures: dict[str, Any]) -> None:

@@ -1,4 +1,4 @@
-"""The key under which a log of format 1 holds a run: a digest of the scenario as version 0.1.0 laid it out."""
+"""The keys under which logs of earlier formats hold a run: digests of the scenario as it was laid out then."""
 
 import hashlib
 from typing import Any, Final
@@ -7,8 +7,10 @@ import msgspec
 
 from swapchain.scenario import model
 
+_Layout = dict[type[msgspec.Struct], str]
+
 _VERSION: Final = b"0.1.0"
-_FIELDS: Final[dict[type[msgspec.Struct], str]] = {
+_FORMAT_1: Final[_Layout] = {
     model.Scenario: "nodes links name seed duration_ms warmup_ms hardware channel protocol demand arrivals faults "
     "load pinned",
     model.Node: "name endpoint memories x_km y_km",
@@ -23,21 +25,24 @@ _FIELDS: Final[dict[type[msgspec.Struct], str]] = {
     model.Fault: "at_ms do nodes links for_ms when in_flight to_ms by_ms one_way nth write_survives",
     model.Load: "kind pairs deadline_ms hold_ms",
 }
+_FORMAT_2: Final = _FORMAT_1 | {kind: f"{_FORMAT_1[kind]} min_fidelity" for kind in (model.Ask, model.Load)}
 _DEFAULTS: Final = {
-    kind: {field.name: field.default for field in msgspec.structs.fields(kind)} for kind in _FIELDS
+    kind: {field.name: field.default for field in msgspec.structs.fields(kind)} for kind in _FORMAT_1
 }
 
 
-def format1_digest(scenario: model.Scenario, own_code: bytes) -> str:
-    return hashlib.sha256(_VERSION + own_code + msgspec.msgpack.encode(_as_it_was(scenario))).hexdigest()[:24]
+def earlier_digests(scenario: model.Scenario, own_code: bytes) -> tuple[str, ...]:
+    """The newest format comes first."""
+    encoded = (msgspec.msgpack.encode(_as_it_was(scenario, layout)) for layout in (_FORMAT_2, _FORMAT_1))
+    return tuple(hashlib.sha256(_VERSION + own_code + each).hexdigest()[:24] for each in encoded)
 
 
-def _as_it_was(value: Any) -> Any:
+def _as_it_was(value: Any, layout: _Layout) -> Any:
     """A later field stays in unless it has its default, so a scenario that uses one matches no old run."""
     if isinstance(value, tuple):
-        return [_as_it_was(each) for each in value]
-    if type(value) not in _FIELDS:
+        return [_as_it_was(each, layout) for each in value]
+    if type(value) not in layout:
         return value
-    old, now, usual = _FIELDS[type(value)].split(), msgspec.structs.asdict(value), _DEFAULTS[type(value)]
+    old, now, usual = layout[type(value)].split(), msgspec.structs.asdict(value), _DEFAULTS[type(value)]
     later = {name: each for name, each in now.items() if name not in old and each != usual[name]}
-    return {name: _as_it_was(now[name]) for name in old} | later
+    return {name: _as_it_was(now[name], layout) for name in old} | later
