@@ -117,7 +117,6 @@ GUARDS = {
         "half",
         "self.ahead.on_named(now, confirm.attempt)",
         "pass",
-        error="OverflowError",  # try -1
     ),
     "a try needs both sides": seen("a_try_needs_both_sides", "side", "attempt < shared and ", ""),
     "a try is made on time": seen(

@@ -140,7 +140,8 @@ class Half(Part):
         self._confirmed = self.contributed
         if self.contributed and not self.over:
             self.ahead.on_named(now, confirm.attempt)
-            self._commit(now, confirm.correction, confirm.stored, confirm.far_attempt)
+            if confirm.attempt == self.ahead.attempt:
+                self._commit(now, confirm.correction, confirm.stored, confirm.far_attempt)
 
     def on_query(self, now: int) -> None:
         if self.correction >= 0 and self._confirming == (self.row.grade == CONFIRMED):
