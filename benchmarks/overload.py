@@ -59,7 +59,7 @@ def burst(seed, pairs, share):
     return arrivals(scenario, int(5 * CAPACITY * share / pairs), [(pairs, 5000)], lambda draw: 0.0)
 
 
-def hot_site(seed, side, peers=None):
+def hot_site(seed, side, peers=None, memories=32):
     """One site of `continental` is at one end of a quarter of all clients' requests."""
     scenario = load_scenario("continental", [f"seed={seed}", "load.deadline_ms=8000"])
     draw, rows = random.Random(seed), list(scenario.demand)
@@ -70,7 +70,8 @@ def hot_site(seed, side, peers=None):
         ask = draw.choice(asks)
         other, outward = ask.src + ask.dst - site, draw.random() < {"from": 1, "both": 0.5, "to": 0}[side]
         clients[index] = replace(ask, src=site if outward else other, dst=other if outward else site)
-    return replace(scenario, demand=tuple(Demand(ask, 1) for ask in clients))
+    nodes = [replace(node, memories=memories) if n == site else node for n, node in enumerate(scenario.nodes)]
+    return replace(scenario, nodes=tuple(nodes), demand=tuple(Demand(ask, 1) for ask in clients))
 
 
 def cases():
@@ -89,7 +90,8 @@ def cases():
         yield f"both ends x{times}", partial(open_loop, terms=[(100, 5000)], times=times, reverse=0.5)
     for side in ("from", "to", "both"):
         yield f"hot site {side}", partial(hot_site, side=side)
-        yield f"hot site {side}, 6 peers", partial(hot_site, side=side, peers=6)
+    yield "hot site from, 6 peers", partial(hot_site, side="from", peers=6)
+    yield "hot site both, 16 memories", partial(hot_site, side="both", memories=16)
 
 
 def measure(job):
@@ -104,7 +106,7 @@ def measure(job):
     return (
         f"{name + f' seed {seed}':48}{requests['pairs'][whole].sum() * 1e6 / (stop - start):7,.0f} pairs a second "
         f"in whole requests, {s.expired / s.accepted:5.1%} of accepted expired, "
-        f"{s.refused / s.submitted:5.1%} refused, {s.starved_clients} starved"
+        f"{s.refused / s.submitted:5.1%} refused, longest wait {s.wait_ms.max:,.0f} ms, {s.starved_clients} starved"
     )
 
 
