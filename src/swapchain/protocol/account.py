@@ -103,6 +103,9 @@ class Account(Alarm):
         unanswered = bool(self.held) or self.admission.waiting is not None
         return self.ready and not self.jobs and not unanswered and self.ledger.settled()
 
+    def backlog(self, now: int) -> int:
+        return max(self._booker.backlog(now), self.ledger.peer_backlog)
+
     def find(self, key: str) -> Job | None:
         """The latest request that was submitted here under this key."""
         return self._by_key.get(key)
@@ -253,7 +256,7 @@ class Account(Alarm):
     def _end(self, now: int, job: Job, outcome: int, reason: int) -> None:
         job.outcome, job.reason = outcome, reason
         job.drop_bookings()
-        self.admission.on_ended(now, job, max(self._booker.backlog(now), self.ledger.peer_backlog))
+        self.admission.on_ended(now, job, self.backlog(now))
 
     def _start_stored(self, now: int) -> None:
         waiting: i64 = 0

@@ -23,14 +23,15 @@ _MOST_ENDLESS: Final = (
 )
 
 # Shares of the time from a request's submission to its deadline.
-_QUEUE: Final = 0.1  # a newcomer's limit, beyond what it would take in a quiet network
+_QUEUE: Final = 0.04  # a newcomer's limit, beyond what it would take in a quiet network
+_SITE_QUEUE: Final = 0.1  # and beyond that, in a site's queue, where waiting costs nothing and is fair
 _NEWCOMER: Final = 0.55  # the most that this limit can be
 _LONGEST_WAIT: Final = 0.75
 _FRESH: Final = 0.2  # a request that has waited longer is no trial
 _CLOSE_CALL: Final = 0.1  # left over at the end
 
 _MOST_OF_REST: Final = 0.72  # no limit is above this share of the time that is left
-_SENIORITY: Final = 3.0  # a limit grows by up to so many times its size
+_SENIORITY: Final = 2.0  # a limit grows by up to so many times its size
 _NEARLY_AS_LONG: Final = 0.8
 _CHAIN_TIMES: Final = 4.0  # that a request takes in a quiet network
 
@@ -167,7 +168,8 @@ class Admission:
 
     def _limit(self, applicant: Applicant) -> float:
         quiet = _CHAIN_TIMES * applicant.chain_time + (applicant.pairs - 1) * self.forecast.gap()
-        return min(quiet + _QUEUE * applicant.allowed, _NEWCOMER * applicant.allowed)
+        queueing = _QUEUE * applicant.allowed + min(float(applicant.backlog), _SITE_QUEUE * applicant.allowed)
+        return min(quiet + queueing, _NEWCOMER * applicant.allowed)
 
     def _forecast(self, now: int, applicant: Applicant) -> float:
         return self.forecast.duration(now, applicant.pairs, applicant.pair_time)

@@ -281,7 +281,8 @@ class Endpoint(Node):
 
     def _apply(self, now: int, account: Account, flow: Flow, request: Request) -> None:
         since = self._refused.take(now, account.peer, request)
-        applicant = Applicant(now, request, (flow.lanes(self.detours.avoid) or flow.usual)[0], since)
+        lane = (flow.lanes(self.detours.avoid) or flow.usual)[0]
+        applicant = Applicant(now, request, lane, since, account.backlog(now))
         if account.admission.admits_new(now, applicant):
             self._enter(now, account, flow, applicant)
         elif account.admission.keep_waiting(now, applicant):
