@@ -73,6 +73,16 @@ have opened, and silently begun again. Format 2 has the new keys. A line of form
 scenario with only the fields that it had then, provided that later fields have their defaults. Those runs came from other
 code, and redoing them is the purer choice. But they may be days of work, so they are kept, counted and marked in the table.
 
+The next new key, `protocol.link_repair`, did the same to logs of format 2: the fix had been for one format, and the stored
+sweep of c4320e5 had been left out of the test. Adding that format by hand (a2835db) would have lasted until the next key, or
+the next version number. We weighed two general fixes:
+
+- Leaving default values out of the digest. A new key then changes nothing, but a changed default would make an old run
+  stand for a scenario that it never had, and nothing would say which runs are old.
+- Letting each version describe itself, by a line in `versions.jsonl` with its number and its scenario's fields. A missing run
+  is looked up as each of those versions would have logged it. We chose this. Only the two releases that wrote no such line
+  are described in the source, and the digests are worked out only when a folder already has runs.
+
 ## The share served
 
 In the tutorial's sweep, fidelity fell from 0.941 to 0.926 as memories went from 10 to 20 ms. At 10 ms only 29% of the clients

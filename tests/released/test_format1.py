@@ -121,11 +121,10 @@ def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
     now = (folder / "runs.jsonl").read_text().splitlines()
     assert (now[:4], len(now)) == (log, 6)
     assert len(rows) == 4 and rows < figures(folder)
-    with (folder / "results.csv").open() as file:
-        assert [row["earlier_version"] for row in csv.DictReader(file)].count("true") == 4
+    marked = figures(folder, ("seed", "earlier_version"))
+    assert marked == {("1", "true"), ("2", "true"), ("3", "false")}
 
 
-def figures(folder):
+def figures(folder, columns=("hardware.fade_ms", "seed", "delivered", "pairs_delivered")):
     with (folder / "results.csv").open() as file:
-        columns = ("hardware.fade_ms", "seed", "delivered", "pairs_delivered")
         return {tuple(row[column] for column in columns) for row in csv.DictReader(file)}

@@ -14,7 +14,7 @@ import polars as pl
 import pytest
 
 import swapchain
-from swapchain.sweep import collect, grid
+from swapchain.sweep import collect, grid, logbook, versions
 from swapchain.sweep.axes import parse_axes
 
 SHORT = ["duration_ms=300", "warmup_ms=100"]
@@ -247,14 +247,29 @@ def test_a_large_grid_gives_every_row_and_names_a_bad_value_whenever_it_meets_it
     assert table["hardware.fade_ms"].to_list() == [40, 45, 50] and table["held"].all()
 
 
-def test_a_run_of_an_earlier_format_stands_only_for_a_scenario_that_uses_no_later_key():
-    usual, spelled_out, faithful, unrepaired = (
-        set(next(iter(grid.make_grid("demo", {}, 1, changes))).earlier_digests)
-        for changes in (
-            [],
-            ["load.min_fidelity=0.5"],
-            ["load.min_fidelity=0.9"],
-            ["protocol.link_repair=false"],
-        )
-    )
-    assert usual == spelled_out and not usual & (faithful | unrepaired)
+def earlier_versions():
+    """This one under another number, and without a field of a table, a field of a row, or a whole table."""
+    now = versions.THIS_VERSION
+    yield pytest.param(versions.Version("0.0.9", now.fields), id="number")
+    for kind, field in [("Channel", "jitter_ms"), ("Demand", "start_ms"), ("Scenario", "protocol")]:
+        fewer = " ".join(name for name in now.fields[kind].split() if name != field)
+        yield pytest.param(versions.Version(now.number, now.fields | {kind: fewer}), id=field)
+
+
+@pytest.mark.parametrize("earlier", list(earlier_versions()))
+def test_runs_outlast_a_new_version_and_new_scenario_keys(tmp_path, monkeypatch, earlier):
+    with monkeypatch.context() as patch:
+        patch.setattr(grid, "THIS_VERSION", earlier)
+        patch.setattr(logbook, "THIS_VERSION", earlier)
+        assert runs_done("demo", {}, seeds=1, out=tmp_path) == 1
+    assert runs_done("demo", {}, seeds=2, out=tmp_path) == 1
+    table = swapchain.run_sweep("demo", {}, SHORT, seeds=2, out=tmp_path)
+    assert table["earlier_version"].to_list() == [True, False]
+
+
+def test_an_earlier_run_stands_only_for_a_scenario_that_uses_no_later_key():
+    digests = [
+        versions.UNDESCRIBED[0].digest(swapchain.load("demo", changes), b"")
+        for changes in ([], ["load.min_fidelity=0.5"], ["load.min_fidelity=0.9"])
+    ]
+    assert digests[0] == digests[1] != digests[2]

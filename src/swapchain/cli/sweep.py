@@ -112,7 +112,8 @@ def _collect(grid: "Grid", logbook: "Logbook", jobs: int | None, out: Path) -> N
 
     todo = ""
     if grid.checked and len(grid) <= _MOST_COUNTED:
-        todo = f", of which {len({point.key for point in grid if not logbook.holds(point)}):,} to do,"
+        missing = {point.key for point in grid.points(logbook.earlier) if not logbook.holds(point)}
+        todo = f", of which {len(missing):,} to do,"
     typer.echo(f"{len(grid):,} runs{todo} in {out}")
     try:
         with closing(collect(grid, logbook, jobs=jobs, meanwhile=_warm_up)) as runs:

@@ -45,7 +45,7 @@ def collect(
     limit = _HANDED_OUT if executor else _QUEUED_PER_WORKER * workers
     with ExitStack() as stack:
         runs = _Runs(stack, logbook, executor, workers, meanwhile)
-        for point in grid:
+        for point in grid.points(logbook.earlier):
             if logbook.holds(point) or point.key in runs.pending:
                 yield point
                 continue

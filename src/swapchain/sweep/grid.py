@@ -1,6 +1,5 @@
 """From keys, values and seeds to the runs of a sweep."""
 
-import hashlib
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -12,15 +11,14 @@ from typing import Any, Final, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from swapchain import __version__
 from swapchain.errors import BadInput
 from swapchain.planning.custom import CustomOrder
 from swapchain.scenario.model import Scenario
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.sweep.axes import MAX_RUNS
-from swapchain.sweep.earlier import earlier_digests
 from swapchain.sweep.settings import Where, as_word, load
+from swapchain.sweep.versions import THIS_VERSION, Version
 
 CHECKED_FIRST: Final = 200  # settings; loading one takes from 1 ms to seconds
 
@@ -35,24 +33,19 @@ class Point:
     seed: int
     scenario: bytes  # shared by all the seeds of a setting
     digest: str  # of all that decides the result, the seed aside
-    earlier_digests: tuple[str, ...]
+    earlier_digests: tuple[str, ...]  # the same, as other versions have it
 
     @property
     def key(self) -> str:
         return run_key(self.digest, self.seed)
-
-    @property
-    def earlier_keys(self) -> list[str]:
-        return [run_key(digest, self.seed) for digest in self.earlier_digests]
 
     def resolve(self) -> Scenario:
         return replace(msgspec.msgpack.decode(self.scenario, type=Scenario), seed=self.seed)
 
 
 class _Setting(NamedTuple):
-    scenario: bytes
-    digest: str
-    earlier_digests: tuple[str, ...]
+    scenario: Scenario  # with a seed of 0
+    own_code: bytes
     seeds: Sequence[int]
 
 
@@ -72,16 +65,17 @@ class Grid:
     def __len__(self) -> int:
         return self._settings * len(self._seeds)
 
-    def __iter__(self) -> Iterator[Point]:
+    def points(self, earlier: Sequence[Version] = ()) -> Iterator[Point]:
         for words in product(*self.axes.values()):
-            loaded = self._loaded.get(words) or self._load(words)
-            self._keys[words] = loaded.digest, loaded.seeds
-            setting = dict(zip(self.axes, words, strict=True))
-            for seed in loaded.seeds:
-                yield Point(setting, seed, loaded.scenario, loaded.digest, loaded.earlier_digests)
+            scenario, code, seeds = self._loaded.get(words) or self._load(words)
+            digest, *others = (version.digest(scenario, code) for version in (THIS_VERSION, *earlier))
+            self._keys[words] = digest, seeds
+            setting, encoded = dict(zip(self.axes, words, strict=True)), msgspec.msgpack.encode(scenario)
+            for seed in seeds:
+                yield Point(setting, seed, encoded, digest, tuple(others))
 
     def visited(self) -> Iterator[tuple[Words, int, str]]:
-        """The values, seed and key of each run that iterating has reached. This loads nothing."""
+        """The values, seed and key of each run that `points` has reached. This loads nothing."""
         for words, (digest, seeds) in self._keys.items():
             yield from ((words, seed, run_key(digest, seed)) for seed in seeds)
 
@@ -96,11 +90,9 @@ class Grid:
     def _load(self, words: Words) -> _Setting:
         scenario = _load(self._source, self._overrides, dict(zip(self.axes, words, strict=True)))
         seedless, code, seeds = replace(scenario, seed=0), _own_code(scenario), self._seeds
-        encoded = msgspec.msgpack.encode(seedless)
-        digest = hashlib.sha256(__version__.encode() + code + encoded).hexdigest()[:24]
         if isinstance(seeds, range):
             seeds = range(scenario.seed, scenario.seed + len(seeds))
-        return _Setting(encoded, digest, earlier_digests(seedless, code), seeds)
+        return _Setting(seedless, code, seeds)
 
 
 def run_key(digest: str, seed: int) -> str:
