@@ -84,11 +84,10 @@ def main(count, round_trip_ms, arguments):
             hosts.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
         codes = [host.wait() for host in hosts]
         summary = json.loads((folder / "out/host-0/summary.json").read_text())
-        facts = [json.loads((folder / f"out/host-{rank}/engine.json").read_text()) for rank in range(count)]
     print(
         f"{count} hosts, {round_trip_ms:g} ms: speed {summary['speed']:.3f}, "
         f"{summary['delivered_per_wall_s']:.0f} per wall second, {summary['delivered_per_sim_s']:.0f} per simulated, "
-        f"{sum(summary['violations'].values())} violations, CPU seconds {[round(f['cpu_s']) for f in facts]}"
+        f"{sum(summary['violations'].values())} violations"
     )
     return max(codes)
 
