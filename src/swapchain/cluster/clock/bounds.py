@@ -87,7 +87,8 @@ class Bounds:
         self.alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the nodes have reached the limit
         self.bridge_alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the bridge is woken
         self._cells = shared.cells
-        _dispatch.set_up(len(degrees), usable_cores())
+        self._cores: i64 = usable_cores()
+        _dispatch.set_up(len(degrees), self._cores)
         self._own_earliest: i64 = 0  # by this process's last search
         self._head: i64 = shared.first
         self._rows: i64 = shared.first + _HEAD
@@ -297,6 +298,15 @@ class Bounds:
         _fence()
         self._cells[self._slots[place] + _UNTIL + number] = until
         return place
+
+    def busy(self) -> bool:
+        """Whether there is work for every core."""
+        cells, row, end = self._cells, self._rows, self._rows + _ROW * self.bridge
+        free = self._cores
+        while row < end and free:
+            free -= i64(cells[row + _AWAKE] == 1 and cells[row + _FROM] != NEVER)
+            row += _ROW
+        return free == 0
 
     def own_earliest(self) -> i64:
         """Unless more batches enter, no node here acts before this time. -1 if some node is awake."""

@@ -31,18 +31,19 @@ from swapchain.cluster.net.bridge_state import (
 from swapchain.cluster.net.dialler import Dialler
 from swapchain.cluster.net.idle_reports import Border, IdleReports
 from swapchain.cluster.net.inboxes import try_send
-from swapchain.cluster.net.peer import COUNT, HEARTBEAT, NO_LINK, UNTIL, Peer
+from swapchain.cluster.net.peer import BUSY, COUNT, HEARTBEAT, NO_LINK, UNTIL, Peer
 from swapchain.protocol.ports import NEVER
 
 _receive: Final = _native.receive
 _TRAILER: Final = 16  # bytes, after a batch in the bridge's inbox: its link here, and its first due time
 
 
-# A packet costs far more than what is in it. So a machine is sent one only so often, as a share of the wall time
-# that the round trip of the quickest link to it takes at the present speed.
-_GAP: Final = 0.3
-_IDLE_GAP: Final = 0.1  # while no node here is at work
-_LONGEST_GAP: Final = 0.004  # wall seconds
+# A packet costs both machines far more than what is in it. So one is sent only so often, as a share of the wall time
+# that the round trip of their quickest link takes at the present speed. It is the longer, the busier either machine is.
+_IDLE_GAP: Final = 0.05
+_BUSY_GAP: Final = 0.4
+_LONGEST_TRIP: Final = 0.02  # wall seconds
+_BUSY_OVER: Final = 0.03  # wall seconds
 _JUMP: Final = (
     2  # round trips of the quickest link to another machine; bounds cross a shorter stretch as soon
 )
@@ -74,6 +75,7 @@ class BridgeLoop:
         routes = {k: (peer, n) for peer in self._peers for n, k in enumerate(by_rank[peer.rank])}
         self._routes = [routes[link] for link in range(len(leaving))]
         self._worth_a_jump: i64 = _JUMP * min(peer.round_trip for peer in self._peers)
+        self._busy, self._looked_at = 0.0, 0.0
         self._untils = vec[i64]([0] * len(leaving))
         self._by_file: dict[int, Peer] = {}
         self._poll = select.epoll()
@@ -109,7 +111,7 @@ class BridgeLoop:
                 self._keep_connections()
             wall, idle = monotonic(), not bounds.any_awake()
             if alerted or idle or 0 < look_at <= wall:
-                look_at = self._send_news(wall, _IDLE_GAP if idle else _GAP, idle and self._try_to_jump())
+                look_at = self._send_news(wall, idle and self._try_to_jump())
 
     def _take_in(self, peer: Peer, changed: vec[i64]) -> vec[i64]:
         """Adds the places whose links have new bounds."""
@@ -130,6 +132,8 @@ class BridgeLoop:
                 changed = self._raise_entering(peer.link, peer.time, changed)
             elif peer.kind == HEARTBEAT:
                 cells[self._head + SKIP_TO] = max(cells[self._head + SKIP_TO], peer.time)
+            elif peer.kind == BUSY:
+                peer.busy = float(peer.time) / 1000
             elif peer.kind == COUNT:
                 peer.received = peer.time
             elif peer.link == NO_LINK:
@@ -169,19 +173,23 @@ class BridgeLoop:
         bounds.pass_on(changed)
         return True
 
-    def _send_news(self, wall: float, share: float, reporting: bool) -> float:
+    def _send_news(self, wall: float, reporting: bool) -> float:
         """Returns when to look again, or 0 if the nodes are to say when."""
         untils = self._untils
         self._bounds.read_leaving(untils)
         self._sort_batches()
         speed = float(max(self._cells[self._head + SPEED], i64(1)))
+        weight, self._looked_at = min((wall - self._looked_at) / _BUSY_OVER, 1.0), wall
+        self._busy += weight * ((1.0 if self._bounds.busy() else 0.0) - self._busy)
         look_at = 0.0
         for peer in self._peers:
             reports = self._reports.news_for(peer.rank, peer.reported) if reporting else []
             if not peer.speaking or not (reports or self._has_news(peer)):
                 continue
-            round_trip = float(peer.round_trip) / speed
-            due = peer.sent_at + share * min(round_trip, _LONGEST_GAP / _GAP)
+            busy = max(self._busy, peer.busy)
+            share = _IDLE_GAP + (_BUSY_GAP - _IDLE_GAP) * busy * busy
+            gap = share * min(float(peer.round_trip) / speed, _LONGEST_TRIP)
+            due = peer.sent_at + gap
             if due <= wall:
                 for number in range(i64(len(peer.links))):
                     if (until := untils[peer.links[number]]) != peer.promised[number]:
@@ -191,8 +199,9 @@ class BridgeLoop:
                     peer.reported = self._reports.serial
                     for report in reports:
                         peer.add_report(report)
+                peer.add(BUSY, NO_LINK, int(1000 * self._busy))
                 self._send(peer)
-                peer.sent_at, due = wall, wall + min(_GAP * round_trip, _LONGEST_GAP)
+                peer.sent_at, due = wall, wall + gap
             look_at = min(look_at, due) if look_at else due
         if look_at:
             self._bounds.rest_bridge()

@@ -15,6 +15,7 @@ from mypy_extensions import i32, i64
 UNTIL: Final = 0  # whatever is still to come over the link is due then or later
 HEARTBEAT: Final = -1  # the sender went on alone until then
 COUNT: Final = -2  # not a time, but what the count of batches goes on from
+BUSY: Final = -3  # not a time, but the share of it in which the sender has work for every core, in thousandths
 NO_LINK: Final = -1
 
 _HEAD: Final = 16  # bytes
@@ -34,6 +35,7 @@ class Peer:
         self.blocked = False  # the connection has no room
         self.unheard: i64 = 0  # ticks
         self.sent_at = 0.0
+        self.busy = 0.0
         self.promised = vec[i64]([0] * len(links))
         self.reported = 0  # the serial of the idle reports, when they were last sent
         # Batches. The counts of one life of a bridge never agree with those of another.
