@@ -2,11 +2,15 @@
 
 import json
 import shutil
+import subprocess
+import sys
 
-from cluster.rig import FOREVER, assert_clean
+import msgspec
+from cluster.rig import FOREVER, PATIENCE, assert_clean
 from cluster.test_machines import Fleet
 
-from swapchain.cluster.brief import Terms
+from swapchain import __version__
+from swapchain.cluster.brief import Brief, Terms
 from swapchain.cluster.control import HostOffer
 from swapchain.cluster.home import Directory, open_folder, write_directory
 from swapchain.cluster.machines import read_machines
@@ -77,3 +81,18 @@ def test_folders_that_do_not_record_their_placement_keep_their_nodes(rig):
             assert placement_in(fleet, rank) == earlier
             (fleet.folder(rank) / "placement.json").unlink()
         assert_clean(rig.summary(fleet.folder(0)))
+
+
+def test_a_launcher_can_stop_a_host_that_waits_for_the_others_offers(rig):
+    rig.write_hosts(2)
+    machines = read_machines(rig.path / "hosts")
+    brief = Brief(str(rig.out), load_scenario("continental"), Terms(), bytes(32), machines, patience=1e6)
+    command = [sys.executable, "-m", "swapchain.cluster", __version__]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=rig.environment
+    ) as host:
+        host.stdin.write(msgspec.json.encode(brief) + b"\n")
+        host.stdin.flush()
+        assert b"Starting" in host.stdout.readline() + host.stdout.readline()
+        assert b"stopped before the run had begun" in host.communicate(b"\n", PATIENCE)[0]
+    rig.expect_no_processes()

@@ -2,13 +2,12 @@
 
 import secrets
 import shutil
-import socket
 import tarfile
 from contextlib import closing
 from pathlib import Path
 
 import pytest
-from cluster.rig import Rig, until
+from cluster.rig import Rig
 
 from swapchain.storage.store import Store
 
@@ -18,11 +17,6 @@ def rig(tmp_path):
     rig = Rig(tmp_path)
     yield rig
     rig.dismantle()
-
-
-def listens(address):
-    with socket.socket() as probe:
-        return not probe.connect_ex((address, 7400))
 
 
 def writes(folder):
@@ -40,11 +34,10 @@ def test_a_replaced_machine_gets_its_disks_from_an_old_mirror(rig, stored):
     lost, kept = (rig.path / "hosts").rename(rig.out) / "host-1", rig.out / "host-0"
     before = writes(lost)
     shutil.rmtree(lost)
-    addresses = rig.write_hosts(2)
+    rig.write_hosts(2)
     (rig.path / "key").write_text(secrets.token_hex(32))
     for rank in range(2):
         rig.start("host", kept, "--hosts", "hosts", "--key", "key", "--out", rig.out, "--rank", rank, "--up")
-        until(lambda: listens(addresses[0]), "the machine that has its files is there")
     rig.wait_for(lambda status: set(status["machines"].values()) == {"running"}, "both run", lost)
     rig.do("down", lost, status=1)
     after = writes(lost)

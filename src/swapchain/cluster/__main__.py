@@ -30,13 +30,20 @@ class _Ward:
             if sys.argv[1:] != [__version__]:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
             self._brief = json.decode(sys.stdin.buffer.readline(), type=Brief)
-            self._host = Host(self._brief, self._announce)
+            self._host = Host(self._brief, self._announce, self._interrupted)
             Thread(target=self._await_interrupt, daemon=True).start()
             self._host.run()
         except Exception as error:
             self._announce(Failed(describe(error), isinstance(error, BadInput)))
             return 1
         return 0
+
+    def _interrupted(self) -> bool:
+        """Without waiting. The second line may have been read along with the first."""
+        os.set_blocking(0, False)
+        line = sys.stdin.buffer.read(1)
+        os.set_blocking(0, True)
+        return bool(line)
 
     def _await_interrupt(self) -> None:
         if sys.stdin.buffer.read(1):

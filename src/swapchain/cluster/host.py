@@ -49,14 +49,16 @@ _WEIGH_EVERY: Final = 30.0  # wall seconds
 
 
 class Host:
-    """Make it in the main thread, before any other thread."""
+    """Make it in the main thread, before any other thread. That may wait for other hosts, until it is `stopped`."""
 
-    def __init__(self, brief: Brief, announce: Callable[[News], None]) -> None:
+    def __init__(
+        self, brief: Brief, announce: Callable[[News], None], stopped: Callable[[], bool] = lambda: False
+    ) -> None:
         self._started = monotonic() - brief.elapsed
         self._brief = brief
         self._announce = announce
         announce(Starting())
-        self._premises = premises = Premises(occupy(brief), brief)
+        self._premises = premises = Premises(occupy(brief), brief, stopped)
         self._space = SpaceWatch(premises.folder.path, brief.terms.stay_up)
         scenario = brief.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER

@@ -4,6 +4,8 @@ Nothing here checks that they have: a host with another placement is turned away
 """
 
 import os
+import select
+import signal
 import socket
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -28,7 +30,9 @@ from swapchain.storage.files import write_durably
 
 _FILE: Final = "placement.json"
 _WORTH_MEASURING: Final = 25  # nodes for each machine; with fewer, it is round trips that set the pace
-_TIMEOUT: Final = 1.0  # wall seconds
+# In wall seconds.
+_TIMEOUT: Final = 1.0
+_GRACE: Final = 5.0  # for a host that could do without the others, unless their folders hold nodes
 _STRANGER: Final = HostOffer(b"")  # a host of another run
 
 
@@ -39,7 +43,8 @@ def keep_placement(folder: Path, placement: list[int]) -> None:
 
 
 def find_placement(
-    network: Network, folder: RunFolder, brief: Brief, hosts: list[Address], listen: Callable[[], socket.socket]
+    network: Network, folder: RunFolder, brief: Brief, hosts: list[Address], listen: Callable[[], socket.socket],
+    stopped: Callable[[], bool],
 ) -> list[int]:  # fmt: skip
     """Each node's rank. Call it with no other thread running."""
     if (folder.path / _FILE).exists():
@@ -50,7 +55,7 @@ def find_placement(
     speed = measure_speed() if len(network.names) >= _WORTH_MEASURING * len(hosts) else 0.0
     mine = HostOffer(fingerprint(brief.scenario), usable_cores(), speed, held)
     with listen() as listener:
-        offers = _in_a_child(partial(_exchange, brief, hosts, listener, mine))
+        offers = _in_a_child(partial(_exchange, brief, hosts, listener, mine), stopped)
     if taken := _taken(brief, mine, offers):
         return taken
     known = [offers.get(rank, _STRANGER) for rank in range(len(hosts))]
@@ -81,7 +86,7 @@ def _exchange(
     brief: Brief, hosts: list[Address], listener: socket.socket, mine: HostOffer
 ) -> dict[int, HostOffer]:
     offers, answered = {brief.rank: mine}, {brief.rank}
-    parent, deadline = os.getppid(), monotonic() + brief.patience
+    parent, started = os.getppid(), monotonic()
 
     def answer(line: Line) -> None:
         rank = line.receive(GetOffer).rank
@@ -100,9 +105,8 @@ def _exchange(
     with ThreadPoolExecutor(32) as pool:
         while missing := [rank for rank in range(len(hosts)) if rank not in offers]:
             list(pool.map(fetch, missing))
-            if _taken(brief, mine, offers) or not _needs_all(offers):
-                return offers
-            if monotonic() > deadline or os.getppid() != parent:
+            patience = brief.patience if _needs_all(offers) else min(brief.patience, _GRACE)
+            if _taken(brief, mine, offers) or monotonic() > started + patience or os.getppid() != parent:
                 return offers
             sleep(0.02)
     deadline = monotonic() + _TIMEOUT  # whoever asks later has to wait until this host listens again
@@ -111,7 +115,9 @@ def _exchange(
     return offers
 
 
-def _in_a_child(work: Callable[[], dict[int, HostOffer]]) -> dict[int, HostOffer]:
+def _in_a_child(
+    work: Callable[[], dict[int, HostOffer]], stopped: Callable[[], bool]
+) -> dict[int, HostOffer]:
     """The work starts threads, and the host has yet to fork."""
     reading, writing = os.pipe()
     if not (pid := os.fork()):
@@ -122,6 +128,10 @@ def _in_a_child(work: Callable[[], dict[int, HostOffer]]) -> dict[int, HostOffer
             os._exit(0)
     os.close(writing)
     with open(reading, "rb") as answer:
+        while not select.select([answer], [], [], 0.05)[0]:
+            if stopped():
+                os.kill(pid, signal.SIGKILL)
+                raise RunFailed("stopped before the run had begun")
         result = answer.read()
     os.waitpid(pid, 0)
     if not result:

@@ -5,7 +5,7 @@ import os
 import resource
 import socket
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Callable, Container
 from functools import partial
 from pathlib import Path
 
@@ -32,13 +32,13 @@ from swapchain.storage.traces import trace_window
 
 
 class Premises:
-    def __init__(self, folder: RunFolder, brief: Brief) -> None:
+    def __init__(self, folder: RunFolder, brief: Brief, stopped: Callable[[], bool]) -> None:
         scenario = brief.scenario
         self.folder = folder
         self.brief = brief
         self.planner = Planner(Network(scenario))
         self.hosts = [resolve(machine) for machine in brief.machines] or [(LOOPBACK, 0)]
-        self.placement = self._place()
+        self.placement = self._place(stopped)
         mine = [node for node, rank in enumerate(self.placement) if rank == brief.rank]
         self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
         self.clients = {site: c for site, c in clients_by_site(scenario).items() if site in self.places}
@@ -71,12 +71,12 @@ class Premises:
         near = [self.places[span.near] for span in self.bounds.leaving]
         return [self._inboxes[place] for place in (self.bounds.bridge, *near)]
 
-    def _place(self) -> list[int]:
+    def _place(self, stopped: Callable[[], bool]) -> list[int]:
         network, hosts = self.planner.network, self.hosts
         if len(hosts) == 1:
             return [0] * len(network.names)
         listen = partial(self.bind, socket.SOCK_STREAM, hosts[self.brief.rank][1])
-        return find_placement(network, self.folder, self.brief, hosts, listen)
+        return find_placement(network, self.folder, self.brief, hosts, listen, stopped)
 
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
         """On loopback if all hosts are. Otherwise on every address: a machine may not know which the others use."""

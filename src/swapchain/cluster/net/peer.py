@@ -15,7 +15,9 @@ from mypy_extensions import i32, i64
 UNTIL: Final = 0  # whatever is still to come over the link is due then or later
 HEARTBEAT: Final = -1  # the sender went on alone until then
 COUNT: Final = -2  # not a time, but what the count of batches goes on from
-BUSY: Final = -3  # not a time, but the share of it in which the sender has work for every core, in thousandths
+BUSY: Final = (
+    -3
+)  # not a time, but the share of it in which the sender has work for every core, in thousandths
 NO_LINK: Final = -1
 
 _HEAD: Final = 16  # bytes
