@@ -43,13 +43,66 @@ def test_clients_that_follow_the_hint_take_turns(make_lab, new_keys, apps):
     assert lab.finish().summary.refused > sum(served)
 
 
-def test_a_drain_refuses_the_requests_that_wait(lab):
-    client = lab.connect("aspen")
-    refs = [
-        client.send("submit", key=str(n), **TERMS | {"pairs": 2000, "deadline_ms": 60_000}) for n in range(9)
-    ]
+LARGE = TERMS | {"kind": "measure", "pairs": 2000, "deadline_ms": 60_000}
+
+
+def queue_up(lab, site="aspen", peer="beech"):
+    """Returns a client whose first request is accepted and whose last, with the key 8, waits."""
+    client = lab.connect(site)
+    refs = [client.send("submit", key=str(n), **LARGE | {"peer": peer}) for n in range(9)]
     lab.wait(100)
     assert client.answer(refs[0])["type"] == "status" and client.answer(refs[-1]) is None
+    return client, refs
+
+
+def cancel_all(lab, client, peer="beech"):
+    for n in range(9):
+        client.send("cancel", peer=peer, key=str(n))
+    lab.wait(500)
+    return lab.finish().summary
+
+
+def test_a_drain_refuses_the_requests_that_wait(lab):
+    client, refs = queue_up(lab)
     for gateway in lab.gateways.values():
         gateway.refuse_new_requests(int(lab.now_ms * 1000))
     assert lab.until(lambda: client.answer(refs[-1]))["reason"] == "unreachable"
+
+
+@pytest.mark.parametrize(("site", "peer"), [("aspen", "beech"), ("beech", "aspen")])
+def test_a_cancel_ends_a_request_that_waits_and_its_key_does_not_revive_it(lab, site, peer):
+    client, refs = queue_up(lab, site, peer)
+    cancel = client.send("cancel", peer=peer, key="8")
+    ended = lab.until(lambda: client.all("ended"), within_ms=500)[0]
+    assert (ended["outcome"], ended["reason"]) == ("failed", "cancelled")
+    lab.wait(10)
+    assert client.answer(refs[-1])["request"] == client.answer(cancel)["request"] == ended["request"]
+    assert not [pair for pair in client.all("delivered") if pair["request"] == ended["request"]]
+    assert client.call("submit", key="8", **LARGE | {"peer": peer})["outcome"] == "failed"
+    assert cancel_all(lab, client, peer).failed == 9
+
+
+def test_a_request_that_waits_outlasts_its_connection_and_is_not_made_twice(lab):
+    queue_up(lab)[0].close()
+    client = lab.connect("aspen")
+    again = client.send("submit", key="8", **LARGE)
+    lab.wait(100)
+    assert client.answer(again) is None
+    summary = cancel_all(lab, client)
+    assert client.answer(again)["type"] == "status" and (summary.failed, summary.refused) == (9, 0)
+
+
+@pytest.mark.parametrize("do", ["kill", "wipe"])
+@pytest.mark.parametrize("site", ["aspen", "beech"])
+def test_requests_that_wait_are_answered_after_a_crash(make_lab, do, site):
+    lab = make_lab(f'fault=[{{at_ms=150, do="{do}", nodes=["{site}"], for_ms=20}}]', "duration_ms=200")
+    client, refs = queue_up(lab)
+    lab.wait(300)
+    assert client.closed == (site == "aspen")
+    if client.closed:
+        client = lab.connect("aspen")
+        refs = [client.send("submit", key=str(n), **LARGE) for n in range(9)]
+    lab.wait(100)
+    assert client.answer(refs[-1]) is None
+    summary = cancel_all(lab, client)
+    assert all(client.answer(ref)["type"] == "status" for ref in refs) and summary.failed == 9

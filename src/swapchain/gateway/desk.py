@@ -34,6 +34,7 @@ class Desk:
         self._history = history
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
         self._waiting: dict[tuple[int, str], list[tuple[Reader, Submit | Ask]]] = {}
+        self._unanswered: dict[tuple[int, str], int] = {}  # the identities of those requests
         self._open: dict[str, set[int]] = {}  # by application: the unfinished requests that it submitted here
         self._cancelled: set[int] = set()
         self._unrecalled = set(
@@ -68,6 +69,8 @@ class Desk:
             self._answer(now, reader, command, status)
         elif not incoming and (peer, key) in self._waiting:
             self._wait(peer, key, reader, command)
+            if isinstance(command, Cancel):
+                self._endpoint.cancel_waiting(now, peer, self._unanswered[peer, key])
         elif isinstance(command, Submit):
             self._submit(now, peer, key, reader, command)
         else:
@@ -76,11 +79,11 @@ class Desk:
     def on_accepted(self, peer: int, request: Request, app: str, incoming: bool) -> None:
         if not incoming:
             self._open.setdefault(app, set()).add(request.id)
-            self._release(self._waiting.pop((peer, request.key), []))
+            self._release(self._take_waiting(peer, request.key))
 
     def on_refused(self, peer: int, request: Request, refusal: Refusal) -> None:
         self.on_ended(request)
-        waiting = self._waiting.pop((peer, request.key), [])
+        waiting = self._take_waiting(peer, request.key)
         for reader, command in waiting[:1]:
             reader.waiting -= 1
             reader.connection.refuse(refusal, command.ref)
@@ -126,6 +129,7 @@ class Desk:
         if command.hold_ms is None and not measure:
             request.hold = self._longest_hold(peer, request)
         self._open.setdefault(app, set()).add(identity)
+        self._unanswered[peer, key] = identity
         endpoint.kit.trace.record(records.SUBMIT, identity, records.OUTSIDE, 0, peer, 0, int(measure))
         endpoint.submit(now, peer, request)
 
@@ -153,6 +157,10 @@ class Desk:
             raise Refusal("too_many_requests", message, self._endpoint.kit.network.beat / 1000)
         reader.waiting += 1
         self._waiting.setdefault((peer, key), []).append((reader, command))
+
+    def _take_waiting(self, peer: int, key: str) -> list[tuple[Reader, Submit | Ask]]:
+        self._unanswered.pop((peer, key), None)
+        return self._waiting.pop((peer, key), [])
 
     @staticmethod
     def _release(waiting: list[tuple[Reader, Submit | Ask]]) -> None:

@@ -133,6 +133,12 @@ class Admission:
         self._gave_up = now
         return self._remove(self.waiting, first)
 
+    def withdraw(self, request: int) -> Applicant | None:
+        waiting = self.waiting
+        if waiting is None or request not in waiting.applicants:
+            return None
+        return self._remove(waiting, waiting.applicants[request])
+
     def dismiss_outside_clients(self) -> list[Applicant]:
         waiting = self.waiting
         if waiting is None:

@@ -89,6 +89,16 @@ class Endpoint(Node):
         if job.outcome == OPEN:
             self.accounts[job.peer].fail(now, job, CANCELLED)
 
+    def cancel_waiting(self, now: int, peer: int, request: int) -> None:
+        """A request that waits for admission is entered and cancelled at once, so that its key cannot revive it."""
+        account = self.account(peer)
+        applicant = account.admission.withdraw(request)
+        if applicant is not None:
+            account.touch()
+            if not self._refuse(now, account, self.booker.flow(peer, applicant.request), applicant.request):
+                applicant.request.planner = self.kit.me
+                self.cancel(now, account.submit(now, applicant.request))
+
     def usable(self, now: int, chain: int) -> bool:
         return self._usable_half(now, chain) is not None
 
