@@ -5,7 +5,7 @@ Each host maps its own nodes. It then reduces every nth bucket, and fetches that
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from secrets import token_hex
 from shutil import rmtree
 from time import monotonic
 from typing import Any
@@ -22,7 +22,7 @@ from swapchain.audit.tally import Tally
 from swapchain.audit.traces import Survey
 from swapchain.audit.world import World
 from swapchain.cluster.bailiff import scratch_of
-from swapchain.cluster.control import Collect, Outcome, Rows, Share, Step, Verdict
+from swapchain.cluster.control import Collect, Outcome, Rows, Share, Step
 from swapchain.cluster.line import Line, ask
 from swapchain.cluster.orders import Audit, AuditStep
 from swapchain.cluster.premises import Premises
@@ -37,11 +37,7 @@ def carry_out(premises: Premises, order: Audit | AuditStep) -> bytes:
         return msgpack.encode(_step(premises, order.step))
     summary = audit(premises.folder) if len(premises.hosts) == 1 else _lead(premises, order.party)
     summary.wall_s = round(monotonic() - order.started, 3)
-    text = json.format(json.encode(summary)) + b"\n"
-    for rank in set(order.party) - {premises.brief.rank}:
-        with suppress(OSError):
-            ask(premises.hosts[rank], premises.brief.key, Verdict(text), None, 5)
-    return text
+    return json.format(json.encode(summary)) + b"\n"
 
 
 def _lead(premises: Premises, party: list[int]) -> Summary:
@@ -53,7 +49,7 @@ def _lead(premises: Premises, party: list[int]) -> Summary:
     faults = {rank: share.faults for rank, share in zip(party, shares, strict=True)}
     earlier = latest_checkpoint([share.checkpoint for share in shares])
     checkpoint, tally = (msgpack.encode(earlier), earlier.tally) if earlier else (b"", Tally())
-    step = Step("map", party, (buckets.chains, buckets.ledgers), facts, faults, b"", checkpoint)
+    step = Step("map", token_hex(8), party, (buckets.chains, buckets.ledgers), facts, faults, b"", checkpoint)
     surveys = run_step(premises, step, tally)
     step = replace(step, faults={}, surveys=msgpack.encode(surveys), checkpoint=b"")
     for phase in ("chains", "ledgers"):
@@ -119,7 +115,6 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
 def _step(premises: Premises, step: Step) -> Result:
     folder, place, tally = premises.folder, step.party.index(premises.brief.rank), Tally()
     if step.phase == "map":
-        rmtree(scratch_of(folder), ignore_errors=True)
         take_in(premises, step)
     world = World(folder)
     with checkpoint_of(world) as earlier:
@@ -165,7 +160,7 @@ class Spread(RoundExchange):
     """Writes to this machine, and reads from all."""
 
     def __init__(self, premises: Premises, step: Step, rounds: int) -> None:
-        super().__init__(premises.folder, scratch_of(premises.folder, step.until), rounds)
+        super().__init__(premises.folder, scratch_of(premises.folder, step.attempt), rounds)
         self._premises = premises
         self._step = step
         self._fetched: dict[str, bytes] = {}
@@ -181,7 +176,7 @@ class Spread(RoundExchange):
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
         lines = [self._line(rank) for rank in self._step.party if rank != self._premises.brief.rank]
         for line in lines:
-            line.send(Rows(table, bucket, rounds, self._step.until))
+            line.send(Rows(table, bucket, rounds, self._step.attempt))
         own = super()._files(table, bucket, rounds)
         return own + [file for line in lines for file in line.receive(list[bytes])]
 

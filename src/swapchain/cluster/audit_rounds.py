@@ -6,6 +6,7 @@ only what its traces would have told. No host saves a checkpoint before all have
 
 import os
 from pathlib import Path
+from secrets import token_hex
 from shutil import rmtree
 from typing import Final
 
@@ -51,7 +52,7 @@ def _lead(premises: Premises) -> None:
     if until <= max(checkpoint.until, 0):
         return
     faults = {rank: past.faults for rank, past in enumerate(pasts)}
-    step = Step("map", party, (0, 0), None, faults, b"", msgpack.encode(checkpoint), until)
+    step = Step("map", token_hex(8), party, (0, 0), None, faults, b"", msgpack.encode(checkpoint), until)
     surveys = run_step(premises, step, checkpoint.tally)
     step = replace(step, faults={}, checkpoint=b"")
     run_step(premises, replace(step, phase="chains", surveys=msgpack.encode(surveys)), checkpoint.tally)
@@ -62,7 +63,7 @@ def _lead(premises: Premises) -> None:
 
 def _step(premises: Premises, step: Step) -> Result:
     folder, rank, tally = premises.folder, premises.brief.rank, Tally()
-    scratch = scratch_of(folder, step.until)
+    scratch = scratch_of(folder, step.attempt)
     if step.checkpoint:
         take_in(premises, step)
     world = World(folder)
@@ -71,8 +72,6 @@ def _step(premises: Premises, step: Step) -> Result:
         exchange = _Sorter(premises, step, checkpoint.rounds)
         this_round = Round(world, checkpoint, exchange, step.until)
         if step.phase == "map":
-            for earlier in scratch.parent.glob(scratch_of(folder, "*").name):
-                rmtree(earlier)
             workers = default_workers(sum(unread(folder, survey) for survey in mine))
             mine = map_phase(this_round, mine, tally, workers) if mine else []
             save_surveys(scratch, rank, step.until, mine)

@@ -2,20 +2,23 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from shutil import rmtree
 from threading import Event, Lock
-from time import monotonic, sleep
+from time import monotonic
 from typing import Final
 
 from msgspec import json
 
 from swapchain.cluster.brief import Failed
 from swapchain.cluster.control import Collect, Outcome, Past, Recall, Rows, Share, Step, Verdict
-from swapchain.cluster.gossip import Gossip
+from swapchain.cluster.gossip import STARTING, Gossip
+from swapchain.cluster.line import ask
 from swapchain.cluster.nursery import Child, Nursery
-from swapchain.cluster.orders import Audit, AuditPast, AuditStep, Order
+from swapchain.cluster.orders import Audit, AuditPast, AuditStep
 from swapchain.cluster.premises import Premises
 from swapchain.compiled import is_compiled
 from swapchain.cores import usable_cores
@@ -26,13 +29,16 @@ from swapchain.formats.records import SIZE
 from swapchain.storage.files import write_durably
 from swapchain.storage.space import announced_full, drop_reserve, log
 
-_GONE: Final = 10.0  # wall seconds of silence, after which a machine is left out of the audit
-_ROUND_EVERY: Final = 10.0  # wall seconds
+# All in wall seconds.
+_GONE: Final = 15.0  # of silence, after which a machine is left out of the audit
+_RETRY_AFTER: Final = (1.0, _GONE + 1)  # the second is for a machine that has failed to count as gone
+_LOOK_EVERY: Final = 0.01
+_ROUND_EVERY: Final = 10.0
 
 
-def scratch_of(folder: RunFolder, until: int | str = 0) -> Path:
-    """Where the audit's phases leave their rows, or those of a round of the live audit."""
-    return folder.path / (f".audit-until-{until}" if until else ".audit")
+def scratch_of(folder: RunFolder, attempt: str) -> Path:
+    """Where the phases of one attempt at the audit, or at a round of the live audit, leave their rows."""
+    return folder.path / f".audit-attempt-{attempt}"
 
 
 class Bailiff:
@@ -48,7 +54,7 @@ class Bailiff:
         self._judged = Event()
         self._round: Child | None = None
         self._complete_until = 0
-        self._mapped_until = 0  # the round whose rows are in the scratch folder
+        self._mapped = ""  # the attempt whose rows this life has made, and still has
         self._one_step = Lock()
         self._step_child: Child | None = None
         self._round_failure = ""
@@ -85,8 +91,7 @@ class Bailiff:
     def hand_in(self, facts: EngineFacts) -> None:
         """The nodes have stopped. The counts of the folder's earlier uses are added to this one's."""
         if self._round is not None:
-            os.kill(self._round.pid, signal.SIGKILL)  # a round that is cut short loses nothing
-            self._nursery.reap(self._round)
+            self._kill(self._round)  # a round that is cut short loses nothing
         self._end_steps()
         folder, file = self._folder, self._folder.path / "host.json"
         facts.compiled, facts.disk_full = is_compiled(), announced_full()
@@ -105,24 +110,19 @@ class Bailiff:
     def verdict(self) -> bytes:
         """The summary's JSON, or that of `Failed` if there can be none.
 
-        The first machine that is left leads the audit, and starts again if another drops out.
+        The first machine that is left leads the audit, and starts again if another drops out or comes back.
         """
         while not self._judged.is_set():
-            party = sorted(self._gossip.present(_GONE))
-            if party[0] != self._premises.brief.rank:
-                self._judged.wait(0.1)
-                continue
-            try:
-                self._record(self._call(Audit(party, self._started)))
-            except (RunFailed, OSError) as error:
-                sleep(_GONE + 1 if len(party) > 1 else 0)
-                if sorted(self._gossip.present(_GONE)) == party:
-                    self.give_up(error)
+            party = self._party()
+            if party[0] == self._premises.brief.rank:
+                self._lead(party)
+            else:
+                self._judged.wait(_LOOK_EVERY)
         return self._summary
 
     def give_up(self, error: Exception) -> None:
         """In place of a summary, whoever waits for the verdict is told why there is none."""
-        rmtree(scratch_of(self._folder), ignore_errors=True)
+        self._clear_scratch()
         words = (
             f"{describe(error)}\nThe nodes have stopped, and their traces and ledgers are kept. "
             f"Once that is put right, `swapchain check {self._folder.path}` audits them."
@@ -141,10 +141,11 @@ class Bailiff:
                 self._complete_until, self._folder.faults(self._premises.brief.rank), self._checkpoint()
             )
         if isinstance(request, Rows):
-            if request.until not in (0, self._mapped_until):
+            scratch = scratch_of(self._folder, request.attempt)
+            files = self._folder.audit_rows(scratch, request.table, request.bucket, request.rounds)
+            if request.attempt != self._mapped:  # so some of them may be gone
                 raise ConnectionAbortedError
-            scratch = scratch_of(self._folder, request.until)
-            return self._folder.audit_rows(scratch, request.table, request.bucket, request.rounds)
+            return files
         if isinstance(request, Step) and request.until:
             return self._take_step(request)
         self._handed_in.wait()
@@ -153,25 +154,59 @@ class Bailiff:
         if isinstance(request, Verdict):
             self._record(request.summary)
             return None
-        try:
-            return Outcome(self._call(AuditStep(request)))
-        except RunFailed as error:
-            return Outcome(b"", str(error))
+        if request.phase == "map":
+            self._end_steps()
+        return self._take_step(request)
+
+    def _party(self) -> list[int]:
+        """A host that is only starting has come too late, and leaves again."""
+        others = self._gossip.heard_within(_GONE)
+        return sorted([self._premises.brief.rank, *(r for r, s in others.items() if s.phase not in STARTING)])
+
+    def _lead(self, party: list[int]) -> None:
+        """Until there is a verdict, or another party. An attempt also fails if a former leader's has got in its way."""
+        for delay in (*(_RETRY_AFTER if len(party) > 1 else ()), None):
+            try:
+                child = self._nursery.spawn(Audit(party, self._started))
+                while not child.channel.has_word():
+                    if self._outdated(party, _LOOK_EVERY):
+                        return self._kill(child)
+                summary = self._finish(child)
+                with ThreadPoolExecutor(len(party)) as pool:
+                    pool.map(partial(self._send_verdict, summary), party[1:])
+                return self._record(summary)
+            except (RunFailed, OSError) as error:
+                if self._outdated(party, delay or 0.0):
+                    return
+                if delay is None:
+                    self.give_up(error)
+
+    def _outdated(self, party: list[int], seconds: float) -> bool:
+        """Whether this party's audit has become needless within that time."""
+        deadline = monotonic() + seconds
+        while self._party() == party and not self._judged.is_set():
+            if monotonic() >= deadline:
+                return False
+            self._judged.wait(_LOOK_EVERY)
+        return True
+
+    def _send_verdict(self, summary: bytes, rank: int) -> None:
+        with suppress(OSError):
+            ask(self._premises.hosts[rank], self._premises.brief.key, Verdict(summary), None, _GONE)
 
     def _checkpoint(self) -> bytes:
         file = self._folder.path / "audit" / "checkpoint"
         return file.read_bytes() if file.exists() else b""
 
     def _take_step(self, step: Step) -> Outcome:
-        """Of a round of the live audit. It goes no further with one that this life has not begun, or has left."""
+        """It goes no further with an attempt that this life has not begun, or has left."""
         with self._one_step:
-            if self._gossip.standing.phase == "auditing" or (
-                step.phase != "map" and step.until != self._mapped_until
-            ):
-                return Outcome(b"", "it has left that round")
+            over = self._gossip.standing.phase == "auditing" if step.until else self._judged.is_set()
+            if over or (step.phase != "map" and step.attempt != self._mapped):
+                return Outcome(b"", "it has left that attempt at the audit")
             try:
                 if step.phase == "map":
-                    self._mapped_until = 0
+                    self._clear_scratch()
                 child = self._step_child = self._nursery.spawn(AuditStep(step))
                 try:
                     result = child.answer("the audit")
@@ -180,7 +215,7 @@ class Bailiff:
                     self._nursery.reap(child)
             except RunFailed as error:
                 return Outcome(b"", str(error))
-            self._mapped_until = step.until
+            self._mapped = step.attempt
             return Outcome(result)
 
     def _end_steps(self) -> None:
@@ -190,19 +225,21 @@ class Bailiff:
                     os.kill(child.pid, signal.SIGKILL)
         self._one_step.release()
 
-    def _record(self, summary: bytes) -> None:
-        for scratch in (
-            scratch_of(self._folder),
-            *self._folder.path.glob(scratch_of(self._folder, "*").name),
-        ):
+    def _clear_scratch(self) -> None:
+        self._mapped = ""
+        for scratch in self._folder.path.glob(scratch_of(self._folder, "*").name):
             rmtree(scratch, ignore_errors=True)
+
+    def _record(self, summary: bytes) -> None:
+        self._clear_scratch()
         write_durably(self._folder.path / "summary.json", summary)
         drop_reserve()
         self._summary = summary
         self._judged.set()
 
-    def _call(self, order: Order) -> bytes:
-        return self._finish(self._nursery.spawn(order))
+    def _kill(self, child: Child) -> None:
+        os.kill(child.pid, signal.SIGKILL)
+        self._nursery.reap(child)
 
     def _finish(self, child: Child) -> bytes:
         try:

@@ -9,6 +9,8 @@ from swapchain.cluster.gossip import Phase
 from swapchain.formats.folder import EngineFacts, FaultEvent
 from swapchain.scenario.model import Fault
 
+Name = Annotated[str, Meta(pattern=r"^[a-z0-9-]+\Z")]  # it becomes part of a path
+
 
 class Look(Struct, tag=True):
     """Answered with `Status`."""
@@ -89,6 +91,7 @@ class Step(Struct, tag=True):
     """Do your part of a phase of the audit: see `assize` and `audit_rounds`."""
 
     phase: Literal["map", "chains", "ledgers", "keep", "commit"]
+    attempt: Name  # the same in all phases of one audit or round. A host takes part in one at a time.
     party: list[int]  # the ranks that take part
     buckets: tuple[int, int]
     facts: EngineFacts | None
@@ -108,10 +111,10 @@ class Outcome(Struct):
 class Rows(Struct, tag=True):
     """Answered with the files that the host's part of the audit, or these earlier rounds, have left in this bucket."""
 
-    table: Annotated[str, Meta(pattern=r"^[a-z-]+\Z")]
+    table: Name
     bucket: int
     rounds: list[int]
-    until: int  # as in `Step`
+    attempt: Name  # as in `Step`
 
 
 class Verdict(Struct, tag=True):

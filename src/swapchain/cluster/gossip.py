@@ -62,6 +62,7 @@ class Peer:
         self.address = address
         self.beat: Beat | None = None
         self.heard = -1e9  # wall time
+        self.heard_awake = -1e9  # the same moment, in the time that this host has been awake
         self.objection = ""  # why its beats are not taken
         self.started = False  # it is part of a run whose nodes have started, perhaps another run
         self.stamp = 0.0  # its last `sent`
@@ -82,6 +83,7 @@ class Gossip:
         self._time = time
         self._urgent = Event()
         self._listening_since = 0.0
+        self._awake = 0.0  # wall seconds, less those for which this host was suspended
 
     def start(self, port: socket.socket) -> None:
         self._listening_since = monotonic()
@@ -91,11 +93,16 @@ class Gossip:
     def hurry(self) -> None:
         self._urgent.set()
 
-    def present(self, within: float = _FRESH) -> dict[int, Standing]:
+    def present(self) -> dict[int, Standing]:
         """This host, and those that it has lately heard and been heard by."""
-        since = monotonic() - within
+        since = monotonic() - _FRESH
         others = {rank: p.beat.standing for rank, p in self.peers.items() if p.beat and p.heard > since}
         return others | {self._rank: self.standing}
+
+    def heard_within(self, seconds: float) -> dict[int, Standing]:
+        """Of the other hosts. Only time that this one was there to see counts as their silence."""
+        since = self._awake - seconds
+        return {rank: p.beat.standing for rank, p in self.peers.items() if p.beat and p.heard_awake > since}
 
     def hears_a_run(self) -> bool:
         """Whether some other host is past its start, and every host that is up has had time to be heard."""
@@ -111,7 +118,9 @@ class Gossip:
         return self._time.origin if self.standing.phase in STARTING else self._time.mark.time
 
     def _speak(self, port: socket.socket) -> None:
+        period = min(max(_EVERY, len(self.peers) / _MOST_BEATS), _FRESH / 4)
         while True:
+            began = monotonic()
             self._urgent.clear()
             identity = self._identity | {"started": "" if self.standing.phase == "gathering" else "yes"}
             for rank, peer in self.peers.items():
@@ -120,7 +129,8 @@ class Gossip:
                 with suppress(OSError):
                     # No wall clock is consulted, here or at the receiver.
                     port.sendto(self._fernet.encrypt_at_time(msgpack.encode(envelope), 0), peer.address)
-            self._urgent.wait(min(max(_EVERY, len(self.peers) / _MOST_BEATS), _FRESH / 4))
+            self._urgent.wait(period)
+            self._awake += min(monotonic() - began, 2 * period)
 
     def _listen(self, port: socket.socket) -> None:
         by_address = {peer.address: peer for peer in self.peers.values()}
@@ -151,6 +161,6 @@ class Gossip:
         beat = msgpack.decode(envelope.beat, type=Beat)
         peer.stamp, peer.objection = beat.sent, ""
         if 0 <= wall - beat.echo < _FRESH:  # so a stale or replayed beat moves nothing
-            peer.beat, peer.heard = beat, wall
+            peer.beat, peer.heard, peer.heard_awake = beat, wall, self._awake
             if beat.standing.written is not None:
                 peer.written = beat.standing.written

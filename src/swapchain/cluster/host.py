@@ -44,7 +44,7 @@ from swapchain.storage.store import Store
 from swapchain.storage.traces import seal
 
 _TICK: Final = 0.1  # wall seconds
-_ABSENT_AFTER: Final = 20  # ticks without a heartbeat
+_ABSENT_AFTER: Final = 2.0  # wall seconds without a heartbeat
 _WEIGH_EVERY: Final = 30.0  # wall seconds
 
 
@@ -158,13 +158,8 @@ class Host:
             raise RunFailed(f"could not ask the other machines for their faults: {error}") from None
 
     def _inform_mirror(self) -> None:
-        """Only time that this thread was there to see counts as a machine's absence."""
-        peers, before = self._gossip.peers, 0.0
-        quiet = dict.fromkeys(peers, _ABSENT_AFTER)
         while True:
-            quiet = {rank: 0 if peer.heard > before else quiet[rank] + 1 for rank, peer in peers.items()}
-            before = monotonic()
-            self._premises.mirror.set_present([rank for rank in peers if quiet[rank] < _ABSENT_AFTER])
+            self._premises.mirror.set_present(list(self._gossip.heard_within(_ABSENT_AFTER)))
             with self._lock:
                 self._gossip.standing.written = self._write_log.written()
             sleep(_TICK)

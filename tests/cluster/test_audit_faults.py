@@ -1,0 +1,71 @@
+"""A machine fails while the hosts audit their run. The audit is held up on the last one until the fault has struck."""
+
+import fcntl
+import signal
+
+import pytest
+from cluster.rig import assert_clean, open_files, until
+from cluster.test_machines import Fleet
+
+RUN = ("--set", "duration_ms=1500", "--set", "fault=[]", "--up", "--speed", "auto")
+
+
+class HeldAudit:
+    def __init__(self, rig):
+        self.rig, self.fleet = rig, Fleet(rig)
+        for rank in range(3):
+            self.fleet.start(rank, *RUN)
+        rig.wait_for(lambda status: status["delivered"], "one is delivered", self.fleet.folder(1))
+        self._path = self.fleet.folder(2) / "run.json"
+        self._lock = self._path.open()
+        fcntl.flock(self._lock, fcntl.LOCK_EX)
+        self._seen = set()
+        rig.start("down", self.fleet.folder(2))
+        self.await_attempt()
+
+    def await_attempt(self):
+        def waiting():
+            return {pid for pid in self.rig.processes() if self._path in open_files(pid)} - self._seen
+
+        self._seen |= until(waiting, "another attempt at the audit has begun")
+
+    def release(self):
+        self._lock.close()
+
+    def summary_of(self, ranks, status):
+        for rank in ranks:
+            self.rig.finish(self.fleet.hosts[rank], status)
+        summaries = [self.rig.summary(self.fleet.folder(rank)) | {"wall_s": 0} for rank in ranks]
+        assert all(summary == summaries[0] for summary in summaries)
+        assert not any(summaries[0]["violations"].values()), summaries[0]["findings"]
+        return summaries[0]
+
+
+@pytest.fixture
+def audit(rig):
+    held = HeldAudit(rig)
+    yield held
+    held.release()
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_machine_that_is_back_before_the_audit_ends_has_its_part_in_it(rig, audit, rank):
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    audit.await_attempt()  # without it
+    rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
+    audit.await_attempt()
+    audit.release()
+    assert_clean(audit.summary_of(range(3), 0))
+
+
+def test_the_audit_does_not_wait_for_ever_for_a_machine_that_is_paused(rig, audit):
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="2")
+    audit.release()
+    assert "machine 2, " in audit.summary_of((0, 1), 1)["unchecked"][0]
+
+
+def test_a_host_that_starts_again_during_the_audit_does_not_spoil_it(rig, audit):
+    rig.kill_all(SLURM_PROCID="2")
+    assert "is over" in rig.finish(audit.fleet.start(2, *RUN), 3)
+    audit.release()
+    assert "machine 2, " in audit.summary_of((0, 1), 1)["unchecked"][0]
