@@ -13,6 +13,7 @@ from swapchain.scenario.model import Arrival, Ask, Demand, Link, Node, Scenario
 
 A, B, C, D = range(4)  # the sites, where a network has so many
 SURE = ("hardware.link_success=1", "hardware.swap_success=1", "hardware.clock_error_ms=0")
+REPAIRED = "protocol.link_repair=true"
 UNREPAIRED = "protocol.link_repair=false"  # so that every loss reaches the chains and the ledgers
 
 

@@ -2,7 +2,8 @@
 
 from contextlib import closing
 
-from faults.rig import SURE, UNREPAIRED, A, B, Run, audited, line, network, one
+import pytest
+from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network, one
 from msgspec import msgpack
 
 from swapchain.audit.check import audit
@@ -70,8 +71,9 @@ def test_duplicated_letters_do_not_set_off_a_storm(tmp_path):
     assert run.folder.facts().messages < 3000
 
 
-def test_a_run_waits_for_its_last_letters_on_a_very_lossy_channel(tmp_path):
-    settings = ("channel.loss=0.3", UNREPAIRED, "hardware.disk_ms=0.01", "duration_ms=1")
+@pytest.mark.parametrize("repair", [REPAIRED, UNREPAIRED])
+def test_a_run_waits_for_its_last_letters_on_a_very_lossy_channel(tmp_path, repair):
+    settings = ("channel.loss=0.3", repair, "hardware.disk_ms=0.01", "duration_ms=1")
     for seed in range(5):
         scenario = network(line(7, 0.01), *settings, f"seed={seed}", requests=one(deadline_ms=3))
         assert audited(scenario, tmp_path).summary.accepted == 1
@@ -83,8 +85,9 @@ def test_two_greedy_ends_do_not_block_each_other_for_ever(tmp_path):
     assert audited(scenario, tmp_path).summary.delivered == 2
 
 
-def test_lost_heralds_do_not_push_a_request_ever_further_ahead(tmp_path):
-    scenario = network(line(2), "channel.loss=0.25", UNREPAIRED, requests=one(deadline_ms=60_000) * 3)
+@pytest.mark.parametrize("repair", [REPAIRED, UNREPAIRED])
+def test_lost_heralds_do_not_push_a_request_ever_further_ahead(tmp_path, repair):
+    scenario = network(line(2), "channel.loss=0.25", repair, requests=one(deadline_ms=60_000) * 3)
     assert audited(scenario, tmp_path).summary.delivered == 3
 
 
@@ -194,3 +197,11 @@ def test_a_pair_whose_request_was_lost_with_both_disks_may_go_untold(tmp_path):
     steps = tuple(Step(at, "a", Submit("b", f"at {at}")) for at in (1, 160))
     scenario = network(line(1), *SURE, requests=requests, faults=faults)
     assert judge(Case(scenario, Script(steps))).failures == ()
+
+
+def test_a_pause_after_short_deadlines_does_not_keep_out_a_patient_request(tmp_path):
+    """The first requests expire, so trials pause. The pause must not grow with the next request's deadline."""
+    hasty = [(Ask(A, B, pairs=5000, deadline_ms=100), 200 * n) for n in range(5)]
+    requests = [*hasty, (Ask(A, B, pairs=500, deadline_ms=30_000), 3000)]
+    summary = audited(network(line(1), *SURE, "duration_ms=3001", requests=requests), tmp_path).summary
+    assert (summary.expired, summary.delivered) == (5, 1)

@@ -55,6 +55,7 @@ class Admission:
         self._caution = 1.0  # multiplies forecasts
         self._pause = 0.0
         self._last_end = 0
+        self._last_allowed = 0  # the time that the request which ended then had been given
         self._gave_up = -NEVER  # when a request last waited in vain
         self._turn = 0.0  # for how long the clients that entered lately had been kept out
         self._kept_for = 0  # the next trial is for a client that has been kept out since then,
@@ -74,6 +75,7 @@ class Admission:
         self._mine -= 1
         self._my_pairs -= job.pairs
         self._last_end, allowed = now, job.deadline - stamp_of(job.id)
+        self._last_allowed = allowed
         queued = backlog > allowed // 2
         if job.outcome == DELIVERED and job.pairs == 1:
             self._learn(-self._pause, -_CAUTION_DOWN)
@@ -183,7 +185,8 @@ class Admission:
     def _trial_from(self, applicant: Applicant) -> int:
         if self._mine and (self._pause > 0.0 or self._my_pairs + applicant.pairs > FREE_PAIRS):
             return NEVER
-        paused = self._last_end + int(self._pause * applicant.allowed * _scatter(self._last_end))
+        pause = self._pause * min(applicant.allowed, self._last_allowed)
+        paused = self._last_end + int(pause * _scatter(self._last_end))
         return paused if applicant.since <= self._kept_for else max(paused, self._kept_until)
 
     def _learn(self, pause: float, caution: float) -> None:
