@@ -1,7 +1,7 @@
 """Whatever clients cancel and whatever their deadlines, a pair opens at both ends or at neither."""
 
 import pytest
-from faults.rig import SURE, UNREPAIRED, A, B, audited, line, network, one
+from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, audited, line, network, one
 
 from swapchain.engines.sim import Simulation
 from swapchain.formats import records
@@ -92,13 +92,14 @@ def test_a_deadline_voids_no_pair(tmp_path, grade, scheduler):
 
 @every_grade
 @both_schedulers
-def test_a_lost_commit_or_confirm_is_sent_again(tmp_path, grade, scheduler):
+@pytest.mark.parametrize("repair", [REPAIRED, UNREPAIRED])
+def test_a_lost_commit_or_confirm_is_sent_again(tmp_path, grade, scheduler, repair):
     settings = (
         commit(grade),
         f"protocol.scheduler={scheduler}",
         "hardware.fade_ms=1000",
         "channel.loss=0.01",
-        UNREPAIRED,
+        repair,
     )
     requests = [(ask(grade, pairs=500, deadline_ms=600_000), 0)]
     run = audited(network(line(3, 1), *settings, requests=requests), tmp_path)

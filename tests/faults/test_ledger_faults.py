@@ -3,7 +3,7 @@
 from contextlib import closing
 
 import pytest
-from faults.rig import SURE, A, B, audited, line, network, one
+from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, audited, line, network, one
 
 from swapchain.audit.check import audit
 from swapchain.engines.sim import simulate
@@ -48,11 +48,12 @@ def test_a_stream_takes_entries_in_any_order_and_any_number_of_times():
     assert stream.between(0, stream.length) == entries
 
 
+@pytest.mark.parametrize("repair", [REPAIRED, UNREPAIRED])
 @pytest.mark.parametrize("site", "ab")
-def test_a_long_ledger_comes_back_whole_over_a_lossy_channel(tmp_path, site):
+def test_a_long_ledger_comes_back_whole_over_a_lossy_channel(tmp_path, site, repair):
     noise = (
         "channel.loss=0.03",
-        "protocol.link_repair=false",
+        repair,
         "channel.duplicate=0.1",
         "channel.jitter_ms=1",
         "duration_ms=3000",

@@ -8,7 +8,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 import pytest
-from faults.rig import SURE, A, B, Run, audited, line, network
+from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network
 from msgspec import msgpack
 
 from swapchain.engines.sim import Simulation
@@ -37,11 +37,11 @@ def delivered_at(run, site):
     return outcome["time"] / 1000
 
 
-@pytest.mark.parametrize("loss", [0, 0.01])
+@pytest.mark.parametrize(("loss", "repair"), [(0, REPAIRED), (0.01, REPAIRED), (0.01, UNREPAIRED)])
 @pytest.mark.parametrize("site", "ab")
-def test_a_new_request_is_delivered_within_400_ms_of_a_wipe(tmp_path, site, loss):
+def test_a_new_request_is_delivered_within_400_ms_of_a_wipe(tmp_path, site, loss, repair):
     wipe = f'at_ms = 20000, do = "wipe", nodes = ["{site}"], for_ms = 5'
-    settings = (f"channel.loss={loss}", "protocol.link_repair=false", "duration_ms=20400")
+    settings = (f"channel.loss={loss}", repair, "duration_ms=20400")
     scenario = network(line(3), *settings, clients=CLIENTS, requests=ask_at(site, 20005), faults=[wipe])
     assert delivered_at(audited(scenario, tmp_path), site) < 20400
 
@@ -69,7 +69,7 @@ def peak_megabytes():
 def restart_on_history(path, pairs, site, loss, wipe):
     """Both ends start on a long ledger at 2 ms. Returns the run, and how much the process grew."""
     faults = ['at_ms = 0, do = "kill", nodes = ["a", "b"], for_ms = 2']
-    settings = (*SURE, f"channel.loss={loss}", "protocol.link_repair=false", "duration_ms=10")
+    settings = (*SURE, f"channel.loss={loss}", UNREPAIRED, "duration_ms=10")
     scenario = network(line(3), *settings, requests=ask_at(site, 3), faults=faults)
     folder = RunFolder.create(path, scenario, "sim")
     write_history(folder, pairs)

@@ -64,9 +64,9 @@ def test_a_miss_by_a_hair_is_not_printed_as_two_equal_figures():
 def test_each_end_accounts_for_the_whole_life_of_its_memory():
     budget = plan("skew12 west east").partition("Where the 50 ms go")[2]
     times = [float(time) for time in re.findall(r"-?\d+\.\d", budget)]
-    assert times[0] + times[1] + times[2] + times[3] == pytest.approx(
-        44 + 12 + 0.4
-    )  # each lease crosses once
+    # The slower lease crosses the route in 44 ms, and the other in 12.
+    assert times[:2] == [0, 0] and sum(times[2:4]) == pytest.approx(44 + 12 + 0.4)
+    assert times[2] + times[4] == pytest.approx(44 + 0.2)
     assert [sum(times[0::2]), sum(times[1::2])] == pytest.approx([50, 50])
 
 
