@@ -102,3 +102,9 @@ def test_replay_leaves_only_reports_with_no_verdict_and_cancels_of_open_requests
     verdicts = [over, own, Void(7, own.id), Ended(over.id, 2, 0), Cancel(other.id, 5)]
     reports = [Cancel(over.id, 5), other, voided, waiting, Cancel(own.id, 5)]
     assert replay(verdicts, reports)[1] == [Cancel(other.id, 5), waiting, Cancel(own.id, 5)]
+
+
+def test_replay_puts_a_request_before_its_void_though_it_entered_after_a_younger_one():
+    waited, younger = request(1, B), request(2, B)
+    verdicts = [Ended(younger.id, 2, 0), Void(7, waited.id)]
+    assert replay(verdicts, [younger, waited])[0] == [younger, verdicts[0], waited, verdicts[1]]

@@ -7,6 +7,7 @@ from swapchain.formats.entries import ID_NODES, Cancel, Delivered, Ended, Entry,
 from swapchain.protocol.stream import Stream
 
 _MOST_UNREPORTED: Final = 100_000  # forgetting one only risks voiding it twice
+_MOST_ENDED: Final = 10_000  # forgetting one only risks reading further ahead than is needed
 
 
 class Replay:
@@ -19,7 +20,7 @@ class Replay:
         self._sequencer, self._follower = (own, copy) if own.number == 0 else (copy, own)
         self._follower_node = max(me, own.peer)
         self._owed: dict[int, int] = {}  # the pairs that each open request lacks
-        self._newest = 0  # of the follower's requests
+        self._ended: dict[int, None] = {}  # the latest requests to end, since a pair may be void after that
         self._reports: dict[int, Opened | Cancel] = {}  # with no verdict, by chain or by request
         self._unreported: dict[int, None] = {}  # chains with a verdict, whose report may yet follow
 
@@ -48,17 +49,13 @@ class Replay:
         if isinstance(entry, Delivered):
             return entry.chain not in self._reports
         if isinstance(entry, (Void, Cancel, Ended)) and entry.request % ID_NODES == self._follower_node:
-            # A pair may be void after its request has ended.
-            return (
-                entry.request > self._newest if isinstance(entry, Void) else entry.request not in self._owed
-            )
+            # Requests may wait for admission, so their identities say nothing of their order in the stream.
+            return entry.request not in self._owed and entry.request not in self._ended
         return False
 
     def _note(self, entry: Entry) -> Entry:
         if isinstance(entry, Request):
             self._owed[entry.id] = entry.pairs
-            if entry.id % ID_NODES == self._follower_node:
-                self._newest = max(self._newest, entry.id)
         elif isinstance(entry, Opened):
             if entry.chain in self._unreported:
                 del self._unreported[entry.chain]
@@ -79,10 +76,16 @@ class Replay:
 
     def _note_verdict(self, chain: int) -> None:
         if self._reports.pop(chain, None) is None:
-            self._unreported[chain] = None
-            if len(self._unreported) > 2 * _MOST_UNREPORTED:
-                self._unreported = dict.fromkeys(list(self._unreported)[-_MOST_UNREPORTED:])
+            _remember(self._unreported, chain, _MOST_UNREPORTED)
 
     def _end(self, request: int) -> None:
         self._owed.pop(request, None)
         self._reports.pop(request, None)
+        _remember(self._ended, request, _MOST_ENDED)
+
+
+def _remember(latest: dict[int, None], identity: int, least_kept: int) -> None:
+    latest[identity] = None
+    if len(latest) > 2 * least_kept:
+        for old in list(latest)[:least_kept]:
+            del latest[old]
