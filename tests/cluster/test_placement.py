@@ -2,8 +2,11 @@
 
 import json
 import shutil
+import socket
 import subprocess
 import sys
+from contextlib import closing, suppress
+from threading import Thread
 
 import msgspec
 from cluster.rig import FOREVER, PATIENCE, assert_clean
@@ -11,10 +14,12 @@ from cluster.test_machines import Fleet
 
 from swapchain import __version__
 from swapchain.cluster.brief import Brief, Terms
-from swapchain.cluster.control import HostOffer
+from swapchain.cluster.control import GetOffer, HostOffer
 from swapchain.cluster.home import Directory, open_folder, write_directory
+from swapchain.cluster.line import Line
 from swapchain.cluster.machines import read_machines
 from swapchain.cluster.placement import keep_held, shares
+from swapchain.cluster.placement_exchange import _exchange
 from swapchain.scenario.load import load_scenario
 
 
@@ -96,3 +101,19 @@ def test_a_launcher_can_stop_a_host_that_waits_for_the_others_offers(rig):
         assert b"Starting" in host.stdout.readline() + host.stdout.readline()
         assert b"stopped before the run had begun" in host.communicate(b"\n", PATIENCE)[0]
     rig.expect_no_processes()
+
+
+def test_a_host_of_the_last_run_that_still_has_the_port_is_waited_out():
+    """A host that gave up on that machine would place the nodes without its speed, unlike the others."""
+    key, mine, theirs = bytes(32), *offers(100, 50)
+
+    def answer(listener):
+        for listening_with in (b"\1" * 32, key):
+            with suppress(OSError), closing(Line(listener.accept()[0], listening_with, False)) as line:
+                line.receive(GetOffer)
+                line.send(theirs)
+
+    with socket.create_server(("127.0.0.1", 0)) as here, socket.create_server(("127.0.0.1", 0)) as there:
+        Thread(target=answer, args=(there,), daemon=True).start()
+        brief = Brief("", load_scenario(None), Terms(), key, patience=PATIENCE)
+        assert _exchange(brief, [here.getsockname(), there.getsockname()], here, mine) == {0: mine, 1: theirs}

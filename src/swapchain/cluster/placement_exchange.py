@@ -33,7 +33,9 @@ _WORTH_MEASURING: Final = 25  # nodes for each machine; with fewer, it is round 
 # In wall seconds.
 _TIMEOUT: Final = 1.0
 _GRACE: Final = 5.0  # for a host that could do without the others, unless their folders hold nodes
-_STRANGER: Final = HostOffer(b"")  # a host of another run
+_STRANGER: Final = HostOffer(b"")  # a host with another scenario
+# No answer yet: the last run's host may still have the port, and make way for this run's.
+_OTHER_KEY: Final = HostOffer(b"another key")
 
 
 def keep_placement(folder: Path, placement: list[int]) -> None:
@@ -59,13 +61,14 @@ def find_placement(
     if taken := _taken(brief, mine, offers):
         return taken
     known = [offers.get(rank, _STRANGER) for rank in range(len(hosts))]
-    if _needs_all(offers) and len(offers) < len(hosts):
+    if _needs_all(offers) and (missing := _missing(offers, len(hosts))):
         absent = (
-            f"machine {r}, {m}, did not show up" for r, m in enumerate(brief.machines) if r not in offers
+            f"machine {rank}, {brief.machines[rank]}, {'has another key' if rank in offers else 'did not show up'}"
+            for rank in missing
         )
         raise RunFailed(f"after {brief.patience:g} s of waiting, {'; '.join(absent)}")
     if held and _STRANGER in known:
-        raise BadInput(f"machine {known.index(_STRANGER)} has another key or scenario")
+        raise BadInput(f"machine {known.index(_STRANGER)} has another scenario")
     placement = place(network, shares([machine.cores for machine in brief.machines], known))
     return keep_held(placement, [offer.nodes for offer in known])
 
@@ -76,6 +79,10 @@ def _taken(brief: Brief, mine: HostOffer, offers: dict[int, HostOffer]) -> list[
         if max(placement) < len(brief.machines) and all(placement[n] == brief.rank for n in mine.nodes):
             return placement
     return []
+
+
+def _missing(offers: dict[int, HostOffer], count: int) -> list[int]:
+    return [rank for rank in range(count) if offers.get(rank, _OTHER_KEY) == _OTHER_KEY]
 
 
 def _needs_all(offers: dict[int, HostOffer]) -> bool:
@@ -98,12 +105,13 @@ def _exchange(
             try:
                 offer = ask(hosts[rank], brief.key, GetOffer(brief.rank), HostOffer, _TIMEOUT)
             except WrongKey:
-                offer = _STRANGER
-            offers[rank] = offer if offer.scenario == mine.scenario else _STRANGER
+                offers[rank] = _OTHER_KEY
+            else:
+                offers[rank] = offer if offer.scenario == mine.scenario else _STRANGER
 
     serve(listener, brief.key, answer)
     with ThreadPoolExecutor(32) as pool:
-        while missing := [rank for rank in range(len(hosts)) if rank not in offers]:
+        while missing := _missing(offers, len(hosts)):
             list(pool.map(fetch, missing))
             patience = brief.patience if _needs_all(offers) else min(brief.patience, _GRACE)
             if _taken(brief, mine, offers) or monotonic() > started + patience or os.getppid() != parent:
