@@ -56,6 +56,15 @@ class Router:
             path = self._fastest[src, dst] = self._tree(src, _OUT).path(dst)
         return self._steer(src, dst, _OUT, avoid) if touches(path, avoid) else path
 
+    def fastest_with_tolls(self, src: int, dst: int, tolls: dict[int, float], avoid: Avoid) -> Path:
+        """The quickest way to a site for a message, were some relays to delay it by their tolls."""
+        outward = self._network.is_endpoint[src]
+        tree, target = (self._tree(src, _OUT), dst) if outward else (self._tree(dst, _BACK), src)
+        reverse = self._graph(_BACK if outward else _OUT)
+        suspect_toll = _SUSPECT_TOLL * tree.reach(target) + sum(tolls.values())
+        path = self._steering.steer(tree, reverse, target, tolls, avoid, suspect_toll)
+        return path if outward else path[::-1]
+
     def round_trip(self, src: int, dst: int, avoid: Avoid) -> tuple[int, int]:
         """The delays of the quickest message to `dst`, and of the quickest answer."""
         home = self._tree(src, _BACK).path(dst)[::-1]

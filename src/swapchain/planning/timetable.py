@@ -42,7 +42,7 @@ class Timetable(Struct, array_like=True, frozen=True):
         int  # by so much a node may exceed `planned_storage`, and the pair still has the fidelity asked for
     )
     delay: int = 0  # late rounds can make the pair open this much after `opens`
-    spares: tuple[tuple[int, ...], tuple[int, ...]] = ((), ())  # a second way from each gate to its end
+    spares: tuple[tuple[int, ...], ...] = ()  # other ways for the commit, each from a relay to an end
 
     def planned_storage(self, place: int) -> int:
         """The most that a node's halves are stored, added up, if it swaps or measures them on time."""

@@ -16,12 +16,14 @@ class Terms:
     """What a chain must give. `confirms` are the delays of a confirm from node 0 and to it."""
 
     def __init__(
-        self, grade: int, hold: int, confirms: tuple[int, int], slack: int = 0, min_fidelity: float = 0.0
-    ) -> None:
+        self, grade: int, hold: int, confirms: tuple[int, int], slack: int = 0, min_fidelity: float = 0.0,
+        reserve: int = 0,
+    ) -> None:  # fmt: skip
         self.grade = grade
         self.hold = 0 if grade == MEASURED else hold
         self.confirms = confirms if grade == CONFIRMED else (0, 0)
         self.slack = slack  # of a memory's life, to be left unused
+        self.reserve = reserve  # of a window, which late rounds leave to the copies of the last messages
         self.min_fidelity = min_fidelity  # a pair's must be above it
         self.min_werner = (4 * min_fidelity - 1) / 3 + 1e-9  # and by more than a rounding error
 

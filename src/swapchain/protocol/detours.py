@@ -11,6 +11,7 @@ from typing import Final
 from librt.strings import BytesWriter
 from mypy_extensions import mypyc_attr
 
+from swapchain.planning.backup_routes import confirm_backups, left_by, risks_along
 from swapchain.planning.routes import Avoid, Path, Router, touches
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
@@ -18,7 +19,7 @@ from swapchain.protocol.mail import Blocked, Mail, encode_mail
 from swapchain.protocol.messages import Post, post_along
 from swapchain.protocol.ports import Alarm
 from swapchain.protocol.row import Row
-from swapchain.protocol.spares import second_route
+from swapchain.protocol.spares import MOST_COPIES
 
 
 def report_blocked(kit: Kit, path: Path, over: bool = False) -> None:
@@ -34,13 +35,13 @@ def report_blocked(kit: Kit, path: Path, over: bool = False) -> None:
 class Route:
     """A path from this end to a peer, encoded once for all the mail that takes it."""
 
-    def __init__(self, path: Path, delay: int) -> None:
+    def __init__(self, path: Path, delay: int, earlier: tuple[Path, ...] = ()) -> None:
         self.path: Final = path
         self.delay: Final = delay
         self._last: Final = len(path) - 1
         self._encoded: Final = post_along(path, b"").body
-        self.second: Route | None = None  # of the quickest route: one that shares no relay with it
-        self.second_sought = False
+        self.earlier: Final = earlier  # the paths of a confirm's other copies, if this route backs them up
+        self.backups: list[Route] | None = None  # for its next copy, the safest first
 
     def post(self, mail: Mail, doubt: bool = False) -> Post:
         body = BytesWriter()
@@ -83,31 +84,32 @@ class Detours(Alarm):
             delay = self._ways_back[peer] = self._router.round_trip(self._kit.me, peer, self.avoid)[1]
         return delay
 
-    def confirm_routes(self, peer: int, row: Row, time_left: int) -> tuple[Route | None, Route | None]:
-        """The quickest route, and a second: a disjoint one or else the chain's own, which has just worked.
-
-        Only routes that are quick enough count, so there may be just the first, or neither.
-        """
+    def confirm_route(self, peer: int, row: Row, time_left: int) -> Route | None:
+        """The quickest route or, if that is a detour that is too slow, the chain's own. None if neither is in time."""
         quickest = self.quickest(peer)
-        first = quickest if quickest.delay <= time_left else None
-        if not self._twice:
-            return first, None
-        second = self._disjoint(quickest)
-        if second is not None and second.delay <= time_left:
-            if first is not None:
-                return first, second
-            first = second
-        if row.crossing > time_left or (first is not None and first.path == row.onward):
-            return first, None
-        own = Route(row.onward, row.crossing)
-        return (own, None) if first is None else (first, own)
+        if quickest.delay <= time_left:
+            return quickest
+        return Route(row.onward, row.crossing) if self._twice and row.crossing <= time_left else None
 
-    def _disjoint(self, quickest: Route) -> Route | None:
-        if not quickest.second_sought:
-            path = second_route(self._router, quickest.path, self.avoid)
-            quickest.second = Route(path, self._kit.network.crossing(path)) if path else None
-            quickest.second_sought = True
-        return quickest.second
+    def backup(self, route: Route, time_left: int) -> Route | None:
+        """The safest route in time for one more copy of a confirm."""
+        if route.backups is None:
+            route.backups = self._find_backups(route)
+        for backup in route.backups:
+            if backup.delay <= time_left:
+                return backup
+        return None
+
+    def _find_backups(self, route: Route) -> list[Route]:
+        network, backups = self._kit.network, list[Route]()
+        if self._twice and len(route.earlier) < MOST_COPIES:
+            taken = (*route.earlier, route.path)
+            risks = risks_along(network, taken[0])
+            for path in taken[1:]:
+                risks = left_by(path, risks)
+            for path in confirm_backups(network, self._router, taken[0], risks, self.avoid):
+                backups.append(Route(path, network.crossing(path), taken))
+        return backups
 
     def doubt_way_back(self, now: int, peer: int) -> None:
         """The peer's confirm has not come. Our own mail may take another path, and never meet the damage."""

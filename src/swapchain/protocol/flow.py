@@ -42,7 +42,7 @@ class Lane:
         self._wire = plan.wire
         self.table_id = 0  # the first chain that was booked with this `wire`, if any
         self._spares_wanted: bool = kit.network.scenario.protocol.second_route != "never"
-        self._spares: tuple[Path, Path] = ((), ())
+        self._spares: tuple[Path, ...] = ()
         self._avoided: Avoid = frozenset()  # when they were found
         self._avoid: Avoid | None = None  # when they were last checked
         self.row: Final = Row(kit, plan.table)

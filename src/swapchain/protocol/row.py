@@ -10,6 +10,7 @@ from swapchain.planning.stays import LinkUse, expected_stays, link_uses
 from swapchain.planning.timetable import Timetable
 from swapchain.protocol.calendar import Claims
 from swapchain.protocol.kit import Kit
+from swapchain.protocol.spares import leases_meet
 
 
 class Leg:
@@ -33,9 +34,6 @@ class Leg:
         # A `measure` pair's end leases the bit that it has measured, so it waits for the herald.
         self.may_ride: bool = place in (0, len(table.tries)) and table.grade != MEASURED
         self.gate: bool = place == table.gates[0 if link < place else 1]
-        # The route of a second commit is written from the planner on, so that the planner hears of a dead link on it.
-        spare = table.spares[0 if link < place else 1] if self.gate else ()
-        self.spare: tuple[int, ...] = table.nodes[:place] + spare if spare else ()
 
 
 class Row:
@@ -45,6 +43,7 @@ class Row:
     claims: Claims
     most_stored: i64
     notice: i64
+    to_ends: i64
 
     def __init__(self, kit: Kit, table: Timetable) -> None:
         place, hops = table.nodes.index(kit.me), len(table.tries)
@@ -63,6 +62,8 @@ class Row:
         self.onward: tuple[int, ...] = table.nodes[::-1] if self.last else table.nodes
         self.crossing = kit.network.crossing(self.onward) if len(legs) == 1 else 0
         self.spare_loop = spare_loop(table, self.last) if len(legs) == 1 else ()
+        # The route of a second commit is written from the planner on, so that the planner hears of a dead link on it.
+        self.spares = [table.nodes[:place] + spare for spare in table.spares if spare[0] == kit.me]
         self.ready: int = table.ready[place]
         self.grade: int = table.grade
         self.opens: int = table.opens
@@ -83,25 +84,25 @@ class Row:
         # A deadline can end a greedy lease before the timetable does. The node must act `notice` before the expiry.
         self.to_open = _time_to_open(kit.network, table, place) if kit.network.greedy else 0
         self.notice = self.to_open + max(self.hold, 1) + self.closes_early if kit.network.greedy else 0
+        # How long before the expiry a lease must pass a relay, to reach the further end while the window is open.
+        further = max(kit.network.crossing(table.nodes[place:]), kit.network.crossing(table.nodes[place::-1]))
+        self.to_ends = further + self.closes_early + 2 * kit.network.error
         self.claims = Claims(
             kit.slot, [] if kit.network.greedy else expected_stays(kit.network, table, place, uses)
         )
 
 
 def spare_loop(table: Timetable, last: bool) -> tuple[int, ...]:
-    """From an end out to its gate, and back by the second route of its commit. Empty if there is none."""
-    spare = table.spares[1 if last else 0]
-    if not spare:
-        return ()
-    return (table.nodes[: table.gates[1] : -1] if last else table.nodes[: table.gates[0]]) + spare
+    """From an end along the chain, and back by the second route of its commit. Empty if there is none."""
+    nodes = table.nodes[::-1] if last else table.nodes
+    loops = [nodes[: nodes.index(spare[0])] + spare for spare in table.spares if spare[-1] == nodes[0]]
+    return loops[0] if loops else ()
 
 
 def _time_to_open(network: Network, table: Timetable, place: int) -> int:
     """How long after a node's lease or swap the pair can open at both ends, if no other node is later."""
     nodes, longest = table.nodes, 0
     for gate in table.gates:
-        paths = [nodes[i : gate + 1] if i <= gate else nodes[gate : i + 1][::-1] for i in range(len(nodes))]
-        delays = [network.crossing(path) for path in paths]
-        leases_meet: int = max([table.ready[i] + delay for i, delay in enumerate(delays)])
-        longest = max(longest, delays[place] + table.opens - leases_meet)
+        delay = network.crossing(nodes[place : gate + 1] if place <= gate else nodes[gate : place + 1][::-1])
+        longest = max(longest, delay + table.opens - leases_meet(network, table, gate))
     return longest

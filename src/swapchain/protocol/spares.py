@@ -1,33 +1,69 @@
 """Second routes for a pair's last messages, so that one dead relay cannot leave it open at one end only.
 
-A lease runs well past the time at which the pair opens, so a copy that comes later costs no memory time.
+A lease runs well past the time at which the pair opens, so a copy that comes later costs no memory time. Where a route
+that shares no relay with the first would be too slow, the copy goes round the relays that are most likely to lose it.
 """
+
+from typing import Final
 
 from msgspec.structs import replace
 
 from swapchain.formats.entries import LEASED
+from swapchain.planning.backup_routes import Risks, backup_routes, left_by, risk_of, risks_along
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.routes import Router
 from swapchain.planning.timetable import Timetable
 
+MOST_COPIES: Final = 2  # of one message, besides the first
 
-def second_route(router: Router, first: Path, avoid: Avoid) -> Path:
-    """The quickest path between the same nodes that shares no relay with the first. Empty if there is none."""
-    if len(first) < 3:
-        return ()
-    path = router.fastest(
-        first[0], first[-1], avoid | {(first[i - 1], first[i]) for i in range(1, len(first) - 1)}
-    )
-    return path if set(path).isdisjoint(first[1:-1]) else ()
+
+def leases_meet(network: Network, table: Timetable, place: int) -> int:
+    """When both leases have reached a node of the route, at the latest."""
+    nodes, latest = table.nodes, table.ready[place]
+    for step in (-1, 1):
+        delay = 0
+        for i in range(place + step, len(nodes) if step > 0 else -1, step):
+            delay += network.spans[nodes[i]][nodes[i - step]].out + network.jitter
+            latest = max(latest, table.ready[i] + delay)
+    return latest
 
 
 def with_spares(network: Network, router: Router, table: Timetable, avoid: Avoid) -> Timetable:
-    """Add a second way from each gate to its end, where a commit that took it would still be in time."""
+    """Add other ways for the commit to each end."""
     if table.grade != LEASED:
         return table
-    slack = table.expires - network.error - table.hold - table.opens
     spares: list[Path] = []
-    for first in (table.nodes[table.gates[0] :: -1], table.nodes[table.gates[1] :]):
-        spare = second_route(router, first, avoid)
-        spares.append(spare if network.crossing(spare) - network.crossing(first) <= slack else ())
-    return replace(table, spares=(spares[0], spares[1]))
+    for end in range(2):
+        far = table.gates[1 - end]
+        first = table.nodes[far:] if end else table.nodes[far::-1]
+        risks = risks_along(network, first)
+        for _ in range(MOST_COPIES):
+            if spare := _safest(network, router, table, first, risks, avoid):
+                spares.append(_from_parting(spare, first))
+            risks = left_by(spare, risks)
+    return replace(table, spares=tuple(spares))
+
+
+def _safest(
+    network: Network, router: Router, table: Timetable, first: Path, risks: Risks, avoid: Avoid
+) -> Path:
+    """A copy starts at the further gate if it can, since the nearer may die after it has let the other commit go."""
+    best: Path = ()
+    least = risk_of(first, risks)
+    for skipped in range(table.gates[1] - table.gates[0] + 1):
+        gate = first[skipped]
+        if least and not network.is_endpoint[gate]:
+            limit = (
+                table.expires - 3 * network.error - 1 - leases_meet(network, table, table.nodes.index(gate))
+            )
+            for route in backup_routes(network, router, first[skipped:], risks, (limit, limit), avoid)[:1]:
+                if risk_of(route, risks) < least:
+                    best, least = route, risk_of(route, risks)
+    return best
+
+
+def _from_parting(spare: Path, first: Path) -> Path:
+    """Every relay past a gate has both leases, so a copy need not start before the two ways part."""
+    while spare[1] == first[first.index(spare[0]) + 1]:
+        spare = spare[1:]
+    return spare

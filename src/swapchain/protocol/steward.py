@@ -99,12 +99,11 @@ class Steward(Owner):
 
     def _send(self, now: int, half: Half, mail: Mail, spare: int) -> bool:
         """Send mail to the other end by the paths that bring it there `spare` before the window closes."""
-        endpoint = self._endpoint
-        first, second = endpoint.detours.confirm_routes(half.peer, half.row, half.closes - spare - now)
-        if first is not None:
-            endpoint.forward(now, first.post(mail))
-        if second is not None:
-            endpoint.forward(now, second.post(mail))
+        endpoint, time_left = self._endpoint, half.closes - spare - now
+        route = first = endpoint.detours.confirm_route(half.peer, half.row, time_left)
+        while route is not None:
+            endpoint.forward(now, route.post(mail))
+            route = endpoint.detours.backup(route, time_left)
         return first is not None
 
     def on_open(self, now: int, half: Half, job: Job) -> None:

@@ -58,11 +58,16 @@ class Swap(Part):
         if _mismatched(behind) or _mismatched(ahead):
             self.fail(now, records.MISMATCH)
             return
+        if not self.contributed and now + self.row.to_ends >= self.expiry:
+            self.fail(now, records.TOO_LATE)
+            return
         self._passed_ahead = self._passed_ahead or self._pass(behind, ahead)
         self._passed_behind = self._passed_behind or self._pass(ahead, behind)
         if self._passed_ahead and self._passed_behind:
             if behind.leg.gate or ahead.leg.gate:
                 self.kit.trace.record(records.DECIDE, self.chain)
+            for path in self.row.spares:
+                self._send_second_commit(path)
             self.finish(now)
 
     def _pass(self, source: Side, onward: Side) -> bool:
@@ -72,16 +77,22 @@ class Swap(Part):
         self.contributed = True
         correction, stored = lease.correction ^ self._outcome, lease.stored + self._stored
         onward.leg.port.send(Lease(self.chain, onward.attempt, correction, stored, lease.origin))
-        if onward.leg.spare and (own := onward.lease) is not None:
-            whole = Confirm(
-                self.chain, correction ^ own.correction, stored + own.stored, own.origin, lease.origin
-            )
-            path, place = onward.leg.spare, self.row.place + 1
-            port = self.kit.ports[path[place]]
-            if port.down:
-                report_blocked(self.kit, path[: place + 1])
-            port.send(post_along(path, encode_mail(whole), place=place))
         return True
+
+    def _send_second_commit(self, path: tuple[int, ...]) -> None:
+        near, far = self.behind.lease, self.ahead.lease
+        if path[-1] != self.row.nodes[0]:
+            near, far = far, near
+        assert far is not None and near is not None
+        correction = far.correction ^ self._outcome ^ near.correction
+        whole = Confirm(
+            self.chain, correction, far.stored + self._stored + near.stored, near.origin, far.origin
+        )
+        place = self.row.place + 1
+        port = self.kit.ports[path[place]]
+        if port.down:
+            report_blocked(self.kit, path[: place + 1])
+        port.send(post_along(path, encode_mail(whole), place=place))
 
 
 def _mismatched(side: Side) -> bool:
