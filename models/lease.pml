@@ -17,12 +17,17 @@
  * With -DRIDE, the two outer links have heralds, as in side.py, and an end may send its lease with one. Link 0 has
  * tries 1 and 2 in its first round and try 3 in its second, and link 2 has one try. A try that failed and one that
  * the relay did not load are alike: it is not the `winner`. To make room, every swap has the same outcome, and the
- * two sides of the inner link always agree. With both settings, the gates are on the inner link.
+ * two sides of the inner link always agree. With both settings, the gates are on the inner link. A
+ * round may be loaded at any time, or never, so the second stands for a late round as well as for a planned one.
+ *
+ * CONFIRMED is a strict timetable. With FALLBACK, an end that has the commit may open the pair at any time, and calls
+ * it confirmed only if it has the confirm. A relay that has passed both leases may also send each end a second commit.
  */
 
 #define LEASED    0
 #define CONFIRMED 1
 #define MEASURED  2
+#define FALLBACK  3
 #ifndef GRADE
 #define GRADE LEASED
 #endif
@@ -87,6 +92,8 @@ Side side[8];
 Part part[4];
 bool confirm[4];  /* an end has sent its confirm, or may have in answer to a query, */
 bit confirmed_correction[4];  /* with this correction */
+bool second_commit;  /* a relay has sent one, */
+bit second_correction;  /* with this correction */
 byte gate[2];
 byte now;
 
@@ -131,7 +138,7 @@ bool ended;
 PROMISE(really_joined);    /* a pair that is used is made of fresh halves, one link pair on each link */
 PROMISE(right_correction);
 PROMISE(other_end_has_it); /* the other half is there, unfaded, or its own application has had it */
-PROMISE(other_end_knows);  /* a CONFIRMED pair's other end has had the commit */
+PROMISE(other_end_knows);  /* a pair is called confirmed only if its other end has had the commit */
 PROMISE(accepted);         /* the request is on both disks */
 PROMISE(passed_the_gate);  /* both leases met at a gate, so only a fault after that leaves the pair one-sided */
 PROMISE(one_owner);        /* no other chain loads a memory that a live part holds */
@@ -243,7 +250,11 @@ inline pass_on() {
         pass(BEHIND, AHEAD);
         pass(AHEAD, BEHIND);
         if
-        :: SIDE(BEHIND).passed && SIDE(AHEAD).passed -> finish()
+        :: SIDE(BEHIND).passed && SIDE(AHEAD).passed ->
+#if GRADE == FALLBACK
+            second_commit = true; second_correction = SIDE(BEHIND).correction ^ P.outcome ^ SIDE(AHEAD).correction;
+#endif
+            finish()
         :: else
         fi
     fi
@@ -310,9 +321,18 @@ inline keep_try(named) {
 #define TAKES_CONFIRM true
 #endif
 
+#define CONFIRMS (GRADE == CONFIRMED || GRADE == FALLBACK)
+
+inline on_second_commit() {
+#ifdef SECOND_COMMIT_CONFIRMS
+    P.confirmed = true;
+#endif
+    keep_try(CONFIRMED_TRY); commit(second_correction)
+}
+
 inline on_confirm() {
     if
-    :: TAKES_CONFIRM -> keep_try(CONFIRMED_TRY); P.confirmed = GRADE == CONFIRMED; commit(confirmed_correction[FAR])
+    :: TAKES_CONFIRM -> keep_try(CONFIRMED_TRY); P.confirmed = CONFIRMS; commit(confirmed_correction[FAR])
     :: else
     fi
 }
@@ -403,7 +423,7 @@ inline use() {
     promise(other_end_has_it, kept[FAR] && (GRADE == MEASURED || !FADED(FAR)));
     promise(accepted, on_disk[0] && on_disk[3]);
     promise(passed_the_gate, decided[BEHIND] || decided[AHEAD]);
-    promise(other_end_knows, GRADE != CONFIRMED || had_commit[FAR]);
+    promise(other_end_knows, !(GRADE == CONFIRMED || P.confirmed) || had_commit[FAR]);
 #ifdef ONLY
     promise(never_used, false);
 #endif
@@ -450,6 +470,8 @@ inline query() {
 #endif
 #ifdef TRUST_A_RESTARTED_FOLLOWER
 #define REPORT_LOST false
+#elif defined(FALLBACK_NEEDS_CONFIRM)
+#define REPORT_LOST (CRASHED(3) && confirm[0])
 #else
 #define REPORT_LOST (CRASHED(3) && (GRADE != CONFIRMED || confirm[0]))
 #endif
@@ -534,6 +556,7 @@ active [4] proctype Node() provided (GOING) {
     :: d_step { END(me) && LIVE && SIDE(INWARD).attempt && !P.contributed && DURABLE && WANTED && FRESH -> give_lease() }
     :: d_step { END(me) && LIVE && IN(INWARD).attempt -> take_lease(INWARD); read_lease() }
     :: d_step { END(me) && LIVE && P.contributed && confirm[FAR] -> on_confirm() }
+    :: d_step { END(me) && LIVE && P.contributed && second_commit -> on_second_commit() }
     :: d_step { END(me) && LIVE && OPEN && BEFORE_CLOSE -> use() }
 #ifdef FREE_ON_SILENCE
     :: d_step { END(me) && LIVE && P.contributed && !P.committed -> release() }

@@ -47,7 +47,7 @@ BUGS = {
         "elif now < self.expiry + ", "elif self.kit.me < self.peer and now < self.expiry + ",
     ),
     "open a confirmed pair unconfirmed": bug(
-        "use", "had no commit", "half", "(self._confirmed or ", "(True or ", LOSSY,
+        "use", "had no commit", "half", "self._confirmed = False", "self._confirmed = True", LOSSY,
     ),
     "join mismatched tries": Bug(
         "use", "never joined",
@@ -113,7 +113,7 @@ BUGS = {
         "physics", "at most", "swap", "lease.stored + self._stored", "lease.stored",
     ),
     "enter the wrong bit": bug(
-        "physics", "hardware gave bit", "settle", "(half.bit, bit)", "(half.bit, half.bit)",
+        "physics", "hardware gave bit", "settle", "(half.bit, there.bit)", "(half.bit, half.bit)",
     ),
 }  # fmt: skip
 

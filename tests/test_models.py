@@ -36,7 +36,7 @@ def broken_promise(folder, model, switches, optimise="-O0"):
         *(
             f"{setting} GRADE={grade}".strip()
             for setting in ("", "SETTLE", "RIDE", "RIDE SETTLE")
-            for grade in ("LEASED", "CONFIRMED")
+            for grade in ("LEASED", "CONFIRMED", "FALLBACK")
         ),
     ],
 )
@@ -44,7 +44,9 @@ def test_every_promise_holds_in_every_state(tmp_path, bounds):
     assert broken_promise(tmp_path, "lease", bounds, "-O1") is None
 
 
-@pytest.mark.parametrize("grade", ["LEASED", "CONFIRMED", "MEASURED", "LEASED RIDE", "CONFIRMED RIDE"])
+@pytest.mark.parametrize(
+    "grade", ["LEASED", "CONFIRMED", "FALLBACK", "MEASURED", "LEASED RIDE", "CONFIRMED RIDE"]
+)
 def test_the_lease_model_reaches_a_use(tmp_path, grade):
     assert broken_promise(tmp_path, "lease", f"GRADE={grade} ONLY=never_used") == "never_used"
 
@@ -89,6 +91,8 @@ def test_the_lease_model_reaches_a_use(tmp_path, grade):
         # What the commit and the confirm add.
         ("NO_GATES", "passed_the_gate"),
         ("OPEN_UNCONFIRMED GRADE=CONFIRMED", "other_end_knows"),
+        ("SECOND_COMMIT_CONFIRMS GRADE=FALLBACK", "other_end_knows"),
+        ("SETTLE FALLBACK_NEEDS_CONFIRM GRADE=FALLBACK", "verdict_first"),
     ],
 )
 def test_each_rule_of_pairs_is_needed(tmp_path, switches, promise):

@@ -1,11 +1,13 @@
 """Going round dead relays, coming back after healing, and second routes for a pair's last messages."""
 
 import pytest
-from faults.rig import SURE, A, B, audited, network, one
+from faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
+from swapchain.formats.entries import CONFIRMED, GRADES
 from swapchain.scenario.model import Ask
 
+STRICT = "protocol.commit=confirmed"
 # The chain takes the upper row. The lower one is far dearer, but a message can cross it in time.
 LADDER = ["a r1 1", "r1 r2 1", "r2 r3 1", "r3 b 1", "a r4 4", "r4 r2 4", "r2 r5 4", "r5 b 4", "r4 r5 4"]
 # The quickest way from a to b is by r2. A chain would rather take r1, whose delays are even.
@@ -39,11 +41,44 @@ def test_a_second_commit_saves_a_leased_pair_from_a_dying_relay(tmp_path, second
 @pytest.mark.parametrize(("second_route", "one_sided"), [("leased", 1), ("always", 0)])
 def test_a_second_confirm_saves_a_pair_from_a_dead_relay_off_its_chain(tmp_path, second_route, one_sided):
     kill = 'at_ms = 0, do = "kill", nodes = ["r2"], for_ms = 5000'
-    scenario = network(
-        LOPSIDED, *SURE, f"protocol.second_route={second_route}", requests=one(), faults=[kill]
-    )
-    summary = audited(scenario, tmp_path).summary
+    settings = (*SURE, STRICT, f"protocol.second_route={second_route}")
+    summary = audited(network(LOPSIDED, *settings, requests=one(), faults=[kill]), tmp_path).summary
     assert (summary.pairs_confirmed, summary.pairs_one_sided) == (1, one_sided)
+
+
+@pytest.mark.parametrize("deaf", ["a", "b"])
+def test_a_pair_whose_confirm_is_lost_is_delivered_as_leased(tmp_path, deaf):
+    """Whether the sequencer falls back or the follower, the ledger has the lower grade."""
+    other = "b" if deaf == "a" else "a"
+    links = ["a r1 3", "r1 b 3", f"{other} r2 0.5 20", f"r2 {deaf} 0.5 20"]
+    kill = 'at_ms = 0, do = "kill", nodes = ["r2"], for_ms = 5000'
+    run = audited(
+        network(links, *SURE, "protocol.second_route=never", requests=one(), faults=[kill]), tmp_path
+    )
+    grades = [GRADES[run.records(name, records.OPEN)["flags"].item() >> 2] for name in (deaf, other)]
+    assert grades == ["leased", "confirmed"]
+    assert (run.summary.pairs_leased, run.summary.pairs_confirmed, run.summary.pairs_one_sided) == (1, 0, 0)
+
+
+@pytest.mark.parametrize(("second_route", "one_sided"), [("never", 1), ("always", 0)])
+def test_a_second_commit_saves_a_pair_whose_confirm_dies_with_its_commit(tmp_path, second_route, one_sided):
+    """A second commit is no confirm, so the pair is only leased."""
+    kill = 'at_ms = 0, do = "kill", nodes = ["r1"], when = "between_commits", for_ms = 60'
+    settings = (*SURE, "hardware.fade_ms=16", f"protocol.second_route={second_route}")
+    run = audited(network(LADDER, *settings, requests=one(), faults=[kill]), tmp_path)
+    assert run.records("a", records.LEASE)["flags"][0] == CONFIRMED
+    assert (run.summary.faults_fired, run.summary.pairs_one_sided) == (1, one_sided)
+    assert GRADES[run.records("a", records.OPEN)["flags"][0] >> 2] == "leased" or one_sided
+
+
+@pytest.mark.parametrize(("victim", "one_sided"), [("r1", 0), ("r2", 1)])
+def test_a_second_commit_goes_round_the_relays_that_it_has_time_for(tmp_path, victim, one_sided):
+    """The way round r2 as well, by r9, is too slow. The commit starts at r3."""
+    links = [*line(5, 1), "r2 r8 1.5", "r8 a 1.5", "r3 r9 20", "r9 a 20"]
+    kill = f'at_ms = 0, do = "kill", nodes = ["{victim}"], when = "between_commits", for_ms = 60'
+    settings = (*SURE, "protocol.commit=leased", "hardware.fade_ms=12")
+    summary = audited(network(links, *settings, requests=one(), faults=[kill]), tmp_path).summary
+    assert (summary.faults_fired, summary.pairs_one_sided) == (1, one_sided)
 
 
 @pytest.mark.parametrize("ends", [(A, B), (B, A)])
@@ -57,10 +92,10 @@ def test_a_detour_that_makes_confirms_too_slow_leads_to_a_new_plan(tmp_path, end
     assert run.summary.pairs_one_sided <= 2
 
 
-def test_a_confirm_follows_its_chain_when_no_disjoint_route_exists(tmp_path):
+def test_a_second_confirm_shares_a_relay_when_no_disjoint_route_exists(tmp_path):
     kill = 'at_ms = 0, do = "kill", nodes = ["r2"], for_ms = 5000'
     links = ["a r0 1", *(link.replace("a ", "r0 ") for link in LOPSIDED)]
-    summary = audited(network(links, *SURE, requests=one(), faults=[kill]), tmp_path).summary
+    summary = audited(network(links, *SURE, STRICT, requests=one(), faults=[kill]), tmp_path).summary
     assert (summary.pairs_confirmed, summary.pairs_one_sided) == (1, 0)
 
 

@@ -21,7 +21,7 @@ from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.explore.trial import RECORD_FILE, judge
 from swapchain.gateway import wire
 
-OPENS = "if self.opened or not self._heard_enough() or"
+OPENS = "if self.opened or not self._heard_enough(now) or"
 # These break a Rule, or stall. The audit may miss them, so the explorer's own checks must catch them.
 RULE_BUGS = {
     "a cancel stops a leased half from opening": bug(

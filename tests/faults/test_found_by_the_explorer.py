@@ -167,10 +167,11 @@ def test_reports_that_were_restored_but_not_yet_stored_do_not_void_delivered_pai
 def test_an_outcome_that_was_lost_with_both_disks_is_not_held_against_a_later_void(tmp_path):
     """The request is carried out again, and the cut makes its new pair void."""
     faults = ['at_ms = 200, do = "rollback", nodes = ["a", "b"], to_ms = 6, for_ms = 1']
-    uncut = simulate(network(line(1), *SURE, requests=one(), faults=faults), tmp_path / "uncut")
+    settings = (*SURE, "protocol.commit=confirmed")
+    uncut = simulate(network(line(1), *settings, requests=one(), faults=faults), tmp_path / "uncut")
     last_hop = Run(uncut, None).records("r1", records.DECIDE)[-1]["time"] / 1000 + 5  # of the confirms
     faults.append(f'at_ms = {last_hop}, do = "cut", links = [["r1", "b"]], for_ms = 150')
-    verdict = judge(Case(network(line(1), *SURE, requests=one(), faults=faults), Script(())))
+    verdict = judge(Case(network(line(1), *settings, requests=one(), faults=faults), Script(())))
     assert verdict.failures == () and "pair: opened at one end only" in verdict.reached
 
 
@@ -205,3 +206,17 @@ def test_a_pause_after_short_deadlines_does_not_keep_out_a_patient_request(tmp_p
     requests = [*hasty, (Ask(A, B, pairs=500, deadline_ms=30_000), 3000)]
     summary = audited(network(line(1), *SURE, "duration_ms=3001", requests=requests), tmp_path).summary
     assert (summary.expired, summary.delivered) == (5, 1)
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_clock_error_does_not_make_a_relay_take_a_lease_for_late(tmp_path, seed):
+    """The clocks differ by far more than a `measure` pair's window has to spare."""
+    settings = (
+        *SURE,
+        f"seed={seed}",
+        "protocol.order=nested",
+        "hardware.fade_ms=40000",
+        "hardware.clock_error_ms=60",
+    )
+    run = audited(network(line(2, 0.2), *settings, requests=one(kind="measure")), tmp_path)
+    assert run.summary.delivered == 1

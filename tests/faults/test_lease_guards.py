@@ -11,7 +11,8 @@ def seen(transcript, *edit, **how):
 
 
 IDENTITIES = "faults/test_identities.py::test_"
-SECOND_ROUTES = "faults/test_detours.py::test_second_routes_are_planned_again_when_a_relay_dies_or_returns"
+DETOURS = "faults/test_detours.py::test_"
+SECOND_ROUTES = DETOURS + "second_routes_are_planned_again_when_a_relay_dies_or_returns"
 
 GUARDS = {
     # A lease is kept
@@ -43,7 +44,28 @@ GUARDS = {
         "lease.attempt",
     ),
     "a confirmed pair needs the confirm": seen(
-        "a_lost_confirm_is_asked_for", "half", "(self._confirmed or ", "(True or "
+        "a_lost_confirm_is_asked_for", "half", "return self._confirmed and ", "return "
+    ),
+    "a strict end does not fall back": seen(
+        "a_strict_end_does_not_fall_back", "half", "        if row.strict:\n", "        if False:\n"
+    ),
+    "an end waits for the confirm": seen(
+        "an_end_without_a_confirm_falls_back", "half", "now >= self._falls_back", "True"
+    ),
+    "an end falls back in time": seen(
+        "an_end_without_a_confirm_falls_back", "half", "wake = self._next_limit(now)", "wake = self.expiry"
+    ),
+    "a second commit is no confirm": guard(
+        DETOURS + "a_second_commit_saves_a_pair_whose_confirm_dies_with_its_commit",
+        "half",
+        "if confirm.from_relay:",
+        "if False:",
+    ),
+    "the ledger has the lower grade": guard(
+        DETOURS + "a_pair_whose_confirm_is_lost_is_delivered_as_leased", "settle", "there.fell_back", "False"
+    ),
+    "a late relay passes no lease": seen(
+        "a_late_relay_passes_no_lease", "swap", "now + self.row.to_ends >= self.expiry", "False"
     ),
     "a pair opens once": seen("a_late_commit_opens", "half", "if self.opened or not", "if not"),
     # Leases end first
@@ -65,7 +87,7 @@ GUARDS = {
     "the holder allows for clock error": Guard(
         TRANSCRIPT.format("a_commit_after_the_window_does_not_open"),
         (
-            ("protocol/half.py", "wake = self.expiry + network.error", "wake = self.expiry"),
+            ("protocol/half.py", "return self.expiry + self.kit.network.error", "return self.expiry"),
             (
                 "protocol/half.py",
                 "elif now < self.expiry + self.kit.network.error:",
@@ -257,8 +279,8 @@ GUARDS = {
     "no opening without a confirm in time": seen(
         "an_end_that_cannot_confirm_does_not_open",
         "half",
-        " and self._confirming == confirmed",
-        "",
+        " and self._confirming\n",
+        "\n",
     ),
     "a confirm allows for clock error": seen(
         "an_end_that_cannot_confirm_does_not_open",
@@ -269,14 +291,14 @@ GUARDS = {
     "no answer from an end that will not open": seen(
         "an_end_that_cannot_confirm_does_not_open",
         "half",
-        " and self._confirming == (self.row.grade == CONFIRMED)",
+        " and (self._confirming or not self.row.strict)",
         "",
     ),
     "no answer without the commit": seen(
         "a_pair_that_opened_nowhere_has_no_verdict",
         "half",
-        "if self.correction >= 0 and self._c",
-        "if self._c",
+        "if self.correction >= 0 and (self._c",
+        "if (self._c",
     ),
     "an end keeps asking": seen(
         "a_lost_commit_is_asked_for", "half", "now + max(gap, network.margin)", "wake"

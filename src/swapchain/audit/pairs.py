@@ -45,7 +45,7 @@ class Pairs:
                 if end.opened < NEVER and end.opened > self._ledger.lost_at:
                     self._check_open(end, side, must_void=drained and placed is None)
                 if placed is not None:
-                    self._check_delivered(placed, end, side)
+                    self._check_delivered(placed, end, side, first if side else second)
             if placed is None and self._strict:
                 verdicts.check(chain, (first, second))
             rows.append(self._row(chain, first, second, placed))
@@ -80,20 +80,23 @@ class Pairs:
         what = f"{self._ledger.world.name(end.node)} opened pair {end.chain} at {ms(end.opened)}"
         return f"{what} for request {end.request}, but {but}"
 
-    def _check_delivered(self, placed: Placed, end: End, side: int) -> None:
-        if (wrong := self._fault_in(placed, end, side)) is not None:
+    def _check_delivered(self, placed: Placed, end: End, side: int, far: End) -> None:
+        if (wrong := self._fault_in(placed, end, side, far)) is not None:
             who = self._ledger.world.name(self._ledger.nodes[side])
             words = f"pair {placed.entry.chain} is delivered, but at {who} {wrong[1]}"
             self._ledger.report(wrong[0], min(placed.agreed, end.opened), words)
 
-    def _fault_in(self, placed: Placed, end: End, side: int) -> tuple[Heading, str] | None:
+    def _fault_in(self, placed: Placed, end: End, side: int, far: End) -> tuple[Heading, str] | None:
         entry, measured = placed.entry, placed.grade == e.MEASURED
         story = self._stories.requests.get(placed.request)
         asked = None if story is None else story.entry
         if end is UNSEEN:
             but = "no half joined to the other end was measured" if measured else "it never opened"
             return None if self._ledger.surveys[side].gaps else ("use", but)
-        if end.grade != placed.grade or (not measured and end.request != placed.request):
+        # A pair is `confirmed` only if it opened so at both ends.
+        far_fell_back = end.grade == e.CONFIRMED and (far is UNSEEN or far.grade == e.LEASED)
+        allowed = end.grade == placed.grade or (far_fell_back and placed.grade == e.LEASED)
+        if not allowed or (not measured and end.request != placed.request):
             return "outcome", f"it was a {e.GRADES[end.grade]} pair for request {end.request}"
         if measured and (end.basis != entry.bases[side] or end.bit != entry.bits[side]):
             return "physics", f"the hardware gave bit {end.bit} in basis {end.basis}, against {entry}"

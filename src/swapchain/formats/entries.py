@@ -80,13 +80,14 @@ class Request(Struct, array_like=True, gc=False, tag=REQUEST_TAG):
     planner: int = -1  # the end that books its chains; the protocol fills this in
 
 
-class Opened(Struct, array_like=True, gc=False, tag=OPENED_TAG):
+class Opened(Struct, array_like=True, gc=False, omit_defaults=True, tag=OPENED_TAG):
     """The follower opened a pair or, for `measure`, has measured its half and has the commit."""
 
     chain: int
     request: int
     basis: int
     bit: int
+    fell_back: bool = False  # it was planned as `confirmed`, and opened there as `leased`
 
 
 class Cancel(Struct, array_like=True, gc=False, tag=CANCEL_TAG):
@@ -105,7 +106,7 @@ class Delivered(Struct, array_like=True, gc=False, tag=DELIVERED_TAG):
 
     chain: int
     request: int
-    grade: int
+    grade: int  # `confirmed` only if it opened so at both ends
     correction: int
     fidelity: float
     bases: tuple[int, int]  # the sequencer's, then the follower's; zeros for `keep`

@@ -9,8 +9,6 @@ from itertools import accumulate
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.routes import Router
 
-_BEARABLE = 30_000
-_MOST_RESERVE = 10_000
 Risks = dict[int, float]
 
 
@@ -59,26 +57,7 @@ def backup_routes(
     return sorted(found, key=lambda path: found[path])
 
 
-def confirm_backups(network: Network, router: Router, first: Path, risks: Risks, avoid: Avoid) -> list[Path]:
+def confirm_backups(network: Network, router: Router, first: Path, avoid: Avoid) -> list[Path]:
     """Each is quicker and less safe than the one before."""
     longest = network.lifetime - network.crossing(first) // 2  # the commit has had to come first
-    return backup_routes(network, router, first, risks, (0, longest), avoid)
-
-
-def time_for_backups(network: Network, router: Router, src: int, dst: int, avoid: Avoid) -> tuple[int, int]:
-    """How much longer than by the quickest routes the last messages between two sites need, to go round relays.
-
-    The first time leaves only a bearable risk. The second lets a copy go round every relay that it well can.
-    """
-    detours: list[tuple[int, float]] = []
-    for first in (router.fastest(src, dst, avoid), router.fastest(dst, src, avoid)):
-        for relay, risk in risks_along(network, first).items():
-            path = router.fastest_with_tolls(first[0], first[-1], {relay: float(network.beat)}, avoid)
-            if relay not in path:
-                detours.append((network.crossing(path) - network.crossing(first), risk))
-    detours.sort()
-    longest = min(detours[-1][0], _MOST_RESERVE) if detours else 0
-    borne = 0.0
-    while detours and borne + detours[-1][1] <= _BEARABLE:
-        borne += detours.pop()[1]
-    return detours[-1][0] if detours else 0, longest
+    return backup_routes(network, router, first, risks_along(network, first), (0, longest), avoid)

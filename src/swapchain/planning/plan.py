@@ -31,12 +31,12 @@ class Plan:
             tail = max(expires - timing.opens - terms.hold - network.error, 0)
             leeway = (spare - 2 * tail) // max(len(hops) - 1, 1)
         nodes = (hops[0].span.near, *[hop.span.far for hop in hops])
-        unneeded = expires - timing.opens - terms.hold - network.error - max(network.margin, terms.reserve)
+        unneeded = expires - timing.opens - terms.hold - network.error - network.margin
         tries, delay = with_late_rounds(network, timing, unneeded, leeway)
         self.table = Timetable(
             nodes, tuple(tries), tuple(loads), tuple(timing.ready),
             timing.schedule.swaps is not None, timing.gates, terms.grade, timing.opens, terms.hold, expires,
-            timing.werner, leeway, delay,
+            timing.werner, leeway, delay, strict=terms.strict,
         )  # fmt: skip
         self.wire: bytes = encode(self.table)
         self.terms = terms

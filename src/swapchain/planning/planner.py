@@ -3,7 +3,6 @@
 from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
-from swapchain.planning.backup_routes import time_for_backups
 from swapchain.planning.custom import CustomOrder
 from swapchain.planning.draft import Draft
 from swapchain.planning.greedy import GreedyDraft
@@ -77,14 +76,12 @@ class Planner:
         if not paths:
             return Offer([], NO_ROUTE, "every route is broken" if avoid else no_route_note(network, src, dst))
         confirms = (0, 0) if need.measure else router.round_trip(src, dst, avoid)
-        copied = not need.measure and network.scenario.protocol.second_route == "always"
-        needed, reserve = time_for_backups(network, router, src, dst, avoid) if copied else (0, 0)
         best: list[Plan] = []
         grades = self._grades(need, confirms)
         for grade in grades:
-            # A confirm that cannot be backed up would leave more pairs open at one end only than none at all.
-            slack = network.margin if grade == grades[-1] else max(needed, network.margin)
-            terms = Terms(grade, need.hold, confirms, slack, need.min_fidelity, reserve)
+            terms = Terms(
+                grade, need.hold, confirms, network.margin, need.min_fidelity, grades == [CONFIRMED]
+            )
             timings = self._timings(paths, terms)
             plans = self._cheapest(timings)
             if not best or (plans and _DEAREST * plans[0].cost_per_utility < best[0].cost_per_utility):
@@ -102,7 +99,7 @@ class Planner:
         plans = self._cheapest(timings)
         if not plans and any([timing.slack >= 0 for timing in timings]):
             timings = self._timings(
-                paths + others, Terms(terms.grade, need.hold, confirms, 0, need.min_fidelity, reserve)
+                paths + others, Terms(terms.grade, need.hold, confirms, 0, need.min_fidelity, terms.strict)
             )
             plans = self._cheapest(timings)
         return Offer(plans) if plans else self._refusal(timings)

@@ -65,11 +65,14 @@ class Router:
         path = self._steering.steer(tree, reverse, target, tolls, avoid, suspect_toll)
         return path if outward else path[::-1]
 
+    def way_home(self, src: int, dst: int, avoid: Avoid) -> Path:
+        """The quickest way for an answer, from `dst` to `src`."""
+        home = self._tree(src, _BACK).path(dst)[::-1]
+        return self._steer(src, dst, _BACK, avoid)[::-1] if touches(home, avoid) else home
+
     def round_trip(self, src: int, dst: int, avoid: Avoid) -> tuple[int, int]:
         """The delays of the quickest message to `dst`, and of the quickest answer."""
-        home = self._tree(src, _BACK).path(dst)[::-1]
-        if touches(home, avoid):
-            home = self._steer(src, dst, _BACK, avoid)[::-1]
+        home = self.way_home(src, dst, avoid)
         return self._network.crossing(self.fastest(src, dst, avoid)), self._network.crossing(home)
 
     def reachable(self, src: int) -> list[int]:

@@ -42,7 +42,8 @@ class Timetable(Struct, array_like=True, frozen=True):
         int  # by so much a node may exceed `planned_storage`, and the pair still has the fidelity asked for
     )
     delay: int = 0  # late rounds can make the pair open this much after `opens`
-    spares: tuple[tuple[int, ...], ...] = ()  # other ways for the commit, each from a relay to an end
+    spares: tuple[tuple[int, ...], ...] = ()  # second routes for the commit, each from a relay to an end
+    strict: bool = False  # an end may not open the pair as `leased` when a confirm does not come
 
     def planned_storage(self, place: int) -> int:
         """The most that a node's halves are stored, added up, if it swaps or measures them on time."""

@@ -17,13 +17,13 @@ class Terms:
 
     def __init__(
         self, grade: int, hold: int, confirms: tuple[int, int], slack: int = 0, min_fidelity: float = 0.0,
-        reserve: int = 0,
+        strict: bool = False,
     ) -> None:  # fmt: skip
         self.grade = grade
+        self.strict = strict  # only a `confirmed` pair will do
         self.hold = 0 if grade == MEASURED else hold
         self.confirms = confirms if grade == CONFIRMED else (0, 0)
         self.slack = slack  # of a memory's life, to be left unused
-        self.reserve = reserve  # of a window, which late rounds leave to the copies of the last messages
         self.min_fidelity = min_fidelity  # a pair's must be above it
         self.min_werner = (4 * min_fidelity - 1) / 3 + 1e-9  # and by more than a rounding error
 

@@ -11,7 +11,7 @@ from typing import Final
 from librt.strings import BytesWriter
 from mypy_extensions import mypyc_attr
 
-from swapchain.planning.backup_routes import confirm_backups, left_by, risks_along
+from swapchain.planning.backup_routes import confirm_backups
 from swapchain.planning.routes import Avoid, Path, Router, touches
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
@@ -19,7 +19,6 @@ from swapchain.protocol.mail import Blocked, Mail, encode_mail
 from swapchain.protocol.messages import Post, post_along
 from swapchain.protocol.ports import Alarm
 from swapchain.protocol.row import Row
-from swapchain.protocol.spares import MOST_COPIES
 
 
 def report_blocked(kit: Kit, path: Path, over: bool = False) -> None:
@@ -35,13 +34,12 @@ def report_blocked(kit: Kit, path: Path, over: bool = False) -> None:
 class Route:
     """A path from this end to a peer, encoded once for all the mail that takes it."""
 
-    def __init__(self, path: Path, delay: int, earlier: tuple[Path, ...] = ()) -> None:
+    def __init__(self, path: Path, delay: int) -> None:
         self.path: Final = path
         self.delay: Final = delay
         self._last: Final = len(path) - 1
         self._encoded: Final = post_along(path, b"").body
-        self.earlier: Final = earlier  # the paths of a confirm's other copies, if this route backs them up
-        self.backups: list[Route] | None = None  # for its next copy, the safest first
+        self.backups: list[Route] | None = None  # for a second copy, the safest first
 
     def post(self, mail: Mail, doubt: bool = False) -> Post:
         body = BytesWriter()
@@ -92,24 +90,15 @@ class Detours(Alarm):
         return Route(row.onward, row.crossing) if self._twice and row.crossing <= time_left else None
 
     def backup(self, route: Route, time_left: int) -> Route | None:
-        """The safest route in time for one more copy of a confirm."""
+        """The safest route in time for a second copy of a confirm."""
         if route.backups is None:
-            route.backups = self._find_backups(route)
+            network = self._kit.network
+            paths = confirm_backups(network, self._router, route.path, self.avoid) if self._twice else []
+            route.backups = [Route(path, network.crossing(path)) for path in paths]
         for backup in route.backups:
             if backup.delay <= time_left:
                 return backup
         return None
-
-    def _find_backups(self, route: Route) -> list[Route]:
-        network, backups = self._kit.network, list[Route]()
-        if self._twice and len(route.earlier) < MOST_COPIES:
-            taken = (*route.earlier, route.path)
-            risks = risks_along(network, taken[0])
-            for path in taken[1:]:
-                risks = left_by(path, risks)
-            for path in confirm_backups(network, self._router, taken[0], risks, self.avoid):
-                backups.append(Route(path, network.crossing(path), taken))
-        return backups
 
     def doubt_way_back(self, now: int, peer: int) -> None:
         """The peer's confirm has not come. Our own mail may take another path, and never meet the damage."""

@@ -13,6 +13,9 @@ commit also proves that the request is accepted.
 
 An end whose commit or confirm is overdue queries the other end for as long as an answer could be in time. An end
 that has the commit answers until the lease expires, even if it has used the pair.
+
+An end that has the commit knows all that a `leased` pair needs. So unless the timetable is strict, it waits for a
+confirm only until just the hold is left, and then falls back: it opens the pair as `leased`.
 """
 
 from math import exp
@@ -21,7 +24,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats import records
-from swapchain.formats.entries import BASES, CONFIRMED, MEASURED
+from swapchain.formats.entries import BASES, CONFIRMED, LEASED, MEASURED
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
@@ -47,8 +50,8 @@ class Owner:
         """Call `on_linked` again when more is on the disk."""
         raise NotImplementedError
 
-    def confirm(self, now: int, half: "Half", confirm: Confirm) -> bool:
-        """Send a confirm, unless it could not arrive in time."""
+    def confirm(self, now: int, half: "Half", confirm: Confirm, copied: bool) -> bool:
+        """Send a confirm, by backup routes too if it is `copied`, unless it could not arrive in time."""
         raise NotImplementedError
 
     def query(self, now: int, half: "Half") -> bool:
@@ -78,15 +81,18 @@ class Half(Part):
         self.job: Job | None = None  # known once a try has been leased
         self.planned: Job | None = None  # the same from the start, at the end that booked the chain
         self.opened = False
+        self.grade = row.grade  # as which it opened
         self.aborted = False
         self.correction = -1
         self.fidelity = 0.0
         self.basis = 0
         self.bit = 0
         self._owner: Final = owner
+        self._falls_back = self.closes - row.hold  # if it may
         self._overdue = 0  # from then on, a commit or confirm that has not come is probably lost
         self._confirmed = False
-        self._confirming = False  # our own confirm can be in time; if not, the pair would open only here
+        self._had_second_commit = False
+        self._confirming = False  # our own confirm can be in time; if not, a strict pair would open only here
         # Storage time for the fidelity. A kept half counts as minus its load time; opening adds the present.
         self._own_stored = 0
         self._stored = 0
@@ -137,15 +143,18 @@ class Half(Part):
         self._read_lease(now)
 
     def on_confirm(self, now: int, confirm: Confirm) -> None:
-        self._confirmed = self.contributed
+        if confirm.from_relay:
+            self._had_second_commit = True
+        else:
+            self._confirmed = self.contributed
         if self.contributed and not self.over:
             self.ahead.on_named(now, confirm.attempt)
             if confirm.attempt == self.ahead.attempt:
                 self._commit(now, confirm.correction, confirm.stored, confirm.far_attempt)
 
     def on_query(self, now: int) -> None:
-        if self.correction >= 0 and self._confirming == (self.row.grade == CONFIRMED):
-            self._send_confirm(now)
+        if self.correction >= 0 and (self._confirming or not self.row.strict):
+            self._send_confirm(now, True)
 
     def on_abort(self, now: int, sender: int, abort: Abort) -> None:
         self.aborted = True
@@ -167,15 +176,15 @@ class Half(Part):
 
     def finish(self, now: int) -> None:
         super().finish(now)
-        if now >= self.expiry and self.row.spare_loop and self.opened and not self._confirmed:
-            self._owner.probe(now, self.row.spare_loop)  # the second commit never came
+        if now >= self.expiry and self.row.spare_loop and self.opened and not self._had_second_commit:
+            self._owner.probe(now, self.row.spare_loop)
 
     def usable(self, now: int) -> bool:
         return self.opened and not self.over and now < self.closes
 
     def may_be_open_at_peer(self) -> bool:
         """Whether the other end's application may have seen a pair that has not opened here."""
-        return self._confirming if self.row.grade == CONFIRMED else self.row.grade != MEASURED
+        return self._confirming if self.row.strict else self.row.grade != MEASURED
 
     def consume(self, now: int) -> int:
         """The application uses the pair. Returns the memory, for the bank to measure."""
@@ -213,7 +222,13 @@ class Half(Part):
         self._overdue = opens + self.row.patience
         if kit.network.greedy:  # its timetable gives only the very latest time
             self._overdue = min(self._overdue, now + 2 * self.row.to_open + kit.network.grace)
-        kit.world.wake(self, min(self._overdue if self.row.eager else opens, self.expiry + kit.network.error))
+        kit.world.wake(self, min(self._overdue if self.row.eager else opens, self._next_limit(now)))
+
+    def _next_limit(self, now: int) -> int:
+        """When it is time to fall back or, after that, to free the half."""
+        if self.row.may_fall_back and not self.opened and now < self._falls_back:
+            return self._falls_back
+        return self.expiry + self.kit.network.error
 
     def _read_lease(self, now: int) -> None:
         """The other end's lease is the commit, once this end has leased the try that it names."""
@@ -225,8 +240,8 @@ class Half(Part):
     def _wait(self, now: int) -> None:
         """Keep the half until the lease expires, and meanwhile query the other end if something is overdue."""
         network = self.kit.network
-        wake = self.expiry + network.error
-        if not self._heard_enough():
+        wake = self._next_limit(now)
+        if not self._heard_enough(now):
             if now < self._overdue:
                 wake = min(wake, self._overdue)
             elif self._owner.query(now, self):
@@ -240,21 +255,25 @@ class Half(Part):
             self.filed_until = self.expiry  # to answer queries
             self.kit.trace.record(records.COMMIT, self.chain, 0, 0, 0, 0, correction)
             if self.row.grade == CONFIRMED:
-                self._confirming = self._send_confirm(now)
+                self._confirming = self._send_confirm(now, self.row.strict)
         if self.row.eager or now >= self.start + self.row.opens:
             self._open(now)
 
-    def _send_confirm(self, now: int) -> bool:
+    def _send_confirm(self, now: int, copied: bool) -> bool:
         confirm = Confirm(self.chain, self.correction, self._stored, self._far_attempt, self.ahead.attempt)
-        return self._owner.confirm(now, self, confirm)
+        return self._owner.confirm(now, self, confirm, copied)
 
-    def _heard_enough(self) -> bool:
-        confirmed = self.row.grade == CONFIRMED
-        return self.correction >= 0 and (self._confirmed or not confirmed) and self._confirming == confirmed
+    def _heard_enough(self, now: int) -> bool:
+        row = self.row
+        if self.correction < 0:
+            return False
+        if row.strict:
+            return self._confirmed and self._confirming
+        return self._confirmed or not row.may_fall_back or now >= self._falls_back
 
     def _open(self, now: int) -> None:
         row, job, network = self.row, self.job, self.kit.network
-        if self.opened or not self._heard_enough() or now >= self.closes or job is None:
+        if self.opened or not self._heard_enough(now) or now >= self.closes or job is None:
             return
         stored = self._stored
         if row.grade == MEASURED:
@@ -262,5 +281,7 @@ class Half(Part):
         else:
             stored += 2 * (now - self.start + network.error)
         self.opened = True
+        if row.may_fall_back and not self._confirmed:
+            self.grade = LEASED
         self.fidelity = (1 + 3 * row.werner * exp(-stored / network.coherence)) / 4
         self._owner.on_open(now, self, job)

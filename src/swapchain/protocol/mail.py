@@ -73,20 +73,29 @@ class Letter(Mail):
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Confirm(Mail):
-    """The sender has the commit, and here it is. For a `leased` pair, the sender is a gate."""
+    """The sender has the commit, and here it is. One that is `from_relay` is only a second commit."""
 
-    def __init__(self, chain: int, correction: int, stored: int, attempt: int, far_attempt: int) -> None:
+    def __init__(
+        self,
+        chain: int,
+        correction: int,
+        stored: int,
+        attempt: int,
+        far_attempt: int,
+        from_relay: bool = False,
+    ) -> None:
         self.chain = chain
         self.correction = correction
         self.stored = stored
         self.attempt = attempt  # the try that holds the receiver's half
         self.far_attempt = far_attempt  # and the other end's
+        self.from_relay = from_relay
 
     def write(self, out: BytesWriter) -> None:
         out.append(_CONFIRM)
         write_i64_le(out, self.chain)
         write_i64_le(out, self.stored << 2 | self.correction)
-        write_i64_le(out, self.attempt << 16 | self.far_attempt)
+        write_i64_le(out, self.attempt << 17 | self.far_attempt << 1 | int(self.from_relay))
 
 
 @mypyc_attr(acyclic=True)
@@ -167,7 +176,9 @@ def decode_mail(data: bytes) -> Mail:
         return _decode_letter(data)
     if kind == _CONFIRM:
         result, tries = _number(data, 1), _number(data, 2)
-        return Confirm(_number(data, 0), result & 3, result >> 2, tries >> 16, tries & 0xFFFF)
+        return Confirm(
+            _number(data, 0), result & 3, result >> 2, tries >> 17, tries >> 1 & 0xFFFF, tries & 1 != 0
+        )
     if kind in (_BLOCKED, _UNBLOCKED):
         path = tuple([int(_number(data, place)) for place in range(len(data) // 8)])
         return Blocked(path, kind == _UNBLOCKED)

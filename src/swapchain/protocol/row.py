@@ -4,7 +4,7 @@ from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.formats.entries import MEASURED
+from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.planning.network import Network
 from swapchain.planning.stays import LinkUse, expected_stays, link_uses
 from swapchain.planning.timetable import Timetable
@@ -66,6 +66,8 @@ class Row:
         self.spares = [table.nodes[:place] + spare for spare in table.spares if spare[0] == kit.me]
         self.ready: int = table.ready[place]
         self.grade: int = table.grade
+        self.strict: bool = table.strict
+        self.may_fall_back: bool = table.grade == CONFIRMED and not table.strict  # to `leased`
         self.opens: int = table.opens
         self.eager: bool = table.grade == MEASURED or kit.network.greedy  # it opens as soon as it can
         # A greedy timetable allows for tries until the memories fade, but most chains are done far sooner.
@@ -85,8 +87,9 @@ class Row:
         self.to_open = _time_to_open(kit.network, table, place) if kit.network.greedy else 0
         self.notice = self.to_open + max(self.hold, 1) + self.closes_early if kit.network.greedy else 0
         # How long before the expiry a lease must pass a relay, to reach the further end while the window is open.
+        # A lease that is on time may seem two clock errors late here, which uses up what the timetable allows for them.
         further = max(kit.network.crossing(table.nodes[place:]), kit.network.crossing(table.nodes[place::-1]))
-        self.to_ends = further + self.closes_early + 2 * kit.network.error
+        self.to_ends = further + self.closes_early
         self.claims = Claims(
             kit.slot, [] if kit.network.greedy else expected_stays(kit.network, table, place, uses)
         )

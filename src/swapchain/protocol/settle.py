@@ -15,7 +15,7 @@ follower for a watermark, which does.
 
 from typing import Final, cast
 
-from swapchain.formats.entries import EXPIRED, FAILED, MEASURED, OPEN, Cancel, Delivered, Ended, Opened, Void
+from swapchain.formats.entries import EXPIRED, FAILED, LEASED, OPEN, Cancel, Delivered, Ended, Opened, Void
 from swapchain.protocol.account import Account, Touched
 from swapchain.protocol.booker import Booker
 from swapchain.protocol.half import Half
@@ -49,7 +49,7 @@ class Follower(Account):
                 del self._missed[next(iter(self._missed))]
 
     def on_open(self, now: int, half: Half, job: Job) -> None:
-        self.append(now, Opened(half.chain, job.id, half.basis, half.bit))
+        self.append(now, Opened(half.chain, job.id, half.basis, half.bit, half.grade != half.row.grade))
 
     def fail(self, now: int, job: Job, reason: int) -> None:
         if not job.closing:
@@ -171,9 +171,10 @@ class Sequencer(Account):
             self._void_in_doubt(now)
             if job.leases > 1 and job.delivered + 1 == job.pairs:
                 self._judge_replaced(now, job)
-            basis, bit = _measurement(report) if half.row.grade == MEASURED else (0, 0)
-            bases, bits = (half.basis, basis), (half.bit, bit)
-            pair = Delivered(half.chain, job.id, half.row.grade, half.correction, half.fidelity, bases, bits)
+            there = cast(Opened, report.entry())
+            grade = LEASED if there.fell_back else half.grade
+            bases, bits = (half.basis, there.basis), (half.bit, there.bit)
+            pair = Delivered(half.chain, job.id, grade, half.correction, half.fidelity, bases, bits)
             self.append(now, pair, job.mine or job.serial == 0, job)
         elif report is not None or half.opened or self._report_may_be_lost(half):
             self.append(now, Void(half.chain, half.request), True)
@@ -261,8 +262,8 @@ class Sequencer(Account):
             self._complete_until, self._watermark = max(self._complete_until, watermark.time), None
 
     def _report_due(self, half: Half) -> int:
-        """Time enough for the follower's report to be lost once and sent again."""
-        return half.expiry + 2 * self.ledger.patience
+        """Time enough for the follower's report to be lost once and sent again, unless its confirm was lost too."""
+        return half.expiry + (2 * self.ledger.patience if half.grade == half.row.grade else 0)
 
     def _is_due(self, now: int, deadline: int) -> bool:
         if now < deadline:
@@ -273,8 +274,3 @@ class Sequencer(Account):
         if time < self._review_at:
             self._review_at = time
             self.touch()
-
-
-def _measurement(report: Packed) -> tuple[int, int]:
-    opened = cast(Opened, report.entry())
-    return opened.basis, opened.bit

@@ -4,17 +4,13 @@ A lease runs well past the time at which the pair opens, so a copy that comes la
 that shares no relay with the first would be too slow, the copy goes round the relays that are most likely to lose it.
 """
 
-from typing import Final
-
 from msgspec.structs import replace
 
-from swapchain.formats.entries import LEASED
+from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.planning.backup_routes import Risks, backup_routes, left_by, risk_of, risks_along
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.routes import Router
 from swapchain.planning.timetable import Timetable
-
-MOST_COPIES: Final = 2  # of one message, besides the first
 
 
 def leases_meet(network: Network, table: Timetable, place: int) -> int:
@@ -29,18 +25,19 @@ def leases_meet(network: Network, table: Timetable, place: int) -> int:
 
 
 def with_spares(network: Network, router: Router, table: Timetable, avoid: Avoid) -> Timetable:
-    """Add other ways for the commit to each end."""
-    if table.grade != LEASED:
+    """Add another way for the commit to each end. A strict pair needs the confirm, so its ends copy that instead."""
+    if table.grade == MEASURED or table.strict:
         return table
     spares: list[Path] = []
     for end in range(2):
         far = table.gates[1 - end]
         first = table.nodes[far:] if end else table.nodes[far::-1]
         risks = risks_along(network, first)
-        for _ in range(MOST_COPIES):
-            if spare := _safest(network, router, table, first, risks, avoid):
-                spares.append(_from_parting(spare, first))
-            risks = left_by(spare, risks)
+        if table.grade == CONFIRMED:  # the other end's confirm is a copy already
+            way = router.fastest if end else router.way_home
+            risks = left_by(way(table.nodes[0], table.nodes[-1], avoid), risks)
+        if spare := _safest(network, router, table, first, risks, avoid):
+            spares.append(_from_parting(spare, first))
     return replace(table, spares=tuple(spares))
 
 
@@ -52,7 +49,7 @@ def _safest(
     least = risk_of(first, risks)
     for skipped in range(table.gates[1] - table.gates[0] + 1):
         gate = first[skipped]
-        if least and not network.is_endpoint[gate]:
+        if least > 0 and not network.is_endpoint[gate]:
             limit = (
                 table.expires - 3 * network.error - 1 - leases_meet(network, table, table.nodes.index(gate))
             )

@@ -6,6 +6,7 @@ from librt.vecs import append, vec
 
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.protocol.account import Account
 from swapchain.protocol.booker import Booking
 from swapchain.protocol.half import Half, Owner
 from swapchain.protocol.job import Job
@@ -87,24 +88,26 @@ class Steward(Owner):
     def await_job(self, half: Half) -> None:
         self._awaiting = append(self._awaiting, half)
 
-    def confirm(self, now: int, half: Half, confirm: Confirm) -> bool:
+    def confirm(self, now: int, half: Half, confirm: Confirm, copied: bool) -> bool:
         # A timetable leaves the hold to spare even where the two clocks differ most.
-        return self._send(now, half, confirm, min(2 * half.kit.network.error + 1, half.row.hold))
+        return self._send(now, half, confirm, min(2 * half.kit.network.error + 1, half.row.hold), copied)
 
     def query(self, now: int, half: Half) -> bool:
-        return self._send(now, half, Query(half.chain), self._endpoint.detours.way_back(half.peer))
+        return self._send(now, half, Query(half.chain), self._endpoint.detours.way_back(half.peer), True)
 
     def probe(self, now: int, path: tuple[int, ...]) -> None:
         self._endpoint.forward(now, post_along(path, b"", doubt=True))
 
-    def _send(self, now: int, half: Half, mail: Mail, spare: int) -> bool:
+    def _send(self, now: int, half: Half, mail: Mail, spare: int, copied: bool) -> bool:
         """Send mail to the other end by the paths that bring it there `spare` before the window closes."""
         endpoint, time_left = self._endpoint, half.closes - spare - now
-        route = first = endpoint.detours.confirm_route(half.peer, half.row, time_left)
-        while route is not None:
-            endpoint.forward(now, route.post(mail))
-            route = endpoint.detours.backup(route, time_left)
-        return first is not None
+        route = endpoint.detours.confirm_route(half.peer, half.row, time_left)
+        if route is None:
+            return False
+        endpoint.forward(now, route.post(mail))
+        if copied and (backup := endpoint.detours.backup(route, time_left)) is not None:
+            endpoint.forward(now, backup.post(mail))
+        return True
 
     def on_open(self, now: int, half: Half, job: Job) -> None:
         account, row = self._endpoint.accounts[half.peer], half.row
@@ -112,10 +115,12 @@ class Steward(Owner):
         account.teller.accepted(now, job)
         if row.grade != MEASURED:
             pair = Pair(
-                half.chain, half.peer, job, row.grade, min(now, half.start + row.opens), half.closes,
+                half.chain, half.peer, job, half.grade, min(now, half.start + row.opens), half.closes,
                 half.correction, half.fidelity, half.ahead.memory,
             )  # fmt: skip
             self._endpoint.applications.opened(now, pair)
+        if half.grade != row.grade:
+            self._doubt_confirms(now, account)
         account.on_open(now, half, job)
 
     def on_miss(self, now: int, half: Half, cause: int, hint: int) -> None:
@@ -129,13 +134,17 @@ class Steward(Owner):
         elif booking is not None and cause == records.LINK_FAILED and half.kit.network.greedy:
             booking.delay = booking.scatter(half.chain, half.row.opens + half.row.hold)
         if half.correction >= 0 and half.row.grade == CONFIRMED:
-            self._endpoint.detours.doubt_way_back(now, half.peer)
-            account.ledger.complain(now)
-            account.touch()
+            self._doubt_confirms(now, account)
         self._leave_window(half, cause)
         if booking is not None:
             self._endpoint.booker.enqueue(booking)
         account.on_miss(now, half)
+
+    def _doubt_confirms(self, now: int, account: Account) -> None:
+        """The commit came, and the peer's confirm did not."""
+        self._endpoint.detours.doubt_way_back(now, account.peer)
+        account.ledger.complain(now)
+        account.touch()
 
     def _leave_window(self, half: Half, cause: int) -> None:
         window = self._endpoint.booker.window

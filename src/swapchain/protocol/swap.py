@@ -86,7 +86,7 @@ class Swap(Part):
         assert far is not None and near is not None
         correction = far.correction ^ self._outcome ^ near.correction
         whole = Confirm(
-            self.chain, correction, far.stored + self._stored + near.stored, near.origin, far.origin
+            self.chain, correction, far.stored + self._stored + near.stored, near.origin, far.origin, True
         )
         place = self.row.place + 1
         port = self.kit.ports[path[place]]

@@ -147,6 +147,7 @@ class Life:
 
     @property
     def grade(self) -> str | None:
+        """As planned. An end whose confirm is lost may open a `confirmed` pair as `leased`."""
         return next((GRADES[lease.flags] for lease in self.all(r.LEASE)), None)
 
     @property

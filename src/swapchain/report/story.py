@@ -3,7 +3,7 @@
 from typing import Final
 
 from swapchain.formats import records as r
-from swapchain.formats.entries import BASES
+from swapchain.formats.entries import BASES, GRADES
 from swapchain.report.life import Act, Life
 
 _BASIS: Final = {number: name for name, number in BASES.items()}
@@ -66,7 +66,10 @@ def _at_end(life: Life, end: int) -> str:
     heard = f"{began}, had the commit at {commit.ms:,.1f} ms"
     if opened:
         left = lease.value / 1000 - opened.ms
-        return f"{heard}, and opened the pair at {opened.ms:,.1f} ms with {left:.1f} ms of lease left."
+        fell_back = " No confirm came, so the pair is only leased." * (
+            GRADES[opened.flags >> 2] != life.grade
+        )
+        return f"{heard}, and opened the pair at {opened.ms:,.1f} ms with {left:.1f} ms of lease left.{fell_back}"
     if life.grade == "measured":
         return f"{heard}."
     needs = "the other end's confirm and " * (life.grade == "confirmed")
