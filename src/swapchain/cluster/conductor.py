@@ -21,6 +21,8 @@ _RATE_EVERY: Final = 0.1
 _NOTICEABLE: Final = 1.0  # time has stood still for long enough to say why
 _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is to stay up
 
+_GUESSED_SPEED: Final = 0.1  # if a machine fails before any has measured one
+
 
 class Conductor:
     def __init__(
@@ -46,7 +48,6 @@ class Conductor:
         # When to start the drain and, after that, when to look next whether it is over.
         self._next_check = NEVER if self._terms.stay_up else asking_ends(network.scenario)
         self._company: set[int] = set()
-        self._usual = 0.1  # the speed before any real fault
         self._skipped_to = 0
         self._deliveries: deque[tuple[float, int]] = deque()
 
@@ -99,11 +100,13 @@ class Conductor:
 
     def _speed(self) -> float | None:
         """A real fault lasts in wall time. So the others keep the speed that they had, and do not race ahead idly."""
-        real = self._injector.real
+        real, mine = self._injector.real, self._gossip.standing
+        if not mine.usual_speed:  # a host that joins during the fault cannot measure it
+            mine.usual_speed = max(standing.usual_speed for standing in self._gossip.present().values())
         if self._bridge.silent() or (real.healing() if self._drain is not None else real.in_force()):
-            return self._terms.speed or self._usual
+            return self._terms.speed or mine.usual_speed or _GUESSED_SPEED
         if speed := self._time.steady_speed():
-            self._usual = min(speed, self._terms.fastest)
+            mine.usual_speed = min(speed, self._terms.fastest)
         if self._drain is not None:  # which goes as fast as it can, whatever the user's speed
             return None
         return self._terms.speed or (self._terms.fastest if self._terms.stay_up else None)

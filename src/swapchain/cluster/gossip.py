@@ -35,6 +35,7 @@ class Standing(Struct, array_like=True):
     done: bool = False  # as far as this host is concerned, the drain may end
     faults: bytes = b""  # the digest of the live faults that it knows
     written: int | None = None  # see `WriteLogService.written`; None until its disks are known to be current
+    usual_speed: float = 0.0  # before any real fault; 0 until it is known
 
 
 class Beat(Struct, array_like=True):

@@ -1,0 +1,40 @@
+"""The pace that a host sets while another machine is away."""
+
+from unittest.mock import Mock
+
+from swapchain.cluster.brief import Terms
+from swapchain.cluster.conductor import Conductor
+from swapchain.cluster.gossip import Standing
+from swapchain.planning.network import Network
+from swapchain.protocol.ports import NEVER
+from swapchain.scenario.load import load_scenario
+
+
+class Host:
+    """`standings` are those of all the hosts that hear each other."""
+
+    def __init__(self, standings):
+        premises, injector, gossip = Mock(), Mock(), Mock(standing=Standing("running"))
+        premises.planner.network, premises.brief.terms = Network(load_scenario("demo")), Terms()
+        standings[len(standings)] = gossip.standing
+        gossip.present.return_value = standings
+        injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER
+        self._time = Mock(still_for=0.0, unused=lambda: 1, has_passed=lambda _: False)
+        self._bridge = Mock(skip_to=lambda: 0)
+        self._conductor = Conductor(premises, Mock(), injector, self._time, gossip, self._bridge)
+
+    def pace(self, measured, silent):
+        self._time.steady_speed.return_value, self._bridge.silent.return_value = measured, silent
+        self._conductor.step()
+        return self._time.step.call_args.args[1]
+
+
+def test_a_host_that_joins_while_a_machine_is_away_does_not_slow_the_others():
+    standings = {}
+    first = Host(standings)
+    assert first.pace(0.8, silent=[]) is None
+    assert first.pace(0.0, silent=[2]) == 0.8
+    joined = Host(standings)
+    assert joined.pace(0.0, silent=[2]) == 0.8
+    del standings[0]
+    assert joined.pace(0.0, silent=[0, 2]) == 0.8
