@@ -1,5 +1,6 @@
 """`swapchain up`, `status`, `fault` and `down` on one machine."""
 
+import fcntl
 import json
 import os
 import resource
@@ -8,7 +9,7 @@ import socket
 import stat
 
 import pytest
-from cluster.rig import FOREVER, appender_of, assert_clean, state_of, until
+from cluster.rig import FOREVER, appender_of, assert_clean, open_files, state_of, until
 
 from swapchain.audit.traces import read_chunks
 from swapchain.client import Refusal, connect
@@ -166,3 +167,14 @@ def test_traces_are_dropped_once_audited(rig):
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     assert rig.summary()["audited_live_until_ms"] > 0
+
+
+def test_the_live_audit_does_not_give_way_to_nodes_that_would_use_every_core(rig):
+    rig.do("up", "--out", rig.out, "--drop-traces", *FOREVER)
+    path = rig.out / "run.json"
+    with path.open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # which holds up the next round
+        (pid,) = until(lambda: [pid for pid in rig.processes() if path in open_files(pid)], "a round begins")
+        assert os.getpriority(os.PRIO_PROCESS, pid) == os.getpriority(os.PRIO_PROCESS, 0)
+    rig.do("down", rig.out)
+    assert_clean(rig.summary())

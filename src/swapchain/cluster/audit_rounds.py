@@ -33,7 +33,7 @@ _LEFT: Final = {"ends": END, "misses": MISS, WAITING["halves"]: HALF, WAITING["a
 
 
 def carry_out(premises: Premises, order: AuditPast | AuditStep) -> bytes:
-    os.nice(19)  # the nodes have deadlines
+    """At the nodes' own priority: at a lower one, a run that keeps every core busy would never finish a round."""
     if isinstance(order, AuditStep):
         return msgpack.encode(_step(premises, order.step))
     if len(premises.hosts) == 1:
