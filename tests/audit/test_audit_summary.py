@@ -80,6 +80,12 @@ def test_check_keeps_the_wall_times_that_the_run_measured(run):
     assert json.loads((run.path / "summary.json").read_text()) == before
 
 
+def test_check_replaces_a_summary_that_a_power_cut_has_left_empty(run):
+    (run.path / "summary.json").write_bytes(b"")
+    assert CliRunner().invoke(app, ["check", str(run.path)]).exit_code == 0
+    assert json.loads((run.path / "summary.json").read_text())["delivered"] > 0
+
+
 def test_check_prints_a_broken_promise_first_and_exits_1(run):
     records = run.read("clover")
     run.write("clover", records[records["kind"] != r.LEASE])

@@ -2,6 +2,7 @@
 
 import os
 from collections import defaultdict
+from contextlib import suppress
 from time import monotonic
 from typing import Any, Final
 
@@ -17,6 +18,7 @@ from swapchain.audit.traces import Survey
 from swapchain.audit.world import World
 from swapchain.formats.folder import EngineFacts, RunFolder
 from swapchain.scenario.model import micros
+from swapchain.storage.files import sync
 
 _TRUSTED_LATE_SHARE: Final = 0.01
 _COUNTS: Final = (
@@ -104,12 +106,15 @@ def write_summary(folder: RunFolder, summary: Summary, started: float | None = N
     file = folder.path / "summary.json"
     if started is not None:
         summary.wall_s = round(monotonic() - started, 3)
-    elif file.exists():
-        earlier = msgspec.json.decode(file.read_bytes())
-        summary.wall_s, summary.audit_wall_s = earlier["wall_s"], earlier["audit_wall_s"]
+    else:
+        with suppress(FileNotFoundError, msgspec.DecodeError):  # a power cut can leave it empty
+            earlier = msgspec.json.decode(file.read_bytes())
+            summary.wall_s, summary.audit_wall_s = earlier["wall_s"], earlier["audit_wall_s"]
     draft = file.with_suffix(f".{os.getpid()}")  # a launcher and `down` may both be writing
     try:
         draft.write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")
+        if file.exists():  # which a host has made durable
+            sync(draft)
         draft.replace(file)
     finally:
         draft.unlink(missing_ok=True)
