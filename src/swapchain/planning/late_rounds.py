@@ -4,6 +4,7 @@ It can wait until a lease reaches that link, and then for the time that the pair
 at the same time, so their delays do not add up. Late rounds are seldom needed, and are not booked.
 """
 
+import os
 from math import ceil
 from typing import Final
 
@@ -22,7 +23,7 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
     """
     if network.greedy:  # its rounds already go on until the memories fade
         return [hop.tries(0) for hop in timing.hops], 0
-    allowed = min(max(slack, 0), min(timing.opens, network.beat))
+    allowed = min(max(slack, 0), min(int(os.environ.get("OPN", "99")) * timing.opens, network.beat))
     latest = _latest_ready(network, timing)
     tries: list[Tries] = []
     delay = 0
@@ -30,11 +31,16 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
         left = min(timing.loads[i] + hop.left, timing.ready[i])
         right = min(timing.loads[i] + hop.right, timing.ready[i + 1])
         free = min(latest[i] - left, latest[i + 1] - right)
-        useful = ceil((_SURE / hop.span.gain - hop.rounds * hop.firm()) / hop.width)
+        firm = 1 if len(timing.hops) == 1 else hop.firm()
+        useful = ceil((_SURE / hop.span.gain - hop.rounds * firm) / (firm if int(os.environ.get("UF", "1")) else hop.width))
         fitting = min(min(free + allowed, leeway) // hop.period, MOST_TRIES // hop.width - hop.rounds)
         late = max(min(useful, fitting), 0)
         delay = max(delay, late * hop.period - free)
-        tries.append(hop.tries(late))
+        planned = hop.tries(late)
+        wide = min(ceil(float(os.environ.get("WIDE", "1.5")) / hop.span.gain), network.widest(hop.span.near), network.widest(hop.span.far), MOST_TRIES // (hop.rounds + late))
+        if late >= hop.rounds:
+            planned = Tries(hop.rounds, hop.period, max(wide, hop.width), firm, late)
+        tries.append(planned)
     return tries, delay
 
 

@@ -31,12 +31,20 @@ class Plan:
             tail = max(expires - timing.opens - terms.hold - network.error, 0)
             leeway = (spare - 2 * tail) // max(len(hops) - 1, 1)
         nodes = (hops[0].span.near, *[hop.span.far for hop in hops])
+        self.lead = 0  # a booking must leave this long before the start
+        arrival = 0
+        for i, hop in enumerate(hops):
+            arrival += hop.forward
+            self.lead = max(self.lead, arrival + 2 * network.error + network.margin - loads[i])
+        # A request often travels with its first booking, and the far end leases only once it is on its disk.
+        self.lead = max(self.lead, arrival + network.commit_gap + network.disk - timing.ready[-1])
+        self.lead = max(self.lead, network.commit_gap + network.disk - timing.ready[0])
         unneeded = expires - timing.opens - terms.hold - network.error - network.margin
         tries, delay = with_late_rounds(network, timing, unneeded, leeway)
         self.table = Timetable(
             nodes, tuple(tries), tuple(loads), tuple(timing.ready),
             timing.schedule.swaps is not None, timing.gates, terms.grade, timing.opens, terms.hold, expires,
-            timing.werner, leeway, delay, strict=terms.strict,
+            timing.werner, leeway, self.lead, delay, strict=terms.strict,
         )  # fmt: skip
         self.wire: bytes = encode(self.table)
         self.terms = terms
@@ -54,14 +62,6 @@ class Plan:
         self._nodes: Final = nodes
         self._network: Final = network
         self._booked_times = vec[float]()
-        self.lead = 0  # a booking must leave this long before the start
-        arrival = 0
-        for i, hop in enumerate(hops):
-            arrival += hop.forward
-            self.lead = max(self.lead, arrival + 2 * network.error + network.margin - loads[i])
-        # A request often travels with its first booking, and the far end leases only once it is on its disk.
-        self.lead = max(self.lead, arrival + network.commit_gap + network.disk - timing.ready[-1])
-        self.lead = max(self.lead, network.commit_gap + network.disk - timing.ready[0])
 
     def booked_times(self) -> vec[float]:
         """For each node, the memory time that one chain books there."""

@@ -15,6 +15,9 @@ from swapchain.planning.tries import link_chance
 _STEPS: Final = 4  # a link's rounds are booked in so many stretches at most
 
 Stay = tuple[int, int, float]  # from, until, and memories. Times count from the chain's start
+import os
+from typing import Final
+LATEW: Final = float(os.environ.get("LATEW", "0"))
 
 
 class LinkUse:
@@ -26,6 +29,7 @@ class LinkUse:
         self.span: Final = network.spans[table.nodes[place]][table.nodes[link if link < place else link + 1]]
         self.load: Final[int] = table.loads[link]
         self.rounds: Final[int] = tries.rounds
+        self.late: Final[int] = tries.late
         self.period: Final[int] = tries.period
         # An end that loses a try loses its whole wait for the commit, so it books all of them.
         relay = 0 < place < len(table.tries) and not network.greedy
@@ -55,6 +59,11 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
             stays.append((since, until, (link.firm - 1) * (1 - trust * link.up_by(since))))
             gone = prod([each.up_by(since) for each in links]) if leaves_early else 0.0
             stays.append((since, done if until == link.heralded else until, 1 - trust * gone))
+        steps = min(link.late, _STEPS) if len(links) == 1 else 0
+        for step in range(steps):
+            first, end = link.late * step // steps, link.late * (step + 1) // steps
+            needed = sum([1 - link_chance(link.span, link.firm * (link.rounds + r)) for r in range(first, end, max((end - first) // 4, 1))]) / len(range(first, end, max((end - first) // 4, 1)))
+            stays.append((link.heralded + first * link.period, link.heralded + end * link.period, needed * (link.firm - int(keeps) + len(links) - 1)))
     if keeps:
         inward = network.crossing(table.nodes if place else table.nodes[::-1])
         heard = min(links[0].heralded + inward // 2, table.opens)  # of an abort, on average
@@ -74,6 +83,15 @@ def booked_time(network: Network, table: Timetable, place: int) -> float:
     """The memory time that one chain books at a node."""
     stays = expected_stays(network, table, place, link_uses(network, table, place))
     return sum([(until - since) * memories for since, until, memories in stays])
+
+
+def chains_to_fill(network: Network, table: Timetable) -> float:
+    """How many chains, each counted from its booking to its verdict, keep a route's fullest node busy."""
+    nodes = table.nodes
+    gap = max([booked_time(network, table, place) / network.memories[node] for place, node in enumerate(nodes)])
+    settling = network.crossing(nodes) + network.crossing(nodes[::-1]) + 2 * (network.commit_gap + network.disk)
+    life: int = table.lead + table.opens + table.delay + settling
+    return life / gap
 
 
 def links_chance(network: Network, table: Timetable) -> float:

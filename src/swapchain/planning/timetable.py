@@ -41,6 +41,7 @@ class Timetable(Struct, array_like=True, frozen=True):
     leeway: (
         int  # by so much a node may exceed `planned_storage`, and the pair still has the fidelity asked for
     )
+    lead: int = 0  # a booking must leave this long before the start
     delay: int = 0  # late rounds can make the pair open this much after `opens`
     spares: tuple[tuple[int, ...], ...] = ()  # second routes for the commit, each from a relay to an end
     strict: bool = False  # an end may not open the pair as `leased` when a confirm does not come

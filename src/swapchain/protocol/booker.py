@@ -7,7 +7,7 @@ first served, with a head start for routes that take long, so that all of a busy
 
 from typing import Final
 
-from librt.vecs import append, vec
+from librt.vecs import append, pop, vec
 from mypy_extensions import mypyc_attr
 
 from swapchain.formats.entries import Request
@@ -30,6 +30,16 @@ _HORIZON: Final = 2  # beats for which an end fills its own calendar
 _URGENT_AFTER: Final = 6  # beats since a request's first booking
 _OLDEST: Final = 60  # beats; a request's age counts up to this
 _STUBBORN: Final = 6  # declines of one booking
+import os
+from typing import Final
+UG: Final = int(os.environ.get("UG", "1"))
+STICK: Final = int(os.environ.get("STICK", "1"))
+GUESS: Final = float(os.environ.get("GUESS", "1"))
+TAKE: Final = float(os.environ.get("TAKE", "2"))
+BACK: Final = float(os.environ.get("BACK", "0.5"))
+CAP: Final = float(os.environ.get("CAP", "1.5"))
+SWITCH: Final = float(os.environ.get("SWITCH", "1"))
+TELL: Final = float(os.environ.get("TELL", "0"))
 
 
 @mypyc_attr(acyclic=True)
@@ -49,6 +59,7 @@ class Booking:
         self.start = 0
         self.chain = 0
         self.next: Booking | None = None  # among its job's
+        self.declined = 0  # times in a row
         self._declines = 0
 
     def scatter(self, chain: int, length: int) -> int:
@@ -74,6 +85,7 @@ class Booker(Alarm):
         self._queued: Final = IdentityMap[Booking]()
         self._head: Booking | None = None
         self._stranded = vec[Booking]()  # no route is left for these
+        self._again = vec[Booking]()
         self._waited = 0  # by recent first bookings
         self._count = 0
         self._resume = 0
@@ -103,9 +115,9 @@ class Booker(Alarm):
 
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
-        while job.wants_pairs() and job.chains < min(job.pairs - job.delivered, _MOST_CHAINS):
+        while job.wants_pairs() and job.chains < job.pairs - job.delivered:
             flow = self._flow_of(job)
-            if flow.reason:
+            if flow.reason or (job.chains and job.chains >= int(CAP * flow.most_chains()) + 1):
                 return
             job.chains += 1
             self.enqueue(Booking(job, flow, now))
@@ -128,17 +140,32 @@ class Booker(Alarm):
         booking.job.chains -= 1
         self.top_up(now, booking.job)
 
-    def on_declined(self, now: int, booking: Booking, hint: int) -> None:
+    def on_declined(self, now: int, booking: Booking, hint: int) -> bool:
         """A node named a start that would have done. Without one, the booking may have come too late."""
         if booking.lane is not None:
             had = min(
                 booking.lane.crowding(now), booking.start - booking.soonest
             )  # so one outage counts once
             gap = hint - booking.soonest if hint else had + self._kit.network.grace
-            booking.lane.on_declined(now, gap)
+            lane = booking.lane
+            gap = hint - now - lane.lead if hint and TELL else gap
+            lane.on_declined(now, gap)
+            booking.declined += 1
+            if hint and booking.job.wants_pairs() and hint > now + lane.lead:
+                best = booking.flow.choose(now, self.detours.avoid)
+                wait = hint - now - lane.lead
+                if best is lane or (best is not None and lane in booking.flow.lanes(self.detours.avoid) and wait + lane.price < SWITCH * best.crowding(now) + best.price + (SWITCH - 1) * lane.lead):
+                    if booking.declined <= TAKE:
+                        fits = self._kit.calendar.earliest(now, lane.row.claims, hint, True) == hint
+                        if fits and hint + lane.row.takes + lane.row.hold < self._last_call(booking) and now >= self._identities.available_at():
+                            booking.soonest, booking.start = now + lane.lead, hint
+                            self._again = append(self._again, booking)
+                            return True
+                    gap += int(BACK * max(booking.declined - TAKE, 0) * float(lane.row.claims.length))
             # The oldest look furthest ahead. Without a limit, each failure would make a wait a tenth longer.
             age = min(now - booking.first_booked, _OLDEST * self._kit.network.beat) if hint else 0
             booking.delay = gap + age // 10
+        return False
 
     def retry_stranded(self, now: int) -> None:
         self._stranded_until = now
@@ -149,6 +176,9 @@ class Booker(Alarm):
 
     def next(self, now: int) -> Booking | None:
         """The next booking to send, with its lane and start filled in."""
+        if len(self._again):
+            self._again, again = pop(self._again)
+            return again
         if len(self._stranded) and now >= self._stranded_until:
             for stranded in self._stranded:
                 self.enqueue(stranded)
@@ -200,7 +230,7 @@ class Booker(Alarm):
             self._resume = now + beat // 4
             return False
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * beat
-        delay = max(0 if booking.urgent else lane.crowding(now), booking.delay if lane is booking.lane else 0)
+        delay = max(0 if booking.urgent and not UG else int(GUESS * lane.crowding(now)), booking.delay if lane is booking.lane or (STICK and booking.declined > TAKE) else 0)
         wanted = max(soonest + delay, max(kit.usable_from, lane.usable_from))
         start: int = kit.calendar.earliest(now, lane.row.claims, wanted + 1, booking.urgent)
         too_far_ahead = start - max(wanted + beat // 4 + slot, now + _HORIZON * beat)

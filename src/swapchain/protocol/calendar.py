@@ -13,6 +13,9 @@ from swapchain.planning.stays import Stay
 _FEWEST_SLOTS: Final = 1 << 10  # the ring doubles whenever a booking lies beyond it
 _MOST_SLOTS: Final = 1 << 22
 _WHOLE: Final = 16  # memories are booked in sixteenths
+import os
+from typing import Final
+HEAD: Final = float(os.environ.get("HEAD", "1"))
 
 
 @mypyc_attr(acyclic=True)
@@ -48,9 +51,10 @@ class Calendar:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
-        self._unbooked: i64 = memories // 8 * _WHOLE if relay else 0
+        self._unbooked: i64 = int(memories // 8 * _WHOLE * HEAD) if relay else 0
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
+        self._tol: i64 = int(float(os.environ.get("TOL", "2")) * memories + 16 * float(os.environ.get("TOLC", "0")))
         self._booked = vec[i32]([0] * _FEWEST_SLOTS)
         self._size: i64 = _FEWEST_SLOTS
         self._today: i64 = 0  # the ring holds the slots from this one on
@@ -87,6 +91,9 @@ class Calendar:
             return False
         self._add(first, end, _WHOLE)
         return True
+
+    def has_room(self, since: i64, until: i64, memories: i64) -> bool:
+        return self._last_full(since // self._slot, until // self._slot + 1, memories * _WHOLE - self._tol) < 0
 
     def note(self, since: i64, until: i64, memories: i64) -> None:
         """Enter memories that will be used whether or not there is room, so that spare tries keep out of their way."""

@@ -10,6 +10,7 @@ from swapchain.planning import timetable
 from swapchain.planning.plan import Plan
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.routes import Avoid, Path, Router, touches
+from swapchain.planning.stays import chains_to_fill
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.pricing import HeardPrices
 from swapchain.protocol.row import Row, spare_loop
@@ -93,6 +94,7 @@ class Flow:
         self._choices: i64 = 0  # since it was last planned
         self._patience: i64 = _FIRST_REPLAN
         self.need = need
+        self._most_chains = 0.0
         self.service = 0  # how long its pairs have lately taken, from their first booking
         self.usual = [Lane(kit, planner.router, plan) for plan in self.offer.plans]
         self._lanes = self.usual
@@ -111,6 +113,12 @@ class Flow:
                 lane.price = lane.plan.cost_per_utility * lanes[0].plan.utility * _PRICE
             self._lanes, self._priced, self._reprice_at = lanes, 0, 0
         return self._lanes
+
+    def most_chains(self) -> float:
+        """So many at a time keep all its routes busy."""
+        if not self._most_chains:
+            self._most_chains = sum([chains_to_fill(self._kit.network, plan.table) for plan in self.offer.plans])
+        return self._most_chains
 
     def choose(self, now: int, avoid: Avoid) -> Lane | None:
         """The lane that promises a pair soonest, counting what its memory time costs others, and its fidelity."""

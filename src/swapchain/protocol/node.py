@@ -7,6 +7,7 @@ from mypy_extensions import i64
 from swapchain.formats import records
 from swapchain.planning import timetable
 from swapchain.protocol.detours import report_blocked
+from swapchain.protocol.held_starts import HeldStarts
 from swapchain.protocol.identity import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
@@ -33,6 +34,7 @@ class Node:
         self.kit: Final = kit
         self.parts: Final = IdentityMap[Part]()
         self.price: Final = OwnPrice(kit)
+        self._held: Final = HeldStarts(kit.calendar)
         self._tidy_at = 0
         self._rows = IdentityMap[Row]()
         self.first_stamp = kit.first_stamp
@@ -160,6 +162,7 @@ class Node:
         """Take the booking, or decline it with the first start that would do."""
         self.tidy(now)
         kit, part = self.kit, self.make_part(row, book)
+        self._held.release(now, book.request, book.start)
         start = kit.calendar.earliest(now, row.claims, max(part.start, kit.usable_from), book.urgent)
         blocked = row.ahead.port.down and not row.last
         if blocked:
@@ -173,5 +176,8 @@ class Node:
             retry = min(kit.usable_from, part.start + 2 * kit.network.beat)  # the wait may yet be cut short
             row.behind.port.send(Abort(part.chain, records.UNWANTED, retry))
         else:
+            start = kit.calendar.earliest(now, row.claims, max(start, now + row.restart), book.urgent)
+            if not row.last:  # an end has a queue of its own, which the booking would jump
+                self._held.hold(book.request, row.claims, start, now + row.rebooking)
             row.behind.port.send(Abort(part.chain, records.DECLINED, start))
         return False

@@ -54,6 +54,8 @@ class Part(Chain):
         if not self.may_run_late():
             return False
         waiting = 0 if self.ahead is self.behind else 1  # a relay's other half
+        if waiting and not self.kit.calendar.has_room(now, now + leg.period, leg.firm + waiting):
+            return False
         self.kit.calendar.note(now, now + leg.period, leg.firm + waiting)
         return True
 

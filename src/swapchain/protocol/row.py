@@ -64,6 +64,10 @@ class Row:
         self.spare_loop = spare_loop(table, self.last) if len(legs) == 1 else ()
         # The route of a second commit is written from the planner on, so that the planner hears of a dead link on it.
         self.spares = [table.nodes[:place] + spare for spare in table.spares if spare[0] == kit.me]
+        # How soon a booking that is declined here can be back, and how soon its chain can then start.
+        back = kit.network.crossing(table.nodes[place::-1]) + 2 * kit.network.error
+        self.rebooking: int = back + kit.network.crossing(table.nodes[: place + 1]) + kit.network.margin
+        self.restart: int = back + table.lead + 2
         self.ready: int = table.ready[place]
         self.grade: int = table.grade
         self.strict: bool = table.strict

@@ -106,7 +106,7 @@ class Side(Alarm):
     def _load(self, now: i64, owner: Chain) -> None:
         kit, leg = owner.kit, self.leg
         count: i64 = 0
-        width = leg.planned_width if self._round < leg.rounds else leg.width
+        width = leg.width if self._round else leg.planned_width
         while count < width and kit.bank.has_room():
             if count >= leg.firm and not kit.calendar.squeeze_in(now, now + leg.herald):
                 break
@@ -138,7 +138,7 @@ class Side(Alarm):
         if self._round < leg.rounds or (self._round < leg.rounds + leg.late and owner.run_late(now, leg)):
             owner.kit.world.wake(self, owner.start + leg.load + self._round * leg.period)
         else:
-            owner.fail(now, records.LINK_FAILED, leg.port.neighbour)
+            owner.fail(now, records.LINK_FAILED, -1 if self._round < leg.rounds + leg.late else leg.port.neighbour)
 
     def _choose(self, owner: Chain, shared: i64) -> None:
         """Keep the first try that worked among those numbered below `shared`, and release the others."""
