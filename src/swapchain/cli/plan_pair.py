@@ -121,7 +121,7 @@ def _timetable(network: Network, plan: Plan, timing: Timing) -> Table:
     for i, hop in enumerate(timing.hops):
         span, swap = hop.span, _ms(timing.ready[i + 1]) if i + 1 < len(timing.hops) else ""
         link, tries = f"{network.names[span.near]} - {network.names[span.far]}", plan.table.tries[i]
-        planned = f"{tries.rounds} x {tries.planned_width()}"
+        planned = f"{tries.rounds} x {tries.first_width() if tries.rounds == 1 else tries.width}"
         late = f"{tries.late} x {tries.width}" if tries.late else ""
         chance = f"{link_chance(span, tries.most()):.3f}"
         table.add_row(link, _ms(span.out), _ms(span.back), _ms(timing.loads[i]), planned, late, chance, swap)

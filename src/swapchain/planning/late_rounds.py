@@ -4,16 +4,17 @@ It can wait until a lease reaches that link, and then for the time that the pair
 at the same time, so their delays do not add up. Late rounds are seldom needed, and are not booked.
 """
 
-import os
 from math import ceil
 from typing import Final
 
 from swapchain.planning.network import Network
 from swapchain.planning.timetable import Tries
 from swapchain.planning.timing import Timing
-from swapchain.planning.tries import MOST_TRIES
+from swapchain.planning.tries import MOST_TRIES, Hop
 
 _SURE: Final = 6.5  # a link needs no more tries once its chance to fail is e to minus this, or 0.15%
+_WIDEST: Final = 1.5  # the same for one late round, where memories are free: 22%
+_LONE_WIDTH: Final = 0.1  # the same for a round in which a second success, which is wasted, is rare enough
 
 
 def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) -> tuple[list[Tries], int]:
@@ -22,8 +23,8 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
     `slack` is the delay that the window allows, and `leeway` the storage that the fidelity allows a relay.
     """
     if network.greedy:  # its rounds already go on until the memories fade
-        return [hop.tries(0) for hop in timing.hops], 0
-    allowed = min(max(slack, 0), min(int(os.environ.get("OPN", "99")) * timing.opens, network.beat))
+        return [hop.tries() for hop in timing.hops], 0
+    allowed = min(max(slack, 0), network.beat)
     latest = _latest_ready(network, timing)
     tries: list[Tries] = []
     delay = 0
@@ -31,17 +32,22 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
         left = min(timing.loads[i] + hop.left, timing.ready[i])
         right = min(timing.loads[i] + hop.right, timing.ready[i + 1])
         free = min(latest[i] - left, latest[i + 1] - right)
-        firm = 1 if len(timing.hops) == 1 else hop.firm()
-        useful = ceil((_SURE / hop.span.gain - hop.rounds * firm) / (firm if int(os.environ.get("UF", "1")) else hop.width))
-        fitting = min(min(free + allowed, leeway) // hop.period, MOST_TRIES // hop.width - hop.rounds)
-        late = max(min(useful, fitting), 0)
-        delay = max(delay, late * hop.period - free)
-        planned = hop.tries(late)
-        wide = min(ceil(float(os.environ.get("WIDE", "1.5")) / hop.span.gain), network.widest(hop.span.near), network.widest(hop.span.far), MOST_TRIES // (hop.rounds + late))
-        if late >= hop.rounds:
-            planned = Tries(hop.rounds, hop.period, max(wide, hop.width), firm, late)
-        tries.append(planned)
+        tries.append(_tries(network, hop, min(free + allowed, leeway) // hop.period, len(timing.hops) == 1))
+        delay = max(delay, tries[-1].late * hop.period - free)
     return tries, delay
+
+
+def _tries(network: Network, hop: Hop, fitting: int, alone: bool) -> Tries:
+    """For a link that has time for so many late rounds. One that is `alone` on its route keeps no other waiting."""
+    span, rounds, width, firm = hop.span, hop.rounds, hop.width, hop.firm()
+    fitting = min(fitting, MOST_TRIES // width - rounds)
+    if alone and fitting >= rounds * width:
+        firm = min(firm, 1 + int(_LONE_WIDTH / span.gain))
+    late = max(min(ceil(_SURE / span.gain / firm) - rounds, fitting), 0)
+    if late >= rounds:
+        widest = min(min(network.widest(span.near), network.widest(span.far)), MOST_TRIES // (rounds + late))
+        width = max(width, min(ceil(_WIDEST / span.gain), widest))
+    return Tries(rounds, hop.period, width, firm, late)
 
 
 def _latest_ready(network: Network, timing: Timing) -> list[int]:

@@ -15,9 +15,6 @@ from swapchain.planning.tries import link_chance
 _STEPS: Final = 4  # a link's rounds are booked in so many stretches at most
 
 Stay = tuple[int, int, float]  # from, until, and memories. Times count from the chain's start
-import os
-from typing import Final
-LATEW: Final = float(os.environ.get("LATEW", "0"))
 
 
 class LinkUse:
@@ -33,7 +30,7 @@ class LinkUse:
         self.period: Final[int] = tries.period
         # An end that loses a try loses its whole wait for the commit, so it books all of them.
         relay = 0 < place < len(table.tries) and not network.greedy
-        self.firm: Final[int] = tries.firm if relay else tries.planned_width()
+        self.firm: Final[int] = tries.firm if relay else tries.first_width()
         # How long after a load the other side's herald has come, at the latest.
         self.herald: Final = self.span.back + network.jitter + 2 * network.error
         self.heralded: Final = self.load + (self.rounds - 1) * self.period + self.herald
@@ -59,17 +56,28 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
             stays.append((since, until, (link.firm - 1) * (1 - trust * link.up_by(since))))
             gone = prod([each.up_by(since) for each in links]) if leaves_early else 0.0
             stays.append((since, done if until == link.heralded else until, 1 - trust * gone))
-        steps = min(link.late, _STEPS) if len(links) == 1 else 0
-        for step in range(steps):
-            first, end = link.late * step // steps, link.late * (step + 1) // steps
-            needed = sum([1 - link_chance(link.span, link.firm * (link.rounds + r)) for r in range(first, end, max((end - first) // 4, 1))]) / len(range(first, end, max((end - first) // 4, 1)))
-            stays.append((link.heralded + first * link.period, link.heralded + end * link.period, needed * (link.firm - int(keeps) + len(links) - 1)))
+    if len(links) == 1:
+        stays += _late_stays(links[0], links[0].firm - int(keeps))
     if keeps:
         inward = network.crossing(table.nodes if place else table.nodes[::-1])
         heard = min(links[0].heralded + inward // 2, table.opens)  # of an abort, on average
         stays.append((links[0].heralded, heard, 1.0))
         chance: float = links_chance(network, table) * network.swap_success ** (len(table.tries) - 1)
         stays.append((heard, table.opens + table.hold, 1 - trust * (1 - chance)))
+    return stays
+
+
+def _late_stays(link: LinkUse, memories: int) -> list[Stay]:
+    """An end books late rounds by the chance that they are needed. A relay keeps memories unbooked for them."""
+    stays: list[Stay] = []
+    first = 0
+    while first < link.late:
+        end = min(2 * first + 1, link.late)
+        needed = 1 - link_chance(link.span, link.firm * (link.rounds + (first + end - 1) // 2))
+        stays.append(
+            (link.heralded + first * link.period, link.heralded + end * link.period, needed * memories)
+        )
+        first = end
     return stays
 
 
@@ -88,8 +96,12 @@ def booked_time(network: Network, table: Timetable, place: int) -> float:
 def chains_to_fill(network: Network, table: Timetable) -> float:
     """How many chains, each counted from its booking to its verdict, keep a route's fullest node busy."""
     nodes = table.nodes
-    gap = max([booked_time(network, table, place) / network.memories[node] for place, node in enumerate(nodes)])
-    settling = network.crossing(nodes) + network.crossing(nodes[::-1]) + 2 * (network.commit_gap + network.disk)
+    gap = max(
+        [booked_time(network, table, place) / network.memories[node] for place, node in enumerate(nodes)]
+    )
+    settling = (
+        network.crossing(nodes) + network.crossing(nodes[::-1]) + 2 * (network.commit_gap + network.disk)
+    )
     life: int = table.lead + table.opens + table.delay + settling
     return life / gap
 

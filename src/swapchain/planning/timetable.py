@@ -13,15 +13,15 @@ class Tries(Struct, array_like=True, frozen=True):
     period: int
     width: int
     firm: int  # so much of the width is booked; the rest is used where the calendar has room
-    late: int = 0  # further rounds, if all those fail. They are not booked
+    late: int = 0  # further rounds, if all those fail
 
-    def planned_width(self) -> int:
-        """The most that a planned round loads. Late rounds can do the work of spare tries, and more cheaply."""
+    def first_width(self) -> int:
+        """The most that the first round loads. Late rounds can do the work of spare tries, and more cheaply."""
         return self.firm if self.late >= self.rounds else self.width
 
     def most(self) -> int:
         """All the tries that the link may make."""
-        return self.rounds * self.planned_width() + self.late * self.width
+        return self.first_width() + (self.rounds - 1 + self.late) * self.width
 
 
 class Timetable(Struct, array_like=True, frozen=True):

@@ -48,8 +48,8 @@ class Hop:
             firm += 1
         return firm
 
-    def tries(self, late: int) -> Tries:
-        return Tries(self.rounds, self.period, self.width, self.firm(), late)
+    def tries(self) -> Tries:
+        return Tries(self.rounds, self.period, self.width, self.firm())
 
 
 def link_chance(span: Span, tries: int) -> float:

@@ -25,21 +25,11 @@ from swapchain.protocol.pricing import HeardPrices
 from swapchain.protocol.window import Window
 
 _MOST_FLOWS: Final = 20_000
-_MOST_CHAINS: Final = 16  # of one request at a time
 _HORIZON: Final = 2  # beats for which an end fills its own calendar
 _URGENT_AFTER: Final = 6  # beats since a request's first booking
 _OLDEST: Final = 60  # beats; a request's age counts up to this
-_STUBBORN: Final = 6  # declines of one booking
-import os
-from typing import Final
-UG: Final = int(os.environ.get("UG", "1"))
-STICK: Final = int(os.environ.get("STICK", "1"))
-GUESS: Final = float(os.environ.get("GUESS", "1"))
-TAKE: Final = float(os.environ.get("TAKE", "2"))
-BACK: Final = float(os.environ.get("BACK", "0.5"))
-CAP: Final = float(os.environ.get("CAP", "1.5"))
-SWITCH: Final = float(os.environ.get("SWITCH", "1"))
-TELL: Final = float(os.environ.get("TELL", "0"))
+_STUBBORN: Final = 6  # failures of one booking under `greedy`
+_TRUSTING: Final = 2  # declines in a row after which a booking still takes the very start that was named
 
 
 @mypyc_attr(acyclic=True)
@@ -59,16 +49,13 @@ class Booking:
         self.start = 0
         self.chain = 0
         self.next: Booking | None = None  # among its job's
-        self.declined = 0  # times in a row
-        self._declines = 0
+        self.declines = 0  # in a row
+        self._failures = 0
 
     def scatter(self, chain: int, length: int) -> int:
-        """How much later than usual to try again.
-
-        Two ends that each fill their own calendar and decline the other would otherwise stay in step for ever.
-        """
-        self._declines += 1
-        return mix_wide(0, chain) % (2 * length + 1) if self._declines % _STUBBORN == 0 else 0
+        """How much later than usual to try again, so that two chains that block each other fall out of step."""
+        self._failures += 1
+        return mix_wide(0, chain) % (2 * length + 1) if self._failures % _STUBBORN == 0 else 0
 
 
 class Booker(Alarm):
@@ -85,7 +72,7 @@ class Booker(Alarm):
         self._queued: Final = IdentityMap[Booking]()
         self._head: Booking | None = None
         self._stranded = vec[Booking]()  # no route is left for these
-        self._again = vec[Booking]()
+        self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
         self._waited = 0  # by recent first bookings
         self._count = 0
         self._resume = 0
@@ -117,7 +104,7 @@ class Booker(Alarm):
         """Queue as many chains as the request may have: never more than the pairs still owed."""
         while job.wants_pairs() and job.chains < job.pairs - job.delivered:
             flow = self._flow_of(job)
-            if flow.reason or (job.chains and job.chains >= int(CAP * flow.most_chains()) + 1):
+            if flow.reason or (job.chains and job.chains >= flow.most_chains()):
                 return
             job.chains += 1
             self.enqueue(Booking(job, flow, now))
@@ -140,32 +127,24 @@ class Booker(Alarm):
         booking.job.chains -= 1
         self.top_up(now, booking.job)
 
-    def on_declined(self, now: int, booking: Booking, hint: int) -> bool:
-        """A node named a start that would have done. Without one, the booking may have come too late."""
-        if booking.lane is not None:
-            had = min(
-                booking.lane.crowding(now), booking.start - booking.soonest
-            )  # so one outage counts once
-            gap = hint - booking.soonest if hint else had + self._kit.network.grace
-            lane = booking.lane
-            gap = hint - now - lane.lead if hint and TELL else gap
-            lane.on_declined(now, gap)
-            booking.declined += 1
-            if hint and booking.job.wants_pairs() and hint > now + lane.lead:
-                best = booking.flow.choose(now, self.detours.avoid)
-                wait = hint - now - lane.lead
-                if best is lane or (best is not None and lane in booking.flow.lanes(self.detours.avoid) and wait + lane.price < SWITCH * best.crowding(now) + best.price + (SWITCH - 1) * lane.lead):
-                    if booking.declined <= TAKE:
-                        fits = self._kit.calendar.earliest(now, lane.row.claims, hint, True) == hint
-                        if fits and hint + lane.row.takes + lane.row.hold < self._last_call(booking) and now >= self._identities.available_at():
-                            booking.soonest, booking.start = now + lane.lead, hint
-                            self._again = append(self._again, booking)
-                            return True
-                    gap += int(BACK * max(booking.declined - TAKE, 0) * float(lane.row.claims.length))
-            # The oldest look furthest ahead. Without a limit, each failure would make a wait a tenth longer.
-            age = min(now - booking.first_booked, _OLDEST * self._kit.network.beat) if hint else 0
-            booking.delay = gap + age // 10
-        return False
+    def on_declined(self, now: int, booking: Booking, hint: int) -> None:
+        """Book again. A node named a start that would do. Without one, the booking may have come too late."""
+        lane, network = booking.lane, self._kit.network
+        assert lane is not None
+        had = min(lane.crowding(now), booking.start - booking.soonest)  # so one outage counts once
+        booking.delay = hint - booking.soonest if hint else had + network.grace
+        lane.on_declined(now, booking.delay)
+        if hint:
+            booking.declines += 1
+            if booking.declines <= _TRUSTING and self._place_at(now, booking, lane, hint):
+                self._again = append(self._again, booking)
+                return
+            # Several nodes are crowded, so look beyond them all. The oldest look furthest, but without a limit each
+            # failure would make a wait a tenth longer. Chance parts two ends that decline each other in step.
+            beyond = max(booking.declines - _TRUSTING, 0) * int(lane.row.claims.length + self._kit.slot)
+            booking.delay += mix_wide(0, booking.chain) % (beyond + 1)
+            booking.delay += min(now - booking.first_booked, _OLDEST * network.beat) // 10
+        self.enqueue(booking)
 
     def retry_stranded(self, now: int) -> None:
         self._stranded_until = now
@@ -230,7 +209,8 @@ class Booker(Alarm):
             self._resume = now + beat // 4
             return False
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * beat
-        delay = max(0 if booking.urgent and not UG else int(GUESS * lane.crowding(now)), booking.delay if lane is booking.lane or (STICK and booking.declined > TAKE) else 0)
+        crowded = lane is booking.lane or booking.declines > _TRUSTING
+        delay = max(lane.crowding(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, max(kit.usable_from, lane.usable_from))
         start: int = kit.calendar.earliest(now, lane.row.claims, wanted + 1, booking.urgent)
         too_far_ahead = start - max(wanted + beat // 4 + slot, now + _HORIZON * beat)
@@ -238,6 +218,22 @@ class Booker(Alarm):
             self._resume = now + min(too_far_ahead, beat // 4)
             return False
         booking.lane, booking.soonest, booking.start, booking.delay = lane, soonest, start, 0
+        return True
+
+    def _place_at(self, now: int, booking: Booking, lane: Lane, start: int) -> bool:
+        """Give the booking this very start, if it suits this end and no other lane promises a pair sooner."""
+        row, soonest = lane.row, now + lane.lead
+        possible = soonest < start < self._last_call(booking) - row.takes - row.hold
+        if not possible or not booking.job.wants_pairs() or now < self._identities.available_at():
+            return False
+        best = booking.flow.choose(now, self.detours.avoid)
+        if best is None or lane not in booking.flow.lanes(self.detours.avoid):
+            return False
+        if best is not lane and best.crowding(now) + best.price <= start - soonest + lane.price:
+            return False
+        if self._kit.calendar.earliest(now, row.claims, start, True) != start:
+            return False
+        booking.soonest, booking.start, booking.delay = soonest, start, 0
         return True
 
     def _strand(self, now: int, booking: Booking) -> None:

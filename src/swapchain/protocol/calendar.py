@@ -13,9 +13,6 @@ from swapchain.planning.stays import Stay
 _FEWEST_SLOTS: Final = 1 << 10  # the ring doubles whenever a booking lies beyond it
 _MOST_SLOTS: Final = 1 << 22
 _WHOLE: Final = 16  # memories are booked in sixteenths
-import os
-from typing import Final
-HEAD: Final = float(os.environ.get("HEAD", "1"))
 
 
 @mypyc_attr(acyclic=True)
@@ -51,10 +48,12 @@ class Calendar:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
-        self._unbooked: i64 = int(memories // 8 * _WHOLE * HEAD) if relay else 0
+        self._unbooked: i64 = (
+            int(memories // 8 * _WHOLE * float(__import__("os").environ.get("HEAD", "1"))) if relay else 0
+        )
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
-        self._tol: i64 = int(float(os.environ.get("TOL", "2")) * memories + 16 * float(os.environ.get("TOLC", "0")))
+        self._tolerance: i64 = max(2 * _WHOLE, memories * _WHOLE // 4)
         self._booked = vec[i32]([0] * _FEWEST_SLOTS)
         self._size: i64 = _FEWEST_SLOTS
         self._today: i64 = 0  # the ring holds the slots from this one on
@@ -92,16 +91,16 @@ class Calendar:
         self._add(first, end, _WHOLE)
         return True
 
-    def has_room(self, since: i64, until: i64, memories: i64) -> bool:
-        return self._last_full(since // self._slot, until // self._slot + 1, memories * _WHOLE - self._tol) < 0
+    def add_late(self, since: i64, until: i64, memories: i64, always: bool) -> bool:
+        """Enter a late round's memories, so that spare tries keep out of their way.
 
-    def note(self, since: i64, until: i64, memories: i64) -> None:
-        """Enter memories that will be used whether or not there is room, so that spare tries keep out of their way."""
-        self._add(since // self._slot, until // self._slot + 1, memories * _WHOLE)
-
-    def used(self) -> int:
-        """The memory time that was booked in all the slots that are past."""
-        return int(self._used) * int(self._slot) // _WHOLE
+        It may overbook, but not without limit: it can leave other chains no memory, and they would then run late too.
+        """
+        first, end = since // self._slot, until // self._slot + 1
+        if not always and self._last_full(first, end, memories * _WHOLE - self._tolerance) >= 0:
+            return False
+        self._add(first, end, memories * _WHOLE)
+        return True
 
     def _turn_to(self, today: i64) -> None:
         booked, ring = self._booked, self._size - 1

@@ -23,6 +23,7 @@ _RAREST_REPLAN: Final = 256
 _DRIFT: Final = 1.1  # a lane is planned again only once its price has moved by this factor
 _GAIN: Final = 0.99  # a new timetable must cost less than this share of the one that it replaces
 _MORE_LANES: Final = 2  # than the first plans have
+_FILL: Final = 1.5  # declines and retries make a chain take longer than its timetable says
 _PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
 
 
@@ -94,7 +95,7 @@ class Flow:
         self._choices: i64 = 0  # since it was last planned
         self._patience: i64 = _FIRST_REPLAN
         self.need = need
-        self._most_chains = 0.0
+        self._most_chains = 0
         self.service = 0  # how long its pairs have lately taken, from their first booking
         self.usual = [Lane(kit, planner.router, plan) for plan in self.offer.plans]
         self._lanes = self.usual
@@ -114,10 +115,11 @@ class Flow:
             self._lanes, self._priced, self._reprice_at = lanes, 0, 0
         return self._lanes
 
-    def most_chains(self) -> float:
-        """So many at a time keep all its routes busy."""
+    def most_chains(self) -> int:
+        """Of one request at a time: enough to keep all its routes busy, so that more could only delay others."""
         if not self._most_chains:
-            self._most_chains = sum([chains_to_fill(self._kit.network, plan.table) for plan in self.offer.plans])
+            filling = sum([chains_to_fill(self._kit.network, plan.table) for plan in self.offer.plans])
+            self._most_chains = int(_FILL * filling) + 1
         return self._most_chains
 
     def choose(self, now: int, avoid: Avoid) -> Lane | None:

@@ -51,13 +51,9 @@ class Part(Chain):
         return self.start + row.opens + row.delay + row.hold + row.closes_early <= self.expiry
 
     def run_late(self, now: int, leg: Leg) -> bool:
-        if not self.may_run_late():
-            return False
-        waiting = 0 if self.ahead is self.behind else 1  # a relay's other half
-        if waiting and not self.kit.calendar.has_room(now, now + leg.period, leg.firm + waiting):
-            return False
-        self.kit.calendar.note(now, now + leg.period, leg.firm + waiting)
-        return True
+        end = self.ahead is self.behind
+        memories = leg.firm if end else leg.firm + 1  # a relay's other half waits
+        return self.may_run_late() and self.kit.calendar.add_late(now, now + leg.period, memories, end)
 
     def give_back(self, now: i64) -> None:
         """The chain needs no memory here any more."""

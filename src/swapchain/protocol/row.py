@@ -25,7 +25,7 @@ class Leg:
         self.rounds: i64 = tries.rounds
         self.period: i64 = tries.period
         self.width: i64 = tries.width
-        self.planned_width: i64 = tries.planned_width()
+        self.first_width: i64 = tries.first_width()
         self.firm: i64 = use.firm
         self.late: i64 = tries.late
         self.herald: i64 = use.herald

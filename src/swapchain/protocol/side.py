@@ -33,7 +33,7 @@ class Chain(Alarm):
         raise NotImplementedError
 
     def run_late(self, now: int, leg: Leg) -> bool:
-        """Make room for a late round, if the chain has time for one. Both sides of a link answer alike."""
+        """Make room for a late round, if the chain has time for one."""
         raise NotImplementedError
 
     def fail(self, now: int, cause: int, knows: int = -1) -> None:
@@ -106,7 +106,7 @@ class Side(Alarm):
     def _load(self, now: i64, owner: Chain) -> None:
         kit, leg = owner.kit, self.leg
         count: i64 = 0
-        width = leg.width if self._round else leg.planned_width
+        width = leg.width if self._round else leg.first_width
         while count < width and kit.bank.has_room():
             if count >= leg.firm and not kit.calendar.squeeze_in(now, now + leg.herald):
                 break
@@ -135,10 +135,12 @@ class Side(Alarm):
             return
         if leg.may_ride:
             owner.on_round_failed()
-        if self._round < leg.rounds or (self._round < leg.rounds + leg.late and owner.run_late(now, leg)):
+        if self._round >= leg.rounds + leg.late:
+            owner.fail(now, records.LINK_FAILED, leg.port.neighbour)
+        elif self._round < leg.rounds or owner.run_late(now, leg):
             owner.kit.world.wake(self, owner.start + leg.load + self._round * leg.period)
         else:
-            owner.fail(now, records.LINK_FAILED, -1 if self._round < leg.rounds + leg.late else leg.port.neighbour)
+            owner.fail(now, records.LINK_FAILED)
 
     def _choose(self, owner: Chain, shared: i64) -> None:
         """Keep the first try that worked among those numbered below `shared`, and release the others."""

@@ -127,12 +127,10 @@ class Steward(Owner):
         account = self._endpoint.account(half.peer)
         booking = None if half.planned is None else half.planned.take_booking(half.chain)
         if booking is not None and cause != records.DECLINED:
-            booking.declined = 0
+            booking.declines = 0
         if booking is not None and cause in (records.DECLINED, records.NO_HERALD):
-            if self._endpoint.booker.on_declined(now, booking, hint):
-                booking = None
-            elif hint:
-                booking.delay += booking.scatter(half.chain, half.row.opens + half.row.hold)
+            self._endpoint.booker.on_declined(now, booking, hint)
+            booking = None
         elif booking is not None and booking.lane is not None and cause == records.UNWANTED:
             booking.lane.usable_from = max(booking.lane.usable_from, hint)
         elif booking is not None and cause == records.LINK_FAILED and half.kit.network.greedy:
