@@ -96,14 +96,11 @@ def booked_time(network: Network, table: Timetable, place: int) -> float:
 def chains_to_fill(network: Network, table: Timetable) -> float:
     """How many chains, each counted from its booking to its verdict, keep a route's fullest node busy."""
     nodes = table.nodes
-    gap = max(
-        [booked_time(network, table, place) / network.memories[node] for place, node in enumerate(nodes)]
-    )
-    settling = (
-        network.crossing(nodes) + network.crossing(nodes[::-1]) + 2 * (network.commit_gap + network.disk)
-    )
+    shares = [booked_time(network, table, at) / network.memories[node] for at, node in enumerate(nodes)]
+    writes = 2 * (network.commit_gap + network.disk)
+    settling = network.crossing(nodes) + network.crossing(nodes[::-1]) + writes
     life: int = table.lead + table.opens + table.delay + settling
-    return life / gap
+    return life / max(shares)
 
 
 def links_chance(network: Network, table: Timetable) -> float:

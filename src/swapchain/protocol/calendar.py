@@ -42,15 +42,13 @@ class Claims:
 
 
 class Calendar:
-    """A relay keeps an eighth of its memories unbooked, for spare tries and late rounds."""
+    """A relay with eight or more keeps about a sixteenth of its memories unbooked, for spare tries and late rounds."""
 
     def __init__(self, memories: int, slot: int, relay: bool) -> None:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
-        self._unbooked: i64 = (
-            int(memories // 8 * _WHOLE * float(__import__("os").environ.get("HEAD", "1"))) if relay else 0
-        )
+        self._unbooked: i64 = memories // 8 * _WHOLE // 2 if relay else 0
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
         self._tolerance: i64 = max(2 * _WHOLE, memories * _WHOLE // 4)
@@ -101,6 +99,10 @@ class Calendar:
             return False
         self._add(first, end, memories * _WHOLE)
         return True
+
+    def used(self) -> int:
+        """The memory time that was booked in all the slots that are past."""
+        return int(self._used) * int(self._slot) // _WHOLE
 
     def _turn_to(self, today: i64) -> None:
         booked, ring = self._booked, self._size - 1
