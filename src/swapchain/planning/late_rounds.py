@@ -12,6 +12,8 @@ from swapchain.planning.timetable import Tries
 from swapchain.planning.timing import Timing
 from swapchain.planning.tries import MOST_TRIES, Hop
 
+import os
+LATE: Final = int(os.environ.get("LATE", "1"))
 _SURE: Final = 6.5  # a link needs no more tries once its chance to fail is e to minus this, or 0.15%
 _WIDEST: Final = 1.5  # the same for one late round, where memories are free: 22%
 _LONE_WIDTH: Final = 0.1  # the same for a round in which a second success, which is wasted, is rare enough
@@ -22,7 +24,7 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
 
     `slack` is the delay that the window allows, and `leeway` the storage that the fidelity allows a relay.
     """
-    if network.greedy:  # its rounds already go on until the memories fade
+    if network.greedy or not LATE:  # its rounds already go on until the memories fade
         return [hop.tries() for hop in timing.hops], 0
     allowed = min(max(slack, 0), network.beat)
     latest = _latest_ready(network, timing)
@@ -32,9 +34,21 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
         left = min(timing.loads[i] + hop.left, timing.ready[i])
         right = min(timing.loads[i] + hop.right, timing.ready[i + 1])
         free = min(latest[i] - left, latest[i + 1] - right)
-        tries.append(_tries(network, hop, min(free + allowed, leeway) // hop.period, len(timing.hops) == 1))
+        spare = min(free + allowed, leeway)
+        if i > 0:
+            spare = min(spare, _likely_fade(network, timing, i - 1) - left - 1)
+        if i + 1 < len(timing.hops):
+            spare = min(spare, _likely_fade(network, timing, i + 1) - right - 1)
+        tries.append(_tries(network, hop, spare // hop.period, len(timing.hops) == 1))
         delay = max(delay, tries[-1].late * hop.period - free)
     return tries, delay
+
+
+def _likely_fade(network: Network, timing: Timing, link: int) -> int:
+    """When a link's halves fade if it comes up after its mean number of tries. Its neighbours need not try longer."""
+    hop = timing.hops[link]
+    failed = min(int(1 / hop.span.gain / hop.firm()), hop.rounds - 1)
+    return timing.loads[link] + failed * hop.period + network.lifetime
 
 
 def _tries(network: Network, hop: Hop, fitting: int, alone: bool) -> Tries:

@@ -12,6 +12,8 @@ from swapchain.planning.network import Network
 from swapchain.planning.timetable import Timetable
 from swapchain.planning.tries import link_chance
 
+import os
+TRUST: Final = float(os.environ.get("TRUST", "1"))
 _STEPS: Final = 4  # a link's rounds are booked in so many stretches at most
 
 Stay = tuple[int, int, float]  # from, until, and memories. Times count from the chain's start
@@ -42,9 +44,8 @@ class LinkUse:
 
 
 def expected_stays(network: Network, table: Timetable, place: int, links: list[LinkUse]) -> list[Stay]:
-    trust = 1 - 1 / sqrt(
-        network.memories[table.nodes[place]]
-    )  # the share of a likely saving that is counted on
+    memories = network.memories[table.nodes[place]]
+    trust = TRUST * (1 - 1 / sqrt(memories))  # the share of a likely saving that is counted on
     keeps = len(links) == 1 and table.grade != MEASURED
     leaves_early = not keeps and not (table.wait_to_swap and len(links) == 2)
     stays: list[Stay] = []

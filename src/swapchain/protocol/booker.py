@@ -24,6 +24,9 @@ from swapchain.protocol.ports import NEVER, Alarm
 from swapchain.protocol.pricing import HeardPrices
 from swapchain.protocol.window import Window
 
+import os
+TWO: Final = int(os.environ.get("TWO", "0"))
+SUM: Final = int(os.environ.get("SUM", "0"))
 _MOST_FLOWS: Final = 20_000
 _HORIZON: Final = 2  # beats for which an end fills its own calendar
 _URGENT_AFTER: Final = 6  # beats since a request's first booking
@@ -91,6 +94,16 @@ class Booker(Alarm):
         """About how long a new request would wait in the queue."""
         return 0 if self._head is None else max(self._waited, now - self._head.queued)
 
+    def yields_to(self, now: int, peer: int, peer_backlog: int) -> bool:
+        margin = self._kit.network.beat // 2
+        if TWO & 1 and peer < self._kit.me and peer_backlog > 0:
+            margin = -margin
+        if TWO & 2 and peer < self._kit.me and now < self._kit.rivals.get(peer, 0):
+            if TWO & 4:
+                return True
+            margin = -self._kit.network.beat // 2
+        return peer_backlog > self.backlog(now) + margin
+
     def flow(self, peer: int, request: Request) -> Flow:
         key = (peer, request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity)
         flow = self._flows.get(key)
@@ -139,8 +152,10 @@ class Booker(Alarm):
             if booking.declines <= _TRUSTING and self._place_at(now, booking, lane, hint):
                 self._again = append(self._again, booking)
                 return
+            lane.on_booked(now, -1)
             # Several nodes are crowded, so look beyond them all. The oldest look furthest, but without a limit each
             # failure would make a wait a tenth longer. Chance parts two ends that decline each other in step.
+            booking.delay = max(booking.delay, booking.start - booking.soonest)
             beyond = max(booking.declines - _TRUSTING, 0) * int(lane.row.claims.length + self._kit.slot)
             booking.delay += mix_wide(0, booking.chain) % (beyond + 1)
             booking.delay += min(now - booking.first_booked, _OLDEST * network.beat) // 10
@@ -210,7 +225,7 @@ class Booker(Alarm):
             return False
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * beat
         crowded = lane is booking.lane or booking.declines > _TRUSTING
-        delay = max(lane.crowding(now), booking.delay if crowded else 0)
+        delay = max(lane.crowding(now) + lane.backlog(now) if SUM else max(lane.crowding(now), lane.backlog(now)), booking.delay if crowded else 0)
         wanted = max(soonest + delay, max(kit.usable_from, lane.usable_from))
         start: int = kit.calendar.earliest(now, lane.row.claims, wanted + 1, booking.urgent)
         too_far_ahead = start - max(wanted + beat // 4 + slot, now + _HORIZON * beat)
@@ -218,6 +233,7 @@ class Booker(Alarm):
             self._resume = now + min(too_far_ahead, beat // 4)
             return False
         booking.lane, booking.soonest, booking.start, booking.delay = lane, soonest, start, 0
+        lane.on_booked(now, 1)
         return True
 
     def _place_at(self, now: int, booking: Booking, lane: Lane, start: int) -> bool:

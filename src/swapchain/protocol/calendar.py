@@ -3,6 +3,7 @@
 It is an efficiency. Safety rests on the bank alone. A chain starts on the edge of a slot.
 """
 
+import os
 from typing import Final
 
 from librt.vecs import vec
@@ -37,7 +38,7 @@ class Claims:
             layers += [edges[i], edges[i + 1], count]
         # The first slot, end slot and count of stretches that do not overlap.
         self.layers: Final = vec[i64](layers)
-        self.peak: i64 = peak
+        self.surplus: i64 = max(peak - 2 * _WHOLE, 0)  # at its widest, beyond one memory for each link
         self.length: i64 = (edges[-1] - 1) * slot if edges else 0  # until its last slot
 
 
@@ -48,10 +49,10 @@ class Calendar:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
-        self._unbooked: i64 = memories // 8 * _WHOLE // 2 if relay else 0
+        self._unbooked: i64 = memories // 8 * _WHOLE * int(os.environ.get("HEAD", "1")) // 2 if relay else 0
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
-        self._tolerance: i64 = max(2 * _WHOLE, memories * _WHOLE // 4)
+        self._tolerance: i64 = max(2 * _WHOLE, memories * _WHOLE // 4) * int(os.environ.get("TOL", "1"))
         self._booked = vec[i32]([0] * _FEWEST_SLOTS)
         self._size: i64 = _FEWEST_SLOTS
         self._today: i64 = 0  # the ring holds the slots from this one on
@@ -64,7 +65,7 @@ class Calendar:
         self._turn_to(now // self._slot)
         layers, start = claims.layers, (soonest + self._slot - 1) // self._slot
         # Wide claims leave gaps enough by themselves.
-        unbooked = max(self._unbooked - max(claims.peak - 2 * _WHOLE, 0), 0)
+        unbooked = max(self._unbooked - claims.surplus, 0)
         spare = unbooked - self._leeway if urgent else unbooked
         at: i64 = 0
         while at < len(layers):
@@ -89,13 +90,14 @@ class Calendar:
         self._add(first, end, _WHOLE)
         return True
 
-    def add_late(self, since: i64, until: i64, memories: i64, always: bool) -> bool:
+    def add_late(self, since: i64, until: i64, memories: i64, claims: Claims, always: bool) -> bool:
         """Enter a late round's memories, so that spare tries keep out of their way.
 
         It may overbook, but not without limit: it can leave other chains no memory, and they would then run late too.
         """
         first, end = since // self._slot, until // self._slot + 1
-        if not always and self._last_full(first, end, memories * _WHOLE - self._tolerance) >= 0:
+        tolerance = self._tolerance + claims.surplus  # a chain must not be in its own way
+        if not always and self._last_full(first, end, memories * _WHOLE - tolerance) >= 0:
             return False
         self._add(first, end, memories * _WHOLE)
         return True

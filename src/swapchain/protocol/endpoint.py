@@ -328,5 +328,5 @@ class Endpoint(Node):
     def _choose_planner(self, now: int, account: Account, flow: Flow) -> int:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is."""
         me, peer = self.kit.me, account.peer
-        busier = account.ledger.peer_backlog > self.booker.backlog(now) + self.kit.network.beat // 2
+        busier = self.booker.yields_to(now, peer, account.ledger.peer_backlog)
         return peer if busier and self._planner.offer(peer, me, flow.need).plans else me

@@ -16,6 +16,8 @@ from swapchain.protocol.pricing import HeardPrices
 from swapchain.protocol.row import Row, spare_loop
 from swapchain.protocol.spares import with_spares
 
+import os
+PACE: Final = float(os.environ.get("PACE", "0"))
 _LEARNING: Final = 0.3  # one decline may be bad luck, so a lane believes only this much of its hint
 _REPRICE: Final = 4  # beats between two looks at the nodes' prices
 _FIRST_REPLAN: Final = 4  # choices of a lane before a flow is planned again; then twice as many
@@ -23,7 +25,7 @@ _RAREST_REPLAN: Final = 256
 _DRIFT: Final = 1.1  # a lane is planned again only once its price has moved by this factor
 _GAIN: Final = 0.99  # a new timetable must cost less than this share of the one that it replaces
 _MORE_LANES: Final = 2  # than the first plans have
-_FILL: Final = 1.5  # declines and retries make a chain take longer than its timetable says
+_FILL: Final = float(os.environ.get("FILL", "1.5"))  # declines and retries make a chain take longer than its timetable says
 _PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
 
 
@@ -51,6 +53,8 @@ class Lane:
         self._memory = 6.0 * kit.network.beat
         self._crowding = 0.0
         self._noted = 0
+        self._gap = -1.0  # between chains that keep the fullest node busy; found on first use
+        self._busy_until = 0.0
 
     def wire(self, avoid: Avoid) -> bytes:
         """The timetable to send. Its second routes are found on first use, and again when they are out of date."""
@@ -70,11 +74,23 @@ class Lane:
     def succeed(self, old: "Lane") -> None:
         """Take over from a lane on the same route."""
         self._crowding, self._noted = old._crowding, old._noted
-        self.usable_from = old.usable_from
+        self.usable_from, self._busy_until = old.usable_from, old._busy_until
 
     def crowding(self, now: int) -> int:
         """How much further ahead than the soonest possible a booking should start."""
         return int(self._crowding * exp((self._noted - now) / self._memory)) if self._crowding else 0
+
+    def backlog(self, now: int) -> int:
+        """How long the route's other nodes need for what this lane has booked lately, if they have no other work."""
+        return max(int(self._busy_until) - now, 0)
+
+    def on_booked(self, now: int, chains: int) -> None:
+        """Or, with a negative number, declined."""
+        if self._gap < 0:
+            times, nodes, memories = self.plan.booked_times(), self.row.nodes, self._network.memories
+            shares = [(times[i] + 2 * self._network.slot) / memories[nodes[i]] for i in range(1, len(nodes))]
+            self._gap = PACE * max(shares)
+        self._busy_until = max(self._busy_until, float(now)) + chains * self._gap
 
     def on_declined(self, now: int, wanted: int) -> None:
         """A booking would have been taken with this much crowding."""

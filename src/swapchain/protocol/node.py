@@ -26,6 +26,11 @@ from swapchain.protocol.pricing import OwnPrice
 from swapchain.protocol.row import Row
 from swapchain.protocol.swap import Swap
 
+import os
+RTH: Final = int(os.environ.get("RTH", "4"))
+RMEM: Final = int(os.environ.get("RMEM", "16"))
+HOLD: Final = int(os.environ.get("HOLD", "1"))
+GAP: Final = int(os.environ.get("GAP", "0"))
 _MOST_ROWS: Final = 4096
 
 
@@ -176,8 +181,13 @@ class Node:
             retry = min(kit.usable_from, part.start + 2 * kit.network.beat)  # the wait may yet be cut short
             row.behind.port.send(Abort(part.chain, records.UNWANTED, retry))
         else:
-            start = kit.calendar.earliest(now, row.claims, max(start, now + row.restart), book.urgent)
+            # A relay names its first gap, even one before the start. An urgent booking must get past other nodes too.
+            soonest = max(start, now + row.restart) if row.last or book.urgent or not GAP else now + row.restart
+            start = kit.calendar.earliest(now, row.claims, soonest, book.urgent)
+            if row.last and start - part.start > RTH * kit.network.beat // 8:
+                kit.rivals[row.planner] = now + RMEM * kit.network.beat
             if not row.last:  # an end has a queue of its own, which the booking would jump
-                self._held.hold(book.request, row.claims, start, now + row.rebooking)
+                if HOLD:
+                    self._held.hold(book.request, row.claims, start, now + row.rebooking)
             row.behind.port.send(Abort(part.chain, records.DECLINED, start))
         return False

@@ -50,10 +50,11 @@ class Part(Chain):
         row = self.row
         return self.start + row.opens + row.delay + row.hold + row.closes_early <= self.expiry
 
-    def run_late(self, now: int, leg: Leg) -> bool:
+    def run_late(self, since: i64, until: i64, leg: Leg) -> bool:
+        waits = self.ahead.memory >= 0 or self.behind.memory >= 0  # a relay's other half
         end = self.ahead is self.behind
-        memories = leg.firm if end else leg.firm + 1  # a relay's other half waits
-        return self.may_run_late() and self.kit.calendar.add_late(now, now + leg.period, memories, end)
+        memories = leg.firm + i64(waits)
+        return self.may_run_late() and self.kit.calendar.add_late(since, until, memories, self.row.claims, end)
 
     def give_back(self, now: i64) -> None:
         """The chain needs no memory here any more."""

@@ -32,7 +32,7 @@ class Chain(Alarm):
         """None of the tries that an end has just loaded made a link pair."""
         raise NotImplementedError
 
-    def run_late(self, now: int, leg: Leg) -> bool:
+    def run_late(self, since: i64, until: i64, leg: Leg) -> bool:
         """Make room for a late round, if the chain has time for one."""
         raise NotImplementedError
 
@@ -56,6 +56,7 @@ class Side(Alarm):
         self._trying: i64 = -1  # the memories being tried, as a batch of the bank's
         self._heard_round: i64 = -1
         self._heard_count: i64 = 0
+        self._late_until: i64 = 0  # its late rounds are in the calendar until then
         self._heard_lease = False
         self._waiting = False
 
@@ -137,10 +138,17 @@ class Side(Alarm):
             owner.on_round_failed()
         if self._round >= leg.rounds + leg.late:
             owner.fail(now, records.LINK_FAILED, leg.port.neighbour)
-        elif self._round < leg.rounds or owner.run_late(now, leg):
+        elif self._round < leg.rounds or self._run_late(now, owner):
             owner.kit.world.wake(self, owner.start + leg.load + self._round * leg.period)
         else:
             owner.fail(now, records.LINK_FAILED)
+
+    def _run_late(self, now: i64, owner: Chain) -> bool:
+        """Rounds can share a slot of the calendar, and must count only once there."""
+        since, slot = max(now, self._late_until), i64(owner.kit.slot)
+        until = now + self.leg.period
+        self._late_until = until - until % slot + slot
+        return owner.run_late(since, until, self.leg)
 
     def _choose(self, owner: Chain, shared: i64) -> None:
         """Keep the first try that worked among those numbered below `shared`, and release the others."""
