@@ -147,7 +147,7 @@ def test_pairs_that_are_told_again_after_a_loss_of_both_disks_leave_no_gap_for_t
         'at_ms = 125, do = "kill", nodes = ["b"], for_ms = 1',
         'at_ms = 700, do = "rollback", nodes = ["a", "b"], to_ms = 550, for_ms = 1',
     ]
-    scenario = network(line(1), *SURE, requests=[(Ask(B, A, pairs=200), 100)], faults=faults)
+    scenario = network(line(1), *SURE, requests=[(Ask(B, A, pairs=1500), 100)], faults=faults)
     steps = tuple(Step(at, "a", Submit("b", f"at {at}")) for at in (1, 400, 600))
     verdict = judge(Case(scenario, Script(steps)))
     assert verdict.failures == () and "ledger: lost with both disks" in verdict.reached

@@ -190,7 +190,7 @@ GUARDS = {
     "a restarted end books nothing while it rests": seen(
         "a_restarted_end_rests_its_memories",
         "booker",
-        "max(kit.usable_from, lane.usable_from)",
+        "max(self._kit.usable_from, lane.usable_from)",
         "lane.usable_from",
     ),
     "a restarted end waits for its peer's leases": seen(

@@ -1,7 +1,7 @@
 """What the calendar and the booking queue make of the hardware. All rates are in simulated time."""
 
 import pytest
-from faults.rig import A, B, audited, line, network, one
+from faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.scenario.load import PACKAGED, load_scenario
@@ -41,10 +41,10 @@ def test_late_rounds_do_not_jam_a_full_relay(tmp_path):
 
 
 def test_one_request_can_use_all_of_many_memories(tmp_path):
-    requests = one(kind="measure", pairs=1000)
-    run = audited(network(["a b 0.096"], *FAST_LINK, requests=requests), tmp_path)
+    clients = [(Ask(A, B, kind="measure", pairs=1000), 1)]
+    run = audited(network(["a b 0.096"], *FAST_LINK, "duration_ms=60", clients=clients), tmp_path)
     ideal_ms = 1000 * 0.096 / (100 * 0.199)
-    assert run.tables.requests["wait"].max() / 1000 < ideal_ms / 0.8
+    assert run.summary.wait_ms.p50 < ideal_ms / 0.8
 
 
 def test_a_large_request_leaves_room_for_small_ones(tmp_path):
@@ -69,3 +69,20 @@ def test_sites_with_far_more_memories_than_their_relay_are_seldom_declined(delay
     run = audited(network(line(1, delay), *settings, clients=[(Ask(A, B), 100)]), tmp_path)
     assert run.summary.delivered > 100
     assert aborts(run, records.DECLINED) < 2 * run.summary.delivered
+
+
+@pytest.mark.parametrize(("relays", "memories"), [(5, 4), (2, 2)])
+def test_two_ends_that_are_short_of_memories_do_not_book_against_each_other(relays, memories, tmp_path):
+    settings = f"hardware.endpoint_memories={memories}", "duration_ms=4000", "warmup_ms=1000"
+    one_way, two_ways = (
+        audited(network(line(relays), *settings, clients=clients), tmp_path).summary.delivered_per_sim_s
+        for clients in ([(Ask(A, B), 24)], [(Ask(A, B), 12), (Ask(B, A), 12)])
+    )
+    assert two_ways > 0.85 * one_way
+
+
+@pytest.mark.parametrize("at_ms", range(121, 131, 2))
+def test_a_restarted_end_takes_no_gap_that_lies_before_its_old_leases_end(at_ms, tmp_path):
+    kill = f'at_ms = {at_ms}, do = "kill", nodes = ["a"], for_ms = 1'
+    run = audited(network(line(1), *SURE, requests=one(100, pairs=200), faults=[kill]), tmp_path)
+    assert aborts(run, records.DECLINED) > 0 and run.summary.pairs_delivered == 200

@@ -12,8 +12,6 @@ from swapchain.planning.timetable import Tries
 from swapchain.planning.timing import Timing
 from swapchain.planning.tries import MOST_TRIES, Hop
 
-import os
-LATE: Final = int(os.environ.get("LATE", "1"))
 _SURE: Final = 6.5  # a link needs no more tries once its chance to fail is e to minus this, or 0.15%
 _WIDEST: Final = 1.5  # the same for one late round, where memories are free: 22%
 _LONE_WIDTH: Final = 0.1  # the same for a round in which a second success, which is wasted, is rare enough
@@ -24,7 +22,7 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
 
     `slack` is the delay that the window allows, and `leeway` the storage that the fidelity allows a relay.
     """
-    if network.greedy or not LATE:  # its rounds already go on until the memories fade
+    if network.greedy:  # its rounds already go on until the memories fade
         return [hop.tries() for hop in timing.hops], 0
     allowed = min(max(slack, 0), network.beat)
     latest = _latest_ready(network, timing)

@@ -7,13 +7,13 @@ booked again, so it is discounted in advance. The more memories a node has, the 
 from math import prod, sqrt
 from typing import Final
 
+from librt.vecs import vec
+
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import Network
 from swapchain.planning.timetable import Timetable
 from swapchain.planning.tries import link_chance
 
-import os
-TRUST: Final = float(os.environ.get("TRUST", "1"))
 _STEPS: Final = 4  # a link's rounds are booked in so many stretches at most
 
 Stay = tuple[int, int, float]  # from, until, and memories. Times count from the chain's start
@@ -45,7 +45,7 @@ class LinkUse:
 
 def expected_stays(network: Network, table: Timetable, place: int, links: list[LinkUse]) -> list[Stay]:
     memories = network.memories[table.nodes[place]]
-    trust = TRUST * (1 - 1 / sqrt(memories))  # the share of a likely saving that is counted on
+    trust = 1 - 1 / sqrt(memories)  # the share of a likely saving that is counted on
     keeps = len(links) == 1 and table.grade != MEASURED
     leaves_early = not keeps and not (table.wait_to_swap and len(links) == 2)
     stays: list[Stay] = []
@@ -74,7 +74,7 @@ def _late_stays(link: LinkUse, memories: int) -> list[Stay]:
     first = 0
     while first < link.late:
         end = min(2 * first + 1, link.late)
-        needed = 1 - link_chance(link.span, link.firm * (link.rounds + (first + end - 1) // 2))
+        needed = 1 - link_chance(link.span, link.firm * (link.rounds + (first + end) // 2))
         stays.append(
             (link.heralded + first * link.period, link.heralded + end * link.period, needed * memories)
         )
@@ -102,6 +102,14 @@ def chains_to_fill(network: Network, table: Timetable) -> float:
     settling = network.crossing(nodes) + network.crossing(nodes[::-1]) + writes
     life: int = table.lead + table.opens + table.delay + settling
     return life / max(shares)
+
+
+def least_spacing(network: Network, nodes: tuple[int, ...], booked: vec[float]) -> float:
+    """The time between chains that fills the fullest relay of a route."""
+    spacing, rounding = 0.0, 2 * network.slot  # the claims for two links, each up to a whole slot
+    for place in range(1, 0 if network.greedy else len(nodes) - 1):
+        spacing = max(spacing, (booked[place] + rounding) / network.memories[nodes[place]])
+    return spacing
 
 
 def links_chance(network: Network, table: Timetable) -> float:

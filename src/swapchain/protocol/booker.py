@@ -22,11 +22,9 @@ from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.ports import NEVER, Alarm
 from swapchain.protocol.pricing import HeardPrices
+from swapchain.protocol.rivals import Rivals
 from swapchain.protocol.window import Window
 
-import os
-TWO: Final = int(os.environ.get("TWO", "0"))
-SUM: Final = int(os.environ.get("SUM", "0"))
 _MOST_FLOWS: Final = 20_000
 _HORIZON: Final = 2  # beats for which an end fills its own calendar
 _URGENT_AFTER: Final = 6  # beats since a request's first booking
@@ -67,6 +65,7 @@ class Booker(Alarm):
         self.window = Window(kit.network.memories[kit.me]) if kit.network.greedy else None
         self.detours: Final = detours
         self.prices: Final = HeardPrices(kit)
+        self.rivals: Final = Rivals(kit.me, kit.network.beat)
         self._kit: Final = kit
         self._planner = planner
         self._identities: Final = identities
@@ -93,16 +92,6 @@ class Booker(Alarm):
     def backlog(self, now: int) -> int:
         """About how long a new request would wait in the queue."""
         return 0 if self._head is None else max(self._waited, now - self._head.queued)
-
-    def yields_to(self, now: int, peer: int, peer_backlog: int) -> bool:
-        margin = self._kit.network.beat // 2
-        if TWO & 1 and peer < self._kit.me and peer_backlog > 0:
-            margin = -margin
-        if TWO & 2 and peer < self._kit.me and now < self._kit.rivals.get(peer, 0):
-            if TWO & 4:
-                return True
-            margin = -self._kit.network.beat // 2
-        return peer_backlog > self.backlog(now) + margin
 
     def flow(self, peer: int, request: Request) -> Flow:
         key = (peer, request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity)
@@ -149,6 +138,7 @@ class Booker(Alarm):
         lane.on_declined(now, booking.delay)
         if hint:
             booking.declines += 1
+            self.rivals.on_declined(now, booking.job.peer, hint - booking.start)
             if booking.declines <= _TRUSTING and self._place_at(now, booking, lane, hint):
                 self._again = append(self._again, booking)
                 return
@@ -209,6 +199,10 @@ class Booker(Alarm):
         network = self._kit.network
         return booking.job.deadline - 3 * network.error - network.margin
 
+    def _usable_from(self, lane: Lane) -> int:
+        """No chain may start sooner: a restarted end's memories may hold halves that its last life leased."""
+        return max(self._kit.usable_from, lane.usable_from)
+
     def _place(self, now: int, booking: Booking, lane: Lane) -> bool:
         """Find the booking a start. If our own calendar is full that far, say when to look again."""
         kit = self._kit
@@ -225,8 +219,8 @@ class Booker(Alarm):
             return False
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * beat
         crowded = lane is booking.lane or booking.declines > _TRUSTING
-        delay = max(lane.crowding(now) + lane.backlog(now) if SUM else max(lane.crowding(now), lane.backlog(now)), booking.delay if crowded else 0)
-        wanted = max(soonest + delay, max(kit.usable_from, lane.usable_from))
+        delay = max(lane.wait(now), booking.delay if crowded else 0)
+        wanted = max(soonest + delay, self._usable_from(lane))
         start: int = kit.calendar.earliest(now, lane.row.claims, wanted + 1, booking.urgent)
         too_far_ahead = start - max(wanted + beat // 4 + slot, now + _HORIZON * beat)
         if too_far_ahead > 0:
@@ -239,13 +233,15 @@ class Booker(Alarm):
     def _place_at(self, now: int, booking: Booking, lane: Lane, start: int) -> bool:
         """Give the booking this very start, if it suits this end and no other lane promises a pair sooner."""
         row, soonest = lane.row, now + lane.lead
-        possible = soonest < start < self._last_call(booking) - row.takes - row.hold
+        possible = (
+            max(soonest, self._usable_from(lane)) < start < self._last_call(booking) - row.takes - row.hold
+        )
         if not possible or not booking.job.wants_pairs() or now < self._identities.available_at():
             return False
         best = booking.flow.choose(now, self.detours.avoid)
         if best is None or lane not in booking.flow.lanes(self.detours.avoid):
             return False
-        if best is not lane and best.crowding(now) + best.price <= start - soonest + lane.price:
+        if best is not lane and best.wait(now) + best.price <= start - soonest + lane.price:
             return False
         if self._kit.calendar.earliest(now, row.claims, start, True) != start:
             return False

@@ -3,7 +3,6 @@
 It is an efficiency. Safety rests on the bank alone. A chain starts on the edge of a slot.
 """
 
-import os
 from typing import Final
 
 from librt.vecs import vec
@@ -49,10 +48,10 @@ class Calendar:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
-        self._unbooked: i64 = memories // 8 * _WHOLE * int(os.environ.get("HEAD", "1")) // 2 if relay else 0
+        self._unbooked: i64 = memories // 8 * _WHOLE // 2 if relay else 0
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
-        self._tolerance: i64 = max(2 * _WHOLE, memories * _WHOLE // 4) * int(os.environ.get("TOL", "1"))
+        self._tolerance: i64 = max(2 * _WHOLE, memories * _WHOLE // 4)
         self._booked = vec[i32]([0] * _FEWEST_SLOTS)
         self._size: i64 = _FEWEST_SLOTS
         self._today: i64 = 0  # the ring holds the slots from this one on

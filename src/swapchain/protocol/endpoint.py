@@ -157,6 +157,9 @@ class Endpoint(Node):
             account.ledger.peer_boot, self.kit.network.error
         )
 
+    def on_put_off(self, now: int, planner: int, delay: int) -> None:
+        self.booker.rivals.on_put_off(now, planner, delay)
+
     def make_part(self, row: Row, book: Book) -> Part:
         return Half(self.kit, row, book.chain, book.start, book.expiry, book.request, self._steward)
 
@@ -328,5 +331,7 @@ class Endpoint(Node):
     def _choose_planner(self, now: int, account: Account, flow: Flow) -> int:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is."""
         me, peer = self.kit.me, account.peer
-        busier = self.booker.yields_to(now, peer, account.ledger.peer_backlog)
+        busier = self.booker.rivals.gives_way(
+            now, peer, self.booker.backlog(now), account.ledger.peer_backlog
+        )
         return peer if busier and self._planner.offer(peer, me, flow.need).plans else me

@@ -10,14 +10,12 @@ from swapchain.planning import timetable
 from swapchain.planning.plan import Plan
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.routes import Avoid, Path, Router, touches
-from swapchain.planning.stays import chains_to_fill
+from swapchain.planning.stays import chains_to_fill, least_spacing
 from swapchain.protocol.kit import Kit
 from swapchain.protocol.pricing import HeardPrices
 from swapchain.protocol.row import Row, spare_loop
 from swapchain.protocol.spares import with_spares
 
-import os
-PACE: Final = float(os.environ.get("PACE", "0"))
 _LEARNING: Final = 0.3  # one decline may be bad luck, so a lane believes only this much of its hint
 _REPRICE: Final = 4  # beats between two looks at the nodes' prices
 _FIRST_REPLAN: Final = 4  # choices of a lane before a flow is planned again; then twice as many
@@ -25,7 +23,8 @@ _RAREST_REPLAN: Final = 256
 _DRIFT: Final = 1.1  # a lane is planned again only once its price has moved by this factor
 _GAIN: Final = 0.99  # a new timetable must cost less than this share of the one that it replaces
 _MORE_LANES: Final = 2  # than the first plans have
-_FILL: Final = float(os.environ.get("FILL", "1.5"))  # declines and retries make a chain take longer than its timetable says
+_FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
+_GREEDY_CHAINS: Final = 16  # a request may have so many under `greedy`, however small the nodes
 _PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
 
 
@@ -53,7 +52,7 @@ class Lane:
         self._memory = 6.0 * kit.network.beat
         self._crowding = 0.0
         self._noted = 0
-        self._gap = -1.0  # between chains that keep the fullest node busy; found on first use
+        self._gap = -1.0  # between chains that keep the fullest relay busy; found on first use
         self._busy_until = 0.0
 
     def wire(self, avoid: Avoid) -> bytes:
@@ -77,19 +76,17 @@ class Lane:
         self.usable_from, self._busy_until = old.usable_from, old._busy_until
 
     def crowding(self, now: int) -> int:
-        """How much further ahead than the soonest possible a booking should start."""
+        """How much further ahead than the soonest possible a booking should start, to judge by recent declines."""
         return int(self._crowding * exp((self._noted - now) / self._memory)) if self._crowding else 0
 
-    def backlog(self, now: int) -> int:
-        """How long the route's other nodes need for what this lane has booked lately, if they have no other work."""
-        return max(int(self._busy_until) - now, 0)
+    def wait(self, now: int) -> int:
+        """The crowding, and the time that the route's relays still need for this lane's own bookings."""
+        return self.crowding(now) + max(int(self._busy_until) - now, 0)
 
     def on_booked(self, now: int, chains: int) -> None:
-        """Or, with a negative number, declined."""
+        """So many chains have been booked or, if the number is negative, declined."""
         if self._gap < 0:
-            times, nodes, memories = self.plan.booked_times(), self.row.nodes, self._network.memories
-            shares = [(times[i] + 2 * self._network.slot) / memories[nodes[i]] for i in range(1, len(nodes))]
-            self._gap = PACE * max(shares)
+            self._gap = least_spacing(self._network, self.row.nodes, self.plan.booked_times())
         self._busy_until = max(self._busy_until, float(now)) + chains * self._gap
 
     def on_declined(self, now: int, wanted: int) -> None:
@@ -134,8 +131,13 @@ class Flow:
     def most_chains(self) -> int:
         """Of one request at a time: enough to keep all its routes busy, so that more could only delay others."""
         if not self._most_chains:
-            filling = sum([chains_to_fill(self._kit.network, plan.table) for plan in self.offer.plans])
-            self._most_chains = int(_FILL * filling) + 1
+            network, tables = self._kit.network, [plan.table for plan in self.offer.plans]
+            if network.greedy:  # no calendar keeps its chains apart, so more would jam the smallest node
+                self._most_chains = max(
+                    min([network.memories[node] for node in tables[0].nodes]), _GREEDY_CHAINS
+                )
+            else:
+                self._most_chains = int(_FILL * sum([chains_to_fill(network, table) for table in tables])) + 1
         return self._most_chains
 
     def choose(self, now: int, avoid: Avoid) -> Lane | None:
@@ -147,7 +149,7 @@ class Flow:
             self._reprice(avoid)
         self._choices += 1
         for lane in self._lanes:
-            price = max(lane.crowding(now), lane.usable_from - lane.lead - now) + lane.price
+            price = max(lane.wait(now), lane.usable_from - lane.lead - now) + lane.price
             if best is None or price < least:
                 best, least = lane, price
         return best

@@ -22,7 +22,6 @@ class Kit:
         self.network: Final = network
         self.me = me
         self.boot = boot
-        self.rivals: dict[int, int] = {}
         self.world: Final = world
         self.trace: Final = trace
         self.bank: Final = Bank(device, network.memories[me])

@@ -26,11 +26,6 @@ from swapchain.protocol.pricing import OwnPrice
 from swapchain.protocol.row import Row
 from swapchain.protocol.swap import Swap
 
-import os
-RTH: Final = int(os.environ.get("RTH", "4"))
-RMEM: Final = int(os.environ.get("RMEM", "16"))
-HOLD: Final = int(os.environ.get("HOLD", "1"))
-GAP: Final = int(os.environ.get("GAP", "0"))
 _MOST_ROWS: Final = 4096
 
 
@@ -79,6 +74,9 @@ class Node:
     def planner_restarted(self, planner: int, chain: int) -> bool:
         """At the last node of a chain: whether it has heard of a restart of the end that booked the chain."""
         return False
+
+    def on_put_off(self, now: int, planner: int, delay: int) -> None:
+        """The last node of a chain has declined its booking, and named a start so much later."""
 
     def make_part(self, row: Row, book: Book) -> Part:
         return Swap(self.kit, row, book.chain, book.start, book.expiry, self.parts)
@@ -182,12 +180,11 @@ class Node:
             row.behind.port.send(Abort(part.chain, records.UNWANTED, retry))
         else:
             # A relay names its first gap, even one before the start. An urgent booking must get past other nodes too.
-            soonest = max(start, now + row.restart) if row.last or book.urgent or not GAP else now + row.restart
+            soonest = max(start, now + row.restart) if row.last or book.urgent else now + row.restart
             start = kit.calendar.earliest(now, row.claims, soonest, book.urgent)
-            if row.last and start - part.start > RTH * kit.network.beat // 8:
-                kit.rivals[row.planner] = now + RMEM * kit.network.beat
-            if not row.last:  # an end has a queue of its own, which the booking would jump
-                if HOLD:
-                    self._held.hold(book.request, row.claims, start, now + row.rebooking)
+            if row.last:  # an end holds no start: it has a queue of its own, which the booking would jump
+                self.on_put_off(now, row.planner, start - part.start)
+            else:
+                self._held.hold(book.request, row.claims, start, now + row.rebooking)
             row.behind.port.send(Abort(part.chain, records.DECLINED, start))
         return False

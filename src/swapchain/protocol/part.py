@@ -54,7 +54,9 @@ class Part(Chain):
         waits = self.ahead.memory >= 0 or self.behind.memory >= 0  # a relay's other half
         end = self.ahead is self.behind
         memories = leg.firm + i64(waits)
-        return self.may_run_late() and self.kit.calendar.add_late(since, until, memories, self.row.claims, end)
+        return self.may_run_late() and self.kit.calendar.add_late(
+            since, until, memories, self.row.claims, end
+        )
 
     def give_back(self, now: i64) -> None:
         """The chain needs no memory here any more."""

@@ -21,6 +21,7 @@ _FULL_SITE: Final = 4.0
 _STEEPNESS: Final = 4.0
 _ALL_DECLINED: Final = 20.0
 _BEAT_OF_BACKLOG: Final = 1.5
+_FULL: Final = 0.7  # a node that is so busy may keep an end waiting, even though it declines nothing
 _FEW: Final = 20  # bookings: a decline among fewer may be bad luck
 
 _LEARNING: Final = 0.4  # how much of one review a node believes
@@ -61,7 +62,7 @@ class OwnPrice:
         seen: float = (_FULL_SITE if network.is_endpoint[kit.me] else _FULL_RELAY) * share**_STEEPNESS
         seen += _ALL_DECLINED * int(self._declines) / (int(self._bookings) + _FEW)
         seen += _BEAT_OF_BACKLOG * backlog / network.beat
-        if self._declines or backlog:
+        if self._declines or backlog or share > _FULL:
             self._contended_until = now + _REPEAT * network.beat
         self._estimate += _LEARNING * ((seen if now < self._contended_until else 0.0) - self._estimate)
         self._used, self._reviewed, self._bookings, self._declines = used, now, 0, 0

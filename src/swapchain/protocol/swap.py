@@ -12,10 +12,6 @@ from swapchain.protocol.part import Part
 from swapchain.protocol.row import Row
 from swapchain.protocol.side import Side
 
-import os
-from typing import Final
-GB: Final = int(os.environ.get("GB", "1"))
-
 
 class Swap(Part):
     def __init__(
@@ -46,8 +42,7 @@ class Swap(Part):
             self.fail(now, records.TOO_LATE)
             return
         self._outcome = self.kit.bank.swap(behind.take(), ahead.take(), self.chain)
-        if GB:
-            self.give_back(now)
+        self.give_back(now)
         if self._outcome < 0:
             self.fail(now, records.SWAP_FAILED)
         else:
