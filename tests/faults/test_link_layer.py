@@ -11,6 +11,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.engines.lockstep import LocalStation, Lockstep
+from swapchain.formats import records
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
@@ -149,17 +150,31 @@ def test_a_restart_is_no_loss_and_costs_no_message(node):
     assert (link.passed_on, link.reports) == (list(range(100)), 0)
 
 
-def summary(tmp_path, *settings, faults=()):
+def long_line(tmp_path, *settings, faults=()):
     """Twelve hops, with no time for a query."""
     scenario = network(line(11, 2.5), "duration_ms=2000", *settings, clients=[(Ask(A, B), 20)], faults=faults)
-    return audited(scenario, tmp_path).summary
+    return audited(scenario, tmp_path)
 
 
-def test_a_long_line_keeps_its_rate_and_its_agreement_under_loss(tmp_path):
-    clean, repaired = summary(tmp_path), summary(tmp_path, "channel.loss=0.01")
-    unrepaired = summary(tmp_path, "channel.loss=0.01", UNREPAIRED)
-    assert repaired.delivered > 0.9 * clean.delivered > 1.5 * unrepaired.delivered
-    assert repaired.pairs_one_sided == 0 < unrepaired.pairs_one_sided
+def summary(tmp_path, *settings, faults=()):
+    return long_line(tmp_path, *settings, faults=faults).summary
+
+
+def one_sided_after_the_first_chains(run):
+    """The first chains commit before most links have seen a loss, so nothing of theirs is repeated."""
+    opens = [run.records(site, records.OPEN) for site in "ab"]
+    one_sided = set(opens[0]["id"]) ^ set(opens[1]["id"])
+    assert len(one_sided) == run.summary.pairs_one_sided
+    return [pair for rows in opens for pair in rows["id"][rows["time"] > 100_000] if pair in one_sided]
+
+
+@pytest.mark.parametrize("seed", ["seed=1", "seed=2", "seed=3"])
+def test_a_long_line_keeps_its_rate_and_its_agreement_under_loss(tmp_path, seed):
+    clean, repaired = summary(tmp_path, seed), long_line(tmp_path, seed, "channel.loss=0.01")
+    unrepaired = long_line(tmp_path, seed, "channel.loss=0.01", UNREPAIRED)
+    assert repaired.summary.delivered > 0.9 * clean.delivered > 1.5 * unrepaired.summary.delivered
+    assert not one_sided_after_the_first_chains(repaired) and one_sided_after_the_first_chains(unrepaired)
+    assert repaired.summary.pairs_one_sided <= 1
 
 
 def test_reordering_doubling_and_crashes_are_not_taken_for_loss(tmp_path):
