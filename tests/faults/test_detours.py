@@ -92,7 +92,7 @@ def test_a_detour_that_makes_confirms_too_slow_leads_to_a_new_plan(tmp_path, end
     assert run.summary.pairs_one_sided <= 2
 
 
-def test_a_second_confirm_shares_a_relay_when_no_disjoint_route_exists(tmp_path):
+def test_a_confirm_follows_its_chain_when_no_disjoint_route_exists(tmp_path):
     kill = 'at_ms = 0, do = "kill", nodes = ["r2"], for_ms = 5000'
     links = ["a r0 1", *(link.replace("a ", "r0 ") for link in LOPSIDED)]
     summary = audited(network(links, *SURE, STRICT, requests=one(), faults=[kill]), tmp_path).summary

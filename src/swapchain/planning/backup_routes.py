@@ -26,10 +26,10 @@ def left_by(path: Path, risks: Risks) -> Risks:
     return {relay: risk for relay, risk in risks.items() if relay in path}
 
 
-def backup_routes(
-    network: Network, router: Router, first: Path, risks: Risks, limits: tuple[int, int], avoid: Avoid
-) -> list[Path]:
-    """Paths with the same ends and less risk, the safest first: the best for each limit on the delay in this range.
+def backup_route(
+    network: Network, router: Router, first: Path, risks: Risks, limit: int, avoid: Avoid
+) -> Path:
+    """A path with the same ends and as little risk as the limit on its delay allows. It may be the first.
 
     Relays take tolls in proportion to their risks. At the price at which two paths cost the same, a search finds
     one that lies between them, if there is one that costs less.
@@ -39,25 +39,26 @@ def backup_routes(
         tolls = {relay: price * risk for relay, risk in risks.items()}
         return router.fastest_with_tolls(first[0], first[-1], tolls, avoid) or first
 
-    slack = limits[1] - network.crossing(first)
+    slack = limit - network.crossing(first)
     if slack < 0 or not risks:
-        return []
-    found: dict[Path, float] = {}
-    gaps = [(first, cheapest((slack + 1) / min(risks.values())))]
-    while gaps:
-        quick, safe = gaps.pop()
+        return first
+    quick, safe = first, cheapest((slack + 1) / min(risks.values()))
+    while network.crossing(safe) > limit:
         high, low = risk_of(quick, risks), risk_of(safe, risks)
-        sooner, later = network.crossing(quick), network.crossing(safe)
-        if low < high and later <= limits[1]:
-            found[safe] = low
-        if low < high and sooner <= limits[1] and later > max(limits[0], sooner):
-            between = cheapest((later - sooner) / (high - low))
-            if low < risk_of(between, risks) < high:
-                gaps += [(quick, between), (between, safe)]
-    return sorted(found, key=lambda path: found[path])
+        if low >= high:
+            return quick
+        between = cheapest((network.crossing(safe) - network.crossing(quick)) / (high - low))
+        if not low < risk_of(between, risks) < high:
+            return quick
+        quick, safe = (between, safe) if network.crossing(between) <= limit else (quick, between)
+    return safe
 
 
-def confirm_backups(network: Network, router: Router, first: Path, avoid: Avoid) -> list[Path]:
-    """Each is quicker and less safe than the one before."""
-    longest = network.lifetime - network.crossing(first) // 2  # the commit has had to come first
-    return backup_routes(network, router, first, risks_along(network, first), (0, longest), avoid)
+def disjoint_route(router: Router, first: Path, avoid: Avoid) -> Path:
+    """The quickest path between the same nodes that shares no relay with the first. Empty if there is none."""
+    if len(first) < 3:
+        return ()
+    path = router.fastest(
+        first[0], first[-1], avoid | {(first[i - 1], first[i]) for i in range(1, len(first) - 1)}
+    )
+    return path if set(path).isdisjoint(first[1:-1]) else ()

@@ -11,7 +11,7 @@ from typing import Final
 from librt.strings import BytesWriter
 from mypy_extensions import mypyc_attr
 
-from swapchain.planning.backup_routes import confirm_backups
+from swapchain.planning.backup_routes import disjoint_route
 from swapchain.planning.routes import Avoid, Path, Router, touches
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.kit import Kit
@@ -39,7 +39,8 @@ class Route:
         self.delay: Final = delay
         self._last: Final = len(path) - 1
         self._encoded: Final = post_along(path, b"").body
-        self.backups: list[Route] | None = None  # for a second copy, the safest first
+        self.second: Route | None = None  # of the quickest route: one that shares no relay with it
+        self.second_sought = False
 
     def post(self, mail: Mail, doubt: bool = False) -> Post:
         body = BytesWriter()
@@ -82,23 +83,33 @@ class Detours(Alarm):
             delay = self._ways_back[peer] = self._router.round_trip(self._kit.me, peer, self.avoid)[1]
         return delay
 
-    def confirm_route(self, peer: int, row: Row, time_left: int) -> Route | None:
-        """The quickest route or, if that is a detour that is too slow, the chain's own. None if neither is in time."""
-        quickest = self.quickest(peer)
-        if quickest.delay <= time_left:
-            return quickest
-        return Route(row.onward, row.crossing) if self._twice and row.crossing <= time_left else None
+    def confirm_routes(
+        self, peer: int, row: Row, time_left: int, copied: bool
+    ) -> tuple[Route | None, Route | None]:
+        """The quickest route, and a second if the mail is `copied`: a disjoint one or else the chain's own.
 
-    def backup(self, route: Route, time_left: int) -> Route | None:
-        """The safest route in time for a second copy of a confirm."""
-        if route.backups is None:
-            network = self._kit.network
-            paths = confirm_backups(network, self._router, route.path, self.avoid) if self._twice else []
-            route.backups = [Route(path, network.crossing(path)) for path in paths]
-        for backup in route.backups:
-            if backup.delay <= time_left:
-                return backup
-        return None
+        That has just worked. Only routes that are quick enough count, so there may be just the first, or neither.
+        """
+        quickest = self.quickest(peer)
+        first = quickest if quickest.delay <= time_left else None
+        if not self._twice or (first is not None and not copied):
+            return first, None
+        second = self._disjoint(quickest)
+        if second is not None and second.delay <= time_left:
+            if first is not None:
+                return first, second
+            first = second
+        if row.crossing > time_left or (first is not None and first.path == row.onward):
+            return first, None
+        own = Route(row.onward, row.crossing)
+        return (own, None) if first is None else (first, own)
+
+    def _disjoint(self, quickest: Route) -> Route | None:
+        if not quickest.second_sought:
+            path = disjoint_route(self._router, quickest.path, self.avoid)
+            quickest.second = Route(path, self._kit.network.crossing(path)) if path else None
+            quickest.second_sought = True
+        return quickest.second
 
     def doubt_way_back(self, now: int, peer: int) -> None:
         """The peer's confirm has not come. Our own mail may take another path, and never meet the damage."""

@@ -51,7 +51,7 @@ class Owner:
         raise NotImplementedError
 
     def confirm(self, now: int, half: "Half", confirm: Confirm, copied: bool) -> bool:
-        """Send a confirm, by backup routes too if it is `copied`, unless it could not arrive in time."""
+        """Send a confirm, by a second route too if it is `copied`, unless it could not arrive in time."""
         raise NotImplementedError
 
     def query(self, now: int, half: "Half") -> bool:

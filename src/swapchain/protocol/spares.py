@@ -1,4 +1,4 @@
-"""Second routes for a pair's last messages, so that one dead relay cannot leave it open at one end only.
+"""Second routes for a pair's commits, so that one dead relay cannot leave it open at one end only.
 
 A lease runs well past the time at which the pair opens, so a copy that comes later costs no memory time. Where a route
 that shares no relay with the first would be too slow, the copy goes round the relays that are most likely to lose it.
@@ -7,7 +7,7 @@ that shares no relay with the first would be too slow, the copy goes round the r
 from msgspec.structs import replace
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
-from swapchain.planning.backup_routes import Risks, backup_routes, left_by, risk_of, risks_along
+from swapchain.planning.backup_routes import Risks, backup_route, left_by, risk_of, risks_along
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.routes import Router
 from swapchain.planning.timetable import Timetable
@@ -47,15 +47,14 @@ def _safest(
     """A copy starts at the further gate if it can, since the nearer may die after it has let the other commit go."""
     best: Path = ()
     least = risk_of(first, risks)
+    latest = table.expires - 3 * network.error - 1  # at which the end can open, however the two clocks differ
     for skipped in range(table.gates[1] - table.gates[0] + 1):
         gate = first[skipped]
         if least > 0 and not network.is_endpoint[gate]:
-            limit = (
-                table.expires - 3 * network.error - 1 - leases_meet(network, table, table.nodes.index(gate))
-            )
-            for route in backup_routes(network, router, first[skipped:], risks, (limit, limit), avoid)[:1]:
-                if risk_of(route, risks) < least:
-                    best, least = route, risk_of(route, risks)
+            leaves = leases_meet(network, table, table.nodes.index(gate))
+            route = backup_route(network, router, first[skipped:], risks, latest - leaves, avoid)
+            if route != first[skipped:] and risk_of(route, risks) < least:
+                best, least = route, risk_of(route, risks)
     return best
 
 

@@ -101,13 +101,12 @@ class Steward(Owner):
     def _send(self, now: int, half: Half, mail: Mail, spare: int, copied: bool) -> bool:
         """Send mail to the other end by the paths that bring it there `spare` before the window closes."""
         endpoint, time_left = self._endpoint, half.closes - spare - now
-        route = endpoint.detours.confirm_route(half.peer, half.row, time_left)
-        if route is None:
-            return False
-        endpoint.forward(now, route.post(mail))
-        if copied and (backup := endpoint.detours.backup(route, time_left)) is not None:
-            endpoint.forward(now, backup.post(mail))
-        return True
+        first, second = endpoint.detours.confirm_routes(half.peer, half.row, time_left, copied)
+        if first is not None:
+            endpoint.forward(now, first.post(mail))
+        if second is not None:
+            endpoint.forward(now, second.post(mail))
+        return first is not None
 
     def on_open(self, now: int, half: Half, job: Job) -> None:
         account, row = self._endpoint.accounts[half.peer], half.row
