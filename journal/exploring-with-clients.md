@@ -80,6 +80,20 @@ schedules, and in none of 575 once restored entries were offered too.
   chain goes on trying until it fades: 94,000 heralds in 10 simulated ms. The other had holds of 66 ms in a calendar with
   slots of microseconds. Both are costs of the product and not stalls. Outside clients now avoid them; built-in ones do not.
 
+## After link repair, late rounds and the queue before acceptance
+
+These changes each had their own tests, and had never been searched together. Of 28,000 fresh schedules on d737035, nine failed.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 913768 and seven more | A lone probe was refused as `overloaded` | The pause after an expiry was a multiple of the *next* request's deadline. A request with 239 s waited 179 s in an idle network because others with 0.4 s had expired. |
+| 934831 | After a plain crash, a cursor named another event | Replay took a request's identity for its place in the ledger. That had been true until requests could wait for admission. A restarted site met a void before its request, and left it out. The ledger and the traces were right, so only a client could see it. |
+
+A clean search proves little about a path that it seldom takes, so we planted bugs in the new code. A restarted end that
+waited for only one of its peers passed all 400 fixed schedules: ordinary leases are over before a site has reconciled.
+Schedules with long leases and instant restarts (`held_pairs.py`) now find it. Then 20,000 more passed, of which 3,554 had an end
+that loaded before its old halves had faded, and 7,029 a request that waited for admission in vain.
+
 ## The outside check
 
 **A crash is ruled out by a connection.** "Delivered unless an end crashed" needs to know of crashes, and a `when` fault

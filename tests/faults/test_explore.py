@@ -46,8 +46,26 @@ RULE_BUGS = {
     "a restarted node answers old chains": bug(
         "old chain", "earlier chain", "node", "stamp_of(chain) >= self.first_stamp", "True",
     ),
-    "a blocked link is never forgotten": bug(
-        "recovery", "after all had healed", "detours", "if now < lapses:", "if True:",
+    "a blocked link is never forgotten": Bug(
+        "recovery", "after all had healed",
+        (
+            ("protocol/detours.py", "if now < lapses:", "if True:"),
+            ("protocol/detours.py", "if link not in self._blocks:", "if True:"),
+        ),
+    ),
+    "a request waits for admission for ever": bug(
+        "unanswered", "never answered", "endpoint",
+        "                self._refuse_as_overloaded(now, account, applicant)\n", "                pass\n",
+    ),
+    "a late round uses the numbers of earlier tries": bug(
+        "memory", "", "side", "self._round * leg.width + count", "self._round % leg.rounds * leg.width + count",
+    ),
+    "a restarted end waits for one peer only": bug("use", "", "restart_wait", "if not self._silent:", "if True:"),
+    "a restarted end does not wait for its peers' leases": bug(
+        "use", "", "endpoint", "end = max(end, half.expiry)", "pass",
+    ),
+    "a lease on the herald outlives its round": bug(
+        "use", "", "side", "_heard_lease = herald.leased", "_heard_lease |= herald.leased",
     ),
     "a request is dropped": Bug("unanswered", "never answered", BUGS["a dropped request"].edits),
 }  # fmt: skip

@@ -7,7 +7,7 @@ from typing import Final, get_args
 import numpy as np
 
 from swapchain.audit.check import Tables
-from swapchain.audit.rows import RECORD
+from swapchain.audit.rows import RECORD, Rows
 from swapchain.explore.history import DISK_LOSSES, History
 from swapchain.formats import entries, records
 from swapchain.formats.folder import RunFolder
@@ -25,6 +25,7 @@ PATHS: Final = (
     "pair: void, though it opened at both ends",
     "pair: half stranded by a dead relay",
     *(f"request: refused as {reason}" for reason in _REFUSALS),
+    "request: refused after a wait for admission",
     "request: expired",
     "request: expired with some of its pairs",
     "request: sent again after a crash",
@@ -37,7 +38,10 @@ PATHS: Final = (
     "client: sent a key again with other terms",
     "client: sent a key again after its site lost its disk",
     "case: no fault and no loss",
+    "case: loss, with link repair",
+    "case: loss, without link repair",
     "case: several nodes lost at once with their disks",
+    "restart: an end loaded before its old halves had faded",
     "ledger: both ends lost their disks, in turn",
     "ledger: entries restored from the other end",
     "ledger: dead branch cut off",
@@ -51,9 +55,10 @@ def rare_paths(folder: RunFolder, tables: Tables, history: History) -> frozenset
     for event in folder.faults():
         reached |= {f"fault: {event.do}", f"crash: {scenario.faults[event.fault].when}"}
     for number, node in enumerate(scenario.nodes):
-        reached.update(_in_trace(folder, number))
+        trace = np.fromfile(folder.trace(number), RECORD)
+        reached.update(_in_trace(trace))
         if node.endpoint:
-            reached.update(_on_disk(folder, number))
+            reached.update(_in_a_sites_trace(trace), _on_disk(folder, number))
     return frozenset(reached.intersection(PATHS))
 
 
@@ -80,6 +85,8 @@ def _in_tables(tables: Tables, duration_ms: float) -> Iterator[str]:
 def _in_faults(history: History) -> Iterator[str]:
     if not (history.outages or history.script.full_disks or history.scenario.channel.loss):
         yield "case: no fault and no loss"
+    if history.scenario.channel.loss:
+        yield f"case: loss, {'with' if history.scenario.protocol.link_repair else 'without'} link repair"
     if any(outage.do == "wipe" and len(outage.nodes) > 1 for outage in history.outages):
         yield "case: several nodes lost at once with their disks"
     for a, b in {pair.ledger for pair in history.pairs.values()} - history.lost:
@@ -106,13 +113,24 @@ def _in_answers(history: History) -> Iterator[str]:
                 yield "client: sent a key again after its site lost its disk"
 
 
-def _in_trace(folder: RunFolder, node: int) -> Iterator[str]:
-    trace = np.fromfile(folder.trace(node), RECORD)
+def _in_trace(trace: Rows) -> Iterator[str]:
     for cause in set(trace["c"][trace["kind"] == records.ABORT].tolist()):
         yield f"chain aborted: {records.CAUSES[cause]}"
-    submitted = trace["id"][trace["kind"] == records.SUBMIT].tolist()
-    if len(set(submitted)) < len(submitted):
+
+
+def _in_a_sites_trace(trace: Rows) -> Iterator[str]:
+    kind, time = trace["kind"], trace["time"]
+    submits = trace[["id", "time"]][kind == records.SUBMIT].tolist()
+    if len(submitted := dict(submits)) < len(submits):
         yield "request: sent again after a crash"
+    first_life, *later_lives = np.split(trace, np.flatnonzero(kind == records.BOOT)[1:])
+    overloaded = (first_life["kind"] == records.REFUSE) & (first_life["c"] == entries.OVERLOADED)
+    if any(refusal["time"] > submitted[refusal["id"]] for refusal in first_life[overloaded]):
+        yield "request: refused after a wait for admission"
+    for life in later_lives:
+        old_halves = trace["value"][(kind == records.LOAD) & (time < life["time"][0])]
+        if (life["time"][life["kind"] == records.LOAD] < old_halves.max(initial=0)).any():
+            yield "restart: an end loaded before its old halves had faded"
 
 
 def _on_disk(folder: RunFolder, node: int) -> Iterator[str]:

@@ -10,6 +10,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from swapchain.explore.case import Case, Script, Step
+from swapchain.explore.held_pairs import draw_held_pairs
 from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
@@ -19,7 +20,8 @@ from swapchain.scenario.load import with_overrides
 from swapchain.scenario.model import Fault, Scenario
 
 _KINDS: Final = {
-    "mixed faults": 0.75,
+    "mixed faults": 0.67,
+    "held pairs": 0.08,
     "no fault": 0.15,
     "lost commits": 0.1,
 }  # with their shares of the cases
@@ -42,6 +44,8 @@ def draw_case(seed: int) -> Case:
         world = replace(world, channel=replace(world.channel, loss=0.0), protocol=protocol)
     elif kind == "lost commits":
         world = with_long_leases(dice, world)
+    elif kind == "held pairs":
+        world = replace(with_long_leases(dice, world), channel=world.channel)
     duration = tidy(tempo(world) * dice.choice((4, 8, 16)))
     demand, arrivals = draw_load(dice, world, duration)
     faults: tuple[Fault, ...] = ()
@@ -49,6 +53,8 @@ def draw_case(seed: int) -> Case:
     script = Script()
     if kind == "lost commits":
         faults, steps = draw_lost_commits(dice, world)
+    elif kind == "held pairs":
+        faults, steps = draw_held_pairs(dice, world)
     elif kind == "mixed faults":
         mix = FaultMix(dice, world, duration, [row.ask for row in demand])
         faults, script = mix.faults(), Script(full_disks=mix.full_disks())

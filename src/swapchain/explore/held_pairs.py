@@ -1,0 +1,51 @@
+"""Draws a case in which a site restarts at once, while its peers hold long leases on its pairs.
+
+Among ordinary cases, those leases are nearly always over before the site could load a memory again.
+"""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from swapchain.explore.case import Step
+from swapchain.explore.random_clients import submit
+from swapchain.explore.worlds import tidy, usually
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner, need_of
+from swapchain.scenario.model import Action, Ask, Fault, Scenario
+
+_DEATHS: tuple[Action, ...] = ("kill", "kill", "wipe")
+_PEERS_FAULTS: tuple[Action, ...] = ("partition", "pause", "kill")
+
+
+def draw_held_pairs(dice: Random, world: Scenario) -> tuple[tuple[Fault, ...], list[Step]]:
+    """In each round the site has pairs with every peer, dies, and then asks for more. One peer may not answer."""
+    planner, hardware = Planner(Network(world)), world.hardware
+    fade, sites = hardware.fade_ms, planner.network.endpoints
+    gap = 2 * fade + 10 * (planner.network.beat / 1000 + hardware.disk_ms)
+    faults: list[Fault] = []
+    steps: list[Step] = []
+
+    def ask_at(at: float, ask: Ask) -> None:
+        steps.append(Step(round(at, 3), world.nodes[ask.src].name, submit(world, ask, f"k{len(steps)}")))
+
+    for number in range(6):
+        site, *peers = dice.sample(sites, len(sites))
+        at, opens = gap * number, [0]
+        for peer in peers:
+            src, dst = dice.sample((site, peer), 2)
+            hold = tidy(fade * dice.choice((0.01, 0.3, 0.6)))
+            ask = Ask(src, dst, "keep", 2, tidy(gap), hold, min_fidelity=0)
+            ask_at(at, ask)
+            opens += [
+                plan.lead + plan.table.opens for plan in planner.offer(src, dst, need_of(ask)).plans[:1]
+            ]
+        dies = round(at + hardware.disk_ms + max(opens) / 1000 * dice.uniform(0.2, 2), 3)
+        faults.append(
+            Fault(dies, dice.choice(_DEATHS), (site,), for_ms=usually(dice, 0.001, tidy(fade / 20)))
+        )
+        if dice.random() < 0.5:
+            struck, lasts = round(dies + fade / 20 * dice.random(), 3), tidy(fade * dice.uniform(0, 0.5))
+            faults.append(Fault(struck, dice.choice(_PEERS_FAULTS), (peers[0],), for_ms=lasts))
+        ask_at(dies + 0.002, replace(ask, src=site, dst=peers[-1], pairs=4, hold_ms=tidy(fade / 100)))
+    return tuple(faults), steps
