@@ -30,6 +30,9 @@ RULE_BUGS = {
     "a late commit is withheld": bug(
         "one-sided", "had the commit", "half", OPENS, f"{OPENS} now + row.hold > self.closes or",
     ),
+    "an end without a confirm never falls back": bug(
+        "one-sided", "had the commit", "half", " or now >= self._falls_back", "",
+    ),
     "an end that has not heard never asks": bug(
         "one-sided", "no fault held", "half", "elif self._owner.query(now, self):", "elif False:",
     ),

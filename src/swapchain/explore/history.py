@@ -45,6 +45,7 @@ class History:
         self.lines = lines
         self.outages = list(_outages(scenario, events))
         self.pairs: dict[str, PairHistory] = {}
+        self.strict: set[str] = set()  # the requests that take only `confirmed` pairs
         self.endings: dict[str, dict[str, Line]] = defaultdict(dict)  # by request and site
         self._answers: dict[tuple[str, str], list[int]] = defaultdict(list)  # by site and peer
         for line in self.lines:
@@ -57,6 +58,9 @@ class History:
             pair = PairHistory(message.request, frozenset((line.site, message.peer)))
             pair = self.pairs.setdefault(message.pair, pair)
             (pair.openings if isinstance(message, wire.Opened) else pair.verdicts).setdefault(line.site, line)
+        elif isinstance(message, wire.Accepted):
+            if message.confirmed or self.scenario.protocol.commit == "confirmed":
+                self.strict.add(message.request)
         elif isinstance(message, wire.Ended):
             self.endings[message.request].setdefault(line.site, line)
         elif isinstance(line.command, wire.Ask):

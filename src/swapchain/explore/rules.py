@@ -58,7 +58,11 @@ class Rules:
             return ""
         trace = self._traces[site]
         commits = trace["time"][(trace["kind"] == records.COMMIT) & (trace["id"] == int(opened.pair))]
-        if opened.grade == "leased" and len(commits) and max(commits[0], time + 2 * error) < closes:
+        if (
+            opened.request not in history.strict
+            and len(commits)
+            and max(commits[0], time + 2 * error) < closes
+        ):
             return f"which had the commit at {ms(commits[0])}, before the window closed"
         calm = history.longest_calm(time, closes)
         to_ask = (closes - time) // 4 + 2 * self._any_round_trip() + self._network.grace
