@@ -45,6 +45,7 @@ def test_one_request_can_use_all_of_many_memories(tmp_path):
     run = audited(network(["a b 0.096"], *FAST_LINK, "duration_ms=60", clients=clients), tmp_path)
     ideal_ms = 1000 * 0.096 / (100 * 0.199)
     assert run.summary.wait_ms.p50 < ideal_ms / 0.8
+    assert run.tables.requests["wait"][0] / 1000 < ideal_ms / 0.8  # the first, with nothing learnt yet
 
 
 def test_a_large_request_leaves_room_for_small_ones(tmp_path):
