@@ -47,9 +47,24 @@ def _fate(history: History, planner: Planner, site: str, probe: wire.Submit) -> 
         ending = history.endings[answer.request].get(site)
         fate = ending.message.outcome if ending and isinstance(ending.message, wire.Ended) else "never ended"
         by_chance = fate == "expired"
+    if fate == "refused as overloaded" and _behind_an_unlikely_probe(history, planner, site, probe):
+        return ""
     if fate == "delivered" or (by_chance and _chance(planner, site, probe) < _FAIR_CHANCE):
         return ""
     return fate
+
+
+def _behind_an_unlikely_probe(history: History, planner: Planner, site: str, probe: wire.Submit) -> bool:
+    """Whether the same ledger took another probe, which may have kept it busy for most of this one's patience."""
+    keys = {step.command.key for step in history.script.steps if step.probe and step.command}
+    return any(
+        isinstance(line.message, wire.Status)
+        and isinstance(line.command, wire.Submit)
+        and line.command.key in keys
+        and {line.site, line.command.peer} == {site, probe.peer}
+        and _chance(planner, line.site, line.command) < _FAIR_CHANCE
+        for line in history.lines
+    )
 
 
 def _chance(planner: Planner, site: str, probe: wire.Submit) -> float:
