@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
-from math import copysign, exp, log, sqrt
 from statistics import mean, median
 from typing import Final
 
@@ -16,13 +15,15 @@ from swapchain.planning.routes import Router
 _UNIT: Final = 100  # METIS takes whole weights
 _DEAR: Final = 10_000
 # Fitted to the CPU time of each node's process. The unit is what the mean traffic costs a relay.
-_ENDPOINT: Final = 2.5
-_TURNS: Final = 0.4
+_ENDPOINT: Final = 3.2
+_GROWTH: Final = 0.35  # the power of its traffic by which a node's work grows
+_TURNS: Final = 0.2
 _MOST_TURNS: Final = 4.0  # times the mean; beyond that, a node has no event for most of them
 _IDLE: Final = 0.05
-# As logarithms of a measured speed over the median.
-_NOISE: Final = 0.05
-_MOST: Final = 1.0
+# A machine that is slower at the made-up work is slower still at running nodes, by about this power.
+_SPEED_POWER: Final = 1.5
+_NOISE: Final = 1.1  # machines whose measured speeds all lie within this factor count as equal
+_MOST_FACTOR: Final = 3.0  # between a core's share and that of a core of the median speed
 
 
 def shares(given: list[float], offers: list[HostOffer]) -> list[float]:
@@ -30,10 +31,15 @@ def shares(given: list[float], offers: list[HostOffer]) -> list[float]:
     if not all(offer.speed for offer in offers):
         return given
     cores = given if set(given) != {1.0} else [float(offer.cores) for offer in offers]
-    usual = median(offer.speed for offer in offers)
-    gaps = [log(offer.speed / usual) for offer in offers]
-    factors = [exp(copysign(min(max(abs(gap) - _NOISE, 0), _MOST), gap)) for gap in gaps]
-    return [count * round(factor, 2) for count, factor in zip(cores, factors, strict=True)]
+    speeds = [offer.speed for offer in offers]
+    if max(speeds) < _NOISE * min(speeds):
+        return cores
+    usual = median(speeds)
+    factors = [(speed / usual) ** _SPEED_POWER for speed in speeds]
+    return [
+        count * round(min(max(factor, 1 / _MOST_FACTOR), _MOST_FACTOR), 2)
+        for count, factor in zip(cores, factors, strict=True)
+    ]
 
 
 def keep_held(placement: list[int], held: list[list[int]]) -> list[int]:
@@ -117,6 +123,6 @@ def _loads(network: Network, visits: list[float]) -> list[float]:
     return [
         _IDLE
         + _TURNS * min(turns[node] / usual_turns, _MOST_TURNS)
-        + (_ENDPOINT if end else 1) * sqrt(visits[node] / usual[end])
+        + (_ENDPOINT if end else 1) * (visits[node] / usual[end]) ** _GROWTH
         for node, end in enumerate(network.is_endpoint)
     ]
