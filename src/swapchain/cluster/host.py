@@ -183,7 +183,7 @@ class Host:
             if all(s.phase not in ("gathering", "starting") for s in gossip.present().values()):
                 break
             self._attend(0.002)
-        self._bridge.start(self._time.speed)
+        self._bridge.start()
         gossip.standing.phase = "running"
         self._facts.startup_wall_s = monotonic() - self._started
         self._announce(Running())

@@ -32,6 +32,7 @@ _sleep: Final = _dispatch.sleep
 # The head. The host writes its first cache line, and whoever finds all nodes asleep writes the second.
 _LIMIT: Final = 0  # events up to this time may be handled
 _HIGHEST: Final = 1  # limit so far
+_SPEED: Final = 2  # simulated microseconds per wall second, lately
 _SEARCHER: Final = 8  # who is looking for the earliest event. A node that starts a turn spoils the search
 _EARLIEST: Final = 9  # what the last search found
 _FLOOR: Final = 10  # the same, but no later than the limit was
@@ -217,6 +218,13 @@ class Bounds:
                 row = self._rows + _ROW * place
                 if not cells[row + _AWAKE] and (cells[row + _MAIL] or cells[row + _NEXT] <= limit):
                     self._look_at(place, limit)
+
+    def set_speed(self, speed: float) -> None:
+        self._cells[self._head + _SPEED] = int(min(speed, 1e6) * 1e6)
+
+    def wall_seconds(self, span: i64) -> float:
+        """How long so much simulated time takes at the present speed."""
+        return float(span) / float(max(self._cells[self._head + _SPEED], i64(1)))
 
     def limit(self) -> i64:
         return self._cells[self._head + _LIMIT]

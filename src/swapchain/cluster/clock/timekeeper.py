@@ -90,6 +90,7 @@ class Timekeeper:
         bounds, wall = self._bounds, monotonic()
         complete, reached = bounds.complete(), self.reached()
         self._note_progress(wall, reached)
+        bounds.set_speed(self.speed())
         if wall > self._rescued + _STEP:
             self._rescued = wall
             _dispatch.rescue()

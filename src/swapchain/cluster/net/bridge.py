@@ -1,12 +1,11 @@
 """A host's side of its *bridge*, the process that carries the links between this machine and the others."""
 
 import socket
-from collections.abc import Callable
 from contextlib import closing, suppress
 from threading import Thread
 from time import sleep
 
-from swapchain.cluster.net.bridge_state import BREAKS, SILENT, SKIP_TO, SPEED, TICK, TICKS, TICKS_SEEN
+from swapchain.cluster.net.bridge_state import BREAKS, SILENT, SKIP_TO, TICK, TICKS, TICKS_SEEN
 from swapchain.cluster.net.dialler import GREETING
 from swapchain.cluster.nursery import Nursery
 from swapchain.cluster.orders import CarryLinks
@@ -25,11 +24,11 @@ class Bridge:
             self._links.setdefault(premises.placement[span.far], set()).update(both_ways)
         self._breaks = dict.fromkeys(self._links, 0)
 
-    def start(self, speed: Callable[[], float]) -> None:
+    def start(self) -> None:
         """Once this machine's nodes are up."""
         if self._links:
             self._process.start()
-            Thread(target=self._tick, args=(speed,), daemon=True).start()
+            Thread(target=self._tick, daemon=True).start()
 
     def divert(self, connection: socket.socket) -> bool:
         """If this call to the host's port comes from another bridge, pass it on and return True."""
@@ -55,13 +54,12 @@ class Bridge:
                 ranks.append(rank)
         return {link for rank in ranks for link in self._links[rank]}
 
-    def _tick(self, speed: Callable[[], float]) -> None:
+    def _tick(self) -> None:
         """The bridge's heartbeats and patience go by these ticks, so a host that is stopped falls silent."""
         cells, head = self._state.cells, self._state.head
         while True:
             if cells[head + TICKS_SEEN] != cells[head + TICKS]:
                 self._process.resume()
-            cells[head + SPEED] = int(speed() * 1e6)
             cells[head + TICKS] += 1
             self._bounds.wake(self._bounds.bridge)
             sleep(TICK)

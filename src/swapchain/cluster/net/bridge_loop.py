@@ -21,7 +21,6 @@ from swapchain.cluster.net.bridge_state import (
     LOOKS,
     SILENT,
     SKIP_TO,
-    SPEED,
     STARTED,
     TICK,
     TICKS,
@@ -44,9 +43,8 @@ _IDLE_GAP: Final = 0.05
 _BUSY_GAP: Final = 0.4
 _LONGEST_TRIP: Final = 0.02  # wall seconds
 _BUSY_OVER: Final = 0.03  # wall seconds
-_JUMP: Final = (
-    2  # round trips of the quickest link to another machine; bounds cross a shorter stretch as soon
-)
+# In round trips of the quickest link to another machine. Bounds cross a shorter stretch as soon.
+_JUMP: Final = 2
 
 
 class BridgeLoop:
@@ -178,7 +176,6 @@ class BridgeLoop:
         untils = self._untils
         self._bounds.read_leaving(untils)
         self._sort_batches()
-        speed = float(max(self._cells[self._head + SPEED], i64(1)))
         weight, self._looked_at = min((wall - self._looked_at) / _BUSY_OVER, 1.0), wall
         self._busy += weight * ((1.0 if self._bounds.busy() else 0.0) - self._busy)
         look_at = 0.0
@@ -188,7 +185,7 @@ class BridgeLoop:
                 continue
             busy = max(self._busy, peer.busy)
             share = _IDLE_GAP + (_BUSY_GAP - _IDLE_GAP) * busy * busy
-            gap = share * min(float(peer.round_trip) / speed, _LONGEST_TRIP)
+            gap = share * min(self._bounds.wall_seconds(peer.round_trip), _LONGEST_TRIP)
             due = peer.sent_at + gap
             if due <= wall:
                 for number in range(i64(len(peer.links))):

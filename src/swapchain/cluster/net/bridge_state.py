@@ -9,14 +9,13 @@ from swapchain.cluster.clock.shared import SharedCells
 
 TICK: Final = 0.05  # wall seconds
 
-# The head. The host writes the first two.
+# The head. The host writes the first.
 TICKS: Final = 0
-SPEED: Final = 1  # simulated microseconds per wall second
-TICKS_SEEN: Final = 2
-SKIP_TO: Final = 3  # another machine went on without this one until then
-STARTED: Final = 4
-LOOKS: Final = 5  # for a jump in time
-_HEAD: Final = 6
+TICKS_SEEN: Final = 1
+SKIP_TO: Final = 2  # another machine went on without this one until then
+STARTED: Final = 3
+LOOKS: Final = 4  # for a jump in time
+_HEAD: Final = 5
 
 # A row for each machine.
 SILENT: Final = 0

@@ -5,6 +5,7 @@ import os
 import signal
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from socket import SOCK_STREAM
 from typing import Final
 
@@ -35,7 +36,7 @@ from swapchain.cluster.orders import (
 )
 from swapchain.cluster.premises import Premises
 from swapchain.cluster.vault import Vault
-from swapchain.cluster.writes.appender import Appender
+from swapchain.cluster.writes.appender import Appender, await_larger_batch
 from swapchain.cluster.writes.mover import move_laps
 from swapchain.engines._allocator import keep_together
 from swapchain.engines.load import Load
@@ -62,7 +63,8 @@ def work(premises: Premises, channel: Channel, inboxes: list[int]) -> None:
         channel.receive()
     elif isinstance(order, AppendWrites):
         channel.send(Done())
-        Appender(premises.folder.disks, premises.slots, order.lap_size, _mirror(premises)).run()
+        appender = Appender(premises.folder.disks, premises.slots, order.lap_size, _mirror(premises))
+        appender.run(partial(await_larger_batch, premises.bounds, premises.planner.network.disk))
     elif isinstance(order, MoveWrites):
         channel.send(Done())
         move_laps(premises.folder, premises.slots)

@@ -2,13 +2,27 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from time import sleep
+from time import monotonic, sleep
 from typing import Final
 
+from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.writes.slots import Slots
 from swapchain.storage.write_log import LapWriter
 
 _RETRY: Final = 0.05  # wall seconds
+_GAP: Final = 0.75  # of the simulated time that a write takes
+_LONGEST_GAP: Final = 0.004  # wall seconds
+_LOOKS: Final = 4  # in each gap
+
+
+def await_larger_batch(bounds: Bounds, write_time: int, began: float) -> None:
+    """After a batch that `began` then. A sync costs the cores far more than the writes in it.
+
+    So the next one waits, but only while there is work for every core: until then no site's wait costs anything.
+    """
+    gap = min(_GAP * bounds.wall_seconds(write_time), _LONGEST_GAP)
+    while (left := began + gap - monotonic()) > 0 and bounds.busy():
+        sleep(min(left, gap / _LOOKS))
 
 
 class Appender:
@@ -25,11 +39,15 @@ class Appender:
         self._lap_size = lap_size
         self._lap: LapWriter | None = None
 
-    def run(self) -> None:
+    def run(self, after_batch: Callable[[float], None] | None = None) -> None:
+        """`after_batch` is given the wall time at which each began."""
         self._slots.wake_sites()  # the last appender may have died before it could
         while True:
+            began = monotonic()
             if not self.step():
                 self._slots.await_news()
+            elif after_batch is not None:
+                after_batch(began)
 
     def step(self) -> bool:
         """Try to make the pending writes durable. False if that has to wait for a site or for the mover."""
