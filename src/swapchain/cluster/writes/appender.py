@@ -12,17 +12,16 @@ from swapchain.storage.write_log import LapWriter
 _RETRY: Final = 0.05  # wall seconds
 _GAP: Final = 0.75  # of the simulated time that a write takes
 _LONGEST_GAP: Final = 0.004  # wall seconds
-_LOOKS: Final = 4  # in each gap
 
 
 def await_larger_batch(bounds: Bounds, write_time: int, began: float) -> None:
     """After a batch that `began` then. A sync costs the cores far more than the writes in it.
 
-    So the next one waits, but only while there is work for every core: until then no site's wait costs anything.
+    So the next one waits, but only if there is work for every core, which then hides the sites' waiting.
     """
     gap = min(_GAP * bounds.wall_seconds(write_time), _LONGEST_GAP)
-    while (left := began + gap - monotonic()) > 0 and bounds.busy():
-        sleep(min(left, gap / _LOOKS))
+    if (left := began + gap - monotonic()) > 0 and bounds.busy():
+        sleep(left)
 
 
 class Appender:
