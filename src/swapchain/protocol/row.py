@@ -10,7 +10,7 @@ from swapchain.planning.stays import LinkUse, expected_stays, link_uses
 from swapchain.planning.timetable import Timetable
 from swapchain.protocol.calendar import Claims
 from swapchain.protocol.kit import Kit
-from swapchain.protocol.spares import leases_meet, spares_from
+from swapchain.protocol.spares import leases_meet
 
 
 class Leg:
@@ -62,7 +62,8 @@ class Row:
         self.onward: tuple[int, ...] = table.nodes[::-1] if self.last else table.nodes
         self.crossing = kit.network.crossing(self.onward) if len(legs) == 1 else 0
         self.spare_loop = spare_loop(table, self.last) if len(legs) == 1 else ()
-        self.spares = spares_from(kit.network, table, place)
+        # The route of a second commit is written from the planner on, so that the planner hears of a dead link on it.
+        self.spares = [table.nodes[:place] + spare for spare in table.spares if spare[0] == kit.me]
         # How soon a booking that is declined here can be back, and how soon its chain can then start.
         back = kit.network.crossing(table.nodes[place::-1]) + 2 * kit.network.error
         self.rebooking: int = back + kit.network.crossing(table.nodes[: place + 1]) + kit.network.margin

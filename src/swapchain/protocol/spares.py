@@ -12,8 +12,6 @@ from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.routes import Router
 from swapchain.planning.timetable import Timetable
 
-_MOST_ROUTES = 2
-
 
 def leases_meet(network: Network, table: Timetable, place: int) -> int:
     """When both leases have reached a node of the route, at the latest."""
@@ -38,23 +36,18 @@ def with_spares(network: Network, router: Router, table: Timetable, avoid: Avoid
         if table.grade == CONFIRMED:  # the other end's confirm is a copy already
             way = router.fastest if end else router.way_home
             risks = left_by(way(table.nodes[0], table.nodes[-1], avoid), risks)
-        late = 0
-        for _ in range(_MOST_ROUTES):
-            if late <= table.delay and (spare := _safest(network, router, table, first, risks, late, avoid)):
-                spares.append(_from_parting(spare, first))
-                late = _leeway(network, table, spares[-1]) + network.margin
-            else:
-                break
+        if spare := _safest(network, router, table, first, risks, avoid):
+            spares.append(_from_parting(spare, first))
     return replace(table, spares=tuple(spares))
 
 
 def _safest(
-    network: Network, router: Router, table: Timetable, first: Path, risks: Risks, late: int, avoid: Avoid
+    network: Network, router: Router, table: Timetable, first: Path, risks: Risks, avoid: Avoid
 ) -> Path:
     """A copy starts at the further gate if it can, since the nearer may die after it has let the other commit go."""
     best: Path = ()
     least = risk_of(first, risks)
-    latest = _last_arrival(network, table) - late
+    latest = table.expires - 3 * network.error - 1  # at which the end can open, however the two clocks differ
     for skipped in range(table.gates[1] - table.gates[0] + 1):
         gate = first[skipped]
         if least > 0 and not network.is_endpoint[gate]:
@@ -63,33 +56,6 @@ def _safest(
             if route != first[skipped:] and risk_of(route, risks) < least:
                 best, least = route, risk_of(route, risks)
     return best
-
-
-def _last_arrival(network: Network, table: Timetable) -> int:
-    """At which the end can open, however the two clocks differ."""
-    return table.expires - 3 * network.error - 1
-
-
-def _leeway(network: Network, table: Timetable, spare: Path) -> int:
-    """How late a chain may run, and a commit by this route still be in time."""
-    leaves = leases_meet(network, table, table.nodes.index(spare[0]))
-    return _last_arrival(network, table) - leaves - network.crossing(spare)
-
-
-def spares_from(network: Network, table: Timetable, place: int) -> list[tuple[Path, int, int]]:
-    """The second routes that start at a relay, each for the commits that pass after one time and by another.
-
-    Of an end's routes, the first that is in time is taken. They are written from the planner on, so that the
-    planner hears of a dead link on them.
-    """
-    found: list[tuple[Path, int, int]] = []
-    for spare in [spare for spare in table.spares if spare[0] == table.nodes[place]]:
-        rivals = [other for other in table.spares if other[-1] == spare[-1]]
-        rank, due = rivals.index(spare), leases_meet(network, table, place)
-        after = due + _leeway(network, table, rivals[rank - 1]) if rank else -table.expires
-        until = table.expires if spare == rivals[-1] else due + _leeway(network, table, spare)
-        found.append((table.nodes[:place] + spare, after, until))
-    return found
 
 
 def _from_parting(spare: Path, first: Path) -> Path:

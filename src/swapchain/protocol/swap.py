@@ -66,9 +66,8 @@ class Swap(Part):
         if self._passed_ahead and self._passed_behind:
             if behind.leg.gate or ahead.leg.gate:
                 self.kit.trace.record(records.DECIDE, self.chain)
-            for path, after, until in self.row.spares:
-                if after < now - self.start <= until:
-                    self._send_second_commit(path)
+            for path in self.row.spares:
+                self._send_second_commit(path)
             self.finish(now)
 
     def _pass(self, source: Side, onward: Side) -> bool:
