@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from itertools import chain
 from threading import Lock, Thread
-from time import monotonic, sleep
+from time import sleep
 from typing import Final
 
 from msgspec import msgpack
@@ -29,7 +29,6 @@ from swapchain.storage.store import NumberedWrite, Store
 from swapchain.storage.write_log import LogReader
 
 _TIMEOUT: Final = 1.0  # wall seconds, before the next machine is tried
-_GAP: Final = 0.001  # wall seconds between two messages
 _TICK: Final = 0.1  # wall seconds
 _CHUNK: Final = 1 << 18  # bytes
 _MOST_UNDER_WAY: Final = 3  # messages; later batches wait, and go together
@@ -64,7 +63,6 @@ class Mirror:
         self._news, self._announce = os.pipe2(os.O_NONBLOCK)
         self._counts: dict[int, int] = {}  # of each site's writes that have been sent
         self._rollbacks = 0
-        self._due = 0.0
         self._stalled_for = 0.0
         Thread(target=self._work, daemon=True).start()
         Thread(target=self._watch, args=(patience,), daemon=True).start()
@@ -166,10 +164,6 @@ class Mirror:
             ready = dict(poll.poll(0 if self._unsent else 1000 * _TIMEOUT / 2))
             if self._news in ready:
                 os.read(self._news, 4096)
-            if self._unsent and (rest := self._due - monotonic()) > 0:
-                if select.select([line.socket], [], [], rest)[0]:
-                    self._take_answer(line, under_way)
-                continue
             if self._unsent or not ready:  # a mirror that is lost while all are idle must be replaced too
                 self._send(line, under_way)
             if line.socket.fileno() in ready or len(under_way) >= _MOST_UNDER_WAY:
@@ -190,7 +184,6 @@ class Mirror:
                 self._counts[site] = number
                 writes.append(write)
         under_way.append(batch)
-        self._due = monotonic() + _GAP
         line.send(Append(writes))
 
     def _take_answer(self, line: Line, under_way: deque[list[NumberedWrite]]) -> None:

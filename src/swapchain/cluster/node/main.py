@@ -1,10 +1,8 @@
 """What a host's children do. Nearly all are one life of one node: from the fork to the loop."""
 
-import ctypes
 import gc
 import os
 import signal
-import struct
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -56,8 +54,6 @@ def work(premises: Premises, channel: Channel, inboxes: list[int]) -> None:
     order = channel.receive()
     if isinstance(order, Live):
         return live(premises, order, channel, inboxes)
-    attributes = struct.pack("IIQiIQQQ", 48, os.SCHED_OTHER, 0, 0, 0, 100_000, 0, 0)  # slices of 0.1 ms
-    ctypes.CDLL(None).syscall(314, 0, attributes, 0)  # sched_setattr, on x86-64
     if isinstance(order, CarryLinks):
         return _carry_links(premises, channel, inboxes)
     if isinstance(order, KeepMirrors):
