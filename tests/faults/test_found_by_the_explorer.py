@@ -220,3 +220,13 @@ def test_clock_error_does_not_make_a_relay_take_a_lease_for_late(tmp_path, seed)
     )
     run = audited(network(line(2, 0.2), *settings, requests=one(kind="measure")), tmp_path)
     assert run.summary.delivered == 1
+
+
+def test_bookings_that_are_too_late_to_send_do_not_make_their_route_seem_busy(tmp_path):
+    """Each was counted again at every retry, until no start on that route lay within any deadline."""
+    hardware = ("clock_error_ms=3", "link_success=0.3", "relay_memories=2", "endpoint_memories=2")
+    hasty = one(kind="measure", pairs=20, deadline_ms=130) * 6
+    requests = [*hasty, *one(2000, kind="measure", deadline_ms=25_000)]
+    settings = (*(f"hardware.{key}" for key in hardware), "duration_ms=2001")
+    run = audited(network(line(1, 0.003), *settings, requests=requests), tmp_path)
+    assert run.tables.requests["pairs"][-1] == 1

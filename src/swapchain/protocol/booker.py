@@ -180,6 +180,7 @@ class Booker(Alarm):
                 booking.first_booked = now
                 self._waited += (now - booking.queued - self._waited) // 8
             if lane is not None and booking.start + lane.row.takes + lane.row.hold < self._last_call(booking):
+                lane.on_booked(now, 1)
                 return booking
             if booking.job.wants_pairs():
                 self._strand(now, booking)
@@ -227,7 +228,6 @@ class Booker(Alarm):
             self._resume = now + min(too_far_ahead, beat // 4)
             return False
         booking.lane, booking.soonest, booking.start, booking.delay = lane, soonest, start, 0
-        lane.on_booked(now, 1)
         return True
 
     def _place_at(self, now: int, booking: Booking, lane: Lane, start: int) -> bool:
