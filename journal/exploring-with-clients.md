@@ -94,6 +94,11 @@ waited for only one of its peers passed all 400 fixed schedules: ordinary leases
 Schedules with long leases and instant restarts (`held_pairs.py`) now find it. Then 20,000 more passed, of which 3,554 had an end
 that loaded before its old halves had faded, and 7,029 a request that waited for admission in vain.
 
+Paced routes (b356b16) brought one more, in 5 of 16,000 schedules, all with clock errors far longer than the links. A lone request
+expired without a single chain. Bookings that were too late to send had been counted against their route at every retry, faster than
+time paid that off. Two others were false alarms: a probe was refused behind another that took 57 s on a very poor route, and a pair
+that fell back as its window closed gave the other end a negative time in which it should have asked.
+
 ## The outside check
 
 **A crash is ruled out by a connection.** "Delivered unless an end crashed" needs to know of crashes, and a `when` fault

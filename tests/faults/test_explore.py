@@ -14,6 +14,7 @@ from swapchain.explore import promises
 from swapchain.explore.case import Case, FullDisk, Script, Step, load_case, write_case
 from swapchain.explore.history import History
 from swapchain.explore.rare import PATHS
+from swapchain.explore.recovery import failed_probes
 from swapchain.explore.rules import Rules
 from swapchain.explore.schedules import draw_case
 from swapchain.explore.search import search
@@ -145,8 +146,8 @@ def test_the_command_lists_rare_paths_and_rejects_bad_input(tmp_path):
     assert result.returncode == 2 and "not one of the scenario's sites" in result.stderr
 
 
-def scripted(tmp_path, *steps, faults=(), full_disks=()):
-    case = Case(network(line(1), *SURE, faults=faults), Script(steps, full_disks))
+def scripted(tmp_path, *steps, faults=(), full_disks=(), settings=()):
+    case = Case(network(line(1), *SURE, *settings, faults=faults), Script(steps, full_disks))
     simulation = ScriptedSimulation(case, tmp_path / "run")
     simulation.run(None)
     return simulation, History(*case, simulation.folder.faults(), simulation.lines())
@@ -202,3 +203,23 @@ def test_a_fault_that_is_carried_out_twice_is_found(tmp_path):
     assert not list(rules.faults_strike_once())
     simulation.folder.log_faults(simulation.folder.faults()[:1])
     assert list(rules.faults_strike_once()) == ["fault 0 struck a 2 times"]
+
+
+def test_a_pair_that_opens_as_its_window_closes_left_the_other_end_no_time_to_ask(tmp_path):
+    kill = 'at_ms = 0, do = "kill", nodes = ["r1"], for_ms = 1'
+    simulation, history = scripted(tmp_path, Step(10, "a", wire.Submit("b", "k")), faults=[kill])
+    rules, (pair,) = Rules(history, simulation.planner, simulation.folder), history.pairs.values()
+    del pair.openings["b"]
+    assert list(rules.sent_lease_decides())
+    pair.openings["a"] = pair.openings["a"]._replace(time=10**6)
+    assert not list(rules.sent_lease_decides())
+
+
+@pytest.mark.parametrize(("swap_success", "excused"), [(1, False), (0.02, True)])
+def test_a_probe_may_be_refused_as_overloaded_only_behind_an_unlikely_one(tmp_path, swap_success, excused):
+    probes = [wire.Submit("b", key, deadline_ms=60_000, hold_ms=1, min_fidelity=0) for key in "12"]
+    steps = [Step(9000, "a", probe, probe=True) for probe in probes]
+    simulation, history = scripted(tmp_path, *steps, settings=[f"hardware.swap_success={swap_success}"])
+    place = next(n for n, line in enumerate(history.lines) if getattr(line.command, "key", "") == "2")
+    history.lines[place] = history.lines[place]._replace(message=wire.Refused("overloaded", ""))
+    assert (not list(failed_probes(history, simulation.planner))) == excused

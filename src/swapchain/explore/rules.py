@@ -65,7 +65,7 @@ class Rules:
         ):
             return f"which had the commit at {ms(commits[0])}, before the window closed"
         calm = history.longest_calm(time, closes)
-        to_ask = (closes - time) // 4 + 2 * self._any_round_trip() + self._network.grace
+        to_ask = max(closes - time, 0) // 4 + 2 * self._any_round_trip() + self._network.grace
         if self._lossless and calm > to_ask and not history.stopped(peer, planned, closes):
             return f"although no fault held for {ms(calm)} of the window"
         return ""
