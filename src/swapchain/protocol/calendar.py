@@ -51,7 +51,7 @@ class Calendar:
         self._unbooked: i64 = memories // 8 * _WHOLE // 2 if relay else 0
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
-        self._tolerance: i64 = max(2 * _WHOLE, memories * _WHOLE // 4)
+        self._tolerance: i64 = memories // 8 * _WHOLE
         self._booked = vec[i32]([0] * _FEWEST_SLOTS)
         self._size: i64 = _FEWEST_SLOTS
         self._today: i64 = 0  # the ring holds the slots from this one on
@@ -89,17 +89,15 @@ class Calendar:
         self._add(first, end, _WHOLE)
         return True
 
-    def add_late(self, since: i64, until: i64, memories: i64, claims: Claims, always: bool) -> bool:
-        """Enter a late round's memories, so that spare tries keep out of their way.
+    def add_late(self, since: i64, until: i64, memories: i64) -> None:
+        """Enter a late round's memories, so that spare tries keep out of their way."""
+        self._add(since // self._slot, until // self._slot + 1, memories * _WHOLE)
 
-        It may overbook, but not without limit: it can leave other chains no memory, and they would then run late too.
-        """
+    def bears_late(self, since: i64, until: i64, memories: i64, claims: Claims) -> bool:
+        """A late round may overbook, but not far: chains that it leaves no memory would then run late too."""
         first, end = since // self._slot, until // self._slot + 1
-        tolerance = self._tolerance + claims.surplus  # a chain must not be in its own way
-        if not always and self._last_full(first, end, memories * _WHOLE - tolerance) >= 0:
-            return False
-        self._add(first, end, memories * _WHOLE)
-        return True
+        tolerance = self._tolerance + claims.surplus  # wide claims are seldom all in use at once
+        return self._last_full(first, end, memories * _WHOLE - tolerance) < 0
 
     def used(self) -> int:
         """The memory time that was booked in all the slots that are past."""

@@ -52,11 +52,13 @@ class Part(Chain):
 
     def run_late(self, since: i64, until: i64, leg: Leg) -> bool:
         waits = self.ahead.memory >= 0 or self.behind.memory >= 0  # a relay's other half
-        end = self.ahead is self.behind
-        memories = leg.firm + i64(waits)
-        return self.may_run_late() and self.kit.calendar.add_late(
-            since, until, memories, self.row.claims, end
-        )
+        calendar, memories = self.kit.calendar, leg.firm + i64(waits)
+        unbooked = max(since, self._booked_until + self.kit.slot)  # a chain must not be in its own way
+        room = self.ahead is self.behind or calendar.bears_late(unbooked, until, memories, self.row.claims)
+        if not room or not self.may_run_late():
+            return False
+        calendar.add_late(since, until, memories)
+        return True
 
     def give_back(self, now: i64) -> None:
         """The chain needs no memory here any more."""
