@@ -4,6 +4,7 @@ A node tells an end of a new surcharge when that end next books it, so an idle n
 steer routes and tries: one that is lost or stale costs time at worst.
 """
 
+from math import exp
 from typing import Final
 
 from mypy_extensions import i64
@@ -24,7 +25,7 @@ _BEAT_OF_BACKLOG: Final = 1.5
 _FULL: Final = 0.7  # a node that is so busy may keep an end waiting, even though it declines nothing
 _FEW: Final = 20  # bookings: a decline among fewer may be bad luck
 
-_LEARNING: Final = 0.4  # how much of one review a node believes
+_MEMORY: Final = 8.0  # beats over which a node averages its load
 _NEWS: Final = 1.4  # a price is announced again once it has moved by this factor
 _CHEAP: Final = 0.5  # added to both sides of that comparison, so that a small surcharge is no news
 _REPEAT: Final = 64  # beats after which a surcharge is announced again. An end forgets it after twice as many
@@ -64,7 +65,9 @@ class OwnPrice:
         seen += _BEAT_OF_BACKLOG * backlog / network.beat
         if self._declines or backlog or share > _FULL:
             self._contended_until = now + _REPEAT * network.beat
-        self._estimate += _LEARNING * ((seen if now < self._contended_until else 0.0) - self._estimate)
+        self._estimate += (1 - exp(-elapsed / network.beat / _MEMORY)) * (
+            (seen if now < self._contended_until else 0.0) - self._estimate
+        )
         self._used, self._reviewed, self._bookings, self._declines = used, now, 0, 0
         moved = not 1 / _NEWS < (self._estimate + _CHEAP) / (self.surcharge + _CHEAP) < _NEWS
         if moved or now > self._announced + _REPEAT * network.beat:
