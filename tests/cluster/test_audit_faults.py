@@ -1,6 +1,8 @@
 """A machine fails while the hosts audit their run. The audit is held up on the last one until the fault has struck."""
 
 import fcntl
+import os
+import shutil
 import signal
 
 import pytest
@@ -64,8 +66,43 @@ def test_the_audit_does_not_wait_for_ever_for_a_machine_that_is_paused(rig, audi
     assert "machine 2, " in audit.summary_of((0, 1), 1)["unchecked"][0]
 
 
-def test_a_host_that_starts_again_during_the_audit_does_not_spoil_it(rig, audit):
+def test_an_empty_host_that_starts_during_the_audit_does_not_spoil_it(rig, audit):
     rig.kill_all(SLURM_PROCID="2")
+    shutil.rmtree(audit.fleet.folder(2))
     assert "is over" in rig.finish(audit.fleet.start(2, *RUN), 3)
     audit.release()
     assert "machine 2, " in audit.summary_of((0, 1), 1)["unchecked"][0]
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_power_cut_during_the_audit_leaves_only_the_ends_of_the_traces_unchecked(rig, audit, rank):
+    rig.kill_all(SLURM_PROCID=str(rank))
+    cut = lose_last_records(audit.fleet.folder(rank))
+    audit.await_attempt()  # without it
+    audit.fleet.start(rank, *RUN)
+    audit.await_attempt()
+    audit.release()
+    assert_cut_short(audit.summary_of(range(3), 1), cut)
+
+
+def test_a_power_cut_right_after_a_run_makes_no_violation_when_it_is_resumed(rig):
+    rig.do("run", "--out", rig.out, *RUN[:4])
+    cut = lose_last_records(rig.out)
+    rig.do("up", "--out", rig.out)
+    rig.do("down", rig.out, status=1)
+    assert_cut_short(rig.summary(), cut)
+
+
+def lose_last_records(folder):
+    """As a power cut does, which also takes the copy of the clock. Returns how many traces are cut."""
+    (folder / "clock").unlink()
+    traces = list(folder.glob("traces/*.trace"))
+    for trace in traces:
+        os.truncate(trace, trace.stat().st_size // 2 // 4096 * 4096)
+    return len(traces)
+
+
+def assert_cut_short(summary, count):
+    assert not any(summary["violations"].values()), summary["findings"]
+    assert sum(": its trace is " in words for words in summary["unchecked"]) == count
+    assert not any("no part" in words for words in summary["unchecked"])

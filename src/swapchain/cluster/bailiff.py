@@ -102,7 +102,8 @@ class Bailiff:
             facts.speed = facts.speed or before.speed
         write_durably(file, json.encode(facts))
         folder.write_facts(facts)
-        records = sum(folder.trace(node).stat().st_size for node in self._premises.places) // SIZE
+        traces = filter(Path.exists, map(folder.trace, self._premises.places))
+        records = sum(trace.stat().st_size for trace in traces) // SIZE
         faults = folder.faults(self._premises.brief.rank)
         self._share = Share(facts, faults, records, usable_cores(), self._checkpoint())
         self._handed_in.set()
@@ -159,7 +160,7 @@ class Bailiff:
         return self._take_step(request)
 
     def _party(self) -> list[int]:
-        """A host that is only starting has come too late, and leaves again."""
+        """A host that is starting has nothing to hand in yet."""
         others = self._gossip.heard_within(_GONE)
         return sorted([self._premises.brief.rank, *(r for r, s in others.items() if s.phase not in STARTING)])
 

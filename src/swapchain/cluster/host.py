@@ -22,7 +22,7 @@ from swapchain.cluster.conductor import Conductor
 from swapchain.cluster.gossip import Gossip
 from swapchain.cluster.home import Directory, occupy, write_directory
 from swapchain.cluster.injector import Injector
-from swapchain.cluster.meeting import first_unused, gather, identity, mend, restore
+from swapchain.cluster.meeting import RunIsOver, first_unused, gather, identity, mend, restore
 from swapchain.cluster.mirror_restore import last_times
 from swapchain.cluster.net.bridge import Bridge
 from swapchain.cluster.node.main import work
@@ -101,10 +101,9 @@ class Host:
             signal.signal(number, lambda *_: self.interrupt())
         try:
             self._open()
-            self._start(self._meet())
-            self._watch()
+            end = self._take_part()
             try:
-                self._close()
+                end()
             except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
                 self._bailiff.give_up(error)
             summary = self._bailiff.verdict()
@@ -114,6 +113,28 @@ class Host:
             with self._lock:
                 self._injector.active = False
                 self._nursery.close()
+
+    def _take_part(self) -> Callable[[], None]:
+        """Until the audit. Returns what makes this machine ready for that."""
+        try:
+            fresh = self._meet()
+        except RunIsOver:
+            if not self._time.origin or (self._premises.folder.path / "summary.json").exists():
+                raise
+            return self._hand_in_earlier_life
+        self._start(fresh)
+        self._watch()
+        return self._close
+
+    def _hand_in_earlier_life(self) -> None:
+        """The others are auditing already. They get this machine's files as they are, unless those are an old copy."""
+        log, self._gossip.standing.phase = self._write_log, "auditing"
+        log.recover()
+        log.last_times = last_times(self._premises.disks())
+        if not self._gossip.vouches_for(log.written()):
+            raise RunIsOver
+        self._facts.end = self._time.origin - 1
+        self._bailiff.hand_in(self._facts)
 
     def _open(self) -> None:
         premises, brief = self._premises, self._brief
@@ -144,10 +165,11 @@ class Host:
                 log.last_times = last_times(premises.disks())
                 self._learn_faults()
             Thread(target=self._inform_mirror, daemon=True).start()
+        last_end = time.origin - 1
         time.start_at(first_unused(gossip, time))
         gossip.standing.phase = "starting"
         if not fresh:
-            mend(premises, time, unused or restored)
+            mend(premises, time, last_end, unused or restored)
         return fresh
 
     def _learn_faults(self) -> None:

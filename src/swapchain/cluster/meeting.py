@@ -16,7 +16,12 @@ from swapchain.cluster.premises import Premises
 from swapchain.engines.load import forget_requests
 from swapchain.errors import BadInput, RunFailed
 from swapchain.storage.files import sync
-from swapchain.storage.traces import seal
+from swapchain.storage.traces import is_sealed, seal
+
+
+class RunIsOver(RunFailed):
+    def __init__(self) -> None:
+        super().__init__("the run that this host was to join is over")
 
 
 def identity(brief: Brief, placement: list[int]) -> dict[str, str]:
@@ -52,7 +57,7 @@ def gather(brief: Brief, gossip: Gossip) -> None:
             raise RunFailed(f"after {brief.patience:g} s of waiting, {'; '.join(absences)}")
         sleep(0.02)
     if any(standing.phase == "auditing" for standing in gossip.present().values()):
-        raise RunFailed("the run that this host was to join is over")
+        raise RunIsOver
 
 
 def _check_interrupt(gossip: Gossip) -> None:
@@ -96,17 +101,21 @@ def restore(premises: Premises, gossip: Gossip, written: int | None) -> bool:
         gather(brief, gossip)
 
 
-def mend(premises: Premises, time: Timekeeper, outdated: bool) -> None:
-    """Before a folder is used again: close the traces of its last life, and say so if they may lack something."""
+def mend(premises: Premises, time: Timekeeper, last_end: int, outdated: bool) -> None:
+    """Before a folder is used again: close the traces of its last life, and say so if they may lack something.
+
+    A life that has ended sealed them at `last_end`, but a power cut soon afterwards may have undone that.
+    """
     folder, now = premises.folder, time.now()
-    closed = folder.facts() is not None
-    lost = outdated or not (closed or time.mark.cache_survived)
+    closed = folder.facts() is not None and not outdated
+    traces = [folder.trace(node) for node in premises.places]
+    unsealed = [trace for trace in traces if not (closed and is_sealed(trace, last_end))]
+    lost = outdated or (bool(unsealed) and not time.mark.cache_survived)
     for name in ("engine.json", "summary.json"):
         (folder.path / name).unlink(missing_ok=True)
     sync(folder.path)
-    if lost or not closed:
-        for node in premises.places:
-            seal(folder.trace(node), now, lost)
+    for trace in unsealed:
+        seal(trace, now, lost)
     if lost:
         for site, clients in premises.clients.items():
             forget_requests(clients, premises.notes(site), now)

@@ -76,6 +76,17 @@ def seal(path: Path, time: int, lost: bool = False) -> None:
         os.close(file)
 
 
+def is_sealed(path: Path, since: int) -> bool:
+    """Whether the trace ends with a seal of this time or later."""
+    if not path.exists():
+        return False
+    with path.open("rb") as file:
+        if not (length := _length(file.fileno())):
+            return False
+        time, *_, kind = RECORD.unpack(os.pread(file.fileno(), SIZE, length - SIZE))
+    return bool(kind == SEAL and time >= since)
+
+
 def _length(file: int) -> int:
     """Bytes up to the end of the last whole record; a mapped trace has unused room after that."""
     end = os.fstat(file).st_size // SIZE * SIZE
