@@ -16,3 +16,19 @@ checkpoint that any host has is good for all. A host that lacks that round's row
 
 Writing this showed a hole on one machine too. A round could audit records that a power cut then took from the trace, and
 the node would write on behind the place that the audit had reached. A round now syncs the traces before its checkpoint.
+
+## Rounds at the nodes' own priority
+
+Rounds ran at the lowest priority, from the days when nodes had deadlines in wall time. A test of three hosts failed on
+a busy machine because no round had finished. On four real machines, where some CPU time is always idle, a run of 40
+simulated seconds finished only two rounds. So we tried the worst case, `run continental --drop-traces` for 40 simulated
+seconds on one virtual machine of 4 cores, and sampled the size of the traces every ten seconds.
+
+| Priority | Runs | Most room taken by traces | Audited when the run ended, of 40 s | Wall time on the one machine that ran both |
+|---|---|---|---|---|
+| Lowest | 2 | 1.6 GB in both, which is nearly all | 2.5 and 16 s | 126 s |
+| The nodes' own (chosen) | 3 | 0.22 to 0.30 GB | 36 to 38 s | 152 s |
+
+The option exists to bound the disk, so it has to take the time. Priority changes no
+figure per simulated second. Keeping the low priority only while a pace is held was not built: a process cannot
+raise its priority again, and a machine can fall behind its pace in the middle of a round.
