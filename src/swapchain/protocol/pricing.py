@@ -4,7 +4,6 @@ A node tells an end of a new surcharge when that end next books it, so an idle n
 steer routes and tries: one that is lost or stale costs time at worst.
 """
 
-import os
 from math import exp
 from typing import Final
 
@@ -85,15 +84,8 @@ class HeardPrices(Prices):
         self.version: i64 = 0  # counts the changes
         self._heard: dict[int, int] = {}
         self._lasts = 2 * _REPEAT * kit.network.beat
-        self._fixed = os.environ.get("FIXED_PRICES", "")
-        if self._fixed:
-            self.surcharges.update(enumerate(map(float, self._fixed.split(","))))
-            self.version = 1
 
     def hear(self, now: int, node: int, surcharge: float) -> None:
-        if self._fixed:
-            self.version += 1  # so that flows plan again
-            return
         self._heard[node] = now
         if surcharge != self.surcharges.get(node, 0.0):
             self.surcharges[node] = surcharge
