@@ -27,6 +27,7 @@ from swapchain.protocol.row import Row
 from swapchain.protocol.swap import Swap
 
 _MOST_ROWS: Final = 4096
+_LOOKS: Final = 256  # parts for each `tidy`, on average: a lease may last thousands of beats
 
 
 class Node:
@@ -36,6 +37,7 @@ class Node:
         self.price: Final = OwnPrice(kit)
         self._held: Final = HeldStarts(kit.calendar)
         self._tidy_at = 0
+        self._may_look = 0
         self._rows = IdentityMap[Row]()
         self.first_stamp = kit.first_stamp
         for watch in kit.watches.values():
@@ -89,9 +91,12 @@ class Node:
         if now >= self._tidy_at:
             self._tidy_at = now + 4 * self.kit.network.beat
             self.review_prices(now)
-            for part in self.parts.unordered():
-                if part.idle() and now > max(part.expiry, part.filed_until):
-                    part.finish(now)
+            self._may_look += _LOOKS
+            if self._may_look >= len(self.parts):
+                self._may_look = 0
+                for part in self.parts.unordered():
+                    if part.idle() and now > max(part.expiry, part.filed_until):
+                        part.finish(now)
 
     def forward(self, now: int, post: Post) -> None:
         """Send a post one hop on. A link that seems down is still tried."""
