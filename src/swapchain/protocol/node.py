@@ -157,7 +157,7 @@ class Node:
         )
         booked = new and self._answer(now, row, book)
         if new:
-            self.price.on_booking(row, booked)
+            self.price.on_booking(row)
         if row.last:
             if book.mail:
                 self.on_mail(now, row.nodes[0], book.mail)
@@ -192,4 +192,5 @@ class Node:
             else:
                 self._held.hold(book.request, row.claims, start, now + row.rebooking)
             row.behind.port.send(Abort(part.chain, records.DECLINED, start))
+            self.price.on_no_room()
         return False

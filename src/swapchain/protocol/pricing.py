@@ -43,9 +43,12 @@ class OwnPrice:
         self._contended_until = 0  # memory time that nobody has had to wait for is free
         self._reviewed = self._announced = kit.boot
 
-    def on_booking(self, row: Row, booked: bool) -> None:
+    def on_no_room(self) -> None:
+        """A booking was declined for a full calendar. A restart or a dead link says nothing of the load."""
+        self._declines += 1
+
+    def on_booking(self, row: Row) -> None:
         self._bookings += 1
-        self._declines += i64(not booked)
         told = self._told
         if told is not None and row.planner not in told:
             told[row.planner] = True
