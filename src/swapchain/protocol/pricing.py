@@ -20,7 +20,8 @@ from swapchain.protocol.row import Row
 _FULL_RELAY: Final = 16.0
 _FULL_SITE: Final = 4.0
 _STEEPNESS: Final = 4.0
-_ALL_DECLINED: Final = 20.0
+_ALL_DECLINED: Final = 150.0
+_DECLINE_STEEPNESS: Final = 3.0  # a node with room declines a few too, when bookings happen to bunch
 _BEAT_OF_BACKLOG: Final = 1.5
 _FULL: Final = 0.7  # a node that is so busy may keep an end waiting, even though it declines nothing
 _FEW: Final = 20  # bookings: a decline among fewer may be bad luck
@@ -64,7 +65,7 @@ class OwnPrice:
         used = kit.calendar.used()
         share = min((used - self._used) / elapsed / network.memories[kit.me], 1.0)
         seen: float = (_FULL_SITE if network.is_endpoint[kit.me] else _FULL_RELAY) * share**_STEEPNESS
-        seen += _ALL_DECLINED * int(self._declines) / (int(self._bookings) + _FEW)
+        seen += _ALL_DECLINED * (int(self._declines) / (int(self._bookings) + _FEW)) ** _DECLINE_STEEPNESS
         seen += _BEAT_OF_BACKLOG * backlog / network.beat
         if self._declines or backlog or share > _FULL:
             self._contended_until = now + _REPEAT * network.beat
