@@ -91,3 +91,21 @@ def test_an_end_that_has_crowded_a_relay_comes_back_to_it(tmp_path):
         requests = run(scenario, tmp_path / name).requests
         waits.append(np.median(requests["wait"][requests["submitted"] > 9_000_000]))
     assert waits[1] < 1.1 * waits[0]
+
+
+def rate(delays, memories, clients, folder):
+    demand = (Demand(Ask(0, 1, "measure"), clients),)
+    scenario = parallel_routes(delays, memories, 256, demand=demand, duration_ms=4000, warmup_ms=1000)
+    return run(scenario, folder).summary.delivered_per_sim_s
+
+
+def test_a_flow_that_fills_two_relays_keeps_using_both(tmp_path):
+    """Were it to follow the prices that it causes, it would crowd one while the other's price is still high."""
+    one, two = (rate([(2, 2)] * routes, 4, 200, tmp_path / str(routes)) for routes in (1, 2))
+    assert two > 1.8 * one
+
+
+@pytest.mark.parametrize(("memories", "clients"), [(8, 16), (8, 32), (16, 24)])
+def test_a_slow_route_on_offer_costs_nothing_while_the_quick_one_has_room(memories, clients, tmp_path):
+    alone = rate([(2, 2)], memories, clients, tmp_path / "alone")
+    assert rate([(2, 2), (5, 5)], memories, clients, tmp_path / "both") > 0.95 * alone

@@ -18,14 +18,16 @@ from swapchain.protocol.spares import with_spares
 
 _LEARNING: Final = 0.3  # one decline may be bad luck, so a lane believes only this much of its hint
 _REPRICE: Final = 4  # beats between two looks at the nodes' prices
-_FIRST_REPLAN: Final = 4  # choices of a lane before a flow is planned again; then twice as many
+_FIRST_REPLAN: Final = 16  # choices of a lane before a flow is planned again; then twice as many
 _RAREST_REPLAN: Final = 256
-_DRIFT: Final = 1.1  # a lane is planned again only once its price has moved by this factor
-_GAIN: Final = 0.99  # a new timetable must cost less than this share of the one that it replaces
+_DRIFT: Final = 1.2  # a lane is planned again only once its cost has moved by this factor
+_GAIN: Final = 0.97  # a new timetable must cost less than this share of the one that it replaces
 _MORE_LANES: Final = 2  # than the first plans have
 _FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
 _GREEDY_CHAINS: Final = 16  # a request may have so many under `greedy`, however small the nodes
 _PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
+_HEAVY: Final = 0.15  # a flow that alone takes this share of a relay heeds prices by half
+_HEAVY_PRICE: Final = 0.3  # of every node, to a flow that heeds none
 
 
 class Lane:
@@ -36,7 +38,8 @@ class Lane:
         self.lead = plan.lead
         self.usable_from = 0  # a node on it has restarted, and takes no chain that starts sooner
         self.price = 0.0  # as waiting: its memory time for a pair as good as its flow's first lane's
-        self.planned_price = 0.0  # when the planner last looked for a better timetable
+        self.cost = 0.0  # for the utility that it gives, at the nodes' prices
+        self.planned_cost = 0.0  # when the planner last looked for a better timetable
         self.quickest: int = plan.lead + plan.table.hold + (0 if kit.network.greedy else plan.table.opens)
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
@@ -54,6 +57,7 @@ class Lane:
         self._noted = 0
         self._gap = -1.0  # between chains that keep the fullest relay busy; found on first use
         self._busy_until = 0.0
+        self._load = 0.0
 
     def wire(self, avoid: Avoid) -> bytes:
         """The timetable to send. Its second routes are found on first use, and again when they are out of date."""
@@ -88,6 +92,12 @@ class Lane:
         if self._gap < 0:
             self._gap = least_spacing(self._network, self.row.nodes, self.plan.booked_times())
         self._busy_until = max(self._busy_until, float(now)) + chains * self._gap
+        self._load += chains * self._gap
+
+    def take_load(self) -> float:
+        """For how long its bookings since the last call would fill its fullest relay."""
+        load, self._load = self._load, 0.0
+        return load
 
     def on_declined(self, now: int, wanted: int) -> None:
         """A booking would have been taken with this much crowding."""
@@ -103,7 +113,7 @@ class Flow:
         self._planner = planner
         self._peer = peer
         self._prices: Final = prices
-        self._priced: i64 = 0  # the version of them that the lanes' prices are from
+        self._repriced = 0
         self._reprice_at: i64 = 0
         self._choices: i64 = 0  # since it was last planned
         self._patience: i64 = _FIRST_REPLAN
@@ -125,7 +135,7 @@ class Flow:
                 lanes = [Lane(self._kit, self._planner.router, plan) for plan in plans]
             for lane in lanes:
                 lane.price = lane.plan.cost_per_utility * lanes[0].plan.utility * _PRICE
-            self._lanes, self._priced, self._reprice_at = lanes, 0, 0
+            self._lanes, self._reprice_at = lanes, 0
         return self._lanes
 
     def most_chains(self) -> int:
@@ -144,9 +154,9 @@ class Flow:
         """The lane that promises a pair soonest, counting what its memory time costs others, and its fidelity."""
         best: Lane | None = None
         least = 0.0
-        if self.lanes(avoid) and self._priced != self._prices.version and now >= self._reprice_at:
+        if self.lanes(avoid) and now >= self._reprice_at and self._prices.any_heard:
             self._reprice_at = now + _REPRICE * self._kit.network.beat
-            self._reprice(avoid)
+            self._reprice(now, avoid)
         self._choices += 1
         for lane in self._lanes:
             price = max(lane.wait(now), lane.usable_from - lane.lead - now) + lane.price
@@ -154,39 +164,48 @@ class Flow:
                 best, least = lane, price
         return best
 
-    def _reprice(self, avoid: Avoid) -> None:
-        self._priced = self._prices.version
+    def _reprice(self, now: int, avoid: Avoid) -> None:
+        """A flow that fills relays by itself is the cause of their prices, and would only run from one to the next.
+
+        So the heavier its own load, the more it goes by its lanes' waits.
+        """
+        load = sum([lane.take_load() for lane in self._lanes]) / max(now - self._repriced, 1)
+        self._repriced = now
         best = self._lanes[0]
         for lane in self._lanes:
-            lane.price = self._price_of(lane.plan)
-            best = lane if lane.price < best.price else best
-        steady = best.planned_price / _DRIFT < best.price < best.planned_price * _DRIFT
+            lane.cost = lane.plan.cost_per_utility_at(self._prices)
+            best = lane if lane.cost < best.cost else best
+        steady = best.planned_cost / _DRIFT < best.cost < best.planned_cost * _DRIFT
         if self._choices >= self._patience and not steady and best in self.usual:
-            self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
-            best.planned_price = best.price
-            for plan in self._planner.replan(best.plan, self._prices, avoid):
-                self._consider(plan, best.price)
-            self._lanes = self._whole(self.usual, avoid) or self._lanes
+            self._replan(best, avoid)
+        heed = 1 / (1 + (load / _HEAVY) ** 2)
+        for lane in self._lanes:
+            cost = heed * lane.cost + (1 - heed) * _HEAVY_PRICE * lane.plan.cost_per_utility
+            lane.price = cost * self.offer.plans[0].utility * _PRICE
+
+    def _replan(self, best: Lane, avoid: Avoid) -> None:
+        self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
+        best.planned_cost = best.cost
+        for plan in self._planner.replan(best.plan, self._prices, avoid):
+            self._consider(plan, best.cost)
+        self._lanes = self._whole(self.usual, avoid) or self._lanes
 
     def _consider(self, plan: Plan, cheapest: float) -> None:
         """A new plan replaces a dearer one on the same route, or adds a route. The first plans' routes all stay."""
-        lanes, price = self.usual, self._price_of(plan)
+        lanes, cost = self.usual, plan.cost_per_utility_at(self._prices)
         same = [lane for lane in lanes if lane.row.nodes == plan.table.nodes]
-        if price >= (_GAIN * same[0].price if same else _DRIFT * cheapest):
+        if cost >= (_GAIN * same[0].cost if same else _DRIFT * cheapest):
             return
         new = Lane(self._kit, self._planner.router, plan)
-        new.price = new.planned_price = price
+        new.cost = new.planned_cost = cost
         if same:
             new.succeed(same[0])
             lanes[lanes.index(same[0])] = new
             return
         added = lanes[len(self.offer.plans) :]
         if len(added) >= _MORE_LANES:
-            lanes.remove(max(added, key=lambda lane: lane.price))
+            lanes.remove(max(added, key=lambda lane: lane.cost))
         lanes.append(new)
-
-    def _price_of(self, plan: Plan) -> float:
-        return plan.cost_per_utility_at(self._prices) * self.offer.plans[0].utility * _PRICE
 
     def _whole(self, lanes: list[Lane], avoid: Avoid) -> list[Lane]:
         whole = [lane for lane in lanes if not touches(lane.row.nodes, avoid)]

@@ -85,18 +85,19 @@ class HeardPrices(Prices):
 
     def __init__(self, kit: Kit) -> None:
         super().__init__(kit.network.is_endpoint)
-        self.version: i64 = 0  # counts the changes
+        self.any_heard = False  # until then, the first plans stand
         self._heard: dict[int, int] = {}
         self._lasts = 2 * _REPEAT * kit.network.beat
 
     def hear(self, now: int, node: int, surcharge: float) -> None:
-        self._heard[node] = now
-        if surcharge != self.surcharges.get(node, 0.0):
-            self.surcharges[node] = surcharge
-            self.version += 1
+        if surcharge:
+            self.surcharges[node], self._heard[node], self.any_heard = surcharge, now, True
+        elif node in self._heard:
+            self._forget(node)
 
     def forget_old(self, now: int) -> None:
         for node in [node for node, heard in self._heard.items() if heard + self._lasts < now]:
-            del self._heard[node]
-            if self.surcharges.pop(node, 0.0):
-                self.version += 1
+            self._forget(node)
+
+    def _forget(self, node: int) -> None:
+        del self._heard[node], self.surcharges[node]
