@@ -1,11 +1,9 @@
 """What each node's memory time costs, as a multiple of its cost in a first plan, which knows nothing of the load."""
 
 from typing import Final
-from swapchain.planning.knob import knob
 
-_IDLE_RELAY: Final = knob("IDLE_RELAY", 0.2)
-_IDLE_SITE: Final = knob("IDLE_SITE", 0.5)  # a client waits for as long as its site keeps the half
-
+_IDLE_RELAY: Final = 0.2
+_IDLE_SITE: Final = 0.5  # a client waits for as long as its site keeps the half
 
 
 class Prices:

@@ -1,12 +1,10 @@
 """The routes that serve one kind of request to one peer, and how crowded each has lately been."""
 
 from math import exp
-from time import process_time
 from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.planning.knob import knob
 from swapchain.formats.entries import CONFIRMED
 from swapchain.planning import timetable
 from swapchain.planning.plan import Plan
@@ -18,27 +16,18 @@ from swapchain.protocol.pricing import HeardPrices
 from swapchain.protocol.row import Row, spare_loop
 from swapchain.protocol.spares import with_spares
 
-_LEARNING: Final = knob("LEARNING", 0.3)  # one decline may be bad luck, so a lane believes only this much of its hint
-_REPRICE: Final = int(knob("REPRICE", 4))  # beats between two looks at the nodes' prices
-_FIRST_REPLAN: Final = int(knob("FIRST_REPLAN", 4))  # choices of a lane before a flow is planned again; then twice as many
-_RAREST_REPLAN: Final = int(knob("RAREST_REPLAN", 256))
-_DRIFT: Final = knob("DRIFT", 1.1)  # a lane is planned again only once its price has moved by this factor
-_GAIN: Final = knob("GAIN", 0.99)  # a new timetable must cost less than this share of the one that it replaces
-_MORE_LANES: Final = int(knob("MORE_LANES", 2))  # than the first plans have
+_LEARNING: Final = 0.3  # one decline may be bad luck, so a lane believes only this much of its hint
+_REPRICE: Final = 4  # beats between two looks at the nodes' prices
+_FIRST_REPLAN: Final = 16  # choices of a lane before a flow is planned again; then twice as many
+_RAREST_REPLAN: Final = 256
+_DRIFT: Final = 1.2  # a lane is planned again only once its cost has moved by this factor
+_GAIN: Final = 0.97  # a new timetable must cost less than this share of the one that it replaces
+_MORE_LANES: Final = 2  # than the first plans have
 _FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
-_PRICE: Final = knob("PRICE", 30.0)  # waiting that is worth as much as all of one node's memories for the same time
-
-_CAP: Final = knob("CAP", 0)
-_U: Final = knob("U", 0)
-_SP: Final = knob("SP", 1)
-_BASE: Final = knob("BASE", 0)
-_Q: Final = knob("Q", 0)
-_STAY: Final = knob("STAY", 0)
-_NOOTHER: Final = knob("NOOTHER", 0)
-
-
-STATS: Final = [0.0] * 43
-_GREEDY_CHAINS: Final = 16
+_GREEDY_CHAINS: Final = 16  # a request may have so many under `greedy`, however small the nodes
+_PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
+_HEAVY: Final = 0.15  # a flow that alone takes this share of a relay heeds prices by half
+_HEAVY_PRICE: Final = 0.3  # of every node, to a flow that heeds none
 
 
 class Lane:
@@ -49,9 +38,8 @@ class Lane:
         self.lead = plan.lead
         self.usable_from = 0  # a node on it has restarted, and takes no chain that starts sooner
         self.price = 0.0  # as waiting: its memory time for a pair as good as its flow's first lane's
-        self.cost = 0.0
-        self.work = 0.0
-        self.planned_price = 0.0  # when the planner last looked for a better timetable
+        self.cost = 0.0  # for the utility that it gives, at the nodes' prices
+        self.planned_cost = 0.0  # when the planner last looked for a better timetable
         self.quickest: int = plan.lead + plan.table.hold + (0 if kit.network.greedy else plan.table.opens)
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
@@ -69,6 +57,7 @@ class Lane:
         self._noted = 0
         self._gap = -1.0  # between chains that keep the fullest relay busy; found on first use
         self._busy_until = 0.0
+        self._load = 0.0
 
     def wire(self, avoid: Avoid) -> bytes:
         """The timetable to send. Its second routes are found on first use, and again when they are out of date."""
@@ -102,8 +91,13 @@ class Lane:
         """So many chains have been booked or, if the number is negative, declined."""
         if self._gap < 0:
             self._gap = least_spacing(self._network, self.row.nodes, self.plan.booked_times())
-        self.work += chains * self._gap
         self._busy_until = max(self._busy_until, float(now)) + chains * self._gap
+        self._load += chains * self._gap
+
+    def take_load(self) -> float:
+        """For how long its bookings since the last call would fill its fullest relay."""
+        load, self._load = self._load, 0.0
+        return load
 
     def on_declined(self, now: int, wanted: int) -> None:
         """A booking would have been taken with this much crowding."""
@@ -119,12 +113,11 @@ class Flow:
         self._planner = planner
         self._peer = peer
         self._prices: Final = prices
-        self._priced: i64 = 0  # the version of them that the lanes' prices are from
+        self._repriced = 0
         self._reprice_at: i64 = 0
         self._choices: i64 = 0  # since it was last planned
         self._patience: i64 = _FIRST_REPLAN
         self.need = need
-        self._looked = 0
         self._most_chains = 0
         self.service = 0  # how long its pairs have lately taken, from their first booking
         self.usual = [Lane(kit, planner.router, plan) for plan in self.offer.plans]
@@ -142,7 +135,7 @@ class Flow:
                 lanes = [Lane(self._kit, self._planner.router, plan) for plan in plans]
             for lane in lanes:
                 lane.price = lane.plan.cost_per_utility * lanes[0].plan.utility * _PRICE
-            self._lanes, self._priced, self._reprice_at = lanes, 0, 0
+            self._lanes, self._reprice_at = lanes, 0
         return self._lanes
 
     def most_chains(self) -> int:
@@ -161,7 +154,7 @@ class Flow:
         """The lane that promises a pair soonest, counting what its memory time costs others, and its fidelity."""
         best: Lane | None = None
         least = 0.0
-        if self.lanes(avoid) and self._priced != self._prices.version and now >= self._reprice_at:
+        if self.lanes(avoid) and now >= self._reprice_at and self._prices.any_heard:
             self._reprice_at = now + _REPRICE * self._kit.network.beat
             self._reprice(now, avoid)
         self._choices += 1
@@ -172,45 +165,39 @@ class Flow:
         return best
 
     def _reprice(self, now: int, avoid: Avoid) -> None:
-        self._priced = self._prices.version
-        load = sum([lane.work for lane in self._lanes]) / max(now - self._looked, 1)
-        self._looked = now
-        for lane in self._lanes:
-            lane.work = 0.0
-        w = 1 / (1 + (load / _U) ** 2) if _U else 1.0
+        """A flow that fills relays by itself is the cause of their prices, and would only run from one to the next.
+
+        So the heavier its own load, the more it goes by its lanes' waits.
+        """
+        load = sum([lane.take_load() for lane in self._lanes]) / max(now - self._repriced, 1)
+        self._repriced = now
         best = self._lanes[0]
         for lane in self._lanes:
-            lane.cost = self._price_of(lane.plan)
+            lane.cost = lane.plan.cost_per_utility_at(self._prices)
             best = lane if lane.cost < best.cost else best
-        steady = best.planned_price / _DRIFT < best.cost < best.planned_price * _DRIFT
+        steady = best.planned_cost / _DRIFT < best.cost < best.planned_cost * _DRIFT
         if self._choices >= self._patience and not steady and best in self.usual:
-            self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
-            best.planned_price = best.cost
-            STATS[0] += 1
-            t0 = process_time()
-            for plan in self._planner.replan(best.plan, self._prices, avoid):
-                if not _NOOTHER or plan.table.nodes == best.row.nodes:
-                    self._consider(plan, best.cost)
-            STATS[1] += process_time() - t0
-            STATS[3 + min(now // 1000000, 39)] += 1
-            self._lanes = self._whole(self.usual, avoid) or self._lanes
-        elif _STAY and not steady:
-            self._priced = -1
-        low = min([lane.cost for lane in self._lanes])
+            self._replan(best, avoid)
+        heed = 1 / (1 + (load / _HEAVY) ** 2)
         for lane in self._lanes:
-            extra = w * _SP * (lane.cost - low)
-            lane.price = (1 - w if _U else 1.0) * _BASE * lane.plan.cost_per_utility * self.offer.plans[0].utility * _PRICE + _Q * (lane.quickest + lane.plan.round_trip)
-            lane.price += min(extra, _CAP * self._kit.network.beat + 1e-6 * extra) if _CAP else extra
+            cost = heed * lane.cost + (1 - heed) * _HEAVY_PRICE * lane.plan.cost_per_utility
+            lane.price = cost * self.offer.plans[0].utility * _PRICE
+
+    def _replan(self, best: Lane, avoid: Avoid) -> None:
+        self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
+        best.planned_cost = best.cost
+        for plan in self._planner.replan(best.plan, self._prices, avoid):
+            self._consider(plan, best.cost)
+        self._lanes = self._whole(self.usual, avoid) or self._lanes
 
     def _consider(self, plan: Plan, cheapest: float) -> None:
         """A new plan replaces a dearer one on the same route, or adds a route. The first plans' routes all stay."""
-        lanes, price = self.usual, self._price_of(plan)
+        lanes, cost = self.usual, plan.cost_per_utility_at(self._prices)
         same = [lane for lane in lanes if lane.row.nodes == plan.table.nodes]
-        if price >= (_GAIN * same[0].cost if same else _DRIFT * cheapest):
+        if cost >= (_GAIN * same[0].cost if same else _DRIFT * cheapest):
             return
         new = Lane(self._kit, self._planner.router, plan)
-        STATS[2] += 1
-        new.cost = new.planned_price = price
+        new.cost = new.planned_cost = cost
         if same:
             new.succeed(same[0])
             lanes[lanes.index(same[0])] = new
@@ -219,9 +206,6 @@ class Flow:
         if len(added) >= _MORE_LANES:
             lanes.remove(max(added, key=lambda lane: lane.cost))
         lanes.append(new)
-
-    def _price_of(self, plan: Plan) -> float:
-        return plan.cost_per_utility_at(self._prices) * self.offer.plans[0].utility * _PRICE
 
     def _whole(self, lanes: list[Lane], avoid: Avoid) -> list[Lane]:
         whole = [lane for lane in lanes if not touches(lane.row.nodes, avoid)]
