@@ -72,6 +72,8 @@ A ledger refuses when its open requests, at its recent pace, would take more tha
 
 ## What is left
 
+This was so at c4320e5. [Late rounds](late-rounds.md) and [Declines](declines.md) take it up.
+
 The ceiling from the linear programme is 35,600, and we deliver about 21,300. Half of the requests never queue: their
 150 ms are crossings, disk writes and retries. A quarter of all chains fail, mostly where a crowded relay had no spare
 try. Under overload, requests that wait on a *relay* wait in its calendar, at 8 declines each; a window per lane would

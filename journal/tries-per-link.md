@@ -66,4 +66,4 @@ memories, that small network delivers 2 to 3 requests a second under every setti
 ## Still open
 
 The best forced tries are still up to a quarter better on a single line, always with more rounds. The calendar books all of a link's rounds, and gives nothing back when the first one works. [Greedy](greedy.md) shows
-what that costs on long lines.
+what that costs on long lines. [Late rounds](late-rounds.md) takes this up.
