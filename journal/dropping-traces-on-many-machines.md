@@ -27,7 +27,7 @@ seconds on one virtual machine of 4 cores, and sampled the size of the traces ev
 | Priority | Runs | Most room taken by traces | Audited when the run ended, of 40 s | Wall time on the one machine that ran both |
 |---|---|---|---|---|
 | Lowest | 2 | 1.6 GB in both, which is nearly all | 2.5 and 16 s | 126 s |
-| The nodes' own (chosen) | 3 | 0.22 to 0.30 GB | 36 to 38 s | 152 s |
+| The nodes' own (chosen, ff23683) | 3 | 0.22 to 0.30 GB | 36 to 38 s | 152 s |
 
 The option exists to bound the disk, so it has to take the time. Priority changes no
 figure per simulated second. Keeping the low priority only while a pace is held was not built: a process cannot
