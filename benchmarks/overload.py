@@ -15,6 +15,7 @@ from swapchain.scenario.model import Arrival, Demand
 
 CAPACITY = 1800  # pairs a second, about what crowd300's network delivers
 DEADLINES_MS = {1: (300, 1000, 10_000), 10: (500, 2000, 10_000), 100: (1500, 3000, 10_000)}  # by pairs
+TIGHT_MS = {1: 120, 10: 200, 100: 1000}
 TIMES = (1, 3, 10)
 
 
@@ -80,6 +81,10 @@ def cases():
             terms = f"pairs={pairs} deadline={deadline} x{times}"
             yield f"closed {terms}", partial(closed_loop, pairs=pairs, deadline_ms=deadline, times=times)
             yield f"open {terms}", partial(open_loop, terms=[(pairs, deadline)], times=times)
+    for pairs, deadline in TIGHT_MS.items():
+        terms = f"pairs={pairs} deadline={deadline} x10"
+        yield f"tight closed {terms}", partial(closed_loop, pairs=pairs, deadline_ms=deadline, times=10)
+        yield f"tight open {terms}", partial(open_loop, terms=[(pairs, deadline)], times=10)
     for pairs, share in product(DEADLINES_MS, (0.3, 10)):
         yield f"burst pairs={pairs} x{share}", partial(burst, pairs=pairs, share=share)
     sizes = [(1, 3000)] * 100 + [(10, 3000)] * 10 + [(100, 3000)]

@@ -5,7 +5,9 @@ import pytest
 from faults.rig import A, B, audited, line, network
 from msgspec.structs import replace
 
-from swapchain.formats.entries import DELIVERED
+from swapchain.formats.entries import DELIVERED, EXPIRED, Request
+from swapchain.protocol.admission import Admission
+from swapchain.protocol.job import Job
 from swapchain.scenario.model import Ask
 
 SMALL = ("duration_ms=4000", "warmup_ms=1000")
@@ -64,3 +66,27 @@ def test_requests_that_wait_when_their_site_crashes_are_answered(tmp_path):
     fault = 'at_ms=300, do="kill", nodes=["a"], for_ms=20'
     summary = overloaded(tmp_path, requests=requests, faults=[fault]).summary
     assert summary.accepted + summary.refused == 100 and summary.delivered > 0
+
+
+@pytest.mark.parametrize("asking", [True, False], ids=["asked meanwhile", "left alone meanwhile"])
+def test_an_outage_does_not_keep_requests_out_once_it_is_over(tmp_path, capacity, asking):
+    ask = Ask(A, B, pairs=100, deadline_ms=3000)
+    clients = [(ask, 40)] if asking else [(ask, 40, 0, 2000), (ask, 40, 8500)]
+    fault = 'at_ms=2000, do="kill", nodes=["r1"], for_ms=6000'
+    summary = overloaded(
+        tmp_path, "warmup_ms=10000", "duration_ms=14000", clients=clients, faults=[fault]
+    ).summary
+    assert summary.expired > 1 and summary.delivered_per_sim_s * 100 >= 0.8 * capacity
+
+
+def test_both_ends_grow_cautious_whichever_made_the_requests_that_expire():
+    cautions = []
+    for mine in (True, False):
+        admission = Admission(50_000)
+        for _ in range(20):
+            job = Job(B, Request(0, "", 1, False, 1, 1_000_000, 1000, False, 0.5), b"", mine, 0)
+            admission.on_request(0, job)
+            job.outcome = EXPIRED
+            admission.on_ended(1_000_000, job, 600_000)
+        cautions.append(admission._caution)
+    assert cautions[0] == cautions[1] > 1

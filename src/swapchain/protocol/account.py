@@ -293,7 +293,7 @@ class Account(Alarm):
         for job in self.jobs.values():
             job.told_accepted = True
         self.ready, self._judged = True, replay.unreported()
-        self.admission.reset()
+        self.admission.reset(now)
         self.on_reconciled()
         for report in replay.unanswered():
             if isinstance(report, Cancel):

@@ -18,9 +18,7 @@ from swapchain.protocol.ports import NEVER
 from swapchain.protocol.waiting_list import Applicant, WaitingList
 
 _MOST_OPEN: Final = 20_000  # requests in one ledger, and as many may wait
-_MOST_ENDLESS: Final = (
-    8  # requests for more pairs than their route could ever give in time: for whatever comes
-)
+_MOST_ENDLESS: Final = 8  # requests for more pairs than their route could ever give in time
 
 # Shares of the time from a request's submission to its deadline.
 _QUEUE: Final = 0.04  # a newcomer's limit, beyond what it would take in a quiet network
@@ -30,30 +28,34 @@ _LONGEST_WAIT: Final = 0.75
 _FRESH: Final = 0.2  # a request that has waited longer is no trial
 _CLOSE_CALL: Final = 0.1  # left over at the end
 
-_MOST_OF_REST: Final = 0.72  # no limit is above this share of the time that is left
+_MOST_OF_REST: Final = 0.65  # no limit is above this share of the time that is left
 _SENIORITY: Final = 2.0  # a limit grows by up to so many times its size
 _NEARLY_AS_LONG: Final = 0.8
 _CHAIN_TIMES: Final = 4.0  # that a request takes in a quiet network
 
 # How a request's end changes the pause and the caution. They balance when a few requests in a hundred expire.
-_PAUSE_UP: Final = 0.6  # after an expiry
-_PAUSE_NUDGE: Final = 0.1  # after a close call
+_PAUSE_UP: Final = 2.0  # after an expiry
+_PAUSE_NUDGE: Final = 0.25  # after a close call
 _PAUSE_DOWN: Final = 0.03
-_CAUTION_UP: Final = 0.1
+_CAUTION_UP: Final = 0.06
 _CAUTION_DOWN: Final = 0.002
-_LONGEST_PAUSE: Final = 4.0  # deadlines
+_LONGEST_PAUSE: Final = 8.0  # deadlines
 _MOST_CAUTION: Final = 3.0
+_OVERDUE: Final = 4  # beats after its deadline; a request ends later only if the sites were cut off
 
 
 class Admission:
     def __init__(self, beat: int) -> None:
         self.forecast: Final = Forecast(beat)
         self.waiting: WaitingList | None = None  # never empty
+        self.backlog = 0  # the longer of the two sites' queues, which the endpoint sets before it asks
         self._beat = beat
         self._mine = 0  # open requests that were submitted here
         self._my_pairs = 0
         self._caution = 1.0  # multiplies forecasts
         self._pause = 0.0
+        self._lengthened = -NEVER
+        self._reset_at = -NEVER
         self._last_end = 0
         self._last_allowed = 0  # the time that the request which ended then had been given
         self._gave_up = -NEVER  # when a request last waited in vain
@@ -68,30 +70,40 @@ class Admission:
             self._my_pairs += job.pairs
 
     def on_ended(self, now: int, job: Job, backlog: int) -> None:
-        """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck."""
+        """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck.
+
+        The caution learns from both ends' requests. Otherwise the more cautious end would never get in to unlearn it.
+        """
         self.forecast.on_ended(now, job.pairs)
+        allowed, silence = job.deadline - stamp_of(job.id), now - self.forecast.last_pair
+        queued = backlog > allowed // 2
+        outage = stamp_of(job.id) < self._reset_at or now - job.deadline > _OVERDUE * self._beat
+        crowded_out = job.outcome == EXPIRED and not outage and (queued or silence < allowed // 2)
+        if crowded_out:
+            self._caution = min(self._caution + _CAUTION_UP, _MOST_CAUTION)
+        elif job.outcome == DELIVERED:
+            self._caution = max(self._caution - _CAUTION_DOWN, 1.0)
         if not job.mine:
             return
         self._mine -= 1
         self._my_pairs -= job.pairs
-        self._last_end, allowed = now, job.deadline - stamp_of(job.id)
-        self._last_allowed = allowed
-        queued = backlog > allowed // 2
+        self._last_end, self._last_allowed = now, allowed
         if job.outcome == DELIVERED and job.pairs == 1:
-            self._learn(-self._pause, -_CAUTION_DOWN)
-        elif job.outcome == DELIVERED:
-            close_call = job.deadline - now < _CLOSE_CALL * allowed
-            self._learn(_PAUSE_NUDGE if close_call else -_PAUSE_DOWN, -_CAUTION_DOWN)
-        elif job.outcome == EXPIRED and (queued or now - self.forecast.last_pair < allowed // 2):
-            unlucky = job.pairs == 1 and not (queued and now - self.forecast.last_pair > 2 * allowed)
-            self._learn(0.0 if unlucky else _PAUSE_UP, _CAUTION_UP)
+            self._pause = 0.0
+        elif job.outcome == DELIVERED and job.deadline - now >= _CLOSE_CALL * allowed:
+            self._pause = max(self._pause - _PAUSE_DOWN, 0.0)
+        elif job.outcome == DELIVERED and not outage:
+            self._lengthen_pause(now, job, _PAUSE_NUDGE)
+        elif crowded_out and (job.pairs > 1 or (queued and silence > 2 * allowed)):
+            self._lengthen_pause(now, job, _PAUSE_UP)
 
     def on_admitted(self, now: int, applicant: Applicant) -> None:
         self._turn += (now - applicant.since - self._turn) / 4
 
-    def reset(self) -> None:
+    def reset(self, now: int) -> None:
+        """There has been a fault. How requests have fared, and how the open ones will, says nothing of the load."""
         self.forecast.reset()
-        self._caution, self._pause = 1.0, 0.0
+        self._caution, self._pause, self._reset_at = 1.0, 0.0, now
 
     def admits_new(self, now: int, applicant: Applicant) -> bool:
         """It may not pass a refused client that has been kept out for longer, unless it is easier to serve."""
@@ -176,7 +188,7 @@ class Admission:
 
     def _limit(self, applicant: Applicant) -> float:
         quiet = _CHAIN_TIMES * applicant.chain_time + (applicant.pairs - 1) * self.forecast.gap()
-        queueing = _QUEUE * applicant.allowed + min(float(applicant.backlog), _SITE_QUEUE * applicant.allowed)
+        queueing = _QUEUE * applicant.allowed + min(float(self.backlog), _SITE_QUEUE * applicant.allowed)
         return min(quiet + queueing, _NEWCOMER * applicant.allowed)
 
     def _forecast(self, now: int, applicant: Applicant) -> float:
@@ -189,9 +201,10 @@ class Admission:
         paused = self._last_end + int(pause * _scatter(self._last_end))
         return paused if applicant.since <= self._kept_for else max(paused, self._kept_until)
 
-    def _learn(self, pause: float, caution: float) -> None:
-        self._pause = min(max(self._pause + pause, 0.0), _LONGEST_PAUSE)
-        self._caution = min(max(self._caution + caution, 1.0), _MOST_CAUTION)
+    def _lengthen_pause(self, now: int, job: Job, by: float) -> None:
+        """Requests that were under way together count once, or one outage would bring the longest pause."""
+        if stamp_of(job.id) >= self._lengthened:
+            self._pause, self._lengthened = min(self._pause + by, _LONGEST_PAUSE), now
 
     def _remove(self, waiting: WaitingList, applicant: Applicant) -> Applicant:
         if len(waiting.applicants) == 1:

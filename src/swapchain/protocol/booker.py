@@ -16,7 +16,7 @@ from swapchain.planning.heap import Heap
 from swapchain.planning.planner import Need, Planner
 from swapchain.protocol.detours import Detours
 from swapchain.protocol.flow import Flow, Lane
-from swapchain.protocol.identity import Identities
+from swapchain.protocol.identity import Identities, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.job import Job
 from swapchain.protocol.kit import Kit
@@ -41,7 +41,8 @@ class Booking:
         self.job: Final = job
         self.flow: Final = flow
         self.queued = queued
-        self.turn = queued - flow.service
+        # The time that a request has waited for admission counts for its first chains.
+        self.turn = (queued if job.delivered else stamp_of(job.id)) - flow.service
         self.first_booked = NEVER
         self.urgent = False
         self.delay = 0  # what the last decline asked for

@@ -289,13 +289,15 @@ class Endpoint(Node):
             reason, retry, note = UNREACHABLE, 2 * beat, _SILENT
         else:
             return False
+        account.admission.reset(now)
         self.applications.refused(now, account.peer, request, reason, retry, note)
         return True
 
     def _apply(self, now: int, account: Account, flow: Flow, request: Request) -> None:
         since = self._refused.take(now, account.peer, request)
         lane = (flow.lanes(self.detours.avoid) or flow.usual)[0]
-        applicant = Applicant(now, request, lane, since, account.backlog(now))
+        applicant = Applicant(now, request, lane, since)
+        account.admission.backlog = account.backlog(now)
         if account.admission.admits_new(now, applicant):
             self._enter(now, account, flow, applicant)
         elif account.admission.keep_waiting(now, applicant):
@@ -305,6 +307,7 @@ class Endpoint(Node):
 
     def _answer_waiting(self, now: int, account: Account) -> None:
         admission = account.admission
+        admission.backlog = account.backlog(now)
         while (
             applicant := (admitted := admission.next_admitted(now)) or admission.next_refused(now)
         ) is not None:

@@ -13,7 +13,7 @@ from swapchain.protocol.flow import Lane
 class Applicant:
     """A request that has not entered the ledger. `since` is when its client was first kept out."""
 
-    def __init__(self, now: int, request: Request, lane: Lane, since: int, backlog: int) -> None:
+    def __init__(self, now: int, request: Request, lane: Lane, since: int) -> None:
         self.request: Final = request
         self.id: int = request.id
         self.pairs: int = request.pairs
@@ -23,7 +23,6 @@ class Applicant:
         self.pair_time = lane.quickest / max(lane.plan.chance, 1e-9)  # with one chain at a time
         self.least_gap = lane.least_gap
         self.since = since
-        self.backlog = backlog  # the longer of the two sites' queues
         self.returned = since < now  # after a refusal
         self.gives_up = now
 
