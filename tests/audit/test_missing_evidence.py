@@ -43,6 +43,17 @@ def test_pages_lost_from_within_a_trace_are_unchecked(run, node, first):
     assert f"until {records['time'][first + 256] / 1000:.3f} ms" in only_unchecked(run)
 
 
+def test_a_gap_that_hides_an_ends_half_does_not_make_its_spare_try_the_half(demo):
+    run = demo("hardware.link_success=0.6")
+    records = run.read("beech")
+    kind, chain, worked = records["kind"], records["id"], records["flags"] == 1
+    for opened in chain[kind == r.OPEN]:
+        half, *_ = np.flatnonzero((chain == opened) & (kind == r.LOAD) & worked)
+        records[half] = 0
+    run.write("beech", records)
+    assert "beech" in only_unchecked(run)
+
+
 def test_a_trace_that_lost_its_tail_before_a_restart_is_unchecked_until_then(demo):
     run = demo('fault=[{at_ms = 300, do = "kill", nodes = ["beech"], for_ms = 50}]')
     records = run.read("beech")

@@ -184,6 +184,8 @@ class Ends:
             lambda i: f"until {ms(expiry[i])}, and its half fades at {ms(half['fades'][i])}",
         )
         keeps, lost = leased & (self.used == NEVER), half["ended"]
+        # A gap may hide the try that the end kept, and the other tries that rode its herald are rightly released.
+        keeps &= self.clear | ~self.rode | (half["fate"] != r.RELEASE)
         for i in np.flatnonzero(
             keeps & (half["fate"] == r.LOAD) & (lost < np.minimum(expiry, half["fades"]))
         ):
