@@ -2,6 +2,7 @@
 
 from contextlib import closing
 from itertools import permutations
+from shutil import rmtree
 
 import numpy as np
 import pytest
@@ -181,12 +182,15 @@ def test_a_delivered_pair_meets_the_scenarios_min_fidelity(run):
 
 
 def test_a_crash_excuses_a_void_pair_although_both_traces_have_an_earlier_gap(demo):
-    run = demo(
-        'fault=[{at_ms = 400, do = "kill", nodes = ["beech"], when = "mid_sync", nth = 9, for_ms = 20}]'
-    )
-    pairs = audit_tables(run).pairs
-    pair = pairs[pairs["void"] & (pairs["opened"] >= 0).all(axis=1)][0]
-    for node in pair["ends"]:
+    for nth in range(1, 30):  # until the crash takes the record of a pair that opened at both ends
+        run = demo(
+            f'fault=[{{at_ms = 400, do = "kill", nodes = ["beech"], when = "mid_sync", nth = {nth}, for_ms = 20}}]'
+        )
+        pairs = audit_tables(run).pairs
+        if len(void := pairs[pairs["void"] & (pairs["opened"] >= 0).all(axis=1)]):
+            break
+        rmtree(run.path)
+    for node in void[0]["ends"]:
         name = run.scenario().nodes[node].name
         records = run.read(name)
         records[40:60] = 0

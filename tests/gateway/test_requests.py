@@ -100,12 +100,12 @@ def test_either_site_can_cancel(lab, submitter, peer, from_afar):
 
 @pytest.mark.parametrize("canceller", ["aspen", "fern"])
 @pytest.mark.parametrize("submitter", ["aspen", "fern"])
-def test_cancelling_forty_pairs_under_way_leaves_both_ends_with_the_same_pairs(lab, submitter, canceller):
+def test_cancelling_many_pairs_under_way_leaves_both_ends_with_the_same_pairs(lab, submitter, canceller):
     sites = {name: lab.connect(name) for name in ("aspen", "fern")}
     other = {"aspen": "fern", "fern": "aspen"}
     for number in range(1, 9):
         had = len(sites["aspen"].all("opened"))
-        sites[submitter].call("submit", peer=other[submitter], key=f"k{number}", pairs=40)
+        sites[submitter].call("submit", peer=other[submitter], key=f"k{number}", pairs=400)
         sites["aspen"].nth("opened", had + 1)
         lab.wait(7 * number)
         sites[canceller].call(

@@ -29,7 +29,14 @@ def command():
 def rough():
     """The demo, with its crash, over links that lose enough for some pairs to be void."""
     return swapchain.simulate(
-        None, {"channel.loss": 0.05, "protocol.link_repair": False, "duration_ms": 2000}
+        None,
+        {
+            "channel.loss": 0.05,
+            "protocol.second_route": "never",
+            "hardware.fade_ms": 25,
+            "protocol.link_repair": False,
+            "duration_ms": 2000,
+        },
     )
 
 

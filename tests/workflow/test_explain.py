@@ -24,7 +24,11 @@ def test_a_life_has_every_record_and_the_audited_route(rough):
     names = [node.name for node in rough.scenario.nodes]
     for pair, life in some(rough, status="delivered") + some(rough, one_sided=True):
         assert len(life.acts) == len(chain_records(rough.folder, pair["pair"]))
-        assert (life.status, life.grade, len(life.route) - 1) == (pair["status"], pair["grade"], pair["hops"])
+        assert (life.status, life.final_grade, len(life.route) - 1) == (
+            pair["status"],
+            pair["grade"],
+            pair["hops"],
+        )
         assert {names[life.route[0]], names[life.route[-1]]} == {pair["a"], pair["b"]}
 
 

@@ -130,7 +130,7 @@ class Pairs:
         )
         request, grade, correction = (
             seen.request if void is None else void.request,
-            seen.grade,
+            e.LEASED if second.opened < NEVER and second.grade == e.LEASED else seen.grade,
             seen.correction,
         )
         bases, bits = (first.basis, second.basis), (first.bit, second.bit)

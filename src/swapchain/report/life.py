@@ -151,6 +151,11 @@ class Life:
         return next((GRADES[lease.flags] for lease in self.all(r.LEASE)), None)
 
     @property
+    def final_grade(self) -> str | None:
+        fell_back = any(GRADES[opened.flags >> 2] == "leased" for opened in self.all(r.OPEN))
+        return "leased" if fell_back else self.grade
+
+    @property
     def status(self) -> str:
         if self.verdict:
             return self.verdict

@@ -12,7 +12,7 @@ _PAULI: Final = {0: "I", **_BASIS}
 
 def headline(life: Life) -> str:
     names, route = life.world.names, life.route
-    what = [life.status, *filter(None, [life.grade])]
+    what = [life.status, *filter(None, [life.final_grade])]
     if len(life.ends) == 2 and life.status != "never opened":
         what.append(
             f"{len(route) - 1} hop{'s' * (len(route) > 2)} from {names[route[0]]} to {names[route[-1]]}"
