@@ -70,5 +70,5 @@ end that opened a pair and never got the second copy sends a probe out to its ga
 probe would have cost messages on a healthy network; this costs none. Our first version probed only from the far end, since the
 planner's own row is made before its second routes are found. The test with a dead relay on each side in turn caught that.
 
-A confirm's second path is chosen again whenever a link is blocked or mended, as before. A dead relay that only second confirms cross is
+Most pairs have since stopped needing a second confirm: see [falling back](falling-back.md). A confirm's second path is chosen again whenever a link is blocked or mended, as before. A dead relay that only second confirms cross is
 still not noticed, because the receiver cannot know whether a second copy was due.
