@@ -66,7 +66,7 @@ so that it does not count as one. And an end can no longer conclude, from not ha
 - The two ends can open one pair with different grades. Each is true of what that end knew. The ledger has the lower, for which the
   follower's report has a new field that is left out unless it is set.
 - An end's own crash splits more pairs, since the survivor used to wait for a confirm in vain. With 40 sites killed it was 268 pairs before
-  and 378 after. Not falling back when the peer seems dead would break "A sent lease decides", and we took the trade because relays outnumber sites.
+  and 378 after, and on `amnesia`, where sites lose their disks, it went from about 33 to about 70. Not falling back when the peer seems dead would break "A sent lease decides", and we took the trade because relays outnumber sites.
 - A pause of a site first cost 115 ms of service in place of 100, and a test caught it. The sequencer had opened the pair, and waited the usual time for the
   report. After falling back it now polls as soon as the lease expires.
 
