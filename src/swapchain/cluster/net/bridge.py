@@ -6,8 +6,7 @@ from threading import Thread
 from time import sleep
 
 from swapchain.cluster.net.bridge_state import BREAKS, SILENT, SKIP_TO, TICK, TICKS, TICKS_SEEN
-from swapchain.cluster.net.bridge_loop import BridgeLoop
-from swapchain.cluster.net.dialler import GREETING, Dialler
+from swapchain.cluster.net.dialler import GREETING
 from swapchain.cluster.nursery import Nursery
 from swapchain.cluster.orders import CarryLinks
 from swapchain.cluster.premises import Premises
@@ -18,7 +17,6 @@ class Bridge:
     def __init__(self, premises: Premises, nursery: Nursery) -> None:
         self._bounds, self._state = premises.bounds, premises.bridge_state
         self._process = Supervisor(nursery, CarryLinks(), "the bridge", premises.bridge_inboxes())
-        self._premises = premises
         self.errors = self._process.errors
         self._links: dict[int, set[tuple[int, int]]] = {}  # by the other machine's rank
         for span in self._bounds.leaving:
@@ -29,18 +27,8 @@ class Bridge:
     def start(self) -> None:
         """Once this machine's nodes are up."""
         if self._links:
-            self._run_in_a_thread()
+            self._process.start()
             Thread(target=self._tick, daemon=True).start()
-
-    def _run_in_a_thread(self) -> None:
-        premises, brief, bounds = self._premises, self._premises.brief, self._bounds
-        dialler = Dialler(brief.rank, premises.hosts, brief.key, lambda: bounds.wake(bounds.bridge))
-        loop = BridgeLoop(
-            bounds, premises.bridge_inboxes(), self._state, premises.placement, premises.places, dialler,
-            brief.terms.patience,
-        )  # fmt: skip
-        dialler.listen(self._state.taking)
-        Thread(target=loop.run, daemon=True).start()
 
     def divert(self, connection: socket.socket) -> bool:
         """If this call to the host's port comes from another bridge, pass it on and return True."""
