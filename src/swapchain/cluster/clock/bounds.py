@@ -114,7 +114,8 @@ class Bounds:
             slot, spans = self._slots[place], list(network.spans[node].values())
             # If these added up to more than the delays around some loop, its nodes could all wait for each other.
             least = min([s.out for s in spans], default=1) + min([s.back for s in spans], default=1)
-            cells[slot + _ENOUGH] = least // 2
+            # The real round trip between machines needs a part of those delays too.
+            cells[slot + _ENOUGH] = least // (4 if self.leaving else 2)
             for number, span in enumerate(spans):
                 here = span.far in places
                 far = places[span.far] if here else int(self.bridge)

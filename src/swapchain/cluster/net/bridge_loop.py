@@ -4,6 +4,7 @@ It sends each machine the batches for it, and then the bounds of its links that 
 silent is waited for only so long. When it is back, whichever is behind skips to the other's time, as after a pause.
 """
 
+import math
 import os
 import select
 from time import monotonic
@@ -41,6 +42,7 @@ _TRAILER: Final = 16  # bytes, after a batch in the bridge's inbox: its link her
 # that the round trip of their quickest link takes at the present speed. It is the longer, the busier either machine is.
 _IDLE_GAP: Final = 0.05
 _BUSY_GAP: Final = 0.4
+_BUSY_POWER: Final = 6.0  # a machine that is idle now and then gains more from news than it pays for them
 _LONGEST_TRIP: Final = 0.02  # wall seconds
 _BUSY_OVER: Final = 0.03  # wall seconds
 # In round trips of the quickest link to another machine. Bounds cross a shorter stretch as soon.
@@ -184,7 +186,7 @@ class BridgeLoop:
             if not peer.speaking or not (reports or self._has_news(peer)):
                 continue
             busy = max(self._busy, peer.busy)
-            share = _IDLE_GAP + (_BUSY_GAP - _IDLE_GAP) * busy * busy
+            share = _IDLE_GAP + (_BUSY_GAP - _IDLE_GAP) * math.pow(busy, _BUSY_POWER)
             gap = share * min(self._bounds.wall_seconds(peer.round_trip), _LONGEST_TRIP)
             due = peer.sent_at + gap
             if due <= wall:
