@@ -35,6 +35,10 @@ The CPU times were taken five at a time on a busy machine, where variants that d
 So we also ran `perf record` on c4320e5 and 4604890 side by side, over all 12 s. They took 174 and 170 µs a request.
 `Part.give_back` took 0.9 µs of that, and no other function of this work took more. Loads, aborts and the agenda took about 10 µs less.
 
+With real processes, on five cores of a busy machine, c4320e5 and b11ae5f took turns at 3.5 s of `continental`. They delivered
+5,146 and 4,594 requests a wall second, against 5,185 and 4,619. So the wall rate is unchanged: a simulated second holds a fifth
+more requests, and takes a fifth longer. At b009c80, `run` gave the same rate and waits as `sim` over all 12 s.
+
 ## Late rounds can feed on each other
 
 A late round takes a memory that the next chain has booked. That chain loads nothing, so it needs a late round too.
