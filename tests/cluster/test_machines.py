@@ -198,6 +198,16 @@ def test_a_machine_that_never_shows_up_is_named(rig, fleet):
     assert f"machine 2, {fleet.addresses[2]}:7400, did not show up" in words
 
 
+def test_a_host_that_dies_while_it_waits_for_the_others_can_be_started_again(rig):
+    fleet, scenario = Fleet(rig, 2), ("continental", "--set", "duration_ms=2100")
+    fleet.start(0, *scenario)
+    until(lambda: (fleet.folder(0) / "run.json").exists(), "it has made its folder")
+    rig.kill_all()
+    for _ in range(2):  # also after it has given up by itself
+        assert "machine 1, " in rig.finish(fleet.start(0, *scenario, "--wait", "1"), 3)
+    assert "never overwritten" in rig.finish(fleet.start(0, "demo"), 2)
+
+
 def test_a_host_with_another_scenario_is_turned_away(rig, fleet):
     fleet.start(0, "--wait", "240")
     words = rig.finish(fleet.start(1, "--wait", "240", "--set", "seed=2"), 2)

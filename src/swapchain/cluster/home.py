@@ -6,7 +6,7 @@ import secrets
 from hashlib import sha256
 from pathlib import Path
 
-from msgspec import Struct, json
+from msgspec import DecodeError, Struct, json
 from msgspec.structs import replace
 
 from swapchain.cluster.brief import Brief, Machine, Terms
@@ -60,6 +60,8 @@ def new_key() -> bytes:
 def open_folder(path: Path, scenario: Scenario, machines: tuple[Machine, ...], rank: int | None) -> RunFolder:
     """A new folder, or one that this very host has used before."""
     if not is_used(path):
+        if _never_started(path, scenario):
+            return RunFolder(path)
         folder = RunFolder.create(path, scenario, "run")
         for part in (path, *path.glob("*/")):
             overwrite_in_place(part)
@@ -73,6 +75,16 @@ def open_folder(path: Path, scenario: Scenario, machines: tuple[Machine, ...], r
     if before.rank != rank or shares != ([machine.cores for machine in machines] or [1.0]):
         raise BadInput(f"{path}: was used with another hosts file or rank, and holds other nodes' files")
     return folder
+
+
+def _never_started(path: Path, scenario: Scenario) -> bool:
+    """Whether a host made the folder for this scenario, and ended while it waited for the other machines."""
+    try:
+        folder = RunFolder(path)
+        same = folder.header().engine == "run" and fingerprint(folder.scenario()) == fingerprint(scenario)
+    except (BadInput, OSError, DecodeError):
+        return False
+    return same and not any(path.glob("*/*"))
 
 
 def occupy(brief: Brief) -> RunFolder:
