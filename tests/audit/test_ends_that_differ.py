@@ -108,16 +108,15 @@ def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo):
 
 @pytest.fixture
 def lossy(demo):
-    run = demo(
-        "channel.loss=0.1",
-        "protocol.link_repair=false",
-        "protocol.second_route=never",
-        "duration_ms=1500",
-        "hardware.fade_ms=25",
-    )
-    pairs = audit_tables(run).pairs
-    assert pairs["one_sided"].any() and (pairs["void"] & (pairs["grade"] == e.MEASURED)).any()
-    return run
+    """A run with both a one-sided pair and a void `measure` pair."""
+    unhelped = ("protocol.link_repair=false", "protocol.second_route=never", "hardware.fade_ms=25")
+    for seed in range(1, 30):
+        run = demo("channel.loss=0.1", *unhelped, "duration_ms=1500", f"seed={seed}")
+        pairs = audit_tables(run).pairs
+        if pairs["one_sided"].any() and (pairs["void"] & (pairs["grade"] == e.MEASURED)).any():
+            return run
+        rmtree(run.path)
+    pytest.fail("no seed gives such a run")
 
 
 def test_the_pairs_that_loss_splits_are_violations_without_the_loss(lossy):

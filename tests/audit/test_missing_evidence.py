@@ -35,7 +35,7 @@ def test_a_missing_trace_is_unchecked(run, node):
 
 
 @pytest.mark.parametrize("node", ["n4", "beech", "dogwood"])
-@pytest.mark.parametrize("first", [0, 301, 700])
+@pytest.mark.parametrize("first", [0, 301, -300])
 def test_pages_lost_from_within_a_trace_are_unchecked(run, node, first):
     records = run.read(node)
     records[first : first + 256] = 0
