@@ -103,17 +103,17 @@ mean, at the median, and the rate of each second is within 1% of the mean.
 Each cell has the rate, the p99 in ms and the slowest 1%, for seed 1. In the last two rows, the busiest site's rows were
 scaled up until it was an end of a quarter of all clients.
 
-| Network | Clients at its busiest site | `c4320e5` | `7c6f8a7` |
+| Network | Clients at its busiest site | `c4320e5` | `dc1e4cb` |
 |---|---|---|---|
-| `continental` | 699 | 21,265; 1,308; 0.7 | 25,738; 780; 1.2 |
-| A mesh drawn like it, seed 41 | 820 | 20,540; 1,284; 0.7 | 24,884; 870; 1.1 |
-| The same, seed 42 | 505 | 22,756; 810; 1.2 | 26,920; 618; 1.7 |
-| `generate continental --seed 2` | 368 | 31,634; 540; 2.2 | 41,835; 366; 2.5 |
-| `generate continental --seed 3` | 1,403 | 26,397; 1,542; 0.6 | 31,607; 1,020; 0.7 |
-| Seed 2, uneven | 1,555 | 31,624; 1,627; 0.6 | 41,700; 984; 0.8 |
-| Seed 42, uneven | 1,508 | 22,729; 2,406; 0.3 | 26,825; 1,590; 0.4 |
+| `continental` | 699 | 21,265; 1,308; 0.7 | 25,750; 804; 1.2 |
+| A mesh drawn like it, seed 41 | 820 | 20,540; 1,284; 0.7 | 24,915; 870; 1.1 |
+| `generate continental --seed 3` | 1,403 | 26,397; 1,542; 0.6 | 31,654; 1,014; 0.9 |
+| `generate continental --seed 2`, uneven | 1,555 | 31,624; 1,627; 0.6 | 41,785; 984; 1.0 |
+| A mesh drawn like `continental`, seed 42, uneven | 1,508 | 22,729; 2,406; 0.3 | 26,948; 1,560; 0.6 |
 
-Two rows miss 0.8. In the last, the site's memories are in use 95% of the time and serve 957 requests a second, so an even
-share is 0.63: no route can mend that. In both, the slowest clients are below their even share because they waited seconds for
-admission after the opening burst, with or without prices. Ordering the booker's queue by the time of submission, and not of acceptance, left
-the slowest 1% at 0.7 and 0.4, so it was not kept.
+The last row misses the aims. Its busiest site has its memories in use 96% of the time and serves 980 requests a second, so
+an even share is 0.65. Only shorter chains or more memories could raise that.
+
+At `7c6f8a7`, the last three rows had 0.7, 0.8 and 0.4, with or without prices where I tried both. Some requests of the opening burst waited
+seconds for admission. Ordering the booker's queue by the time of submission did not help the slowest. The cause was in
+admission, and `44427c0` removed it.
