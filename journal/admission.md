@@ -1,0 +1,64 @@
+# Who is let in under overload
+
+## The problem
+
+A ledger counted its open requests, and always let eight in. With 100 pairs a request, `crowd300` refused nothing, and 89%
+expired: all entered together, shared the route, and came too late together. A refused client also had no claim on the next
+place. At a site with a quarter of all clients, the same few dozen were refused for 12 s, while those just served got in again.
+
+## The design (5295fe2)
+
+Capacity is shared at relays that a site cannot see, so each ledger measures its own. The rules are in
+[Scheduling](../docs/scheduling.md#refusals). These other ways were weighed on paper only.
+
+| Other way | Why not |
+|---|---|
+| Count pairs, and answer at once | An idle ledger has no rate to judge a burst by. It must refuse what would have fitted, or accept all. |
+| Accept everything, and serve the earliest deadline | Acceptance is a promise on two disks, so nine tenths of the writes would be for requests that expire. |
+| One waiting list for a site | Overload towards one peer would refuse requests to all others. Seniority raises a request's limit instead, which works across ledgers and sites with no message. |
+
+## What broke it afterwards
+
+The first version passed the grid that it was tuned on. Each fault below showed on another workload. Figures are from `sim`
+with one seed, unless a range is given, and the scheduler changed between the rows.
+
+| Seen | Cause | Remedy |
+|---|---|---|
+| At a hot site, up to 4 clients starved. They waited 5.6 s, were accepted with 2.4 s left, and expired. | They joined the back of the booking queue. | Their first chains queue from the time of submission. None starved, and with 100 pairs and 10 s, expiries fell from 2.2% to 0.5%. |
+| On a generated continent, the slowest clients fell from 0.9 to 0.6 or 0.7 a second. | The limit includes the site's queue (d22e42c), and a waiting request kept the value from its arrival. Those of the first second kept a zero, and all later ones passed them. | The present queue counts for all: 0.9 again. |
+| On `skew12` with 2% loss and 20 times the clients, one end's clients were served once, the other's 26 times, and 77 starved. | Each end learned its caution from its own requests. The more cautious one got none in, and so never unlearned it. | Both ends learn from all requests: 0 starved, against 84 without. |
+| After an outage of two deadlines, `line8` delivered nothing for 12 s. | The open requests all expired as it healed, with a pair just delivered, which looks like overload. | An `unreachable` refusal clears what was learned, and a request that ends long after its deadline teaches nothing: 1,700 pairs a second, of 1,710. |
+| A cancel went unanswered for up to three quarters of the deadline. | It waited with its request. | The request is entered and cancelled at once. Refusing it would be cheaper, but a `submit` sent again after a reconnect would revive it. |
+
+We misread two of these. The hot site's starved clients had been passed by later ones, and we saw only that they expired; the
+stale queue was found on another network. And for the outage, we first counted simultaneous expiries once. That gave 1,320 pairs a
+second, and 10 after the next change of a constant.
+
+## What was tried and dropped
+
+These were constants or a few lines each, and were not committed. The load is ten times `crowd300`'s capacity.
+
+| Variant | Gain | Cost |
+|---|---|---|
+| Pause after a single pair's expiry too | With 120 ms deadlines, 2.0% expire, not 6.4% | Half the rate, and 689 clients starve, not 1 |
+| Four free pairs in a ledger, not eight | 3.2% expire, not 6.4% | A quarter of the rate |
+| An expired client keeps its seniority | None beyond noise | |
+| The pause doubles with each expiry in a row | With 100 pairs in 500 ms, 37% expire, not 50% | One outage could close a ledger for 128 deadlines |
+| Seniority doubles a limit at most, not trebles it | With 100 pairs in 1 s, 6.1 to 6.6% expire, not 7.5 to 8.6% | On `skew12`, 445 pairs a second, not 535 |
+| Each expiry raises the caution by 0.3, not 0.1 | About a point fewer expire | Up to a quarter of the rate |
+
+The margin mattered most. A limit of 62% of the time left, in place of 72%, took expiries with 100 pairs in 1.5 s from 5.0 and
+6.2% to 3.5 and 3.0%. It also took a step of 0.1 in caution to overshoot: seven expiries at once held `skew12` at 420 to 436 pairs a
+second, against 481 to 514 with half the step. We chose 65% and 0.06.
+
+## Where it stands (44427c0)
+
+At ten times the load, on seeds that no tuning had used, at most 3.7% expire in the benchmark's grid, and `crowd300` with 100 pairs
+delivers 24 requests a second. `run` gave the same counts as `sim` with 100 pairs and 1.5 s. Two limits remain.
+
+- **Deadlines near a request's own length.** With 100 pairs in 1 s, 5.4% expire. With 500 ms it was a fifth to a quarter, and with one
+  pair in 120 ms about 5%. A ledger learns that it is too slow only from a trial, and a trial that fails is an expiry.
+- **Long routes under deep overload.** The rate rises above the usual 2,200 pairs a second because short routes take the relays.
+  With one pair in 300 ms, about 70 of 3,000 clients get nothing in 20 s, and with 100 pairs in 10 s, 26 of 300 get nothing in 30 s. Turns are
+  even within a ledger. Between ledgers, seniority can only raise a limit up to the deadline, and it cannot slow a rival. That would need
+  the relays to favour chains by their clients' seniority.
