@@ -13,8 +13,19 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from source_edits import Edit
 
 import swapchain
+from swapchain.protocol.bank import Bank
+from swapchain.protocol.endpoint import Endpoint
+from swapchain.protocol.half import Half
+from swapchain.protocol.identity import Identities
+from swapchain.protocol.kit import Kit
+from swapchain.protocol.ledger import Ledger
+from swapchain.protocol.settle import Sequencer
+from swapchain.protocol.side import Side
+from swapchain.protocol.swap import Swap, _mismatched
+from swapchain.protocol.teller import Teller
 
 SHORT = ("duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
 LOSSY = ("channel.loss=0.03", "protocol.link_repair=false")
@@ -28,92 +39,92 @@ BLINKS = "fault=[{}]".format(
 class Bug:
     heading: str  # the one under which it must be caught
     words: str  # in a finding under that heading
-    edits: tuple[tuple[str, str, str], ...]  # a file in the package, a snippet of it, and its replacement
+    edits: tuple[Edit, ...]
     needs: tuple[str, ...] = ()  # settings of the demo that bring it out
 
 
-def bug(heading, words, file, snippet, replacement, needs=()):
-    return Bug(heading, words, ((f"protocol/{file}.py", snippet, replacement),), needs)
+def bug(heading, words, where, snippet, replacement, needs=()):
+    return Bug(heading, words, (Edit(where, snippet, replacement),), needs)
 
 
 BUGS = {
     "open without the other lease": bug(
-        "use", "the other end held no lease", "half",
+        "use", "the other end held no lease", Half.on_linked,
         "self._lease_heralded(now)\n", "self._lease_heralded(now)\n        self.correction = 0; self._open(now)\n",
         ("protocol.commit=leased",),
     ),
     "free a leased half early": bug(
-        "use", "was released", "half",
+        "use", "was released", Half.ring,
         "elif now < self.expiry + ", "elif self.kit.me < self.peer and now < self.expiry + ",
     ),
     "open a confirmed pair unconfirmed": bug(
-        "use", "had no commit", "half", "self._confirmed = False", "self._confirmed = True", LOSSY,
+        "use", "had no commit", Half.__init__, "self._confirmed = False", "self._confirmed = True", LOSSY,
     ),
     "join mismatched tries": Bug(
         "use", "never joined",
         (
-            (
-                "protocol/side.py",
+            Edit(
+                Side._choose,
                 "if attempt < shared and",
                 "outer = any(owner.kit.network.is_endpoint[n] for n in (owner.kit.me, self.leg.port.neighbour))\n"
                 "            if attempt < shared and (self.memory < 0 or owner.kit.me % 2 or outer) and",
             ),
-            ("protocol/swap.py", "side.lease.attempt != side.attempt", "False"),
-            ("protocol/half.py", "lease.attempt == side.attempt", "True"),
+            Edit(_mismatched, "side.lease.attempt != side.attempt", "False"),
+            Edit(Half._read_lease, "lease.attempt == side.attempt", "True"),
         ),
     ),
-    "load a busy memory": bug("memory", "still held", "bank", "device.load(memory,", "device.load(memory & 6,"),
+    "load a busy memory": bug("memory", "still held", Bank.load, "device.load(memory,", "device.load(memory & 6,"),
     "load at once after a restart": bug(
-        "memory", "loaded over", "kit", "if boot and network.is_endpoint[me] else 0", "if False else 0",
+        "memory", "loaded over", Kit.__init__, "if boot and network.is_endpoint[me] else 0", "if False else 0",
         ("hardware.fade_ms=1000", "load.hold_ms=50", BLINKS),
     ),
     "reuse an identity after a restart": Bug(
         "memory", "identity",
         (
-            ("protocol/identity.py", "max(self._next, now)", "self._next"),
-            ("protocol/identity.py", "self._next = first", "self._next = 1"),
+            Edit(Identities.take, "max(self._next, now)", "self._next"),
+            Edit(Identities.__init__, "self._next = first", "self._next = 1"),
         ),
         (*RESTART, "duration_ms=900"),
     ),
     "two outcomes": bug(
-        "outcome", "follows request", "settle",
+        "outcome", "follows request", Sequencer._judge,
         "self.append(now, pair,", "self.append(now, Ended(job.id, FAILED, 5)), self.append(now, pair,",
     ),
     "tell before both disks have it": bug(
-        "outcome", "on both disks only at", "ledger",
+        "outcome", "on both disks only at", Ledger.agreed,
         "min(self.acknowledged, self.own.durable)", "self.own.durable",
     ),
     "never tell of a void pair": bug(
-        "outcome", "nor that it was void", "teller", "self._applications.voided(", "(",
+        "outcome", "nor that it was void", Teller.tell, "self._applications.voided(", "(",
         ("channel.loss=0.1", "protocol.link_repair=false", "protocol.second_route=never",
          "hardware.fade_ms=25", "duration_ms=1500"),
     ),
     "swapped order": bug(
-        "order", "place", "teller",
+        "order", "place", Teller.verdict,
         "position = self._position", "position = self._position ^ (self._applications._me > self._peer)",
     ),
     "a dropped request": bug(
-        "dropped", "neither refused nor entered", "endpoint",
+        "dropped", "neither refused nor entered", Endpoint.submit,
         "elif not self._refuse(", "elif now % 16 != 5 and not self._refuse(",
     ),
     "swap a faded half": Bug(
         "physics", "swapped memory",
         (
-            ("protocol/swap.py", "if faded or self._stored > self.row.most_stored or", "if"),
-            ("protocol/swap.py", "self.start + self.row.swap", "self.start + self.row.swap + 60_000"),
+            Edit(Swap.ring, "if faded or self._stored > self.row.most_stored or", "if"),
+            Edit(Swap.on_linked, "if now < self.start + self.row.swap:\n            self.kit.world.wake(self, self.start + self.row.swap)", "if True:\n            self.kit.world.wake(self, self.start + self.row.swap + 60_000)"),
         ),
     ),
     "act before the herald": bug(
-        "physics", "before its herald", "side",
+        "physics", "before its herald", Side._load,
         "self.loaded, self._waiting = now, True",
         "self.loaded, self._waiting = now, True; self._heard_round, self._heard_count = self._round, 99",
     ),
-    "a wrong correction": bug("physics", "swaps give", "swap", "^ self._outcome", "| self._outcome"),
+    "a wrong correction": bug("physics", "swaps give", Swap._pass, "^ self._outcome", "| self._outcome"),
     "claim too high a fidelity": bug(
-        "physics", "at most", "swap", "lease.stored + self._stored", "lease.stored",
+        "physics", "at most", Swap._pass, "lease.stored + self._stored", "lease.stored",
     ),
     "enter the wrong bit": bug(
-        "physics", "hardware gave bit", "settle", "(half.bit, there.bit)", "(half.bit, half.bit)",
+        "physics", "hardware gave bit", Sequencer._judge, "(half.bit, there.bit)", "(half.bit, half.bit)",
     ),
 }  # fmt: skip
 
@@ -123,14 +134,14 @@ class Guard:
     """A check in the protocol, the edit that removes it, and a test that must fail without it."""
 
     test: str  # its pytest id, from tests/
-    edits: tuple[tuple[str, str, str], ...]
+    edits: tuple[Edit, ...]
     error: str = (
         "AssertionError|assert "  # how it fails, so that an edit which merely breaks the code is noticed
     )
 
 
-def guard(test, file, snippet, replacement, **how):
-    return Guard(test, ((f"protocol/{file}.py", snippet, replacement),), **how)
+def guard(test, where, snippet, replacement, **how):
+    return Guard(test, (Edit(where, snippet, replacement),), **how)
 
 
 def plant(planted: Bug | Guard, folder: Path) -> dict[str, str]:
@@ -138,10 +149,8 @@ def plant(planted: Bug | Guard, folder: Path) -> dict[str, str]:
     package = folder / "swapchain"
     compiled = shutil.ignore_patterns("*.so", "*.pyd", "__pycache__")
     shutil.copytree(Path(swapchain.__file__).parent, package, ignore=compiled)
-    for file, snippet, replacement in planted.edits:
-        source = (package / file).read_text()
-        assert snippet in source, f"{file} no longer has {snippet!r}: plant this bug in its new form"
-        (package / file).write_text(source.replace(snippet, replacement))
+    for edit in planted.edits:
+        edit.apply(folder)
     return {**os.environ, "PYTHONPATH": str(folder)}
 
 
@@ -162,9 +171,6 @@ def simulate_with(planted: Bug, folder: Path) -> Path:
 
 def assert_needed(removed: Guard, folder: Path) -> None:
     """Run a guard's test on a copy of the source that lacks the guard. It must fail, and in the way expected."""
-    for file, snippet, _ in removed.edits:
-        count = (Path(swapchain.__file__).parent / file).read_text().count(snippet)
-        assert count == 1, f"{file} has {snippet!r} {count} times: name this guard in its new form"
     test = str(Path(__file__).parent / removed.test)
     options = ("-qx", "--tb=line", "-p", "no:cacheprovider", f"--basetemp={folder / 'tmp'}")
     done = subprocess.run(

@@ -2,35 +2,41 @@
 
 import pytest
 from planted import Guard, assert_needed
+from source_edits import Edit
+
+from swapchain.cluster.mirror_choice import MirrorChoice
+from swapchain.cluster.mirror_restore import Mirrors
+from swapchain.cluster.mirrored_disk import MirroredDisk
+from swapchain.cluster.vault import Vault
 
 
-def mirror(test, file, snippet, replacement):
+def mirror(test, where, snippet, replacement):
     return Guard(
         f"cluster/test_mirror.py::test_{test}",
-        ((f"cluster/{file}", snippet, replacement),),
+        (Edit(where, snippet, replacement),),
         error="assert|Assert|Failed: DID NOT",
     )
 
 
 GUARDS = {
     "the second site waits": mirror(
-        "only_the_second_site_to_store_an_entry_waits_for_the_mirror", "mirrored_disk.py",
+        "only_the_second_site_to_store_an_entry_waits_for_the_mirror", MirroredDisk.done,
         "return not self._peers and super().done()", "return super().done()",
     ),
     "a site that starts waits": mirror(
-        "a_site_does_not_start_again_before_its_writes_are_mirrored", "mirrored_disk.py",
+        "a_site_does_not_start_again_before_its_writes_are_mirrored", MirroredDisk.__init__,
         "NEVER - 1, True)", "-1, True)",
     ),
     "only the newest line writes": mirror(
-        "a_delayed_write_from_an_earlier_line_undoes_nothing", "vault.py",
+        "a_delayed_write_from_an_earlier_line_undoes_nothing", Vault._append,
         "        self._rank(line)\n", "",
     ),
     "a successor must be present": mirror(
-        "a_machine_that_is_missing_is_needed_only_if_it_may_have_the_newest_mirror", "mirror_restore.py",
+        "a_machine_that_is_missing_is_needed_only_if_it_may_have_the_newest_mirror", Mirrors.include_the_newest,
         " and set(latest[1].ranks) <= self._held.keys()", "",
     ),
     "an unanswered word binds": mirror(
-        "a_word_that_may_have_reached_the_mirror_binds_the_machine", "mirror_choice.py",
+        "a_word_that_may_have_reached_the_mirror_binds_the_machine", MirrorChoice.change,
         "allowed.intersection(self._allowed.ranks)", "set(self._allowed.ranks)",
     ),
 }  # fmt: skip

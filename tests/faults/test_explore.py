@@ -8,6 +8,7 @@ import pytest
 from faults.rig import SURE, line, network
 from msgspec.structs import replace
 from planted import BUGS, Bug, bug, plant
+from source_edits import Edit
 
 from swapchain.audit.findings import HEADINGS
 from swapchain.explore import promises
@@ -21,55 +22,63 @@ from swapchain.explore.search import search
 from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.explore.trial import RECORD_FILE, judge
 from swapchain.gateway import wire
+from swapchain.protocol.detours import Detours
+from swapchain.protocol.endpoint import Endpoint
+from swapchain.protocol.half import Half
+from swapchain.protocol.ledger import Ledger
+from swapchain.protocol.node import Node
+from swapchain.protocol.restart_wait import RestartWait
+from swapchain.protocol.settle import Sequencer
+from swapchain.protocol.side import Side
 
 OPENS = "if self.opened or not self._heard_enough(now) or"
 # These break a Rule, or stall. The audit may miss them, so the explorer's own checks must catch them.
 RULE_BUGS = {
     "a cancel stops a leased half from opening": bug(
-        "one-sided", "no fault and no loss", "half", OPENS, f"{OPENS} job.closing or",
+        "one-sided", "no fault and no loss", Half._open, OPENS, f"{OPENS} job.closing or",
     ),
     "a late commit is withheld": bug(
-        "one-sided", "had the commit", "half", OPENS, f"{OPENS} now + row.hold > self.closes or",
+        "one-sided", "had the commit", Half._open, OPENS, f"{OPENS} now + row.hold > self.closes or",
     ),
     "an end without a confirm never falls back": bug(
-        "one-sided", "had the commit", "half", " or now >= self._falls_back", "",
+        "one-sided", "had the commit", Half._heard_enough, " or now >= self._falls_back", "",
     ),
     "an end that has not heard never asks": bug(
-        "one-sided", "no fault held", "half", "elif self._owner.query(now, self):", "elif False:",
+        "one-sided", "no fault held", Half._wait, "elif self._owner.query(now, self):", "elif False:",
     ),
     "a request ends before its pairs are settled": bug(
-        "verdict", "", "settle", "if job.outcome != OPEN or job.leases:", "if job.outcome != OPEN:",
+        "verdict", "", Sequencer._end_if_settled, "if job.outcome != OPEN or job.leases:", "if job.outcome != OPEN:",
     ),
     "restoring waits long for a lost letter": bug(
-        "restoring", "no fault held", "ledger",
+        "restoring", "no fault held", Ledger._timeout,
         "wait, doublings = self._fetch_timeout() +", "wait, doublings = 30 * self._fetch_timeout() +",
     ),
     "a letter to an earlier life is taken in": bug(
-        "outcome", "", "ledger", "if letter.to_boot != ", "if False and letter.to_boot != ",
+        "outcome", "", Ledger.on_letter, "if letter.to_boot != ", "if False and letter.to_boot != ",
     ),
     "a restarted node answers old chains": bug(
-        "old chain", "earlier chain", "node", "stamp_of(chain) >= self.first_stamp", "True",
+        "old chain", "earlier chain", Node._on_book, "stamp_of(chain) >= self.first_stamp", "True",
     ),
     "a blocked link is never forgotten": Bug(
         "recovery", "after all had healed",
         (
-            ("protocol/detours.py", "if now < lapses:", "if True:"),
-            ("protocol/detours.py", "if link not in self._blocks:", "if True:"),
+            Edit(Detours.ring, "if now < lapses:", "if True:"),
+            Edit(Detours.on_unblocked, "if link not in self._blocks:", "if True:"),
         ),
     ),
     "a request waits for admission for ever": bug(
-        "unanswered", "never answered", "endpoint",
+        "unanswered", "never answered", Endpoint._answer_waiting,
         "                self._refuse_as_overloaded(now, account, applicant)\n", "                pass\n",
     ),
     "a late round uses the numbers of earlier tries": bug(
-        "memory", "", "side", "self._round * leg.width + count", "self._round % leg.rounds * leg.width + count",
+        "memory", "", Side._load, "self._round * leg.width + count", "self._round % leg.rounds * leg.width + count",
     ),
-    "a restarted end waits for one peer only": bug("use", "", "restart_wait", "if not self._silent:", "if True:"),
+    "a restarted end waits for one peer only": bug("use", "", RestartWait.on_answer, "if not self._silent:", "if True:"),
     "a restarted end does not wait for its peers' leases": bug(
-        "use", "", "endpoint", "end = max(end, half.expiry)", "pass",
+        "use", "", Endpoint._on_peer_restarted, "end = max(end, half.expiry)", "pass",
     ),
     "a lease on the herald outlives its round": bug(
-        "use", "", "side", "_heard_lease = herald.leased", "_heard_lease |= herald.leased",
+        "use", "", Side.on_herald, "_heard_lease = herald.leased", "_heard_lease |= herald.leased",
     ),
     "a request is dropped": Bug("unanswered", "never answered", BUGS["a dropped request"].edits),
 }  # fmt: skip

@@ -2,6 +2,21 @@
 
 import pytest
 from planted import Guard, assert_needed, guard
+from source_edits import Edit
+
+from swapchain.protocol.booker import Booker
+from swapchain.protocol.endpoint import Endpoint
+from swapchain.protocol.flow import Lane
+from swapchain.protocol.half import Half
+from swapchain.protocol.identity import Identities, first_stamp
+from swapchain.protocol.job import Job
+from swapchain.protocol.node import Node
+from swapchain.protocol.part import Part
+from swapchain.protocol.restart_wait import RestartWait
+from swapchain.protocol.settle import Follower, Sequencer
+from swapchain.protocol.side import Side
+from swapchain.protocol.steward import Steward
+from swapchain.protocol.swap import Swap, _mismatched
 
 TRANSCRIPT = "faults/test_transcripts.py::test_transcript[{}]"
 
@@ -17,140 +32,155 @@ SECOND_ROUTES = DETOURS + "second_routes_are_planned_again_when_a_relay_dies_or_
 GUARDS = {
     # A lease is kept
     "no abort after contributing": seen(
-        "a_lease_is_kept_when_its_link_dies", "part", "not self.contributed and ", ""
+        "a_lease_is_kept_when_its_link_dies", Part.fail, "not self.contributed and ", ""
     ),
     "silence frees nothing": seen(
         "a_lost_commit_is_asked_for",
-        "half",
+        Half.ring,
         "        if not self.contributed:\n",
         "        if not self.contributed or now > self._overdue:\n            self.contributed = False\n",
     ),
     "a round without a pair binds no end": seen(
-        "a_try_needs_both_sides", "half", "        self.contributed = False\n", ""
+        "a_try_needs_both_sides", Half.on_round_failed, "        self.contributed = False\n", ""
     ),
     "a lease covers one round": seen(
-        "a_lease_covers_one_round", "side", "_heard_lease = herald.leased", "_heard_lease |= herald.leased"
+        "a_lease_covers_one_round",
+        Side.on_herald,
+        "_heard_lease = herald.leased",
+        "_heard_lease |= herald.leased",
     ),
     "a lease waits at its gate": seen(
         "no_lease_before_the_disk",
-        "swap",
+        Swap._pass,
         " or (onward.leg.gate and onward.lease is None)",
         "",
     ),
     "an end commits only once it has leased": seen(
         "a_lease_at_a_gate_is_no_commit",
-        "half",
+        Half._read_lease,
         "self.contributed and lease.attempt",
         "lease.attempt",
     ),
     "a confirmed pair needs the confirm": seen(
-        "a_lost_confirm_is_asked_for", "half", "return self._confirmed and ", "return "
+        "a_lost_confirm_is_asked_for", Half._heard_enough, "return self._confirmed and ", "return "
     ),
     "a strict end does not fall back": seen(
-        "a_strict_end_does_not_fall_back", "half", "        if row.strict:\n", "        if False:\n"
+        "a_strict_end_does_not_fall_back",
+        Half._heard_enough,
+        "        if row.strict:\n",
+        "        if False:\n",
     ),
     "an end waits for the confirm": seen(
-        "an_end_without_a_confirm_falls_back", "half", "now >= self._falls_back", "True"
+        "an_end_without_a_confirm_falls_back", Half._heard_enough, "now >= self._falls_back", "True"
     ),
     "an end falls back in time": seen(
-        "an_end_without_a_confirm_falls_back", "half", "wake = self._next_limit(now)", "wake = self.expiry"
+        "an_end_without_a_confirm_falls_back",
+        Half._wait,
+        "wake = self._next_limit(now)",
+        "wake = self.expiry",
     ),
     "a second commit is no confirm": guard(
         DETOURS + "a_second_commit_saves_a_pair_whose_confirm_dies_with_its_commit",
-        "half",
+        Half.on_confirm,
         "if confirm.from_relay:",
         "if False:",
     ),
     "the ledger has the lower grade": guard(
-        DETOURS + "a_pair_whose_confirm_is_lost_is_delivered_as_leased", "settle", "there.fell_back", "False"
+        DETOURS + "a_pair_whose_confirm_is_lost_is_delivered_as_leased",
+        Sequencer._judge,
+        "there.fell_back",
+        "False",
     ),
     "a late relay passes no lease": seen(
-        "a_late_relay_passes_no_lease", "swap", "now + self.row.to_ends >= self.expiry", "False"
+        "a_late_relay_passes_no_lease", Swap._pass_on, "now + self.row.to_ends >= self.expiry", "False"
     ),
-    "a pair opens once": seen("a_late_commit_opens", "half", "if self.opened or not", "if not"),
+    "a pair opens once": seen("a_late_commit_opens", Half._open, "if self.opened or not", "if not"),
     # Leases end first
     "no opening after the window": seen(
         "a_commit_after_the_window_does_not_open",
-        "half",
+        Half._open,
         " or now >= self.closes",
         "",
     ),
     "no use after the window": seen(
-        "a_commit_after_the_window_does_not_open", "half", " and now < self.closes", ""
+        "a_commit_after_the_window_does_not_open", Half.usable, " and now < self.closes", ""
     ),
     "the user allows for clock error": seen(
         "a_commit_after_the_window_does_not_open",
-        "half",
+        Half.__init__,
         "expiry - row.closes_early",
         "expiry",
     ),
     "the holder allows for clock error": Guard(
         TRANSCRIPT.format("a_commit_after_the_window_does_not_open"),
         (
-            ("protocol/half.py", "return self.expiry + self.kit.network.error", "return self.expiry"),
-            (
-                "protocol/half.py",
+            Edit(Half._next_limit, "return self.expiry + self.kit.network.error", "return self.expiry"),
+            Edit(
+                Half.ring,
                 "elif now < self.expiry + self.kit.network.error:",
                 "elif now < self.expiry:",
             ),
         ),
     ),
     "a lease ends before the fade": seen(
-        "a_lease_ends_before_the_fade", "steward", "min(row.expires, ", "max(0, "
+        "a_lease_ends_before_the_fade", Steward.book, "min(row.expires, ", "max(0, "
     ),
     "a lease ends before the deadline": seen(
         "a_lease_ends_before_the_deadline",
-        "steward",
+        Steward.book,
         "job.deadline - 2 * kit.network.error",
         "1 << 60",
     ),
-    "a relay swaps only fresh halves": seen("a_faded_half_is_not_swapped", "swap", "if faded or ", "if "),
+    "a relay swaps only fresh halves": seen("a_faded_half_is_not_swapped", Swap.ring, "if faded or ", "if "),
     "an end measures only a fresh half": seen(
         "a_faded_half_is_not_measured",
-        "half",
+        Half._lease_heralded,
         " or not self.ahead.fresh(now)",
         "",
     ),
     "a relay keeps the fidelity": seen(
         "a_late_relay_keeps_the_fidelity",
-        "swap",
+        Swap.ring,
         " or self._stored > self.row.most_stored",
         "",
     ),
-    "an end keeps the fidelity": seen("a_late_end_keeps_the_fidelity", "half", " or stale", ""),
+    "an end keeps the fidelity": seen("a_late_end_keeps_the_fidelity", Half._lease_heralded, " or stale", ""),
     # Name the very half
     "an end checks the try": seen(
         "an_end_refuses_a_lease_for_another_try",
-        "half",
+        Half._read_lease,
         "lease.attempt == side.attempt",
         "True",
     ),
     "a relay checks the try": seen(
         "a_relay_refuses_a_lease_for_another_try",
-        "swap",
+        _mismatched,
         "side.lease.attempt != side.attempt",
         "False",
     ),
     "a commit names the try": seen(
-        "a_commit_stands_in_for_a_lost_herald", "half", "self.ahead.on_named(now, lease.attempt)", "pass"
+        "a_commit_stands_in_for_a_lost_herald",
+        Half.on_lease,
+        "self.ahead.on_named(now, lease.attempt)",
+        "pass",
     ),
     "a confirm names the try": seen(
         "a_confirm_stands_in_for_a_lost_herald",
-        "half",
+        Half.on_confirm,
         "self.ahead.on_named(now, confirm.attempt)",
         "pass",
     ),
-    "a try needs both sides": seen("a_try_needs_both_sides", "side", "attempt < shared and ", ""),
+    "a try needs both sides": seen("a_try_needs_both_sides", Side._choose, "attempt < shared and ", ""),
     "a try is made on time": seen(
         "a_late_side_does_not_load",
-        "side",
+        Side.ring,
         "now != owner.start + leg.load + self._round * leg.period",
         "False",
     ),
     # One owner
     "only a free memory is loaded": seen(
         "a_sent_lease_outlives_a_cancel",
-        "side",
+        Side._load,
         " and kit.bank.has_room()",
         "",
         error="OverflowError",  # memory -1
@@ -158,236 +188,244 @@ GUARDS = {
     # At most once
     "a booked chain is not booked again": seen(
         "a_repeated_booking_is_ignored",
-        "node",
+        Node._on_book,
         "and chain not in self.parts",
         "",
         error="KeyError",
     ),
     "a chain that has begun is not booked again": seen(
         "a_repeated_booking_is_ignored",
-        "node",
+        Node._on_book,
         "now < book.start + row.first_load",
         "True",
     ),
     "an aborted chain stays on file": seen(
         "an_aborted_chain_is_not_resumed",
-        "part",
+        Part.finish,
         "if now >= self.filed_until:",
         "if True:",
     ),
     "a restarted node ignores old chains": seen(
         "a_restarted_relay_ignores_old_chains",
-        "node",
+        Node._on_book,
         "and stamp_of(chain) >= self.first_stamp",
         "",
     ),
     "a restarted node declines while it rests": seen(
         "an_aborted_chain_is_not_resumed",
-        "node",
+        Node._answer,
         "max(part.start, kit.usable_from)",
         "part.start",
     ),
     "a restarted end books nothing while it rests": seen(
         "a_restarted_end_rests_its_memories",
-        "booker",
+        Booker._usable_from,
         "max(self._kit.usable_from, lane.usable_from)",
         "lane.usable_from",
     ),
     "a restarted end waits for its peer's leases": seen(
-        "a_restarted_end_rests_its_memories", "endpoint", "end = max(end, half.expiry)", "pass"
+        "a_restarted_end_rests_its_memories",
+        Endpoint._on_peer_restarted,
+        "end = max(end, half.expiry)",
+        "pass",
     ),
     "a restarted end waits for every peer": guard(
         "faults/test_restarts.py::test_a_restarted_end_waits_for_every_peer",
-        "restart_wait",
+        RestartWait.on_answer,
         "if not self._silent:",
         "if True:",
     ),
     "a peer gives up unleased chains at a restart": seen(
-        "a_peer_gives_up_unleased_chains_at_a_restart", "endpoint", "half.fail(now, records.UNWANTED)", "pass"
+        "a_peer_gives_up_unleased_chains_at_a_restart",
+        Endpoint._on_peer_restarted,
+        "half.fail(now, records.UNWANTED)",
+        "pass",
     ),
     "a booking of an earlier life is ignored": seen(
         "a_booking_of_an_earlier_life_is_ignored",
-        "node",
+        Node._on_book,
         "row.last and self.planner_restarted(row.nodes[0], chain)",
         "False",
     ),
     "the follower names what it never opened": seen(
         "a_pair_that_only_a_crashed_sequencer_opened_is_void",
-        "endpoint",
+        Endpoint._on_peer_restarted,
         "unopened[half.chain] = half.request",
         "pass",
     ),
     "nothing is booked with a restoring peer": seen(
         "nothing_is_booked_with_a_restoring_peer",
-        "booker",
+        Booker.on_peer_stage,
         "self._restoring.add(peer)",
         "pass",
     ),
     # Unique identities
     "a reading is used once": guard(
         IDENTITIES + "a_burst_gets_distinct_identities_and_then_has_to_wait",
-        "identity",
+        Identities.take,
         "stamp + 1",
         "stamp",
     ),
     "the loan is limited": guard(
         IDENTITIES + "a_burst_gets_distinct_identities_and_then_has_to_wait",
-        "identity",
+        Identities.available_at,
         "self._next - LOAN",
         "0",
     ),
     "a life starts beyond the loan": guard(
         IDENTITIES + "a_restarted_end_starts_beyond_what_its_last_life_borrowed",
-        "identity",
+        first_stamp,
         "boot + LOAN + ",
         "boot + ",
     ),
     # Leases follow the ledger
-    "no lease before the disk": seen("no_lease_before_the_disk", "steward", " and job.durable", ""),
+    "no lease before the disk": seen("no_lease_before_the_disk", Steward.job, " and job.durable", ""),
     "no lease for a finished request": seen(
-        "a_cancel_stops_a_lease", "job", "self.outcome == OPEN and not self.closing", "True"
+        "a_cancel_stops_a_lease", Job.wants_pairs, "self.outcome == OPEN and not self.closing", "True"
     ),
     "no lease on the herald for a finished request": seen(
-        "a_cancel_stops_a_lease", "half", " or not job.wants_pairs() or ", " or "
+        "a_cancel_stops_a_lease", Half.lease_tries, " or not job.wants_pairs() or ", " or "
     ),
     "the follower acts on a cancel": seen(
         "a_cancel_at_the_follower_stops_a_lease",
-        "settle",
+        Follower.on_cancel,
         "self.jobs[cancel.request].closing = True",
         "pass",
     ),
     # A sent lease decides
     "a cancel does not stop an opening": seen(
         "a_sent_lease_outlives_a_cancel",
-        "half",
+        Half._open,
         "or job is None:\n",
         "or job is None or job.closing:\n",
     ),
     "a short hold does not stop an opening": seen(
         "a_late_commit_opens",
-        "half",
+        Half._open,
         "now >= self.closes",
         "now + row.hold > self.closes",
     ),
-    "a late end does not lease": seen("a_late_end_does_not_lease", "half", "now > latest or ", ""),
+    "a late end does not lease": seen(
+        "a_late_end_does_not_lease", Half._lease_heralded, "now > latest or ", ""
+    ),
     "a deadline stops a greedy lease": seen(
-        "a_deadline_stops_a_greedy_lease", "half", "stale or self.too_late(now)", "stale"
+        "a_deadline_stops_a_greedy_lease", Half._lease_heralded, "stale or self.too_late(now)", "stale"
     ),
     "a deadline stops a greedy swap": seen(
-        "a_deadline_stops_a_greedy_swap", "swap", " or self.too_late(now)", ""
+        "a_deadline_stops_a_greedy_swap", Swap.ring, " or self.too_late(now)", ""
     ),
     "no opening without a confirm in time": seen(
         "an_end_that_cannot_confirm_does_not_open",
-        "half",
+        Half._heard_enough,
         " and self._confirming\n",
         "\n",
     ),
     "a confirm allows for clock error": seen(
         "an_end_that_cannot_confirm_does_not_open",
-        "steward",
+        Steward.confirm,
         "min(2 * half.kit.network.error + 1, half.row.hold)",
         "0",
     ),
     "no answer from an end that will not open": seen(
         "an_end_that_cannot_confirm_does_not_open",
-        "half",
+        Half.on_query,
         " and (self._confirming or not self.row.strict)",
         "",
     ),
     "no answer without the commit": seen(
         "a_pair_that_opened_nowhere_has_no_verdict",
-        "half",
+        Half.on_query,
         "if self.correction >= 0 and (self._c",
         "if (self._c",
     ),
     "an end keeps asking": seen(
-        "a_lost_commit_is_asked_for", "half", "now + max(gap, network.margin)", "wake"
+        "a_lost_commit_is_asked_for", Half._wait, "now + max(gap, network.margin)", "wake"
     ),
     "an end answers after its use": seen(
-        "a_lost_commit_is_asked_for", "half", "self.filed_until = self.expiry", "pass"
+        "a_lost_commit_is_asked_for", Half._commit, "self.filed_until = self.expiry", "pass"
     ),
     "a broken second route is replaced": guard(
         SECOND_ROUTES,
-        "flow",
+        Lane._outdated,
         " or any([touches(spare, avoid) for spare in self._spares])",
         "",
     ),
     "a mended second route is taken again": guard(
-        SECOND_ROUTES, "flow", "not avoid >= self._avoided or ", ""
+        SECOND_ROUTES, Lane._outdated, "not avoid >= self._avoided or ", ""
     ),
     "a silent second route is probed": guard(
         SECOND_ROUTES,
-        "half",
+        Half.finish,
         "self._owner.probe(now, self.row.spare_loop)",
         "pass",
     ),
     # Every pair that an application saw gets its own verdict
     "a request waits for its leases": seen(
-        "a_sent_lease_outlives_a_cancel", "settle", " or job.leases:", ":"
+        "a_sent_lease_outlives_a_cancel", Sequencer._end_if_settled, " or job.leases:", ":"
     ),
     "an expired lease waits for the follower": seen(
         "a_request_waits_for_a_pair_that_opened_only_at_the_follower",
-        "settle",
+        Sequencer.on_miss,
         " and half.aborted",
         "",
     ),
     "a report waits for the sequencer's half": seen(
         "a_restarted_follower_counts_its_reported_pairs",
-        "settle",
+        Sequencer.on_report,
         "isinstance(part, Half) and part.contributed and not part.over",
         "False",
     ),
     "a delivered pair opened at the sequencer": seen(
         "a_request_waits_for_a_pair_that_opened_only_at_the_follower",
-        "settle",
+        Sequencer._judge,
         " and half.opened and ",
         " and ",
     ),
     "silence is no verdict": seen(
         "a_late_report_is_still_delivered",
-        "settle",
+        Sequencer._review,
         "half.closes <= self._complete_until",
         "self._report_due(half) <= now",
     ),
     "a watermark waits for its entries": seen(
         "a_late_report_is_still_delivered",
-        "settle",
+        Sequencer._apply_watermark,
         " and self._read >= watermark.length",
         "",
     ),
     "only a reconciled follower answers a poll": seen(
         "a_restarted_follower_may_have_lost_its_report",
-        "settle",
+        Follower.on_poll,
         "if self.ready:",
         "if True:",
     ),
     "a lost report is a void pair": seen(
         "a_restarted_follower_may_have_lost_its_report",
-        "settle",
+        Sequencer._judge,
         " or self._report_may_be_lost(half)",
         "",
     ),
     "voids come before the last pair": seen(
         "a_void_comes_before_the_last_pair",
-        "settle",
+        Sequencer._judge,
         "self._judge_replaced(now, job)",
         "pass",
     ),
     "a restarted sequencer waits out its leases": seen(
         "a_restarted_sequencer_waits_out_its_old_leases",
-        "settle",
+        Sequencer._old_leases_over,
         "stamp_of(job.id) < self.kit.first_stamp",
         "False",
     ),
     "a sequencer's cancel is durable": seen(
         "a_restarted_sequencer_waits_out_its_old_leases",
-        "settle",
+        Sequencer.fail,
         "            if job.outcome == OPEN:\n",
         "            if False:\n",
     ),
     "a restarted follower counts its reports": seen(
         "a_restarted_follower_counts_its_reported_pairs",
-        "settle",
+        Follower.on_unanswered,
         "job.add_booking(report.chain, self._booker.adopt(now, job))",
         "pass",
     ),

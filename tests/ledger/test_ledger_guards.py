@@ -3,189 +3,196 @@
 import pytest
 from planted import assert_needed, guard
 
+from swapchain.protocol.account import Account
+from swapchain.protocol.endpoint import Endpoint
+from swapchain.protocol.ledger import Ledger
+from swapchain.protocol.restore import Download
+from swapchain.protocol.stream import Stream, outlives
+from swapchain.protocol.writer import Writer
 
-def scripted(test, file, snippet, replacement):
-    return guard(f"ledger/test_letters.py::test_{test}", file, snippet, replacement)
+
+def scripted(test, where, snippet, replacement):
+    return guard(f"ledger/test_letters.py::test_{test}", where, snippet, replacement)
 
 
-def answers(test, file, snippet, replacement):
-    return guard(f"ledger/test_answers.py::test_{test}", file, snippet, replacement)
+def answers(test, where, snippet, replacement):
+    return guard(f"ledger/test_answers.py::test_{test}", where, snippet, replacement)
 
 
-def restore(test, file, snippet, replacement):
-    return guard(f"ledger/test_restore.py::test_{test}", file, snippet, replacement)
+def restore(test, where, snippet, replacement):
+    return guard(f"ledger/test_restore.py::test_{test}", where, snippet, replacement)
 
 
 GUARDS = {
     # Two disks before any word.
     "send only what is durable": scripted(
         "an_entry_leaves_only_once_it_is_on_its_authors_disk",
-        "ledger", "+ window, self.own.durable)", "+ window, self.own.length)",
+        Ledger.next_letter, "+ window, self.own.durable)", "+ window, self.own.length)",
     ),
     "acknowledge only what is durable": scripted(
         "an_entry_is_acknowledged_only_once_it_is_on_the_other_disk",
-        "ledger", "self.stage, self.copy.durable,", "self.stage, self.copy.length,",
+        Ledger.next_letter, "self.stage, self.copy.durable,", "self.stage, self.copy.length,",
     ),
     "agreed needs an acknowledgement": scripted(
         "an_entry_is_agreed_only_once_it_is_acknowledged",
-        "ledger", "min(self.acknowledged, self.own.durable)", "self.own.durable",
+        Ledger.agreed, "min(self.acknowledged, self.own.durable)", "self.own.durable",
     ),
     "leave no gap in a stream": scripted(
         "an_entry_that_overtakes_another_waits_for_it",
-        "stream", "first > self.length:\n            if entries", "False:\n            if entries",
+        Stream.accept, "first > self.length:\n            if entries", "False:\n            if entries",
     ),
     "tell of a copied entry only when it is durable": answers(
         "an_end_tells_of_the_others_entry_only_once_it_is_on_its_own_disk",
-        "account", "min(ledger.copy.durable, self._read)", "self._read",
+        Account._tell, "min(ledger.copy.durable, self._read)", "self._read",
     ),
     "a request counts as stored only when it is": answers(
         "a_request_may_be_leased_for_only_once_its_own_write_is_done",
-        "account", "else self.ledger.copy).durable", "else self.ledger.copy).length",
+        Account._start_stored, "else self.ledger.copy).durable", "else self.ledger.copy).length",
     ),
     # Reconcile,
     "do not trust the disk": scripted(
         "a_wiped_end_takes_back_its_own_stream_before_it_marks",
-        "ledger", "self.stage = READY if fresh else ASKING", "self.stage = READY",
+        Ledger.__init__, "self.stage = READY if fresh else ASKING", "self.stage = READY",
     ),
     "hold requests until ready": answers(
         "a_request_that_is_sent_again_after_a_wipe_is_entered_once",
-        "endpoint", "if not account.ready:", "if False:",
+        Endpoint.submit, "if not account.ready:", "if False:",
     ),
     "look a key up before entering it": answers(
         "a_request_that_is_sent_again_after_a_wipe_is_entered_once",
-        "endpoint", "elif known is not None and", "elif False and",
+        Endpoint.submit, "elif known is not None and", "elif False and",
     ),
     "take back our own stream": scripted(
         "a_wiped_end_takes_back_its_own_stream_before_it_marks",
-        "ledger", "Download(self.own, repair.copy,", "Download(self.own, 0,",
+        Ledger._restore, "Download(self.own, repair.copy,", "Download(self.own, 0,",
     ),
     "take back the other stream": scripted(
         "a_wiped_end_takes_back_the_other_stream_before_it_marks",
-        "ledger", "Download(self.copy, repair.own,", "Download(self.copy, 0,",
+        Ledger._restore, "Download(self.copy, repair.own,", "Download(self.copy, 0,",
     ),
     "mark each life with an era": scripted(
         "an_old_disk_does_not_bring_back_an_entry_that_a_later_life_answered_without",
-        "ledger", "self.append(pack(Era(self._boot)), True)", "self.acknowledged = _UNKNOWN",
+        Ledger._restore, "self.append(pack(Era(self._boot)), True)", "self.acknowledged = _UNKNOWN",
     ),
     "wait until the era is agreed": scripted(
         "an_end_is_not_ready_until_its_era_is_on_both_disks",
-        "ledger", " and self.acknowledged >= self.own.length:", ":",
+        Ledger.on_letter, " and self.acknowledged >= self.own.length:", ":",
     ),
     "cut a dead branch of our own": scripted(
         "on_a_fork_the_copy_wins_over_a_later_era_that_never_left_its_disk",
-        "ledger", "self.own.align(peers_copy)", "pass",
+        Ledger._align, "self.own.align(peers_copy)", "pass",
     ),
     "only an agreed era outlives a copy": scripted(
         "an_era_that_was_never_agreed_does_not_beat_the_copy_when_both_ends_restart",
-        "stream", " if place + 1 < length and place + 1 not in eras]", "]",
+        outlives, " if place + 1 < length and place + 1 not in eras]", "]",
     ),
     # also after both disks were lost,
     "cut a dead branch of the copy": scripted(
         "a_backup_from_before_gives_up_its_copy_and_acknowledges_nothing_with_it",
-        "ledger", "self.copy.align(peers_own)", "pass",
+        Ledger._align, "self.copy.align(peers_own)", "pass",
     ),
     "a cut branch is not durable": scripted(
         "a_backup_from_before_gives_up_its_copy_and_acknowledges_nothing_with_it",
-        "stream", "self.length = self.durable = self._written", "self.length = self._written",
+        Stream.align, "self.length = self.durable = self._written", "self.length = self._written",
     ),
     "take no acknowledgement from an end that is asking": scripted(
         "a_backup_from_before_gives_up_its_copy_and_acknowledges_nothing_with_it",
-        "ledger", "if letter.stage != ASKING and letter.copy", "if letter.copy",
+        Ledger.on_letter, "if letter.stage != ASKING and letter.copy", "if letter.copy",
     ),
     "an author outlives an old copy": scripted(
         "a_backup_from_before_does_not_displace_what_was_agreed_since",
-        "ledger", "not outlives(self.own.outline(), peers_copy)", "True",
+        Ledger._align, "not outlives(self.own.outline(), peers_copy)", "True",
     ),
     "an old copy gives way": scripted(
         "a_backup_from_before_gives_way_even_if_it_aligns_first",
-        "ledger", "outlives(peers_own, self.copy.outline())", "False",
+        Ledger._align, "outlives(peers_own, self.copy.outline())", "False",
     ),
     "follow an aligned author": scripted(
         "an_author_that_has_aligned_is_followed_even_with_nothing_after_its_era",
-        "ledger", "if peer_aligned or outlives", "if outlives",
+        Ledger._align, "if peer_aligned or outlives", "if outlives",
     ),
     "follow an aligned copy": scripted(
         "a_copy_that_has_aligned_is_followed_even_by_an_author_with_a_later_era",
-        "ledger", "if peer_aligned or not outlives", "if not outlives",
+        Ledger._align, "if peer_aligned or not outlives", "if not outlives",
     ),
     "take targets only from an aligned peer": scripted(
         "an_end_takes_no_target_from_a_peer_that_may_yet_cut_its_streams",
-        "ledger", "RESTORING and peer_stage != ASKING:", "RESTORING:",
+        Ledger._reconcile, "RESTORING and peer_stage != ASKING:", "RESTORING:",
     ),
     "offer what is restored but not stored": scripted(
         "an_end_gets_what_the_other_has_restored_and_not_yet_stored",
-        "ledger", "Repair(self._offered(),", "Repair(own.durable,",
+        Ledger._repair, "Repair(self._offered(),", "Repair(own.durable,",
     ),
     "judge no pair twice": answers(
         "a_report_that_comes_after_its_verdict_gets_no_second_one",
-        "account", "packed.chain in self._judged", "False",
+        Account._take_in, "packed.chain in self._judged", "False",
     ),
     "end no request twice": answers(
         "a_request_that_comes_after_its_verdicts_inherits_them",
-        "account", "self._inherit_verdicts(now, job)", "pass",
+        Account._open_job, "self._inherit_verdicts(now, job)", "pass",
     ),
     # and fence.
     "the boot fence": scripted(
         "a_letter_from_an_earlier_life_does_not_land_on_a_reused_place",
-        "ledger", "if boot < self.peer_boot:", "if False:",
+        Ledger.on_letter, "if boot < self.peer_boot:", "if False:",
     ),
     "the boot fence, in a whole network": guard(
         "faults/test_ledger_faults.py::test_a_letter_from_before_a_wipe_does_not_land_on_a_reused_place",
-        "ledger", "if boot < self.peer_boot:", "if False:",
+        Ledger.on_letter, "if boot < self.peer_boot:", "if False:",
     ),
     "the to_boot fence": scripted(
         "an_answer_to_an_earlier_life_does_not_pass_for_an_answer_to_this_one",
-        "ledger", "if letter.to_boot != self._boot:", "if False:",
+        Ledger.on_letter, "if letter.to_boot != self._boot:", "if False:",
     ),
     "forget an earlier life's stage": scripted(
         "a_restarted_end_asks_and_then_marks_its_era",
-        "ledger", "self.peer_boot, self._peer_stage = boot, ASKING", "self.peer_boot = boot",
+        Ledger._fence, "self.peer_boot, self._peer_stage = boot, ASKING", "self.peer_boot = boot",
     ),
     "forget an earlier life's acknowledgements": scripted(
         "what_an_earlier_life_acknowledged_does_not_count",
-        "ledger", "        self.acknowledged = _UNKNOWN\n", "",
+        Ledger._fence, "        self.acknowledged = _UNKNOWN\n", "",
     ),
     "forget an earlier life's early entries": scripted(
         "an_earlier_lifes_entry_that_waited_for_a_gap_is_dropped",
-        "ledger", "self.copy.forget_early()", "pass",
+        Ledger._fence, "self.copy.forget_early()", "pass",
     ),
     "forget an earlier life's fetches": scripted(
-        "an_earlier_lifes_fetch_is_not_answered", "ledger", "self._to_answer.clear()", "pass"
+        "an_earlier_lifes_fetch_is_not_answered", Ledger._fence, "self._to_answer.clear()", "pass"
     ),
     "forget what an earlier life held": scripted(
         "an_end_stops_fetching_what_the_peer_has_lost_meanwhile",
-        "ledger", "        self._close_downloads()\n        self.copy", "        self.copy",
+        Ledger._fence, "        self._close_downloads()\n        self.copy", "        self.copy",
     ),
     # Refuse early or not at all.
     "never refuse what the ledger may hold": answers(
         "a_request_that_the_ledger_may_hold_is_never_refused",
-        "endpoint", "not self._resent(request) and key", "key",
+        Endpoint._hold, "not self._resent(request) and key", "key",
     ),
     # A ledger with one copy is an emergency.
     "fetch in bulk": scripted(
         "a_wiped_end_fetches_both_streams_in_one_round_trip",
-        "restore", "self._window = _MOST // 2", "self._window = 1",
+        Download.__init__, "self._window = _MOST // 2", "self._window = 1",
     ),
     "fetch a lost chunk when it is overdue": scripted(
         "a_lost_chunk_alone_is_fetched_again_a_round_trip_later",
-        "ledger", "if (fetch := download.oldest()) is not None:", "if False:",
+        Ledger._answered, "if (fetch := download.oldest()) is not None:", "if False:",
     ),
     "retry after one round trip": scripted(
         "a_lost_question_is_asked_again_a_round_trip_later",
-        "ledger", "return now < self._quick_until or self.reconciling()", "return now < self._quick_until",
+        Ledger._quick, "return now < self._quick_until or self.reconciling()", "return now < self._quick_until",
     ),
     "wait for no booking": scripted(
-        "a_restore_does_not_wait_for_a_booking_to_ride_on", "ledger", "if free_ride:", "if False:"
+        "a_restore_does_not_wait_for_a_booking_to_ride_on", Ledger.next_letter, "if free_ride:", "if False:"
     ),
     "wait for no group commit": restore(
-        "restored_entries_wait_for_no_group_commit", "writer", "if account.ledger.reconciling():", "if False:"
+        "restored_entries_wait_for_no_group_commit", Writer.add, "if account.ledger.reconciling():", "if False:"
     ),
     "fetch only what there is room for": restore(
         "a_restoring_end_fetches_no_more_than_its_disk_has_taken",
-        "restore", "min(self._target, self.stream.durable + CHUNK * room)", "self._target",
+        Download.fetches, "min(self._target, self.stream.durable + CHUNK * room)", "self._target",
     ),
     "do not flood a small buffer": restore(
-        "a_restore_slows_down_to_what_a_small_buffer_takes", "restore", "self._window - 2", "self._window"
+        "a_restore_slows_down_to_what_a_small_buffer_takes", Download.fetches, "self._window - 2", "self._window"
     ),
 }  # fmt: skip
 
