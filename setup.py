@@ -5,6 +5,7 @@ SWAPCHAIN_PURE=1, nothing compiled is installed: the same source is interpreted,
 """
 
 import os
+import re
 from pathlib import Path
 
 from setuptools import Extension, setup
@@ -14,41 +15,44 @@ from setuptools.errors import BaseError, CCompilerError
 PACKAGE = Path("src/swapchain")
 # Patterns under PACKAGE, one a line. `**` takes in sub-packages.
 HOT = [
-    "engines/timer.py",
-    "cluster/board.py",
+    "cluster/bridge/connection.py",
+    "cluster/bridge/loop.py",
+    "cluster/bridge/state.py",
     "cluster/clock/bounds.py",
-    "cluster/disk.py",
-    "cluster/mirror_state.py",
-    "cluster/mirrored_disk.py",
-    "cluster/net/bridge_loop.py",
-    "cluster/net/bridge_state.py",
+    "cluster/counter_layout.py",
+    "cluster/mirror/state.py",
     "cluster/net/codec.py",
     "cluster/net/inboxes.py",
-    "cluster/net/peer.py",
+    "cluster/node/disk.py",
     "cluster/node/host_link.py",
+    "cluster/node/local_faults.py",
     "cluster/node/loop.py",
+    "cluster/node/mirrored_disk.py",
     "cluster/node/outside_clients.py",
     "cluster/node/runtime.py",
-    "cluster/saboteur.py",
     "cluster/writes/appender.py",
     "cluster/writes/slots.py",
-    "engines/agenda.py",
-    "engines/load.py",
-    "engines/lockstep.py",
-    "engines/simdisk.py",
-    "engines/site.py",
-    "engines/station.py",
-    "engines/traps.py",
     "hardware/**/*.py",
     "planning/**/*.py",
     "protocol/**/*.py",
-    "storage/traces.py",
+    "runtime/applications.py",
+    "runtime/callback_timer.py",
+    "runtime/crash_points.py",
+    "runtime/event_queue.py",
+    "runtime/node_runtime.py",
+    "runtime/trace_files.py",
+    "runtime/workload.py",
+    "sim/disk.py",
+    "sim/scheduler.py",
 ]
-# Exceptions to HOT. All but the first hold msgspec's classes, which it builds itself.
+# Exceptions to HOT. `mapped_cells` needs ctypes, and `capacity` SciPy.
+# The last two hold msgspec's classes, which it builds itself.
 INTERPRETED = [
     "**/__init__.py",
+    "storage/mapped_cells.py",
+    "planning/capacity/*.py",
     "planning/timetable.py",
-    "protocol/ledger_messages.py",
+    "protocol/ledger/repair_messages.py",
 ]
 
 
@@ -62,12 +66,21 @@ def matching(patterns):
     return files
 
 
+def hot_modules():
+    """Fails if a module that is written for mypyc has been left out, as after a move."""
+    hot = matching(HOT) - matching(INTERPRETED)
+    for file in sorted(set(PACKAGE.glob("**/*.py")) - hot - matching(INTERPRETED)):
+        if re.search(r"^from (librt|mypy_extensions)\b", file.read_text(), re.MULTILINE):
+            raise SystemExit(f"setup.py: {file} uses mypyc's types, but HOT leaves it out")
+    return sorted(map(str, hot))
+
+
 def extensions():
+    files = hot_modules()
     if os.environ.get("SWAPCHAIN_PURE") == "1":
         return []
     from mypyc.build import mypycify
 
-    files = sorted(map(str, matching(HOT) - matching(INTERPRETED)))
     modules = mypycify(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
     options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "rare_paths.h")]

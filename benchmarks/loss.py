@@ -9,12 +9,12 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
-from swapchain.engines.sim import Simulation
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.scenario_model import Fault
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import Fault
+from swapchain.sim.simulation import Simulation
 
 SETTINGS = {
     "clean": [],
@@ -48,9 +48,9 @@ def measure(name, case, seed, overrides):
         folder = RunFolder.create(Path(path), scenario, "sim")
         simulation = Simulation(Planner(Network(scenario)), folder)
         if case == "few-1%":  # a scenario has one rate for all its links
-            stations = simulation._lockstep.stations
+            runtimes = simulation._scheduler.runtimes
             for link in set(scenario.links) - set(scenario.links[5::20]):
-                stations[link.a].wires[link.b].loss = stations[link.b].wires[link.a].loss = 0
+                runtimes[link.a].channels[link.b].loss = runtimes[link.b].channels[link.a].loss = 0
         simulation.run(None)
         s = audit_tables(folder, workers=1).summary
     assert s.exit_status == 0, (s.findings, s.unchecked)

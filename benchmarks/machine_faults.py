@@ -21,7 +21,7 @@ import psutil
 from hosts import SWAPCHAIN, relay
 from untouched_waits import describe
 
-from swapchain.cluster.remote import Remote
+from swapchain.cluster.control.client import ControlClient
 from swapchain.formats.folder import RunFolder
 
 COUNT, VICTIM, LASTS = 4, 2, 5
@@ -65,7 +65,7 @@ class Run:
         while not (home / "cluster.json").exists():
             time.sleep(0.1)
         warm = 1000 * RunFolder(home).scenario().warmup_ms
-        while not any(status.now > 1.1 * warm for status in Remote(home).look().values()):
+        while not any(status.now > 1.1 * warm for status in ControlClient(home).look().values()):
             time.sleep(0.1)
 
     def strike(self, fault):

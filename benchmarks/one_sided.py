@@ -5,9 +5,9 @@ import tempfile
 from pathlib import Path
 
 from swapchain.audit.check import audit_tables
-from swapchain.engines.sim import simulate
+from swapchain.formats.scenario_model import Arrival, Ask, Link, Node, Scenario
 from swapchain.scenario.load import with_overrides
-from swapchain.scenario.model import Arrival, Ask, Link, Node, Scenario
+from swapchain.sim.simulation import simulate
 
 NODES = (Node("a", True, 32), Node("b", True, 32), *(Node(f"r{n}", False, 16) for n in (1, 2, 3)))
 LINKS = tuple(Link(a, b, 1.0, 1.0, 0.9, 0.99) for a, b in itertools.pairwise((0, 2, 3, 4, 1)))

@@ -9,9 +9,9 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
-from swapchain.engines.sim import simulate
+from swapchain.formats.scenario_model import Ask, Demand, Fault, Link, Node, Scenario
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import Ask, Demand, Fault, Link, Node, Scenario
+from swapchain.sim.simulation import simulate
 
 LENGTHS = (5, 20, 60, 200, 600)  # ms
 BETWEEN, OUTAGES = 1011, 12

@@ -10,8 +10,8 @@ import numpy as np
 from msgspec.structs import replace
 from scheduling import audited
 
+from swapchain.formats.scenario_model import Arrival, Demand
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import Arrival, Demand
 
 CAPACITY = 1800  # pairs a second, about what crowd300's network delivers
 DEADLINES_MS = {1: (300, 1000, 10_000), 10: (500, 2000, 10_000), 100: (1500, 3000, 10_000)}  # by pairs

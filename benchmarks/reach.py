@@ -15,10 +15,10 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
 from swapchain.formats.entries import CONFIRMED, TOO_FAR
+from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner, need_of
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import micros
 
 
 def delays_from(network, site):
@@ -46,7 +46,7 @@ def count(scenario):
             crossing = max(delays[ask.src][ask.dst], delays[ask.dst][ask.src])
             route = planner.router.tightest(ask.src, ask.dst, (0, 0), frozenset())
             both_ways = max(network.crossing(route), network.crossing(route[::-1]))
-            extra = micros(ask.hold_ms) + 4 * network.error
+            extra = micros(ask.hold_ms) + 4 * network.clock_error
             needs = {
                 "one crossing": crossing,
                 "that, the hold and the clock error": crossing + extra,

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.rows import RECORD
-from swapchain.engines.sim import simulate
 from swapchain.formats import records
 from swapchain.formats.entries import DELIVERED
+from swapchain.formats.scenario_model import Fault, micros
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import Fault, micros
+from swapchain.sim.simulation import simulate
 
 STRIKES, HEALS, ENDS = 2000, 3000, 4500  # ms
 

@@ -14,13 +14,13 @@ from second_route import CRASHES, with_crashes
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.rows import RECORD
-from swapchain.engines.sim import simulate
 from swapchain.formats import records
 from swapchain.formats.entries import GRADES
+from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import Network
 from swapchain.planning.routes import Router
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import micros
+from swapchain.sim.simulation import simulate
 
 
 def records_of(folder, nodes, chains):
@@ -38,7 +38,7 @@ def cause(pair, found, outages, network, router):
     missed = int(pair["ends"][pair["opened"].argmin()])
     planned = GRADES[found[chain, records.LEASE][missed]["flags"]]
     if missed in found[chain, records.COMMIT]:
-        late = found[chain, records.COMMIT][missed]["time"] >= expiry - 2 * network.error
+        late = found[chain, records.COMMIT][missed]["time"] >= expiry - 2 * network.clock_error
         return f"{planned}: the commit came, {'too late' if late else 'and no confirm'}"
     down = {
         relay for relay, (start, stop) in outages.items() if start < expiry and pair["loaded"].min() < stop
@@ -47,14 +47,14 @@ def cause(pair, found, outages, network, router):
     avoid = frozenset((near, relay) for relay in died for near in network.spans[relay])
     arrivals = [
         decided["time"] + network.crossing(path)
-        for gate, decided in found[chain, records.DECIDE].items()
-        if (path := router.fastest(gate, missed, avoid))
+        for commit_point, decided in found[chain, records.DECIDE].items()
+        if (path := router.fastest(commit_point, missed, avoid))
     ]
     if not died:
         return f"{planned}: no commit, although no relay of the chain died"
     if not arrivals:
         return f"{planned}: no commit, and no route goes round the dead relay"
-    if min(arrivals) >= expiry - network.error:
+    if min(arrivals) >= expiry - network.clock_error:
         return f"{planned}: no commit, and every route round the dead relay was too slow"
     return f"{planned}: no commit, although a route round the dead relay was in time"
 

@@ -11,11 +11,11 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
-from swapchain.engines.sim import simulate
+from swapchain.formats.scenario_model import Arrival, micros
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import Arrival, micros
+from swapchain.sim.simulation import simulate
 
 SEEDS = (1, 2, 3)
 OVERLOAD_PER_S = 18_000  # ten times what crowd300's network delivers

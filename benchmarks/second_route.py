@@ -13,9 +13,9 @@ from typing import get_args
 from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
-from swapchain.engines.sim import simulate
+from swapchain.formats.scenario_model import Fault, SecondRoute
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import Fault, SecondRoute
+from swapchain.sim.simulation import simulate
 
 CRASHES = 200
 

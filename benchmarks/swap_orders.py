@@ -18,13 +18,13 @@ from matplotlib.figure import Figure
 from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
-from swapchain.engines.sim import simulate
+from swapchain.formats.scenario_model import Ask, Demand, Link, Node, Protocol, Scenario
 from swapchain.networks import shapes
 from swapchain.networks.graphs import from_networkx
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
 from swapchain.scenario.load import load_scenario, with_overrides
-from swapchain.scenario.model import Ask, Demand, Link, Node, Protocol, Scenario
+from swapchain.sim.simulation import simulate
 from swapchain.sweep.table import intervals
 
 # Each variant's protocol, colour and line.

@@ -18,9 +18,9 @@ import numpy as np
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.rows import NONE, OUTCOMES
-from swapchain.engines.sim import simulate
 from swapchain.formats.folder import RunFolder
-from swapchain.scenario.model import Scenario
+from swapchain.formats.scenario_model import Scenario
+from swapchain.sim.simulation import simulate
 
 
 def link(source, target):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
-from swapchain.cluster.remote import Remote
+from swapchain.cluster.control.client import ControlClient
 
 LOOK_EVERY, WEIGH_EVERY = 0.1, 15  # wall seconds
 
@@ -68,11 +68,11 @@ class Watched:
         """Whether the cluster is running. If so, note how far it is."""
         if not all((self._folder / name).exists() for name in ("cluster.json", "key")):
             return False
-        status = Remote(self._folder).look().get(0)
+        status = ControlClient(self._folder).look().get(0)
         if status is None or status.phase != "running":
             return False
         self.progress.append(Progress(monotonic() - self._began, status.now / 1e6, status.delivered))
-        self._interfere(self.progress[-1], lambda: Remote(self._folder).look(in_detail=True)[0].pids)
+        self._interfere(self.progress[-1], lambda: ControlClient(self._folder).look(in_detail=True)[0].pids)
         return True
 
     def _family(self):

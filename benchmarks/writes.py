@@ -16,7 +16,7 @@ from tempfile import TemporaryDirectory
 
 from msgspec import msgpack
 
-from swapchain.cluster.disk import RealDisk
+from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.writes.appender import Appender
 from swapchain.cluster.writes.mover import move_laps
 from swapchain.cluster.writes.slots import Slots

@@ -6,7 +6,7 @@ Outside clients' records showed pairs that one end used and the other was never 
 when a request of 40 pairs was cancelled under way. The auditor passed those runs, because the other end did still hold
 its half. The built-in clients never cancel and rarely meet a deadline, so no run of our own had shown it.
 
-`Half._open` checked three things that only its own end knew: that the request was still open, that `hold_ms` of the lease
+`EndRole._open` checked three things that only its own end knew: that the request was still open, that `hold_ms` of the lease
 remained, and that it had heard. The first two differ between the ends for a whole crossing of the network. The third failed
 whenever one message was lost, since nothing was ever sent again.
 

@@ -71,7 +71,7 @@ hardly worthwhile. Transposing the rows' bytes and applying zlib at level 1 brou
 - **A killed `sim` gave 553 false violations.** Its simulated disks are saved in batches, so they lagged its
   traces. We saw it only because a timeout ended a long run. Its disks now count as missing.
 - **"The most that a disk ever held" was too kind.** A wiped author fills the places of its lost entries anew, and
-  those looked stored from their first filling. An `Era` entry now resets the places that follow it.
+  those looked stored from their first filling. An `Epoch` entry now resets the places that follow it.
 - **Blank records were skipped.** That is right at a trace's tail. Within a trace they are lost pages, and
   skipping them would turn each later swap of a half loaded there into a swap of an empty memory.
 

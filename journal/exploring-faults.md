@@ -46,8 +46,8 @@ by the last request, and most needed odd hardware and no fault at all.
 | Under `greedy`, a request was refused if its deadline was shorter than a memory's life, since the timetable allows for tries until then. | 3 in 20,000 | Admission and booking do not count that allowance. |
 
 The restored copy is the only bug that lost data after the ledger had started afresh. My first idea was to let the branch
-with the later `Era` win. That is wrong with just one bad disk: an author can hold a late `Era` that never reached
-the copy, while the copy holds agreed entries from before it. The rule that stands uses only an `Era` that has an
+with the later `Epoch` win. That is wrong with just one bad disk: an author can hold a late `Epoch` that never reached
+the copy, while the copy holds agreed entries from before it. The rule that stands uses only an `Epoch` that has an
 ordinary entry after it. Such an era was on both disks, so a copy that lacks it is certainly from an old disk.
 
 ## What the explorer itself got wrong

@@ -33,7 +33,7 @@ tell from nothing. It stays because it is one line. The step from 21,265 to 22,4
 
 The CPU times were taken five at a time on a busy machine, where variants that do the same work ranged from 178 to 208 µs.
 So we also ran `perf record` on c4320e5 and 4604890 side by side, over all 12 s. They took 174 and 170 µs a request.
-`Part.give_back` took 0.9 µs of that, and no other function of this work took more. Loads, aborts and the agenda took about 10 µs less.
+`ChainRole.give_back` took 0.9 µs of that, and no other function of this work took more. Loads, aborts and the agenda took about 10 µs less.
 
 With real processes, on five cores of a busy machine, c4320e5 and b11ae5f took turns at 3.5 s of `continental`. They delivered
 5,146 and 4,594 requests a wall second, against 5,185 and 4,619. So the wall rate is unchanged: a simulated second holds a fifth

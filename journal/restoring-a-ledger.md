@@ -89,7 +89,7 @@ Replay still takes real time in proportion to the ledger. A snapshot would end t
 
 The old test of the fence delayed a letter by 300 ms. By then its place had been filled, and a stream ignores an
 entry that it already has, so the test passed with no fence. A letter does harm only between the new life's question
-and its `Era`. Such moments are easier to script than to time, so `tests/ledger` drives two ledgers by hand, and each
+and its `Epoch`. Such moments are easier to script than to time, so `tests/ledger` drives two ledgers by hand, and each
 guard is removed in turn to see its test fail. Four of the first 38 tests passed without their guard, and were
 rewritten. One guard could not be made to matter and was deleted: an `ASKING` end ignored acknowledgements, but any
 letter that passes the fence also takes it out of `ASKING`.

@@ -40,7 +40,7 @@ second route. But a disjoint path often does not fit the slack, and the chain's 
 
 The last row was meant to get that gain with no extra message. It made 242 pairs one-sided with no fault at all. The
 likely cause is that the only confirm then arrives at the very edge of the lease, where two clocks disagree. It was a
-two-line patch to `Detours.confirm_paths`, and was not kept.
+two-line patch to `Failover.confirm_paths`, and was not kept.
 
 Two cheaper ideas were ruled out on paper. If each end of a leased pair told the other, the word would come a whole
 crossing after the opening time; where that fits, the pair is `confirmed` already. Asking only when a message is overdue

@@ -46,7 +46,7 @@ in `models/ledger.pml`, and Spin finds a counterexample to each.
 | Restore only one's own stream | `OWN_STREAM_ONLY` | The end counts as recovered while the other's entries are on one disk only. |
 | Take letters from or to an earlier life | `FROM_ANY_LIFE`, `TO_ANY_LIFE` | A delayed entry lands on a place that has been filled anew, or a stale answer passes for the reply to this life's question. |
 
-What was chosen: every life begins its stream with an `Era` and does nothing until that is on both disks, so two
+What was chosen: every life begins its stream with an `Epoch` and does nothing until that is on both disks, so two
 branches always part at an era, and the eras' places are enough to find the fork. On a fork **the copy wins over the
 author**. An entry is told only once it is in the copy, and the copy only grows, so a branch that the copy lacks was
 never told.

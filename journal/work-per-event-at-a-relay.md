@@ -32,7 +32,7 @@ that order changed writes the new traces.
 ## What was kept
 
 **Objects side by side** (`3428836`). Python gives each size of object its own pages, and a forked node first fills the
-gaps in its parent's. `engines/_allocator.c` takes every small object from one region, in the order of creation. On 4 cores
+gaps in its parent's. `runtime/_allocator.c` takes every small object from one region, in the order of creation. On 4 cores
 `run continental` went at speed 0.105 without it and 0.111 with it, in one run each, which is within the noise. I kept it
 for that and because it gives `sim` huge pages. I did not time it alone in `sim`.
 
@@ -45,7 +45,7 @@ for that and because it gives `sim` huge pages. I did not time it alone in `sim`
 - Messages are outside the garbage collector, and a post is one string of bytes.
 - Attributes that are `Final` are read without touching the object's reference count.
 
-**Rare paths out of the way** (`791f550`). `rare_paths.h` marks mypyc's error and big-integer functions as cold. `Side.ring`
+**Rare paths out of the way** (`791f550`). `rare_paths.h` marks mypyc's error and big-integer functions as cold. `LinkSide.ring`
 shrank from 1,376 bytes to 1,022, and `Swap._pass` from 3,110 to 1,646. One pair of runs gave 310 and 281.
 
 **One district at a time in `sim`** (`d5c642b`). A turn used to last for a node's shortest incoming delay, about 1.7 ms, and

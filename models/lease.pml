@@ -1,5 +1,5 @@
 /*
- * One chain over two ends and two relays, as in protocol/node.py, part.py, half.py and swap.py. The inlines
+ * One chain over two ends and two relays, as in protocol/nodes/relay.py, part.py, half.py and swap.py. The inlines
  * bear the names of the methods that they follow. tests/test_models.py runs it.
  *
  *     end 0 --link 0-- relay 1 --link 1-- relay 2 --link 2-- end 3
@@ -11,7 +11,7 @@
  * Heralds are left out, and the links are worse than real ones: each side of a link settles on either of two
  * tries, or gives up, whatever the other side does.
  *
- * With -DSETTLE, the model also has cancels and the verdicts of protocol/settle.py, with end 0 as the sequencer. To
+ * With -DSETTLE, the model also has cancels and the verdicts of protocol/ledger/verdicts.py, with end 0 as the sequencer. To
  * make room for them, relays do not crash, and the two sides of a link always agree.
  *
  * With -DRIDE, the two outer links have heralds, as in side.py, and an end may send its lease with one. Link 0 has

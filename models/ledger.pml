@@ -1,5 +1,5 @@
 /*
- * One ledger on two disks, as in protocol/ledger.py, restore.py, stream.py and writer.py, with the telling of
+ * One ledger on two disks, as in protocol/ledger/replica.py, restore.py, stream.py and writer.py, with the telling of
  * account.py. The inlines bear the names of the methods that they follow. tests/ledger/test_ledger_model.py runs it.
  *
  * Either end may crash, or lose its disk to an empty one or to a backup, at any moment, with one limit: not

@@ -1,5 +1,5 @@
 /*
- * What a restarted end waits for, as in protocol/restart_wait.py, endpoint.py and settle.py. The sequencer crashes,
+ * What a restarted end waits for, as in protocol/nodes/restart_wait.py, endpoint.py and settle.py. The sequencer crashes,
  * with one chain that it has booked. The relays are left out: a pair may open at an end once both ends have leased.
  *
  * Halves never fade. The booking, the news of the restart and the answer may each take any time, and each reading of a

@@ -16,16 +16,16 @@ import pytest
 from source_edits import Edit
 
 import swapchain
-from swapchain.protocol.bank import Bank
-from swapchain.protocol.endpoint import Endpoint
-from swapchain.protocol.half import Half
-from swapchain.protocol.identity import Identities
-from swapchain.protocol.kit import Kit
-from swapchain.protocol.ledger import Ledger
-from swapchain.protocol.settle import Sequencer
-from swapchain.protocol.side import Side
-from swapchain.protocol.swap import Swap, _mismatched
-from swapchain.protocol.teller import Teller
+from swapchain.protocol.chain.end import EndRole
+from swapchain.protocol.chain.link_side import LinkSide
+from swapchain.protocol.chain.relay import RelayRole, _mismatched
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import Identities
+from swapchain.protocol.ledger.notifier import Notifier
+from swapchain.protocol.ledger.replica import LedgerReplica
+from swapchain.protocol.ledger.verdicts import Sequencer
+from swapchain.protocol.memory_pool import MemoryPool
+from swapchain.protocol.nodes.endpoint import Endpoint
 
 SHORT = ("duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
 LOSSY = ("channel.loss=0.03", "protocol.link_repair=false")
@@ -49,33 +49,35 @@ def bug(heading, words, where, snippet, replacement, needs=()):
 
 BUGS = {
     "open without the other lease": bug(
-        "use", "the other end held no lease", Half.on_linked,
+        "use", "the other end held no lease", EndRole.on_linked,
         "self._lease_heralded(now)\n", "self._lease_heralded(now)\n        self.correction = 0; self._open(now)\n",
         ("protocol.commit=leased",),
     ),
     "free a leased half early": bug(
-        "use", "was released", Half.ring,
+        "use", "was released", EndRole.on_timer,
         "elif now < self.expiry + ", "elif self.kit.me < self.peer and now < self.expiry + ",
     ),
     "open a confirmed pair unconfirmed": bug(
-        "use", "had no commit", Half.__init__, "self._confirmed = False", "self._confirmed = True", LOSSY,
+        "use", "had no commit", EndRole.__init__, "self._confirmed = False", "self._confirmed = True", LOSSY,
     ),
     "join mismatched tries": Bug(
         "use", "never joined",
         (
             Edit(
-                Side._choose,
+                LinkSide._choose,
                 "if attempt < shared and",
                 "outer = any(owner.kit.network.is_endpoint[n] for n in (owner.kit.me, self.leg.port.neighbour))\n"
                 "            if attempt < shared and (self.memory < 0 or owner.kit.me % 2 or outer) and",
             ),
             Edit(_mismatched, "side.lease.attempt != side.attempt", "False"),
-            Edit(Half._read_lease, "lease.attempt == side.attempt", "True"),
+            Edit(EndRole._read_lease, "lease.attempt == side.attempt", "True"),
         ),
     ),
-    "load a busy memory": bug("memory", "still held", Bank.load, "device.load(memory,", "device.load(memory & 6,"),
+    "load a busy memory": bug(
+        "memory", "still held", MemoryPool.load, "device.load(memory,", "device.load(memory & 6,",
+    ),
     "load at once after a restart": bug(
-        "memory", "loaded over", Kit.__init__, "if boot and network.is_endpoint[me] else 0", "if False else 0",
+        "memory", "loaded over", NodeContext.__init__, "if boot and network.is_endpoint[me] else 0", "if False else 0",
         ("hardware.fade_ms=1000", "load.hold_ms=50", BLINKS),
     ),
     "reuse an identity after a restart": Bug(
@@ -91,16 +93,16 @@ BUGS = {
         "self.append(now, pair,", "self.append(now, Ended(job.id, FAILED, 5)), self.append(now, pair,",
     ),
     "tell before both disks have it": bug(
-        "outcome", "on both disks only at", Ledger.agreed,
+        "outcome", "on both disks only at", LedgerReplica.agreed,
         "min(self.acknowledged, self.own.durable)", "self.own.durable",
     ),
     "never tell of a void pair": bug(
-        "outcome", "nor that it was void", Teller.tell, "self._applications.voided(", "(",
+        "outcome", "nor that it was void", Notifier.notify, "self._applications.voided(", "(",
         ("channel.loss=0.1", "protocol.link_repair=false", "protocol.second_route=never",
          "hardware.fade_ms=25", "duration_ms=1500"),
     ),
     "swapped order": bug(
-        "order", "place", Teller.verdict,
+        "order", "place", Notifier.verdict,
         "position = self._position", "position = self._position ^ (self._applications._me > self._peer)",
     ),
     "a dropped request": bug(
@@ -110,21 +112,22 @@ BUGS = {
     "swap a faded half": Bug(
         "physics", "swapped memory",
         (
-            Edit(Swap.ring, "if faded or self._stored > self.row.most_stored or", "if"),
-            Edit(Swap.on_linked, "if now < self.start + self.row.swap:\n            self.kit.world.wake(self, self.start + self.row.swap)", "if True:\n            self.kit.world.wake(self, self.start + self.row.swap + 60_000)"),
+            Edit(RelayRole.on_timer, "if faded or self._stored > self.node_plan.most_stored or", "if"),
+            Edit(RelayRole.on_linked, "if now < self.start + self.node_plan.swap:", "if True:"),
+            Edit(RelayRole.on_linked, "self.node_plan.swap)", "self.node_plan.swap + 60_000)"),
         ),
     ),
     "act before the herald": bug(
-        "physics", "before its herald", Side._load,
+        "physics", "before its herald", LinkSide._load,
         "self.loaded, self._waiting = now, True",
         "self.loaded, self._waiting = now, True; self._heard_round, self._heard_count = self._round, 99",
     ),
-    "a wrong correction": bug("physics", "swaps give", Swap._pass, "^ self._outcome", "| self._outcome"),
+    "a wrong correction": bug("physics", "swaps give", RelayRole._pass, "^ self._outcome", "| self._outcome"),
     "claim too high a fidelity": bug(
-        "physics", "at most", Swap._pass, "lease.stored + self._stored", "lease.stored",
+        "physics", "at most", RelayRole._pass, "lease.stored + self._stored", "lease.stored",
     ),
     "enter the wrong bit": bug(
-        "physics", "hardware gave bit", Sequencer._judge, "(half.bit, there.bit)", "(half.bit, half.bit)",
+        "physics", "hardware gave bit", Sequencer._judge, "(end_role.bit, there.bit)", "(end_role.bit, end_role.bit)",
     ),
 }  # fmt: skip
 
@@ -156,7 +159,7 @@ def plant(planted: Bug | Guard, folder: Path) -> dict[str, str]:
 
 _SIMULATE = """
 import pathlib, sys
-from swapchain.engines.sim import simulate
+from swapchain.sim.simulation import simulate
 from swapchain.scenario.load import load_scenario
 simulate(load_scenario(None, sys.argv[2:]), pathlib.Path(sys.argv[1]))
 """

@@ -5,10 +5,10 @@ import subprocess
 import pytest
 from cluster.rig import SWAPCHAIN, Rig
 
-import swapchain.protocol.node
+import swapchain.protocol.nodes.relay
 from swapchain import __version__
 
-COMPILED = not swapchain.protocol.node.__file__.endswith(".py")
+COMPILED = not swapchain.protocol.nodes.relay.__file__.endswith(".py")
 
 
 def test_the_version_names_the_build():

@@ -6,11 +6,11 @@ from heapq import heappop, heappush
 import pytest
 
 from swapchain.compiled import is_compiled
-from swapchain.engines._allocator import keep_together
-from swapchain.engines.agenda import Agenda
 from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Ping
-from swapchain.protocol.ports import NEVER
+from swapchain.runtime._allocator import keep_together
+from swapchain.runtime.event_queue import EventQueue
 
 
 @pytest.mark.parametrize("count", [12, 300])
@@ -33,20 +33,20 @@ def test_an_identity_map_acts_as_a_dict(count):
 
 
 def test_an_agenda_gives_events_by_time_then_sender_then_arrival():
-    draw, agenda, model, slots = random.Random(2), Agenda(), [], {}
+    draw, events, model, slots = random.Random(2), EventQueue(), [], {}
     for step in range(8000):
         if draw.random() < (0.6 if step % 2000 < 1000 else 0.3):
             due, sender = draw.randrange(20), draw.randrange(-1, 3)
-            slots[step] = agenda.add(due, sender, Ping(step, False))
+            slots[step] = events.add(due, sender, Ping(step, False))
             heappush(model, (due, sender, step))
         elif slots and draw.random() < 0.1:
-            agenda.cancel(slots.pop(draw.choice(list(slots))))
+            events.cancel(slots.pop(draw.choice(list(slots))))
         elif model:
             _, sender, added = heappop(model)
-            event = agenda.take()
-            assert agenda.sender == sender
+            event = events.take()
+            assert events.sender == sender
             assert event is None if slots.pop(added, None) is None else event.sent == added
-        assert agenda.next_due == (model[0][0] if model else NEVER)
+        assert events.next_due == (model[0][0] if model else NEVER)
 
 
 def test_objects_keep_their_contents_as_they_move_between_allocators():

@@ -5,9 +5,9 @@ from contextlib import closing
 import pytest
 
 from swapchain.audit.check import audit
-from swapchain.engines.sim import simulate
 from swapchain.formats.entries import Delivered
-from swapchain.scenario.model import Arrival, Ask, Fault, Link, Node, Scenario
+from swapchain.formats.scenario_model import Arrival, Ask, Fault, Link, Node, Scenario
+from swapchain.sim.simulation import simulate
 from swapchain.storage.store import Store, fold
 
 NODES = (Node("a", True, 64), Node("b", True, 64), Node("relay", False, 64))

@@ -12,13 +12,13 @@ from random import Random
 import pytest
 
 from swapchain.audit.disks import read_disk
-from swapchain.audit.traces import Survey
-from swapchain.formats.entries import Era, Frame, Void
+from swapchain.audit.traces import TraceState
+from swapchain.formats.entries import Epoch, Frame, Void
 from swapchain.formats.folder import FaultEvent, RunFolder
 from swapchain.storage.index import Index
 from swapchain.storage.store import Store
 
-FRAMES = [Frame(1, 0, 0, [Era(7)])]
+FRAMES = [Frame(1, 0, 0, [Epoch(7)])]
 
 
 @pytest.fixture
@@ -47,7 +47,7 @@ def test_the_auditor_does_not_move_the_log_without_syncing(crashed, monkeypatch)
         return db
 
     monkeypatch.setattr(sqlite3, "connect", overheard)
-    assert len(list(read_disk(crashed, Survey(0)))) == 1
+    assert len(list(read_disk(crashed, TraceState(0)))) == 1
     assert [s for s in statements if "synchronous" in s] == ["PRAGMA synchronous = FULL"]
 
 
@@ -84,14 +84,14 @@ def test_the_index_gives_any_part_of_a_stream_through_cuts(tmp_path, seed):
             for key in chance.sample(list(streams), 2):
                 first = len(streams[key]) if chance.random() < 0.9 else chance.randint(0, len(streams[key]))
                 entries = [Void(next(boots), 0) for _ in range(chance.choice([0, 1, 30, 400, 1500]))]
-                entries += [Era(next(boots))] * chance.randint(0, 1)
+                entries += [Epoch(next(boots))] * chance.randint(0, 1)
                 frames.append(Frame(*key, first, entries))
                 streams[key][first:] = entries
             store.append(time, frames)
             first, end = sorted(chance.randint(0, len(streams[key])) for _ in "ab")
             assert index.read(store, *key, first, end) == streams[key][first:end]
         assert index.outlines(store) == {
-            key: (len(entries), {at: e.boot for at, e in enumerate(entries) if isinstance(e, Era)})
+            key: (len(entries), {at: e.boot for at, e in enumerate(entries) if isinstance(e, Epoch)})
             for key, entries in streams.items()
         }
 

@@ -12,14 +12,14 @@ __version__ = "0.1.0"
 _HOMES = {
     "BadInput": "errors",
     "RunFailed": "errors",
-    "Scenario": "scenario.model",
-    "load": "sweep.settings",
+    "Scenario": "formats.scenario_model",
+    "load": "scenario.settings",
     "write_scenario": "scenario.write",
     "from_networkx": "networks.graphs",
     "simulate": "api",
     "run_cluster": "api",
     "run_sweep": "api",
-    "Run": "report.results",
+    "Run": "report.run",
     "intervals": "sweep.table",
     "plot_sweep": "sweep.plot",
 }

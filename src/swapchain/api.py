@@ -13,14 +13,14 @@ from typing import Any, Literal
 import polars as pl
 
 from swapchain.audit.summary import write_summary
-from swapchain.engines import sim
 from swapchain.errors import BadInput, RunFailed
-from swapchain.report.results import Run
+from swapchain.report.run import Run
+from swapchain.scenario.settings import Overrides, Where, as_texts, load
 from swapchain.scenario.write import write_scenario
+from swapchain.sim import simulation
 from swapchain.sweep.collect import Executor, collect
 from swapchain.sweep.grid import make_grid
-from swapchain.sweep.logbook import Logbook
-from swapchain.sweep.settings import Overrides, Where, as_texts, load
+from swapchain.sweep.result_log import ResultLog
 
 
 def simulate(scenario: Where = None, overrides: Overrides = (), *, out: str | Path | None = None) -> Run:
@@ -32,7 +32,7 @@ def simulate(scenario: Where = None, overrides: Overrides = (), *, out: str | Pa
         out: A new or empty folder. Without one, the run's files last as long as the `Run`.
     """
     started, loaded, place = monotonic(), load(scenario, overrides), _Place(out)
-    sim.simulate(loaded, place.path)
+    simulation.simulate(loaded, place.path)
     run = place.run()
     if run.summary.interrupted:
         raise KeyboardInterrupt
@@ -91,10 +91,10 @@ def run_sweep(
     from swapchain.sweep.table import tabulate
 
     points = make_grid(scenario, vary, seeds, as_texts(overrides))
-    logbook = Logbook(None if out is None else Path(out))
-    for _ in collect(points, logbook, executor, jobs):
+    result_log = ResultLog(None if out is None else Path(out))
+    for _ in collect(points, result_log, executor, jobs):
         pass
-    return tabulate(points, logbook)
+    return tabulate(points, result_log)
 
 
 class _Place:

@@ -6,7 +6,7 @@ import sqlite3
 import traceback
 
 from swapchain.errors import BadInput, RunFailed
-from swapchain.storage.space import is_no_room
+from swapchain.files.space import is_no_room
 
 
 def explain(error: BaseException) -> str | None:

@@ -6,9 +6,9 @@ from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.audit.rows import RECORD
-from swapchain.engines.sim import simulate
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.load import load_scenario
+from swapchain.sim.simulation import simulate
 
 
 class Run(RunFolder):

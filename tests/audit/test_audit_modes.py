@@ -9,12 +9,12 @@ import pytest
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
+from swapchain.audit.context import RunContext
 from swapchain.audit.exchange import FileExchange
+from swapchain.audit.partial_result import PartialResult
 from swapchain.audit.phases import Auditor, Buckets
 from swapchain.audit.summary import summarise
-from swapchain.audit.tally import Tally
-from swapchain.audit.traces import Survey
-from swapchain.audit.world import World
+from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
 from swapchain.formats.folder import RunFolder
 
@@ -54,7 +54,7 @@ def test_several_processes(rough):
 def test_two_machines_that_each_have_half_of_the_traces(rough, tmp_path):
     """They share only the buckets' files, and the surveys and tallies as bytes."""
     nodes, buckets = range(len(rough.scenario().nodes)), Buckets(chains=5, ledgers=3)
-    machines, surveys, total = [], [], Tally()
+    machines, surveys, total = [], [], PartialResult()
 
     def sent(value, kind):
         return msgspec.msgpack.decode(msgspec.msgpack.encode(value), type=kind)
@@ -64,16 +64,16 @@ def test_two_machines_that_each_have_half_of_the_traces(rough, tmp_path):
         for node in nodes[1 - me :: 2]:
             folder.trace(node).unlink()
             folder.disk(node).unlink(missing_ok=True)
-        machines.append(Auditor(World(folder), FileExchange(tmp_path / "buckets"), buckets))
-        share, tally = machines[me].map_nodes([Survey(node) for node in nodes[me::2]])
-        surveys += sent(share, list[Survey])
-        total.merge(sent(tally, Tally))
+        machines.append(Auditor(RunContext(folder), FileExchange(tmp_path / "buckets"), buckets))
+        share, tally = machines[me].map_nodes([TraceState(node) for node in nodes[me::2]])
+        surveys += sent(share, list[TraceState])
+        total.merge(sent(tally, PartialResult))
     surveys.sort(key=lambda survey: survey.node)
     for bucket in range(buckets.chains):
-        total.merge(sent(machines[bucket % 2].reduce_chains(bucket, surveys), Tally))
+        total.merge(sent(machines[bucket % 2].reduce_chains(bucket, surveys), PartialResult))
     for bucket in range(buckets.ledgers):
-        total.merge(sent(machines[bucket % 2].reduce_ledgers(bucket, surveys), Tally))
-    summary = summarise(machines[0].world, surveys, total, 0)
+        total.merge(sent(machines[bucket % 2].reduce_ledgers(bucket, surveys), PartialResult))
+    summary = summarise(machines[0].context, surveys, total, 0)
     assert msgspec.structs.replace(summary, wall_s=0) == result(rough)[0]
 
 

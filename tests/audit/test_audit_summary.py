@@ -12,11 +12,11 @@ from swapchain.audit.rows import RECORD
 from swapchain.audit.traces import chain_records
 from swapchain.cli.main import app
 from swapchain.cli.summary import finish
-from swapchain.engines.sim import simulate
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
 from swapchain.formats.folder import FaultEvent
 from swapchain.scenario.load import load_scenario
+from swapchain.sim.simulation import simulate
 
 SITES = ("aspen", "beech", "clover", "dogwood", "elder", "fern")
 

@@ -3,8 +3,8 @@
 import pytest
 
 from swapchain.audit.check import audit
-from swapchain.engines.sim import simulate
-from swapchain.scenario.model import Arrival, Ask, Fault, Link, Node, Scenario
+from swapchain.formats.scenario_model import Arrival, Ask, Fault, Link, Node, Scenario
+from swapchain.sim.simulation import simulate
 
 # The fastest way from a to b is by `out`, and the fastest way back is by `back`.
 NODES = (Node("a", True, 16), Node("b", True, 16), Node("out", False, 16), Node("back", False, 16))

@@ -9,12 +9,12 @@ import stim
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.traces import chain_records
-from swapchain.engines.sim import simulate
 from swapchain.formats import records as r
 from swapchain.formats.entries import BASES
+from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, Scenario
 from swapchain.hardware.device import Device
-from swapchain.scenario.model import Ask, Demand, Hardware, Link, Node, Scenario
-from swapchain.storage.traces import BufferedTrace
+from swapchain.runtime.trace_files import BufferedTrace
+from swapchain.sim.simulation import simulate
 
 X, Y, Z = (BASES[name] for name in "XYZ")
 
@@ -37,8 +37,8 @@ def devices(scenario, folder):
 def tries_needed(left, right, link, chain):
     """Try a link until it works. It ends up in the left node's memory 1 and the right node's memory 0."""
     for attempt in range(100):
-        left.load(1, chain, left.fibres[link + 1], attempt)
-        right.load(0, chain, right.fibres[link], attempt)
+        left.load(1, chain, left.quantum_links[link + 1], attempt)
+        right.load(0, chain, right.quantum_links[link], attempt)
         assert left.succeeded(1) == right.succeeded(0)
         if left.succeeded(1):
             return attempt + 1

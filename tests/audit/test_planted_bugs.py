@@ -5,9 +5,9 @@ from planted import BUGS, SHORT, simulate_with
 
 from swapchain.audit.check import audit
 from swapchain.audit.findings import HEADINGS
-from swapchain.engines.sim import simulate
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.load import load_scenario
+from swapchain.sim.simulation import simulate
 
 
 @pytest.mark.parametrize("name", BUGS)

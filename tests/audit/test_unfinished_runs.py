@@ -13,7 +13,7 @@ from swapchain.audit.check import audit
 from swapchain.cli.main import app
 from swapchain.formats import records as r
 from swapchain.formats.folder import FaultEvent
-from swapchain.report.results import Run
+from swapchain.report.run import Run
 from swapchain.storage.store import Store
 
 CUT_OFF = 'fault=[{at_ms = 300, do = "partition", nodes = ["clover"]}]'

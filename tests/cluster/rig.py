@@ -11,7 +11,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from swapchain.cluster.remote import Remote
+from swapchain.cluster.control.client import ControlClient
 from swapchain.formats.folder import RunFolder
 
 SWAPCHAIN = [sys.executable, "-c", "from swapchain.cli.main import main; main()"]
@@ -82,7 +82,7 @@ class Rig:
     def first_delivery(self):
         """Wait for it, and return that machine's pids by node. A short run could end before `status` had started."""
         until(lambda: (self.out / "cluster.json").exists() and (self.out / "key").exists(), "a host is there")
-        remote, nodes = Remote(self.out), RunFolder(self.out).scenario().nodes
+        remote, nodes = ControlClient(self.out), RunFolder(self.out).scenario().nodes
         status, *_ = until(lambda: [s for s in remote.look(True).values() if s.delivered], "one is delivered")
         return {nodes[node].name: pid for node, pid in status.pids.items()}
 

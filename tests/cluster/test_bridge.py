@@ -11,9 +11,9 @@ from cluster.rig import FOREVER, assert_clean, is_worker, open_files, until
 from cluster.test_machines import Fleet
 from cluster.test_run import assert_same_as_sim
 
-from swapchain.cluster.net.dialler import GREETING
-from swapchain.cluster.net.idle_reports import Border, IdleReports
-from swapchain.protocol.ports import NEVER
+from swapchain.cluster.bridge.connector import GREETING
+from swapchain.cluster.bridge.idle_reports import Border, IdleReports
+from swapchain.protocol.interfaces import NEVER
 
 
 def reports_of(*machines):

@@ -2,11 +2,11 @@
 
 from unittest.mock import Mock
 
-from swapchain.cluster.brief import Terms
-from swapchain.cluster.conductor import Conductor
-from swapchain.cluster.gossip import Standing
+from swapchain.cluster.config import RunOptions
+from swapchain.cluster.control.heartbeat import HostState
+from swapchain.cluster.host.run_control import RunController
 from swapchain.planning.network import Network
-from swapchain.protocol.ports import NEVER
+from swapchain.protocol.interfaces import NEVER
 from swapchain.scenario.load import load_scenario
 
 
@@ -14,18 +14,18 @@ class Host:
     """`standings` are those of all the hosts that hear each other."""
 
     def __init__(self, standings):
-        premises, injector, gossip = Mock(), Mock(), Mock(standing=Standing("running"))
-        premises.planner.network, premises.brief.terms = Network(load_scenario("demo")), Terms()
-        standings[len(standings)] = gossip.standing
-        gossip.present.return_value = standings
+        context, injector, membership = Mock(), Mock(), Mock(standing=HostState("running"))
+        context.planner.network, context.config.options = Network(load_scenario("demo")), RunOptions()
+        standings[len(standings)] = membership.standing
+        membership.present.return_value = standings
         injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER
         self._time = Mock(still_for=0.0, unused=lambda: 1, has_passed=lambda _: False)
         self._bridge = Mock(skip_to=lambda: 0)
-        self._conductor = Conductor(premises, Mock(), injector, self._time, gossip, self._bridge)
+        self._controller = RunController(context, Mock(), injector, self._time, membership, self._bridge)
 
     def pace(self, measured, silent):
         self._time.steady_speed.return_value, self._bridge.silent.return_value = measured, silent
-        self._conductor.step()
+        self._controller.step()
         return self._time.step.call_args.args[1]
 
 

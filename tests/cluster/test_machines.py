@@ -14,10 +14,10 @@ from cluster.rig import AMNESIA, FOREVER, PATIENCE, assert_clean, open_files, un
 from msgspec import msgpack
 
 from swapchain.client import Delivered, Refusal, connect
-from swapchain.cluster.control import Inject
-from swapchain.cluster.remote import Remote
+from swapchain.cluster.control.api import Inject
+from swapchain.cluster.control.client import ControlClient
 from swapchain.formats.folder import RunFolder
-from swapchain.scenario.model import Fault
+from swapchain.formats.scenario_model import Fault
 
 
 class Fleet:
@@ -294,7 +294,7 @@ def test_two_faults_given_at_once_to_two_hosts_both_fire(rig, fleet):
     nodes = fleet.up()["nodes"]
     names, remote = (
         [node.name for node in RunFolder(fleet.folder(0)).scenario().nodes],
-        Remote(fleet.folder(0)),
+        ControlClient(fleet.folder(0)),
     )
     victims = [next(name for name in nodes if nodes[name]["machine"] == rank) for rank in (1, 0)]
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID="1")  # so that neither hears of the other's first

@@ -13,8 +13,8 @@ from swapchain.cluster.net.inboxes import make_inbox
 
 HAND_OVER_FILES = """
 import os
-from swapchain.cluster.nursery import Nursery
-from swapchain.cluster.orders import Done, MoveWrites
+from swapchain.cluster.control.fork_server import Nursery
+from swapchain.cluster.control.child_messages import Done, MoveWrites
 
 def work(channel, files):
     channel.receive()

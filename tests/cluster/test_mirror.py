@@ -8,19 +8,19 @@ import pytest
 from cluster.rig import until
 from msgspec import msgpack
 
-from swapchain.cluster.line import Line
-from swapchain.cluster.mirror import Mirror
-from swapchain.cluster.mirror_choice import MirrorChoice
-from swapchain.cluster.mirror_restore import Mirrors, last_times
-from swapchain.cluster.mirror_state import MirrorState
-from swapchain.cluster.mirrored_disk import MirroredDisk
-from swapchain.cluster.vault import Append, Attach, Position, Successors, Vault
+from swapchain.cluster.host.write_log_service import WriteLogService
+from swapchain.cluster.mirror.choice import MirrorChoice
+from swapchain.cluster.mirror.client import MirrorClient
+from swapchain.cluster.mirror.restore import Mirrors, last_times
+from swapchain.cluster.mirror.server import Append, Attach, MirrorServer, Position, Successors
+from swapchain.cluster.mirror.state import MirrorState
+from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.cluster.node.mirrored_disk import MirroredDisk
 from swapchain.cluster.writes.appender import Appender
-from swapchain.cluster.writes.service import WriteLogService
 from swapchain.cluster.writes.slots import Slots
-from swapchain.formats.entries import Era, Frame
+from swapchain.formats.entries import Epoch, Frame
 from swapchain.formats.folder import RunFolder
-from swapchain.protocol.ports import NEVER
+from swapchain.protocol.interfaces import NEVER
 from swapchain.scenario.load import load_scenario
 from swapchain.storage import write_log
 from swapchain.storage.store import Store
@@ -30,7 +30,7 @@ A, B, DISTANT = 3, 4, 9
 DISK, LAP = 2, 1 << 16
 
 
-class Server(Vault):
+class Server(MirrorServer):
     """It can be held, as a paused machine is."""
 
     def __init__(self, path):
@@ -54,18 +54,20 @@ class Machine:
         self.state.set_present([1, 2, 3])
         last_times({site: self.folder.disk(site) for site in (A, B)})
         write_log.create(self.folder.disks, LAP)
-        self.mirror = Mirror(self.folder, self.slots.of, self.state, 0, self.vaults(1, 2, 3), KEY, patience)
+        self.mirror = MirrorClient(
+            self.folder, self.slots.of, self.state, 0, self.mirror_servers(1, 2, 3), KEY, patience
+        )
         self.appender = Appender(self.folder.disks, self.slots, LAP, self.mirror.offer)
         self.disks = {site: self.boot(site) for site in (A, B)}
 
     def boot(self, site):
         return MirroredDisk(self.folder.disk(site), site, self.slots, self.state, DISK)
 
-    def vaults(self, *ranks):
+    def mirror_servers(self, *ranks):
         return {rank: self.servers[rank].address for rank in ranks}
 
     def write(self, site, time, peer):
-        self.disks[site].write(time, msgpack.encode([Frame(peer, 0, 0, [Era(time)])]))
+        self.disks[site].write(time, msgpack.encode([Frame(peer, 0, 0, [Epoch(time)])]))
         assert self.appender.step()
         return self.disks[site]
 
@@ -74,7 +76,7 @@ class Machine:
 
     def mirrors(self, *ranks, disk=None):
         disk = disk or self.path / f"restored{len(list(self.path.glob('restored*')))}"
-        return Mirrors(1000, {A: disk}, self.vaults(*ranks), KEY), disk
+        return Mirrors(1000, {A: disk}, self.mirror_servers(*ranks), KEY), disk
 
     def restored(self, *ranks, disk=None):
         mirrors, disk = self.mirrors(*ranks, disk=disk)
@@ -168,13 +170,16 @@ def test_a_disk_that_is_newer_than_its_mirrors_is_left_alone(machine):
     machine.write(A, 1, B)
     machine.settle()
     with closing(Store(machine.path / "newer")) as store:
-        store.append(2, [Frame(B, 0, 0, [Era(2)])])
+        store.append(2, [Frame(B, 0, 0, [Epoch(2)])])
     assert machine.restored(1, 2, 3, disk=machine.path / "newer") == [2]
 
 
 def test_a_delayed_write_from_an_earlier_line_undoes_nothing(tmp_path):
     address, positions = Server(tmp_path / "vault").address, dict[int, Position]
-    with closing(Line.call(address, KEY, 60)) as old, closing(Line.call(address, KEY, 60)) as new:
+    with (
+        closing(RpcConnection.call(address, KEY, 60)) as old,
+        closing(RpcConnection.call(address, KEY, 60)) as new,
+    ):
         old.ask(Attach(0, {A: 2}), positions)
         new.ask(Attach(0, {A: 2}), positions)
         new.ask(Append([(A, 1, 1, b"\x90"), (A, 2, 2, b"\x90")]), int)
@@ -188,7 +193,7 @@ def test_a_machine_that_is_missing_is_needed_only_if_it_may_have_the_newest_mirr
     choice = MirrorChoice(tmp_path, servers)
 
     def move(rank, successors):
-        with closing(Line.call(servers[rank].address, KEY, 60)) as line:
+        with closing(RpcConnection.call(servers[rank].address, KEY, 60)) as line:
             line.ask(Attach(0, {}), dict[int, Position])
             choice.change(rank, successors, lambda word: line.ask(word, None))
 

@@ -4,10 +4,10 @@ import pytest
 from planted import Guard, assert_needed
 from source_edits import Edit
 
-from swapchain.cluster.mirror_choice import MirrorChoice
-from swapchain.cluster.mirror_restore import Mirrors
-from swapchain.cluster.mirrored_disk import MirroredDisk
-from swapchain.cluster.vault import Vault
+from swapchain.cluster.mirror.choice import MirrorChoice
+from swapchain.cluster.mirror.restore import Mirrors
+from swapchain.cluster.mirror.server import MirrorServer
+from swapchain.cluster.node.mirrored_disk import MirroredDisk
 
 
 def mirror(test, where, snippet, replacement):
@@ -28,7 +28,7 @@ GUARDS = {
         "NEVER - 1, True)", "-1, True)",
     ),
     "only the newest line writes": mirror(
-        "a_delayed_write_from_an_earlier_line_undoes_nothing", Vault._append,
+        "a_delayed_write_from_an_earlier_line_undoes_nothing", MirrorServer._append,
         "        self._rank(line)\n", "",
     ),
     "a successor must be present": mirror(

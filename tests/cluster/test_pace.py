@@ -8,7 +8,7 @@ from cluster.rig import FOREVER
 from swapchain.cluster.clock import timekeeper
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.planning.network import Network
-from swapchain.protocol.ports import NEVER
+from swapchain.protocol.interfaces import NEVER
 from swapchain.scenario.load import load_scenario
 
 WINDOW = (300_000, 600_000)
@@ -38,7 +38,7 @@ def test_the_window_passes_at_the_given_speed_and_the_faster_drain_is_no_part_of
     monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
     network = Network(load_scenario("demo"))
     bounds = Bounds(network, list(range(len(network.names))))  # no node joins, so none holds time up
-    time = timekeeper.Timekeeper(tmp_path, bounds, network.beat, WINDOW, live)
+    time = timekeeper.Timekeeper(tmp_path, bounds, network.base_timeout, WINDOW, live)
     time.start_at(0)
     while time.reached() < 10 * WINDOW[1]:
         pause = time.step(10 * WINDOW[1], None if len(reached_at) == 2 else speed)
@@ -76,7 +76,7 @@ def test_the_mark_stays_near_when_the_machine_is_slower_than_its_pace(tmp_path, 
     monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
     network = Network(load_scenario("demo"))
     bounds = Bounds(network, list(range(len(network.names))))
-    time = timekeeper.Timekeeper(tmp_path, bounds, network.beat, (0, NEVER), live=True)
+    time = timekeeper.Timekeeper(tmp_path, bounds, network.base_timeout, (0, NEVER), live=True)
     time.start_at(0)
     leads = []
     for until, speed in [(3, 20.0), (9, 0.2)]:  # it is idle at first, and then has work
@@ -94,7 +94,7 @@ def test_a_step_in_the_middle_of_a_stall_is_not_taken_for_the_steady_speed(tmp_p
     monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
     network = Network(load_scenario("demo"))
     bounds = Bounds(network, list(range(len(network.names))))
-    time = timekeeper.Timekeeper(tmp_path, bounds, network.beat, (0, NEVER), live=True)
+    time = timekeeper.Timekeeper(tmp_path, bounds, network.base_timeout, (0, NEVER), live=True)
     time.start_at(0)
     steady = []
     for gain in [2000] * 200 + [0] * 90 + [10] * 5 + [2000] * 200:

@@ -13,11 +13,11 @@ from types import SimpleNamespace
 import pytest
 from cluster.rig import until
 
-from swapchain.cluster.brief import Machine
-from swapchain.cluster.gossip import Gossip
-from swapchain.cluster.line import Line, WrongKey, ask, serve
-from swapchain.cluster.machines import find_rank, read_machines
-from swapchain.cluster.placement import place
+from swapchain.cluster.config import Machine
+from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.hosts_file import find_rank, read_machines
+from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask, serve
+from swapchain.cluster.placement.partition import place
 from swapchain.errors import BadInput
 from swapchain.planning.network import Network
 from swapchain.scenario.load import load_scenario
@@ -25,19 +25,19 @@ from swapchain.scenario.load import load_scenario
 KEY = bytes(range(32))
 
 
-def gossip(rank, ports, key=KEY):
-    return Gossip(rank, [port.getsockname() for port in ports], key, {}, SimpleNamespace(origin=0))
+def membership(rank, ports, key=KEY):
+    return Membership(rank, [port.getsockname() for port in ports], key, {}, SimpleNamespace(origin=0))
 
 
 def test_only_a_genuine_heartbeat_is_taken_and_only_by_its_receiver():
     ports = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(3)]
     for port in ports:
         port.bind(("127.0.0.1", 0))
-    gossip(0, ports).start(ports[0])
+    membership(0, ports).start(ports[0])
     datagram = ports[1].recv(65536)
-    assert gossip(1, ports)._take(datagram)
-    assert not gossip(2, ports)._take(datagram) and not gossip(1, ports, bytes(32))._take(datagram)
-    token, receiver = urlsafe_b64decode(datagram), gossip(1, ports)
+    assert membership(1, ports)._take(datagram)
+    assert not membership(2, ports)._take(datagram) and not membership(1, ports, bytes(32))._take(datagram)
+    token, receiver = urlsafe_b64decode(datagram), membership(1, ports)
     for at in range(len(token)):
         assert not receiver._take(urlsafe_b64encode(token[:at] + bytes([token[at] ^ 1]) + token[at + 1 :]))
         assert not receiver._take(urlsafe_b64encode(token[:at]))
@@ -54,9 +54,9 @@ def test_a_line_needs_the_key():
 @pytest.fixture
 def lines():
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
-        answering = pool.submit(lambda: Line(listener.accept()[0], KEY, calling=False))
+        answering = pool.submit(lambda: RpcConnection(listener.accept()[0], KEY, calling=False))
         with (
-            closing(Line.call(listener.getsockname(), KEY, 60)) as caller,
+            closing(RpcConnection.call(listener.getsockname(), KEY, 60)) as caller,
             closing(answering.result()) as called,
         ):
             yield caller, called

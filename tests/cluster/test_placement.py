@@ -13,13 +13,13 @@ from cluster.rig import FOREVER, PATIENCE, assert_clean
 from cluster.test_machines import Fleet
 
 from swapchain import __version__
-from swapchain.cluster.brief import Brief, Terms
-from swapchain.cluster.control import GetOffer, HostOffer
-from swapchain.cluster.home import Directory, open_folder, write_directory
-from swapchain.cluster.line import Line
-from swapchain.cluster.machines import read_machines
-from swapchain.cluster.placement import keep_held, shares
-from swapchain.cluster.placement_exchange import _exchange
+from swapchain.cluster.config import HostConfig, RunOptions
+from swapchain.cluster.control.api import GetOffer, HostOffer
+from swapchain.cluster.hosts_file import read_machines
+from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.cluster.placement.exchange import _exchange
+from swapchain.cluster.placement.partition import keep_held, shares
+from swapchain.cluster.run_dir import ClusterInfo, open_folder, write_cluster_info
 from swapchain.scenario.load import load_scenario
 
 
@@ -76,7 +76,7 @@ def test_folders_that_do_not_record_their_placement_keep_their_nodes(rig):
     machines, earlier = read_machines(rig.path / "hosts"), [node % 3 for node in range(len(scenario.nodes))]
     for rank in range(3):
         open_folder(fleet.folder(rank), scenario, machines, rank)
-        write_directory(fleet.folder(rank), Directory(machines, Terms(), rank), bytes(32))
+        write_cluster_info(fleet.folder(rank), ClusterInfo(machines, RunOptions(), rank), bytes(32))
         (fleet.folder(rank) / "placement.json").write_text(json.dumps(earlier))
     for _ in range(2):
         fleet.up()
@@ -92,12 +92,14 @@ def test_folders_that_do_not_record_their_placement_keep_their_nodes(rig):
 def test_a_launcher_can_stop_a_host_that_waits_for_the_others_offers(rig):
     rig.write_hosts(2)
     machines = read_machines(rig.path / "hosts")
-    brief = Brief(str(rig.out), load_scenario("continental"), Terms(), bytes(32), machines, patience=1e6)
+    config = HostConfig(
+        str(rig.out), load_scenario("continental"), RunOptions(), bytes(32), machines, patience=1e6
+    )
     command = [sys.executable, "-m", "swapchain.cluster", __version__]
     with subprocess.Popen(
         command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=rig.environment
     ) as host:
-        host.stdin.write(msgspec.json.encode(brief) + b"\n")
+        host.stdin.write(msgspec.json.encode(config) + b"\n")
         host.stdin.flush()
         assert b"Starting" in host.stdout.readline() + host.stdout.readline()
         assert b"stopped before the run had begun" in host.communicate(b"\n", PATIENCE)[0]
@@ -110,11 +112,17 @@ def test_a_host_of_the_last_run_that_still_has_the_port_is_waited_out():
 
     def answer(listener):
         for listening_with in (b"\1" * 32, key):
-            with suppress(OSError), closing(Line(listener.accept()[0], listening_with, False)) as line:
+            with (
+                suppress(OSError),
+                closing(RpcConnection(listener.accept()[0], listening_with, False)) as line,
+            ):
                 line.receive(GetOffer)
                 line.send(theirs)
 
     with socket.create_server(("127.0.0.1", 0)) as here, socket.create_server(("127.0.0.1", 0)) as there:
         Thread(target=answer, args=(there,), daemon=True).start()
-        brief = Brief("", load_scenario(None), Terms(), key, patience=PATIENCE)
-        assert _exchange(brief, [here.getsockname(), there.getsockname()], here, mine) == {0: mine, 1: theirs}
+        config = HostConfig("", load_scenario(None), RunOptions(), key, patience=PATIENCE)
+        assert _exchange(config, [here.getsockname(), there.getsockname()], here, mine) == {
+            0: mine,
+            1: theirs,
+        }

@@ -1,12 +1,12 @@
 from swapchain.cli import progress
 from swapchain.cli.overview import overview
-from swapchain.cluster.brief import Machine
-from swapchain.cluster.control import Status
+from swapchain.cluster.config import Machine
+from swapchain.cluster.control.api import HostStatus
 from swapchain.scenario.load import load_scenario
 
 
 def draining(waiting_for):
-    return Status("draining", 2_000_000, 0.5, 10, 10, 100, 0, 7, 0.0, waiting_for=waiting_for)
+    return HostStatus("draining", 2_000_000, 0.5, 10, 10, 100, 0, 7, 0.0, waiting_for=waiting_for)
 
 
 def test_a_drains_progress_line_says_what_it_waits_for(monkeypatch, capsys):
@@ -20,7 +20,7 @@ def test_a_drains_progress_line_says_what_it_waits_for(monkeypatch, capsys):
 
 
 def test_a_host_that_joins_does_not_set_the_clusters_phase():
-    joining = Status("starting", 9_000_000, 0.0, 10, 0, 0, 0, 0, 0.0)
+    joining = HostStatus("starting", 9_000_000, 0.0, 10, 0, 0, 0, 0, 0.0)
     view = overview(load_scenario("demo"), (Machine("a", 1), Machine("b", 1)), {0: joining, 1: draining("")})
     assert (view.phase, view.time_ms, view.speed) == ("draining", 2000, 0.5)
     assert view.machines == {"a:1": "starting", "b:1": "draining"}

@@ -9,8 +9,8 @@ import pytest
 from cluster.rig import FOREVER, PATIENCE, SWAPCHAIN, assert_clean
 
 from swapchain.client import connect
-from swapchain.cluster.brief import Machine
-from swapchain.cluster.machines import find_rank
+from swapchain.cluster.config import Machine
+from swapchain.cluster.hosts_file import find_rank
 
 SHORT = ["--set", "duration_ms=500", "--set", "fault=[]"]
 

@@ -12,11 +12,11 @@ from cluster.rig import assert_clean
 from swapchain.client import Opened, Refusal, connect
 from swapchain.cluster.clock import timekeeper
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.cluster.clock.mark import HighWaterMark
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cores import usable_cores
 from swapchain.planning.network import Network
-from swapchain.protocol.ports import NEVER
+from swapchain.protocol.interfaces import NEVER
 from swapchain.scenario.load import load_scenario
 
 A, B, R = range(3)  # nodes are numbered in the order of their names
@@ -36,7 +36,7 @@ def asleep(line, next_events, limit):
     for node, due in zip((A, R, B), next_events, strict=True):
         bounds.join(node, 0)
         bounds.begin_turn(node)
-        bounds.take_mail(node)
+        bounds.take_arrivals(node)
         bounds.end_turn(node, due)
     bounds.set_limit(limit)
     return bounds
@@ -54,7 +54,7 @@ def test_nobody_passes_a_message_that_is_on_its_way(line):
     bounds.sent(A, 0, 5000)
     bounds.end_turn(A, NEVER)
     assert bounds.awake() == [R] and bounds.begin_turn(B) < 5000 + 3000
-    assert bounds.begin_turn(R) >= 5000 and bounds.take_mail(R)
+    assert bounds.begin_turn(R) >= 5000 and bounds.take_arrivals(R)
 
 
 def test_a_node_that_has_died_in_its_turn_holds_nobody_up(line):
@@ -172,7 +172,7 @@ def test_idle_neighbours_never_bring_the_others_to_a_halt():
     due = [NEVER if node % 4 == 0 else random.randrange(500) for node in nodes]
     for node in nodes:
         bounds.join(node, 0)
-        bounds.take_mail(node)
+        bounds.take_arrivals(node)
         bounds.end_turn(node, due[node])
     bounds.set_limit(10**6)
     found = bounds.earliest()

@@ -12,13 +12,13 @@ import pytest
 from msgspec import msgpack
 
 from swapchain.audit.disks import read_disk
-from swapchain.audit.traces import Survey
-from swapchain.cluster.disk import RealDisk
+from swapchain.audit.traces import TraceState
+from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.writes.appender import Appender
 from swapchain.cluster.writes.mover import move_lap
 from swapchain.cluster.writes.slots import Slots
 from swapchain.errors import BadInput
-from swapchain.formats.entries import Era, Frame
+from swapchain.formats.entries import Epoch, Frame
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 from swapchain.storage.store import Store
@@ -52,7 +52,7 @@ class Machine:
     def hand_over(self, site, entries=1):
         self.time += 1
         self.disks[site].write(
-            self.time, msgpack.encode([Frame(PEER, 0, self.lengths[site], [Era(self.time)] * entries)])
+            self.time, msgpack.encode([Frame(PEER, 0, self.lengths[site], [Epoch(self.time)] * entries)])
         )
         self.lengths[site] += entries
 
@@ -83,7 +83,7 @@ class Machine:
         return [entry.boot for entry in self.disks[site].read(PEER, 0, 0, length)] if length else []
 
     def audited(self, site):
-        batches = read_disk(self.folder.disk(site), Survey(site))
+        batches = read_disk(self.folder.disk(site), TraceState(site))
         return [entry.boot for frames in batches for frame in frames for entry in frame.entries]
 
     def in_file(self, site):

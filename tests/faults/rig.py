@@ -6,10 +6,10 @@ import numpy as np
 
 from swapchain.audit.check import Tables, audit_tables
 from swapchain.audit.rows import RECORD
-from swapchain.engines.sim import simulate
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.scenario_model import Arrival, Ask, Demand, Link, Node, Scenario
 from swapchain.scenario.load import with_overrides
-from swapchain.scenario.model import Arrival, Ask, Demand, Link, Node, Scenario
+from swapchain.sim.simulation import simulate
 
 A, B, C, D = range(4)  # the sites, where a network has so many
 SURE = ("hardware.link_success=1", "hardware.swap_success=1", "hardware.clock_error_ms=0")

@@ -13,19 +13,19 @@ from faults.rig import SURE, line, network
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.engines.load import Load
-from swapchain.engines.lockstep import LocalStation, Lockstep
-from swapchain.engines.simdisk import SimDisk
-from swapchain.engines.site import Site
 from swapchain.formats import records
 from swapchain.formats.entries import BASES, OUTCOMES, Request
+from swapchain.formats.scenario_model import micros
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.protocol.mail import decode_mail
-from swapchain.protocol.messages import Book, Herald, Lease, Post
-from swapchain.protocol.ports import NEVER
-from swapchain.scenario.model import micros
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.ledger.update import decode_payload
+from swapchain.protocol.messages import Book, Herald, Lease, Routed
+from swapchain.runtime.applications import SiteApplications
+from swapchain.runtime.workload import Workload
+from swapchain.sim.disk import SimDisk
+from swapchain.sim.scheduler import SimRuntime, SimScheduler
 
 _LONGEST = 2_000_000  # that `until` waits
 _ACTS = {
@@ -65,7 +65,7 @@ def _trace():
 
 
 def _kind(message):
-    content = decode_mail(message.mail) if isinstance(message, Post) and message.mail else message
+    content = decode_payload(message.payload) if isinstance(message, Routed) and message.payload else message
     return type(content).__name__
 
 
@@ -88,10 +88,10 @@ class Script:
         self._planner = Planner(Network(scenario))
         self._names = self._planner.network.names
         # The nodes send to stand-ins that never run, from whose queues the script takes each message.
-        self._post = Lockstep(self._planner)
-        self._post.stations = [self._new_station(node, 0) for node in range(len(self._names))]
+        self._routed = SimScheduler(self._planner)
+        self._routed.runtimes = [self._new_runtime(node, 0) for node in range(len(self._names))]
         self._disks = {name: SimDisk(self._folder / f"{name}.db") for name in "ab"}
-        self._stations = {}
+        self._runtimes = {}
         for name in self._names:
             self._boot(name, 0)
 
@@ -100,25 +100,25 @@ class Script:
     def submit(self, name, *wishes):
         wish = {"kind": "keep", "pairs": 1, "deadline": 5000, "hold": 1, "fidelity": 0.5}
         wish |= dict(word.split("=") for word in wishes)
-        station = self._wake(name)
-        now, identity = station.clock(), station.node.identities.take(station.clock())
+        runtime = self._wake(name)
+        now, identity = runtime.clock(), runtime.node.identities.take(runtime.clock())
         self._deadline = now + micros(float(wish["deadline"]))
         request = Request(
             identity, str(identity), 0, wish["kind"] == "measure", int(wish["pairs"]), self._deadline,
             micros(float(wish["hold"])), min_fidelity=float(wish["fidelity"]),
         )  # fmt: skip
-        station.node.submit(now, 1 - station.me, request)
+        runtime.node.submit(now, 1 - runtime.me, request)
         self._collect(name)
 
     def cancel(self, name):
-        station = self._wake(name)
-        for job in list(station.node.account(1 - station.me).jobs.values()):
-            station.node.cancel(station.clock(), job)
+        runtime = self._wake(name)
+        for job in list(runtime.node.peer_state(1 - runtime.me).jobs.values()):
+            runtime.node.cancel(runtime.clock(), job)
         self._collect(name)
 
     def use(self, name, chain):
-        station, identity = self._wake(name), list(self._chains)[int(chain[1:]) - 1]
-        if station.node.measure(station.clock(), identity, BASES["Z"]) < 0:
+        runtime, identity = self._wake(name), list(self._chains)[int(chain[1:]) - 1]
+        if runtime.node.measure(runtime.clock(), identity, BASES["Z"]) < 0:
             self.said.append(f"{name} may not use {chain}")
         self._collect(name)
 
@@ -165,8 +165,8 @@ class Script:
         self._run(self._now)
 
     def suspect(self, name, neighbour):
-        station = self._wake(name)
-        station.node.kit.watches[self._names.index(neighbour)].doubt(station.clock())
+        runtime = self._wake(name)
+        runtime.node.context.monitors[self._names.index(neighbour)].suspect(runtime.clock())
         self._collect(name)
 
     def restart(self, name):
@@ -188,22 +188,22 @@ class Script:
 
     def clock(self, name, ms):
         """Put a node's clock so far ahead."""
-        self._stations[name].skew = round(1000 * float(ms))
+        self._runtimes[name].skew = round(1000 * float(ms))
 
-    def _new_station(self, node, boot):
-        return LocalStation(self._post, self._planner, node, boot, _trace())
+    def _new_runtime(self, node, boot):
+        return SimRuntime(self._routed, self._planner, node, boot, _trace())
 
     def _boot(self, name, boot):
-        station = self._stations[name] = self._new_station(self._names.index(name), boot)
-        station.skew = 0
+        runtime = self._runtimes[name] = self._new_runtime(self._names.index(name), boot)
+        runtime.skew = 0
         if name in self._disks:
-            load = Load([], memoryview(bytearray()), 0)
-            station.make_endpoint(self._disks[name], Site(station.me, station.trace, load))
+            load = Workload([], memoryview(bytearray()), 0)
+            runtime.make_endpoint(self._disks[name], SiteApplications(runtime.me, runtime.trace, load))
         self._collect(name)
 
     def _wake(self, name):
-        self._stations[name].move_to(self._now)
-        return self._stations[name]
+        self._runtimes[name].move_to(self._now)
+        return self._runtimes[name]
 
     def _run(self, end):
         while self._step(end):
@@ -213,7 +213,7 @@ class Script:
     def _step(self, end):
         """Deliver the next message or run the next node, unless that would be after the end."""
         due, name = min(
-            (s.next_due(), name) for name, s in self._stations.items() if name not in self._paused
+            (s.next_due(), name) for name, s in self._runtimes.items() if name not in self._paused
         )
         arrival = self._flying[0][0] if self._flying else NEVER
         if min(due, arrival) > end:
@@ -231,13 +231,13 @@ class Script:
         """Messages are numbered as they arrive, so the link layer sees no loss and repairs none."""
         tag = 2 * self._arrived[sender, receiver]
         self._arrived[sender, receiver] += 1
-        self._stations[receiver].deliver(self._names.index(sender), self._now, message, tag)
+        self._runtimes[receiver].deliver(self._names.index(sender), self._now, message, tag)
 
     def _collect(self, name):
         """Write down what a node has done, and take what it has sent."""
-        station = self._stations[name]
-        station.node.flush(station.clock())
-        trace = station.trace
+        runtime = self._runtimes[name]
+        runtime.node.flush(runtime.clock())
+        trace = runtime.trace
         for _, identity, value, _, _, cause, flags, kind in records.RECORD.iter_unpack(
             memoryview(trace.page)[: trace.used]
         ):
@@ -249,9 +249,9 @@ class Script:
                 self._say(name, f"is told that the request has ended: {OUTCOMES[flags]}")
             self._expiry = value if kind == records.LEASE else self._expiry
         trace.used = 0
-        for receiver, stand_in in zip(self._names, self._post.stations, strict=True):
+        for receiver, stand_in in zip(self._names, self._routed.runtimes, strict=True):
             while (due := stand_in.next_due()) < NEVER:
-                message = stand_in._agenda.take()
+                message = stand_in._events.take()
                 self._note(name, message)
                 self._send(due, (_kind(message), name, receiver), message)
 
@@ -259,7 +259,7 @@ class Script:
         if isinstance(message, Book):
             self._say(name, "books {chain}", message.chain)
         elif _kind(message) in _MAIL and message.place == 1:
-            self._say(name, _MAIL[_kind(message)], getattr(decode_mail(message.mail), "chain", None))
+            self._say(name, _MAIL[_kind(message)], getattr(decode_payload(message.payload), "chain", None))
 
     def _say(self, name, words, chain=None):
         number = 0 if chain is None else self._chains.setdefault(chain, len(self._chains) + 1)

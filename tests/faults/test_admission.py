@@ -6,9 +6,9 @@ from faults.rig import A, B, audited, line, network
 from msgspec.structs import replace
 
 from swapchain.formats.entries import DELIVERED, EXPIRED, Request
-from swapchain.protocol.admission import Admission
-from swapchain.protocol.job import Job
-from swapchain.scenario.model import Ask
+from swapchain.formats.scenario_model import Ask
+from swapchain.protocol.scheduling.admission import Admission
+from swapchain.protocol.scheduling.job import Job
 
 SMALL = ("duration_ms=4000", "warmup_ms=1000")
 

@@ -3,14 +3,14 @@
 import pytest
 from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, audited, line, network, one
 
-from swapchain.engines.sim import Simulation
 from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.scenario_model import Ask
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.protocol.identity import stamp_of
-from swapchain.scenario.model import Ask
+from swapchain.protocol.identities import stamp_of
+from swapchain.sim.simulation import Simulation
 
 KINDS = {"leased": LEASED, "confirmed": CONFIRMED, "measured": MEASURED}
 LOPSIDED = ["a r1 0.5 2", "r1 r2 3 1", "r2 r3 1", "r3 b 2 0.5"]
@@ -34,13 +34,13 @@ class Cancelling(Simulation):
     def _drain(self, progress):
         for turn in range(60):
             self._run_until(self._now + 23_000, progress)
-            station = self._station(turn % 2)
-            station.move_to(self._now)
-            for job in list(station.node.account(1 - station.me).jobs.values()):
-                if station.clock() > stamp_of(job.id) + 30_000 + job.index % 2 * 23_000:
-                    station.node.cancel(station.clock(), job)
-            station.node.flush(station.clock())
-            self._lockstep.wake(station.me, station.next_due())
+            runtime = self._runtime(turn % 2)
+            runtime.move_to(self._now)
+            for job in list(runtime.node.peer_state(1 - runtime.me).jobs.values()):
+                if runtime.clock() > stamp_of(job.id) + 30_000 + job.index % 2 * 23_000:
+                    runtime.node.cancel(runtime.clock(), job)
+            runtime.node.flush(runtime.clock())
+            self._scheduler.wake(runtime.me, runtime.next_due())
         super()._drain(progress)
 
 

@@ -11,80 +11,83 @@ from planted import BUGS, Bug, bug, plant
 from source_edits import Edit
 
 from swapchain.audit.findings import HEADINGS
+from swapchain.client_protocol import messages
 from swapchain.explore import promises
-from swapchain.explore.case import Case, FullDisk, Script, Step, load_case, write_case
+from swapchain.explore.case import Case, ClientStep, FullDisk, Script, load_case, write_case
+from swapchain.explore.coverage import PATHS
 from swapchain.explore.history import History
-from swapchain.explore.rare import PATHS
+from swapchain.explore.random_cases import draw_case
 from swapchain.explore.recovery import failed_probes
 from swapchain.explore.rules import Rules
-from swapchain.explore.schedules import draw_case
 from swapchain.explore.search import search
 from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.explore.trial import RECORD_FILE, judge
-from swapchain.gateway import wire
-from swapchain.protocol.detours import Detours
-from swapchain.protocol.endpoint import Endpoint
-from swapchain.protocol.half import Half
-from swapchain.protocol.ledger import Ledger
-from swapchain.protocol.node import Node
-from swapchain.protocol.restart_wait import RestartWait
-from swapchain.protocol.settle import Sequencer
-from swapchain.protocol.side import Side
+from swapchain.protocol.chain.end import EndRole
+from swapchain.protocol.chain.link_side import LinkSide
+from swapchain.protocol.ledger.replica import LedgerReplica
+from swapchain.protocol.ledger.verdicts import Sequencer
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.nodes.restart_wait import RestartWait
+from swapchain.protocol.routing.failover import Failover
 
 OPENS = "if self.opened or not self._heard_enough(now) or"
 # These break a Rule, or stall. The audit may miss them, so the explorer's own checks must catch them.
 RULE_BUGS = {
     "a cancel stops a leased half from opening": bug(
-        "one-sided", "no fault and no loss", Half._open, OPENS, f"{OPENS} job.closing or",
+        "one-sided", "no fault and no loss", EndRole._open, OPENS, f"{OPENS} job.closing or",
     ),
     "a late commit is withheld": bug(
-        "one-sided", "had the commit", Half._open, OPENS, f"{OPENS} now + row.hold > self.closes or",
+        "one-sided", "had the commit", EndRole._open, OPENS, f"{OPENS} now + row.hold > self.closes or",
     ),
     "an end without a confirm never falls back": bug(
-        "one-sided", "had the commit", Half._heard_enough, " or now >= self._falls_back", "",
+        "one-sided", "had the commit", EndRole._heard_enough, " or now >= self._falls_back", "",
     ),
     "an end that has not heard never asks": bug(
-        "one-sided", "no fault held", Half._wait, "elif self._owner.query(now, self):", "elif False:",
+        "one-sided", "no fault held", EndRole._wait, "elif self._owner.query(now, self):", "elif False:",
     ),
     "a request ends before its pairs are settled": bug(
         "verdict", "", Sequencer._end_if_settled, "if job.outcome != OPEN or job.leases:", "if job.outcome != OPEN:",
     ),
     "restoring waits long for a lost letter": bug(
-        "restoring", "no fault held", Ledger._timeout,
+        "restoring", "no fault held", LedgerReplica._timeout,
         "wait, doublings = self._fetch_timeout() +", "wait, doublings = 30 * self._fetch_timeout() +",
     ),
     "a letter to an earlier life is taken in": bug(
-        "outcome", "", Ledger.on_letter, "if letter.to_boot != ", "if False and letter.to_boot != ",
+        "outcome", "", LedgerReplica.on_update, "if update.to_boot != ", "if False and update.to_boot != ",
     ),
     "a restarted node answers old chains": bug(
-        "old chain", "earlier chain", Node._on_book, "stamp_of(chain) >= self.first_stamp", "True",
+        "old chain", "earlier chain", RelayNode._on_book, "stamp_of(chain) >= self.first_stamp", "True",
     ),
     "a blocked link is never forgotten": Bug(
         "recovery", "after all had healed",
         (
-            Edit(Detours.ring, "if now < lapses:", "if True:"),
-            Edit(Detours.on_unblocked, "if link not in self._blocks:", "if True:"),
+            Edit(Failover.on_timer, "if now < lapses:", "if True:"),
+            Edit(Failover.on_link_up, "if link not in self._blocks:", "if True:"),
         ),
     ),
     "a request waits for admission for ever": bug(
         "unanswered", "never answered", Endpoint._answer_waiting,
-        "                self._refuse_as_overloaded(now, account, applicant)\n", "                pass\n",
+        "                self._refuse_as_overloaded(now, peer_state, applicant)\n", "                pass\n",
     ),
     "a late round uses the numbers of earlier tries": bug(
-        "memory", "", Side._load, "self._round * leg.width + count", "self._round % leg.rounds * leg.width + count",
+        "memory", "", LinkSide._load, "self._round * link_plan.width + count",
+        "self._round % link_plan.rounds * link_plan.width + count",
     ),
-    "a restarted end waits for one peer only": bug("use", "", RestartWait.on_answer, "if not self._silent:", "if True:"),
+    "a restarted end waits for one peer only": bug(
+        "use", "", RestartWait.on_answer, "if not self._silent:", "if True:",
+    ),
     "a restarted end does not wait for its peers' leases": bug(
-        "use", "", Endpoint._on_peer_restarted, "end = max(end, half.expiry)", "pass",
+        "use", "", Endpoint._on_peer_restarted, "end = max(end, end_role.expiry)", "pass",
     ),
     "a lease on the herald outlives its round": bug(
-        "use", "", Side.on_herald, "_heard_lease = herald.leased", "_heard_lease |= herald.leased",
+        "use", "", LinkSide.on_herald, "_heard_lease = herald.leased", "_heard_lease |= herald.leased",
     ),
     "a request is dropped": Bug("unanswered", "never answered", BUGS["a dropped request"].edits),
 }  # fmt: skip
 _SEARCH = """
 import sys
-from swapchain.explore.schedules import draw_case
+from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
 failures = (failure for seed in range(400) for failure in judge(draw_case(seed), cpu_s=3).failures)
 sys.exit(not any(failure.kind in sys.argv[2:] and sys.argv[1] in failure.words for failure in failures))
@@ -150,7 +153,7 @@ def test_the_command_lists_rare_paths_and_rejects_bad_input(tmp_path):
     assert "ledger: dead branch cut off" in result.stdout and "3 schedules" in result.stdout
     assert not list(tmp_path.iterdir())
     assert swapchain("explore", "--set", "protocol.shceduler=greedy").returncode == 2
-    write_case(Case(network(line(1)), Script((Step(1, "r1"),))), tmp_path / "relay")
+    write_case(Case(network(line(1)), Script((ClientStep(1, "r1"),))), tmp_path / "relay")
     result = swapchain("explore", "--replay", tmp_path / "relay")
     assert result.returncode == 2 and "not one of the scenario's sites" in result.stderr
 
@@ -163,9 +166,9 @@ def scripted(tmp_path, *steps, faults=(), full_disks=(), settings=()):
 
 
 def test_a_full_disk_refuses_requests_and_holds_up_the_one_that_met_it(tmp_path):
-    steps = [Step(at, "a", wire.Submit("b", f"at {at}")) for at in (20, 50, 200)]
+    steps = [ClientStep(at, "a", messages.Submit("b", f"at {at}")) for at in (20, 50, 200)]
     _, history = scripted(tmp_path, *steps, full_disks=(FullDisk(10, "a", 90),))
-    answers = {line.command.key: line for line in history.lines if isinstance(line.command, wire.Submit)}
+    answers = {line.command.key: line for line in history.lines if isinstance(line.command, messages.Submit)}
     assert answers["at 50"].message.reason == "disk_full"
     assert answers["at 20"].time > 100_000 and len(history.endings) == 2
 
@@ -181,24 +184,24 @@ def test_a_ledger_may_be_lost_only_if_the_second_disk_goes_before_the_first_is_b
 
 
 WIPE = 'at_ms = 100, do = "wipe", nodes = ["a"], for_ms = 5'
-REFUSED = wire.Refused("unknown_request", "")
+REFUSED = messages.Refused("unknown_request", "")
 
 
 @pytest.mark.parametrize(
     ("check", "words", "kind", "change"),
     [
-        (promises.keys, "and then", wire.Status, {"request": "7"}),
-        (promises.keys, "refused it", wire.Status, REFUSED),
-        (promises.keys, "other terms", wire.Status, {"pairs": 9}),
-        (promises.events, "that cursor had been", wire.Delivered, {"position": 9}),
-        (promises.events, "never told event", wire.Ended, {"cursor": 9}),
-        (promises.events, "turned down a cursor", wire.Ended, wire.Refused("history_lost", "")),
-        (promises.outcomes, "had ended", wire.Status, {"request": "7"}),
+        (promises.keys, "and then", messages.Status, {"request": "7"}),
+        (promises.keys, "refused it", messages.Status, REFUSED),
+        (promises.keys, "other terms", messages.Status, {"pairs": 9}),
+        (promises.events, "that cursor had been", messages.Delivered, {"position": 9}),
+        (promises.events, "never told event", messages.Ended, {"cursor": 9}),
+        (promises.events, "turned down a cursor", messages.Ended, messages.Refused("history_lost", "")),
+        (promises.outcomes, "had ended", messages.Status, {"request": "7"}),
     ],
 )
 def test_a_history_whose_last_line_of_some_kind_is_doctored_fails(tmp_path, check, words, kind, change):
-    submit = wire.Submit("b", "k", pairs=2)
-    _, history = scripted(tmp_path, Step(1, "a", submit), Step(300, "a", submit), faults=[WIPE])
+    submit = messages.Submit("b", "k", pairs=2)
+    _, history = scripted(tmp_path, ClientStep(1, "a", submit), ClientStep(300, "a", submit), faults=[WIPE])
     assert not list(check(history))
     place, last = [(n, line) for n, line in enumerate(history.lines) if isinstance(line.message, kind)][-1]
     message = replace(last.message, **change) if isinstance(change, dict) else change
@@ -216,7 +219,7 @@ def test_a_fault_that_is_carried_out_twice_is_found(tmp_path):
 
 def test_a_pair_that_opens_as_its_window_closes_left_the_other_end_no_time_to_ask(tmp_path):
     kill = 'at_ms = 0, do = "kill", nodes = ["r1"], for_ms = 1'
-    simulation, history = scripted(tmp_path, Step(10, "a", wire.Submit("b", "k")), faults=[kill])
+    simulation, history = scripted(tmp_path, ClientStep(10, "a", messages.Submit("b", "k")), faults=[kill])
     rules, (pair,) = Rules(history, simulation.planner, simulation.folder), history.pairs.values()
     del pair.openings["b"]
     assert list(rules.sent_lease_decides())
@@ -226,9 +229,9 @@ def test_a_pair_that_opens_as_its_window_closes_left_the_other_end_no_time_to_as
 
 @pytest.mark.parametrize(("swap_success", "excused"), [(1, False), (0.02, True)])
 def test_a_probe_may_be_refused_as_overloaded_only_behind_an_unlikely_one(tmp_path, swap_success, excused):
-    probes = [wire.Submit("b", key, deadline_ms=60_000, hold_ms=1, min_fidelity=0) for key in "12"]
-    steps = [Step(9000, "a", probe, probe=True) for probe in probes]
+    probes = [messages.Submit("b", key, deadline_ms=60_000, hold_ms=1, min_fidelity=0) for key in "12"]
+    steps = [ClientStep(9000, "a", probe, probe=True) for probe in probes]
     simulation, history = scripted(tmp_path, *steps, settings=[f"hardware.swap_success={swap_success}"])
     place = next(n for n, line in enumerate(history.lines) if getattr(line.command, "key", "") == "2")
-    history.lines[place] = history.lines[place]._replace(message=wire.Refused("overloaded", ""))
+    history.lines[place] = history.lines[place]._replace(message=messages.Refused("overloaded", ""))
     assert (not list(failed_probes(history, simulation.planner))) == excused

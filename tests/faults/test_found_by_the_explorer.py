@@ -7,21 +7,21 @@ from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, net
 from msgspec import msgpack
 
 from swapchain.audit.check import audit
-from swapchain.engines.load import Load, clients_by_site
-from swapchain.engines.lockstep import LocalStation, Lockstep
-from swapchain.engines.sim import simulate
-from swapchain.engines.simdisk import SimDisk
-from swapchain.engines.site import Site
-from swapchain.explore.case import Case, FullDisk, Script, Step
+from swapchain.client_protocol.messages import Submit
+from swapchain.explore.case import Case, ClientStep, FullDisk, Script
 from swapchain.explore.trial import judge
 from swapchain.formats import records
 from swapchain.formats.entries import Delivered, Frame, Request
-from swapchain.gateway.wire import Submit
+from swapchain.formats.scenario_model import Ask
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.scenario.model import Ask
+from swapchain.runtime.applications import SiteApplications
+from swapchain.runtime.trace_files import BufferedTrace
+from swapchain.runtime.workload import Workload, clients_by_site
+from swapchain.sim.disk import SimDisk
+from swapchain.sim.scheduler import SimRuntime, SimScheduler
+from swapchain.sim.simulation import simulate
 from swapchain.storage.store import Store, fold
-from swapchain.storage.traces import BufferedTrace
 
 
 def test_a_calendar_of_microseconds_takes_bookings_far_ahead(tmp_path):
@@ -65,14 +65,14 @@ def test_a_pair_with_no_hold_and_no_slack_is_refused_or_delivered(tmp_path):
     assert outcomes == {(1, 0), (0, 1)}
 
 
-def test_duplicated_letters_do_not_set_off_a_storm(tmp_path):
+def test_duplicated_updates_do_not_set_off_a_storm(tmp_path):
     restart = 'at_ms = 1, do = "kill", nodes = ["a", "b"], for_ms = 1'
     run = audited(network(line(7), "channel.duplicate=0.5", "duration_ms=10", faults=[restart]), tmp_path)
     assert run.folder.facts().messages < 3000
 
 
 @pytest.mark.parametrize("repair", [REPAIRED, UNREPAIRED])
-def test_a_run_waits_for_its_last_letters_on_a_very_lossy_channel(tmp_path, repair):
+def test_a_run_waits_for_its_last_updates_on_a_very_lossy_channel(tmp_path, repair):
     settings = ("channel.loss=0.3", repair, "hardware.disk_ms=0.01", "duration_ms=1")
     for seed in range(5):
         scenario = network(line(7, 0.01), *settings, f"seed={seed}", requests=one(deadline_ms=3))
@@ -122,17 +122,19 @@ def test_a_request_that_was_lost_with_both_disks_does_not_inherit_its_old_verdic
     planner, disk = Planner(Network(scenario)), SimDisk(tmp_path / "kept.db")
     disk.write(0, msgpack.encode([Frame(B, 0, 0, verdicts)]))
     disk.done()
-    lockstep, notes = Lockstep(planner), memoryview(bytearray(8)).cast("q")
+    scheduler, notes = SimScheduler(planner), memoryview(bytearray(8)).cast("q")
     notes[0] = request.id  # the client still waits, and sends its request again
     for node, own in ((A, disk), (B, SimDisk(tmp_path / "empty.db")), (2, None)):
         trace = BufferedTrace(tmp_path / f"{node}.trace")
-        station = lockstep.stations[node] = LocalStation(lockstep, planner, node, 1_000_000, trace)
+        runtime = scheduler.runtimes[node] = SimRuntime(scheduler, planner, node, 1_000_000, trace)
         if own:
-            station.make_endpoint(own, Site(node, trace, Load(clients_by_site(scenario)[node], notes, 0)))
-    for node, station in enumerate(lockstep.stations):
-        lockstep.wake(node, station.next_due())
-    lockstep.run(2_000_000)
-    assert "lost with both" in lockstep.stations[B].site.refusal_notes["unreachable"]
+            runtime.make_endpoint(
+                own, SiteApplications(node, trace, Workload(clients_by_site(scenario)[node], notes, 0))
+            )
+    for node, runtime in enumerate(scheduler.runtimes):
+        scheduler.wake(node, runtime.next_due())
+    scheduler.run(2_000_000)
+    assert "lost with both" in scheduler.runtimes[B].site.refusal_notes["unreachable"]
 
 
 def test_greedy_serves_a_request_whose_deadline_is_shorter_than_a_memorys_life(tmp_path):
@@ -148,7 +150,7 @@ def test_pairs_that_are_told_again_after_a_loss_of_both_disks_leave_no_gap_for_t
         'at_ms = 700, do = "rollback", nodes = ["a", "b"], to_ms = 550, for_ms = 1',
     ]
     scenario = network(line(1), *SURE, requests=[(Ask(B, A, pairs=1500), 100)], faults=faults)
-    steps = tuple(Step(at, "a", Submit("b", f"at {at}")) for at in (1, 400, 600))
+    steps = tuple(ClientStep(at, "a", Submit("b", f"at {at}")) for at in (1, 400, 600))
     verdict = judge(Case(scenario, Script(steps)))
     assert verdict.failures == () and "ledger: lost with both disks" in verdict.reached
 
@@ -159,7 +161,7 @@ def test_reports_that_were_restored_but_not_yet_stored_do_not_void_delivered_pai
         'at_ms = 200, do = "rollback", nodes = ["b"], to_ms = 40, for_ms = 1',
         'at_ms = 300, do = "wipe", nodes = ["a"], for_ms = 1',
     ]
-    steps = tuple(Step(at, "a", Submit("b", f"at {at}", pairs=5)) for at in (1, 100))
+    steps = tuple(ClientStep(at, "a", Submit("b", f"at {at}", pairs=5)) for at in (1, 100))
     script = Script(steps, (FullDisk(200, "b", 200),))
     assert judge(Case(network(line(1), *SURE, faults=faults), script)).failures == ()
 
@@ -195,7 +197,7 @@ def test_a_pair_whose_request_was_lost_with_both_disks_may_go_untold(tmp_path):
         'at_ms = 340, do = "rollback", nodes = ["a"], to_ms = 299, when = "mid_sync", nth = 3, for_ms = 1',
     ]
     requests = [(Ask(B, A), 0), (Ask(B, A), 100), (Ask(A, B), 200)]
-    steps = tuple(Step(at, "a", Submit("b", f"at {at}")) for at in (1, 160))
+    steps = tuple(ClientStep(at, "a", Submit("b", f"at {at}")) for at in (1, 160))
     scenario = network(line(1), *SURE, requests=requests, faults=faults)
     assert judge(Case(scenario, Script(steps))).failures == ()
 

@@ -71,7 +71,7 @@ def test_no_pair_is_one_sided_without_faults_or_loss(tmp_path, order, commit):
 
 _SIMULATE = """
 import pathlib, sys
-from swapchain.engines.sim import simulate
+from swapchain.sim.simulation import simulate
 from swapchain.scenario.load import load_scenario
 simulate(load_scenario("amnesia", sys.argv[2:]), pathlib.Path(sys.argv[1]))
 """

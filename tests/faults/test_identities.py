@@ -3,14 +3,14 @@
 from faults.rig import SURE, audited, line, network, one
 
 from swapchain.formats import records
-from swapchain.protocol.identity import LOAN, Identities
+from swapchain.protocol.identities import MAX_STAMP_LEAD, Identities
 
 
 def test_a_burst_gets_distinct_identities_and_then_has_to_wait():
     identities, taken = Identities(3, 1), []
-    while identities.available_at() <= 5000 and len(taken) < 3 * LOAN:
+    while identities.available_at() <= 5000 and len(taken) < 3 * MAX_STAMP_LEAD:
         taken.append(identities.take(5000))
-    assert len(set(taken)) == len(taken) == LOAN + 1
+    assert len(set(taken)) == len(taken) == MAX_STAMP_LEAD + 1
 
 
 def test_a_restarted_end_starts_beyond_what_its_last_life_borrowed(tmp_path):

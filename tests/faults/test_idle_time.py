@@ -4,7 +4,7 @@ import pytest
 from faults.rig import SURE, line, network, one
 
 from swapchain.audit.check import audit
-from swapchain.engines.sim import simulate
+from swapchain.sim.simulation import simulate
 
 HOURS = 3 * 3_600_000
 

@@ -4,7 +4,7 @@ import pytest
 from faults.rig import SURE, A, B, C, D, audited, line, network, one
 
 from swapchain.formats import records
-from swapchain.scenario.model import Ask
+from swapchain.formats.scenario_model import Ask
 
 
 def test_a_late_result_does_not_land_on_the_next_pair_in_its_memory(tmp_path):
@@ -46,10 +46,10 @@ def test_a_swap_that_has_waited_too_long_is_not_made(tmp_path):
 
 def test_reservations_round_a_ring_do_not_deadlock(tmp_path):
     """QuISP issue 55. Every route needs all the memories of two relays, and shares each with another route."""
-    ring = ["r1 r2 1", "r2 r3 1", "r3 r4 1", "r4 r1 1", "a r1 1", "b r2 1", "c r3 1", "d r4 1"]
+    on_timer = ["r1 r2 1", "r2 r3 1", "r3 r4 1", "r4 r1 1", "a r1 1", "b r2 1", "c r3 1", "d r4 1"]
     clients = [(Ask(site, (site + 1) % 4), 1) for site in range(4)]
     settings = (*SURE, "hardware.relay_memories=2", "duration_ms=3000")
-    summary = audited(network(ring, *settings, clients=clients), tmp_path).summary
+    summary = audited(network(on_timer, *settings, clients=clients), tmp_path).summary
     assert summary.delivered > 20 and summary.starved_clients == 0
 
 

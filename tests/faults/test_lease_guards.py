@@ -4,19 +4,19 @@ import pytest
 from planted import Guard, assert_needed, guard
 from source_edits import Edit
 
-from swapchain.protocol.booker import Booker
-from swapchain.protocol.endpoint import Endpoint
-from swapchain.protocol.flow import Lane
-from swapchain.protocol.half import Half
-from swapchain.protocol.identity import Identities, first_stamp
-from swapchain.protocol.job import Job
-from swapchain.protocol.node import Node
-from swapchain.protocol.part import Part
-from swapchain.protocol.restart_wait import RestartWait
-from swapchain.protocol.settle import Follower, Sequencer
-from swapchain.protocol.side import Side
-from swapchain.protocol.steward import Steward
-from swapchain.protocol.swap import Swap, _mismatched
+from swapchain.protocol.chain.end import EndRole
+from swapchain.protocol.chain.link_side import LinkSide
+from swapchain.protocol.chain.relay import RelayRole, _mismatched
+from swapchain.protocol.chain.role import ChainRole
+from swapchain.protocol.identities import Identities, first_stamp
+from swapchain.protocol.ledger.verdicts import Follower, Sequencer
+from swapchain.protocol.nodes.chain_manager import ChainManager
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.nodes.restart_wait import RestartWait
+from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.route_set import RouteState
+from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 TRANSCRIPT = "faults/test_transcripts.py::test_transcript[{}]"
 
@@ -32,56 +32,56 @@ SECOND_ROUTES = DETOURS + "second_routes_are_planned_again_when_a_relay_dies_or_
 GUARDS = {
     # A lease is kept
     "no abort after contributing": seen(
-        "a_lease_is_kept_when_its_link_dies", Part.fail, "not self.contributed and ", ""
+        "a_lease_is_kept_when_its_link_dies", ChainRole.fail, "not self.contributed and ", ""
     ),
     "silence frees nothing": seen(
         "a_lost_commit_is_asked_for",
-        Half.ring,
+        EndRole.on_timer,
         "        if not self.contributed:\n",
         "        if not self.contributed or now > self._overdue:\n            self.contributed = False\n",
     ),
     "a round without a pair binds no end": seen(
-        "a_try_needs_both_sides", Half.on_round_failed, "        self.contributed = False\n", ""
+        "a_try_needs_both_sides", EndRole.on_round_failed, "        self.contributed = False\n", ""
     ),
     "a lease covers one round": seen(
         "a_lease_covers_one_round",
-        Side.on_herald,
+        LinkSide.on_herald,
         "_heard_lease = herald.leased",
         "_heard_lease |= herald.leased",
     ),
     "a lease waits at its gate": seen(
         "no_lease_before_the_disk",
-        Swap._pass,
-        " or (onward.leg.gate and onward.lease is None)",
+        RelayRole._pass,
+        " or (onward.link_plan.commit_point and onward.lease is None)",
         "",
     ),
     "an end commits only once it has leased": seen(
         "a_lease_at_a_gate_is_no_commit",
-        Half._read_lease,
+        EndRole._read_lease,
         "self.contributed and lease.attempt",
         "lease.attempt",
     ),
     "a confirmed pair needs the confirm": seen(
-        "a_lost_confirm_is_asked_for", Half._heard_enough, "return self._confirmed and ", "return "
+        "a_lost_confirm_is_asked_for", EndRole._heard_enough, "return self._confirmed and ", "return "
     ),
     "a strict end does not fall back": seen(
         "a_strict_end_does_not_fall_back",
-        Half._heard_enough,
-        "        if row.strict:\n",
+        EndRole._heard_enough,
+        "        if node_plan.strict:\n",
         "        if False:\n",
     ),
     "an end waits for the confirm": seen(
-        "an_end_without_a_confirm_falls_back", Half._heard_enough, "now >= self._falls_back", "True"
+        "an_end_without_a_confirm_falls_back", EndRole._heard_enough, "now >= self._falls_back", "True"
     ),
     "an end falls back in time": seen(
         "an_end_without_a_confirm_falls_back",
-        Half._wait,
+        EndRole._wait,
         "wake = self._next_limit(now)",
         "wake = self.expiry",
     ),
     "a second commit is no confirm": guard(
         DETOURS + "a_second_commit_saves_a_pair_whose_confirm_dies_with_its_commit",
-        Half.on_confirm,
+        EndRole.on_confirm,
         "if confirm.from_relay:",
         "if False:",
     ),
@@ -92,63 +92,74 @@ GUARDS = {
         "False",
     ),
     "a late relay passes no lease": seen(
-        "a_late_relay_passes_no_lease", Swap._pass_on, "now + self.row.to_ends >= self.expiry", "False"
+        "a_late_relay_passes_no_lease",
+        RelayRole._pass_on,
+        "now + self.node_plan.to_ends >= self.expiry",
+        "False",
     ),
-    "a pair opens once": seen("a_late_commit_opens", Half._open, "if self.opened or not", "if not"),
+    "a pair opens once": seen("a_late_commit_opens", EndRole._open, "if self.opened or not", "if not"),
     # Leases end first
     "no opening after the window": seen(
         "a_commit_after_the_window_does_not_open",
-        Half._open,
+        EndRole._open,
         " or now >= self.closes",
         "",
     ),
     "no use after the window": seen(
-        "a_commit_after_the_window_does_not_open", Half.usable, " and now < self.closes", ""
+        "a_commit_after_the_window_does_not_open", EndRole.usable, " and now < self.closes", ""
     ),
     "the user allows for clock error": seen(
         "a_commit_after_the_window_does_not_open",
-        Half.__init__,
-        "expiry - row.closes_early",
+        EndRole.__init__,
+        "expiry - node_plan.closes_early",
         "expiry",
     ),
     "the holder allows for clock error": Guard(
         TRANSCRIPT.format("a_commit_after_the_window_does_not_open"),
         (
-            Edit(Half._next_limit, "return self.expiry + self.kit.network.error", "return self.expiry"),
             Edit(
-                Half.ring,
-                "elif now < self.expiry + self.kit.network.error:",
+                EndRole._next_limit,
+                "return self.expiry + self.context.network.clock_error",
+                "return self.expiry",
+            ),
+            Edit(
+                EndRole.on_timer,
+                "elif now < self.expiry + self.context.network.clock_error:",
                 "elif now < self.expiry:",
             ),
         ),
     ),
     "a lease ends before the fade": seen(
-        "a_lease_ends_before_the_fade", Steward.book, "min(row.expires, ", "max(0, "
+        "a_lease_ends_before_the_fade", ChainManager.book, "min(node_plan.expires, ", "max(0, "
     ),
     "a lease ends before the deadline": seen(
         "a_lease_ends_before_the_deadline",
-        Steward.book,
-        "job.deadline - 2 * kit.network.error",
+        ChainManager.book,
+        "job.deadline - 2 * context.network.clock_error",
         "1 << 60",
     ),
-    "a relay swaps only fresh halves": seen("a_faded_half_is_not_swapped", Swap.ring, "if faded or ", "if "),
+    "a relay swaps only fresh halves": seen(
+        "a_faded_half_is_not_swapped", RelayRole.on_timer, "if faded or ", "if "
+    ),
     "an end measures only a fresh half": seen(
         "a_faded_half_is_not_measured",
-        Half._lease_heralded,
-        " or not self.ahead.fresh(now)",
+        EndRole._lease_heralded,
+        " or not self.downstream.fresh(now)",
         "",
     ),
     "a relay keeps the fidelity": seen(
         "a_late_relay_keeps_the_fidelity",
-        Swap.ring,
-        " or self._stored > self.row.most_stored",
+        RelayRole.on_timer,
+        " or self._stored > self.node_plan.most_stored",
         "",
     ),
-    "an end keeps the fidelity": seen("a_late_end_keeps_the_fidelity", Half._lease_heralded, " or stale", ""),
+    "an end keeps the fidelity": seen(
+        "a_late_end_keeps_the_fidelity", EndRole._lease_heralded, " or stale", ""
+    ),
     # Name the very half
     "an end checks the try": seen(
         "an_end_refuses_a_lease_for_another_try",
-        Half._read_lease,
+        EndRole._read_lease,
         "lease.attempt == side.attempt",
         "True",
     ),
@@ -160,73 +171,73 @@ GUARDS = {
     ),
     "a commit names the try": seen(
         "a_commit_stands_in_for_a_lost_herald",
-        Half.on_lease,
-        "self.ahead.on_named(now, lease.attempt)",
+        EndRole.on_lease,
+        "self.downstream.on_named(now, lease.attempt)",
         "pass",
     ),
     "a confirm names the try": seen(
         "a_confirm_stands_in_for_a_lost_herald",
-        Half.on_confirm,
-        "self.ahead.on_named(now, confirm.attempt)",
+        EndRole.on_confirm,
+        "self.downstream.on_named(now, confirm.attempt)",
         "pass",
     ),
-    "a try needs both sides": seen("a_try_needs_both_sides", Side._choose, "attempt < shared and ", ""),
+    "a try needs both sides": seen("a_try_needs_both_sides", LinkSide._choose, "attempt < shared and ", ""),
     "a try is made on time": seen(
         "a_late_side_does_not_load",
-        Side.ring,
-        "now != owner.start + leg.load + self._round * leg.period",
+        LinkSide.on_timer,
+        "now != owner.start + link_plan.load + self._round * link_plan.period",
         "False",
     ),
     # One owner
     "only a free memory is loaded": seen(
         "a_sent_lease_outlives_a_cancel",
-        Side._load,
-        " and kit.bank.has_room()",
+        LinkSide._load,
+        " and context.pool.has_room()",
         "",
         error="OverflowError",  # memory -1
     ),
     # At most once
     "a booked chain is not booked again": seen(
         "a_repeated_booking_is_ignored",
-        Node._on_book,
-        "and chain not in self.parts",
+        RelayNode._on_book,
+        "and chain not in self.roles",
         "",
         error="KeyError",
     ),
     "a chain that has begun is not booked again": seen(
         "a_repeated_booking_is_ignored",
-        Node._on_book,
-        "now < book.start + row.first_load",
+        RelayNode._on_book,
+        "now < book.start + node_plan.first_load",
         "True",
     ),
     "an aborted chain stays on file": seen(
         "an_aborted_chain_is_not_resumed",
-        Part.finish,
+        ChainRole.finish,
         "if now >= self.filed_until:",
         "if True:",
     ),
     "a restarted node ignores old chains": seen(
         "a_restarted_relay_ignores_old_chains",
-        Node._on_book,
+        RelayNode._on_book,
         "and stamp_of(chain) >= self.first_stamp",
         "",
     ),
     "a restarted node declines while it rests": seen(
         "an_aborted_chain_is_not_resumed",
-        Node._answer,
-        "max(part.start, kit.usable_from)",
-        "part.start",
+        RelayNode._answer,
+        "max(role.start, context.usable_from)",
+        "role.start",
     ),
     "a restarted end books nothing while it rests": seen(
         "a_restarted_end_rests_its_memories",
-        Booker._usable_from,
-        "max(self._kit.usable_from, lane.usable_from)",
-        "lane.usable_from",
+        ChainScheduler._usable_from,
+        "max(self._context.usable_from, route_state.usable_from)",
+        "route_state.usable_from",
     ),
     "a restarted end waits for its peer's leases": seen(
         "a_restarted_end_rests_its_memories",
         Endpoint._on_peer_restarted,
-        "end = max(end, half.expiry)",
+        "end = max(end, end_role.expiry)",
         "pass",
     ),
     "a restarted end waits for every peer": guard(
@@ -238,24 +249,24 @@ GUARDS = {
     "a peer gives up unleased chains at a restart": seen(
         "a_peer_gives_up_unleased_chains_at_a_restart",
         Endpoint._on_peer_restarted,
-        "half.fail(now, records.UNWANTED)",
+        "end_role.fail(now, records.UNWANTED)",
         "pass",
     ),
     "a booking of an earlier life is ignored": seen(
         "a_booking_of_an_earlier_life_is_ignored",
-        Node._on_book,
-        "row.last and self.planner_restarted(row.nodes[0], chain)",
+        RelayNode._on_book,
+        "node_plan.last and self.planner_restarted(node_plan.nodes[0], chain)",
         "False",
     ),
     "the follower names what it never opened": seen(
         "a_pair_that_only_a_crashed_sequencer_opened_is_void",
         Endpoint._on_peer_restarted,
-        "unopened[half.chain] = half.request",
+        "unopened[end_role.chain] = end_role.request",
         "pass",
     ),
     "nothing is booked with a restoring peer": seen(
         "nothing_is_booked_with_a_restoring_peer",
-        Booker.on_peer_stage,
+        ChainScheduler.on_peer_stage,
         "self._restoring.add(peer)",
         "pass",
     ),
@@ -269,22 +280,22 @@ GUARDS = {
     "the loan is limited": guard(
         IDENTITIES + "a_burst_gets_distinct_identities_and_then_has_to_wait",
         Identities.available_at,
-        "self._next - LOAN",
+        "self._next - MAX_STAMP_LEAD",
         "0",
     ),
     "a life starts beyond the loan": guard(
         IDENTITIES + "a_restarted_end_starts_beyond_what_its_last_life_borrowed",
         first_stamp,
-        "boot + LOAN + ",
+        "boot + MAX_STAMP_LEAD + ",
         "boot + ",
     ),
     # Leases follow the ledger
-    "no lease before the disk": seen("no_lease_before_the_disk", Steward.job, " and job.durable", ""),
+    "no lease before the disk": seen("no_lease_before_the_disk", ChainManager.job, " and job.durable", ""),
     "no lease for a finished request": seen(
         "a_cancel_stops_a_lease", Job.wants_pairs, "self.outcome == OPEN and not self.closing", "True"
     ),
     "no lease on the herald for a finished request": seen(
-        "a_cancel_stops_a_lease", Half.lease_tries, " or not job.wants_pairs() or ", " or "
+        "a_cancel_stops_a_lease", EndRole.lease_tries, " or not job.wants_pairs() or ", " or "
     ),
     "the follower acts on a cancel": seen(
         "a_cancel_at_the_follower_stops_a_lease",
@@ -295,68 +306,68 @@ GUARDS = {
     # A sent lease decides
     "a cancel does not stop an opening": seen(
         "a_sent_lease_outlives_a_cancel",
-        Half._open,
+        EndRole._open,
         "or job is None:\n",
         "or job is None or job.closing:\n",
     ),
     "a short hold does not stop an opening": seen(
         "a_late_commit_opens",
-        Half._open,
+        EndRole._open,
         "now >= self.closes",
         "now + row.hold > self.closes",
     ),
     "a late end does not lease": seen(
-        "a_late_end_does_not_lease", Half._lease_heralded, "now > latest or ", ""
+        "a_late_end_does_not_lease", EndRole._lease_heralded, "now > latest or ", ""
     ),
     "a deadline stops a greedy lease": seen(
-        "a_deadline_stops_a_greedy_lease", Half._lease_heralded, "stale or self.too_late(now)", "stale"
+        "a_deadline_stops_a_greedy_lease", EndRole._lease_heralded, "stale or self.too_late(now)", "stale"
     ),
     "a deadline stops a greedy swap": seen(
-        "a_deadline_stops_a_greedy_swap", Swap.ring, " or self.too_late(now)", ""
+        "a_deadline_stops_a_greedy_swap", RelayRole.on_timer, " or self.too_late(now)", ""
     ),
     "no opening without a confirm in time": seen(
         "an_end_that_cannot_confirm_does_not_open",
-        Half._heard_enough,
+        EndRole._heard_enough,
         " and self._confirming\n",
         "\n",
     ),
     "a confirm allows for clock error": seen(
         "an_end_that_cannot_confirm_does_not_open",
-        Steward.confirm,
-        "min(2 * half.kit.network.error + 1, half.row.hold)",
+        ChainManager.confirm,
+        "min(2 * end_role.context.network.clock_error + 1, end_role.node_plan.hold)",
         "0",
     ),
     "no answer from an end that will not open": seen(
         "an_end_that_cannot_confirm_does_not_open",
-        Half.on_query,
-        " and (self._confirming or not self.row.strict)",
+        EndRole.on_query,
+        " and (self._confirming or not self.node_plan.strict)",
         "",
     ),
     "no answer without the commit": seen(
         "a_pair_that_opened_nowhere_has_no_verdict",
-        Half.on_query,
-        "if self.correction >= 0 and (self._c",
-        "if (self._c",
+        EndRole.on_query,
+        "if self.correction >= 0 and (self._confirming",
+        "if (self._confirming",
     ),
     "an end keeps asking": seen(
-        "a_lost_commit_is_asked_for", Half._wait, "now + max(gap, network.margin)", "wake"
+        "a_lost_commit_is_asked_for", EndRole._wait, "now + max(gap, network.margin)", "wake"
     ),
     "an end answers after its use": seen(
-        "a_lost_commit_is_asked_for", Half._commit, "self.filed_until = self.expiry", "pass"
+        "a_lost_commit_is_asked_for", EndRole._commit, "self.filed_until = self.expiry", "pass"
     ),
     "a broken second route is replaced": guard(
         SECOND_ROUTES,
-        Lane._outdated,
-        " or any([touches(spare, avoid) for spare in self._spares])",
+        RouteState._outdated,
+        " or any([touches(spare, avoid) for spare in self._second_routes])",
         "",
     ),
     "a mended second route is taken again": guard(
-        SECOND_ROUTES, Lane._outdated, "not avoid >= self._avoided or ", ""
+        SECOND_ROUTES, RouteState._outdated, "not avoid >= self._avoided or ", ""
     ),
     "a silent second route is probed": guard(
         SECOND_ROUTES,
-        Half.finish,
-        "self._owner.probe(now, self.row.spare_loop)",
+        EndRole.finish,
+        "self._owner.probe(now, self.node_plan.second_route_loop)",
         "pass",
     ),
     # Every pair that an application saw gets its own verdict
@@ -366,26 +377,26 @@ GUARDS = {
     "an expired lease waits for the follower": seen(
         "a_request_waits_for_a_pair_that_opened_only_at_the_follower",
         Sequencer.on_miss,
-        " and half.aborted",
+        " and end_role.aborted",
         "",
     ),
     "a report waits for the sequencer's half": seen(
         "a_restarted_follower_counts_its_reported_pairs",
         Sequencer.on_report,
-        "isinstance(part, Half) and part.contributed and not part.over",
+        "isinstance(role, EndRole) and role.contributed and not role.over",
         "False",
     ),
     "a delivered pair opened at the sequencer": seen(
         "a_request_waits_for_a_pair_that_opened_only_at_the_follower",
         Sequencer._judge,
-        " and half.opened and ",
+        " and end_role.opened and ",
         " and ",
     ),
     "silence is no verdict": seen(
         "a_late_report_is_still_delivered",
         Sequencer._review,
-        "half.closes <= self._complete_until",
-        "self._report_due(half) <= now",
+        "end_role.closes <= self._complete_until",
+        "self._report_due(end_role) <= now",
     ),
     "a watermark waits for its entries": seen(
         "a_late_report_is_still_delivered",
@@ -402,7 +413,7 @@ GUARDS = {
     "a lost report is a void pair": seen(
         "a_restarted_follower_may_have_lost_its_report",
         Sequencer._judge,
-        " or self._report_may_be_lost(half)",
+        " or self._report_may_be_lost(end_role)",
         "",
     ),
     "voids come before the last pair": seen(
@@ -414,7 +425,7 @@ GUARDS = {
     "a restarted sequencer waits out its leases": seen(
         "a_restarted_sequencer_waits_out_its_old_leases",
         Sequencer._old_leases_over,
-        "stamp_of(job.id) < self.kit.first_stamp",
+        "stamp_of(job.id) < self.context.first_stamp",
         "False",
     ),
     "a sequencer's cancel is durable": seen(
@@ -426,7 +437,7 @@ GUARDS = {
     "a restarted follower counts its reports": seen(
         "a_restarted_follower_counts_its_reported_pairs",
         Follower.on_unanswered,
-        "job.add_booking(report.chain, self._booker.adopt(now, job))",
+        "job.add_booking(report.chain, self._scheduler.adopt(now, job))",
         "pass",
     ),
 }

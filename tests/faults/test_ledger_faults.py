@@ -6,14 +6,14 @@ import pytest
 from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, audited, line, network, one
 
 from swapchain.audit.check import audit
-from swapchain.engines.sim import simulate
 from swapchain.formats import records
-from swapchain.formats.entries import UNREACHABLE, Delivered, Era, Frame, Request
+from swapchain.formats.entries import UNREACHABLE, Delivered, Epoch, Frame, Request
 from swapchain.formats.folder import RunFolder
-from swapchain.protocol.packed import pack
-from swapchain.protocol.ports import World
-from swapchain.protocol.stream import Stream
-from swapchain.scenario.model import Ask
+from swapchain.formats.scenario_model import Ask
+from swapchain.protocol.interfaces import RunContext
+from swapchain.protocol.ledger.stream import Stream
+from swapchain.protocol.packed_entry import pack
+from swapchain.sim.simulation import simulate
 from swapchain.storage.store import Store, fold
 
 
@@ -29,9 +29,9 @@ def test_a_rollback_reaches_back_past_a_wipe(tmp_path):
             return [frame.entries[0].boot for frame in store.frames()]
 
         for time in (1, 2):
-            store.append(time, [Frame(1, 0, 0, [Era(time)])])
+            store.append(time, [Frame(1, 0, 0, [Epoch(time)])])
         store.roll_back(-1, now=3)
-        store.append(5, [Frame(1, 0, 0, [Era(5)])])
+        store.append(5, [Frame(1, 0, 0, [Epoch(5)])])
         assert boots() == [5]
         store.roll_back(1, now=6)
         assert boots() == [1]
@@ -42,7 +42,7 @@ def test_a_rollback_reaches_back_past_a_wipe(tmp_path):
 
 
 def test_a_stream_takes_entries_in_any_order_and_any_number_of_times():
-    stream, entries = Stream(World(), B, 0, {}), [Era(boot) for boot in range(6)]
+    stream, entries = Stream(RunContext(), B, 0, {}), [Epoch(boot) for boot in range(6)]
     for first, end in ((4, 6), (2, 5), (4, 6), (0, 1), (0, 2), (1, 3)):
         stream.accept(first, [pack(entry) for entry in entries[first:end]])
     assert stream.between(0, stream.length) == entries
@@ -66,7 +66,7 @@ def test_a_long_ledger_comes_back_whole_over_a_lossy_channel(tmp_path, site, rep
     assert min(map(len, ledger(run.folder, A))) > 600
 
 
-def test_a_letter_from_before_a_wipe_does_not_land_on_a_reused_place(tmp_path):
+def test_an_update_from_before_a_wipe_does_not_land_on_a_reused_place(tmp_path):
     """The letter reaches b at 19 ms: after a's next life has asked, and before that life's era takes place 0."""
     faults = [
         'at_ms = 0, do = "slow", links = [["a", "r1"]], by_ms = 12, for_ms = 4',
@@ -74,7 +74,7 @@ def test_a_letter_from_before_a_wipe_does_not_land_on_a_reused_place(tmp_path):
     ]
     run = audited(network(line(1), *SURE, requests=one(1), faults=faults), tmp_path)
     assert ledger(run.folder, A) == ledger(run.folder, B)
-    assert [type(entry) for entry in ledger(run.folder, B)[0][:2]] == [Era, Request]
+    assert [type(entry) for entry in ledger(run.folder, B)[0][:2]] == [Epoch, Request]
 
 
 def test_an_old_disk_gives_up_its_dead_branch(tmp_path):
@@ -101,7 +101,7 @@ def test_a_ledger_lost_with_both_disks_is_reported_and_starts_afresh(tmp_path):
     wipe = 'at_ms = 200, do = "wipe", nodes = ["a", "b"], for_ms = 1'
     summary = audit(simulate(network(line(1), *SURE, requests=one() + one(400), faults=[wipe]), tmp_path))
     assert (summary.findings, summary.exit_status) == ({}, 1)
-    assert [type(entry) for entry in ledger(RunFolder(tmp_path), B)[0]] == [Era, Request, Delivered]
+    assert [type(entry) for entry in ledger(RunFolder(tmp_path), B)[0]] == [Epoch, Request, Delivered]
     assert "lost with both ends' disks" in summary.unchecked[0]
 
 

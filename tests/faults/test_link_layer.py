@@ -10,15 +10,15 @@ from faults.rig import UNREPAIRED, A, B, audited, line, network
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.engines.lockstep import LocalStation, Lockstep
 from swapchain.formats import records
+from swapchain.formats.scenario_model import Ask
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.protocol.link_layer import TAG_BITS
+from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Abort, LossReport
-from swapchain.protocol.ports import NEVER
-from swapchain.scenario.model import Ask
+from swapchain.protocol.transport.link_repair import TAG_BITS
+from swapchain.sim.scheduler import SimRuntime, SimScheduler
 
 SENDER, RECEIVER = 2, 3
 GAP = 1000  # between messages
@@ -29,46 +29,46 @@ class Link:
 
     def __init__(self):
         self.planner = Planner(Network(network(line(2), "hardware.clock_error_ms=0")))
-        self.post = Lockstep(self.planner)
-        self.post.stations = [self.station(node, 0) for node in range(4)]
-        self.nodes = {node: self.station(node, 0) for node in (SENDER, RECEIVER)}
+        self.routed = SimScheduler(self.planner)
+        self.routed.runtimes = [self.runtime(node, 0) for node in range(4)]
+        self.nodes = {node: self.runtime(node, 0) for node in (SENDER, RECEIVER)}
         self.lose = lambda message: False
         self.now, self.numbers, self.flying, self.order = 0, count(), [], count()
         self.carried, self.passed_on, self.reports = Counter(), [], 0
 
-    def station(self, node, boot):
-        return LocalStation(self.post, self.planner, node, boot, Trace(vec[i64]([0] * 4096)))
+    def runtime(self, node, boot):
+        return SimRuntime(self.routed, self.planner, node, boot, Trace(vec[i64]([0] * 4096)))
 
     def send(self, many):
         """Returns their numbers."""
         numbers = [next(self.numbers) for _ in range(many)]
         for number in numbers:
-            self.nodes[SENDER].wires[RECEIVER].send(Abort(number, 0, 0))
+            self.nodes[SENDER].channels[RECEIVER].send(Abort(number, 0, 0))
             self.wait(GAP)
         self.wait(10 * GAP)
         return numbers
 
     def wait(self, time):
         for self.now in range(self.now + 250, self.now + time + 1, 250):  # noqa: B020
-            for node, station in self.nodes.items():
-                station.advance(self.now)
-                station.move_to(self.now)
+            for node, runtime in self.nodes.items():
+                runtime.advance(self.now)
+                runtime.move_to(self.now)
                 self.collect(node)
             while self.flying and self.flying[0][0] <= self.now:
                 _, _, node, message, tag = heappop(self.flying)
-                accepted = self.nodes[node].wires[SENDER + RECEIVER - node].accept(self.now, message, tag)
+                accepted = self.nodes[node].channels[SENDER + RECEIVER - node].accept(self.now, message, tag)
                 if accepted and isinstance(message, Abort):
                     self.passed_on.append(message.chain)
 
     def collect(self, node):
-        stand_in = self.post.stations[node]
+        stand_in = self.routed.runtimes[node]
         while (due := stand_in.next_due()) < NEVER:
-            message = stand_in._agenda.take()
-            if stand_in._agenda.sender in self.nodes:
+            message = stand_in._events.take()
+            if stand_in._events.sender in self.nodes:
                 self.reports += isinstance(message, LossReport)
                 self.carried.update([message.chain] if isinstance(message, Abort) else [])
                 if not self.lose(message):
-                    heappush(self.flying, (due, next(self.order), node, message, stand_in._agenda.tag))
+                    heappush(self.flying, (due, next(self.order), node, message, stand_in._events.tag))
 
     def copies(self, many):
         """The mean number of times that each of the next messages is sent."""
@@ -93,7 +93,7 @@ def test_a_link_repeats_as_its_measured_loss_calls_for(rate, least, most):
 
 def test_a_loss_nearby_makes_a_young_link_repeat_until_it_knows_better():
     link = Link()
-    link.nodes[SENDER].wires[RECEIVER].accept(0, LossReport(0, 0, 0), 0)
+    link.nodes[SENDER].channels[RECEIVER].accept(0, LossReport(0, 0, 0), 0)
     assert link.copies(100) == 2
     link.send(700)
     assert link.copies(100) == 1
@@ -106,7 +106,7 @@ def test_a_link_that_has_healed_stops_repeating_and_keeps_nothing():
     link.lose = lossy(0)
     link.send(4200)
     assert link.copies(100) == 1
-    assert link.nodes[SENDER].wires[RECEIVER].history is None
+    assert link.nodes[SENDER].channels[RECEIVER].history is None
 
 
 def burst(link, numbers):
@@ -133,7 +133,7 @@ def test_what_is_older_than_a_beat_is_not_sent_again():
 
 def test_numbers_go_round():
     link = Link()
-    link.nodes[SENDER].wires[RECEIVER].sent = link.nodes[RECEIVER].wires[SENDER].expected = (
+    link.nodes[SENDER].channels[RECEIVER].sent = link.nodes[RECEIVER].channels[SENDER].expected = (
         1 << TAG_BITS - 1
     ) - 55
     burst(link, [*range(10, 15), *range(50, 60)])
@@ -145,7 +145,7 @@ def test_numbers_go_round():
 def test_a_restart_is_no_loss_and_costs_no_message(node):
     link = Link()
     link.send(50)
-    link.nodes[node] = link.station(node, link.now)
+    link.nodes[node] = link.runtime(node, link.now)
     link.send(50)
     assert (link.passed_on, link.reports) == (list(range(100)), 0)
 

@@ -2,8 +2,8 @@
 
 from faults.rig import A, B, C, D, network
 
-from swapchain.engines.sim import simulate
-from swapchain.scenario.model import Ask
+from swapchain.formats.scenario_model import Ask
+from swapchain.sim.simulation import simulate
 
 MESH = ["a r1 1 3", "r1 r2 2 1", "r2 r3 7 2", "r3 b 1", "c r2 4 1", "r1 r4 3", "r4 r3 1 5", "d r4 2"]
 CLIENTS = [(Ask(A, B), 6), (Ask(C, D, "measure"), 6), (Ask(B, C), 6)]
@@ -15,7 +15,7 @@ FAULTS = [
 NEVER_FIRES = 'at_ms = 0, do = "kill", nodes = ["r1"], when = "mid_step", nth = 1000000'
 
 
-def test_stations_that_run_far_apart_do_what_they_do_in_step(tmp_path):
+def test_runtimes_that_run_far_apart_do_what_they_do_in_step(tmp_path):
     """While a fault waits for its moment, no station runs ahead of the others."""
     traces = []
     for name, faults in (("apart", FAULTS), ("in-step", [*FAULTS, NEVER_FIRES])):

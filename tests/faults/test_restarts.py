@@ -4,7 +4,7 @@ import pytest
 from faults.rig import SURE, A, B, C, audited, line, network
 
 from swapchain.formats import records
-from swapchain.scenario.model import Ask
+from swapchain.formats.scenario_model import Ask
 
 LASTING = ("hardware.fade_ms=1e10", "duration_ms=2000")
 

@@ -3,7 +3,7 @@
 import pytest
 from faults.rig import A, B, audited, line, network, one
 
-from swapchain.scenario.model import Ask
+from swapchain.formats.scenario_model import Ask
 
 OUTAGES, PERIOD = 8, 311
 

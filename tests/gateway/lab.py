@@ -5,12 +5,12 @@ import socket
 from select import select
 
 from swapchain.audit.check import audit_tables
-from swapchain.engines.sim import Simulation
+from swapchain.client_protocol.address import read_address
 from swapchain.formats.folder import RunFolder
-from swapchain.gateway.address import read_address
 from swapchain.gateway.server import Gateway
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
+from swapchain.sim.simulation import Simulation
 
 VERDICTS = ("delivered", "void", "ended")
 
@@ -24,9 +24,9 @@ class Lab(Simulation):
 
     def _boot(self, node, boot):
         super()._boot(node, boot)
-        station = self._station(node)
-        if station.site is not None:
-            self.gateways[node] = Gateway(self.path, station)
+        runtime = self._runtime(node)
+        if runtime.site is not None:
+            self.gateways[node] = Gateway(self.path, runtime)
 
     def _kill(self, node):
         if node in self.gateways:
@@ -39,23 +39,23 @@ class Lab(Simulation):
 
     def is_up(self, site):
         node = self._network.names.index(site)
-        return node in self.gateways and not self._lockstep.paused[node]
+        return node in self.gateways and not self._scheduler.paused[node]
 
     def exchange(self):
         """Let clients and gateways talk, with the clock standing still."""
         for _ in range(200):
             heard = [client.read() for client in self.clients]
-            awake = [gateway for node, gateway in self.gateways.items() if not self._lockstep.paused[node]]
+            awake = [gateway for node, gateway in self.gateways.items() if not self._scheduler.paused[node]]
             ready = select(awake, [], [], 0)[0]
             if not ready and not any(heard):
                 return
             for node, gateway in self.gateways.items():
                 if gateway in ready:
-                    station = self._station(node)
-                    station.move_to(self._now)
-                    gateway.serve(station.clock())
-                    station.node.flush(station.clock())
-                    self._lockstep.wake(node, station.next_due())
+                    runtime = self._runtime(node)
+                    runtime.move_to(self._now)
+                    gateway.serve(runtime.clock())
+                    runtime.node.flush(runtime.clock())
+                    self._scheduler.wake(node, runtime.next_due())
 
     def until(self, found, within_ms=20_000):
         end = self.now_ms + within_ms

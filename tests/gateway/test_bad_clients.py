@@ -4,8 +4,8 @@ from select import select
 
 import pytest
 
-from swapchain.gateway import wire
-from swapchain.gateway.address import address_file, listen, read_address
+from swapchain.client_protocol import messages
+from swapchain.client_protocol.address import address_file, listen, read_address
 
 
 def works(client, key="check"):
@@ -84,7 +84,7 @@ def test_a_line_may_come_in_pieces_but_not_without_end(lab):
         lab.exchange()
     assert client.nth("refused")["reason"] == "unknown_request"
     for _ in range(2):
-        client.sock.sendall(b"x" * (wire.LONGEST_LINE // 2 + 1))
+        client.sock.sendall(b"x" * (messages.LONGEST_LINE // 2 + 1))
         lab.exchange()
     assert client.nth("refused", 2)["reason"] == "line_too_long"
     assert works(other)
@@ -92,15 +92,15 @@ def test_a_line_may_come_in_pieces_but_not_without_end(lab):
 
 def test_silent_connections_cannot_lock_clients_out(lab):
     early = lab.connect("aspen")
-    for _ in range(wire.MOST_CLIENTS + 10):
+    for _ in range(messages.MOST_CLIENTS + 10):
         lab.connect("aspen", hello=False)
         lab.exchange()
     assert works(lab.connect("aspen")) and works(early)
-    assert sum(not client.closed for client in lab.clients) == wire.MOST_CLIENTS
+    assert sum(not client.closed for client in lab.clients) == messages.MOST_CLIENTS
 
 
 def test_one_client_too_many_is_told_so(lab):
-    clients = [lab.connect("aspen") for _ in range(wire.MOST_CLIENTS)]
+    clients = [lab.connect("aspen") for _ in range(messages.MOST_CLIENTS)]
     assert lab.connect("aspen", hello=False).nth("refused")["reason"] == "too_many_clients"
     clients[0].close()
     lab.exchange()

@@ -3,7 +3,7 @@ from contextlib import contextmanager
 
 import psutil
 
-from swapchain.gateway.wire import Void
+from swapchain.client_protocol.messages import Void
 
 
 @contextmanager
@@ -17,7 +17,7 @@ def no_file_can_grow():
 
 
 def test_the_history_is_whole_after_a_time_without_room_and_goes_back_to_its_file(lab):
-    history, topic = lab.gateways[0]._feed.history, ("app", "beech")
+    history, topic = lab.gateways[0]._publisher.history, ("app", "beech")
 
     def add(cursors):
         for cursor in cursors:

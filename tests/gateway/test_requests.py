@@ -1,7 +1,7 @@
 import pytest
 
+from swapchain.client_protocol import messages
 from swapchain.formats.records import OUTSIDE
-from swapchain.gateway import wire
 
 
 def test_both_sites_hear_one_story_and_the_auditor_agrees(lab):
@@ -151,7 +151,7 @@ def test_a_passing_refusal_says_when_to_try_again(lab):
 
 
 def test_one_application_cannot_fill_the_site(lab, monkeypatch):
-    monkeypatch.setattr("swapchain.gateway.desk.MOST_OPEN", 4)
+    monkeypatch.setattr("swapchain.gateway.requests.MOST_OPEN", 4)
     greedy, modest = lab.connect("aspen", app="greedy"), lab.connect("aspen")
     for number in range(5):
         greedy.send("submit", peer="beech", key=str(number))
@@ -163,11 +163,11 @@ def test_one_application_cannot_fill_the_site(lab, monkeypatch):
 
 def test_a_burst_beyond_the_identities_on_loan_is_answered_in_full(lab):
     client = lab.connect("aspen")
-    for number in range(wire.MOST_OPEN):
+    for number in range(messages.MOST_OPEN):
         client.send("submit", peer="beech", key=str(number), kind="measure")
         if number % 100 == 0:
             lab.exchange()
-    client.nth("status", wire.MOST_OPEN)
-    assert len({status["request"] for status in client.all("status")}) == wire.MOST_OPEN
-    client.nth("ended", wire.MOST_OPEN)
+    client.nth("status", messages.MOST_OPEN)
+    assert len({status["request"] for status in client.all("status")}) == messages.MOST_OPEN
+    client.nth("ended", messages.MOST_OPEN)
     lab.finish()

@@ -6,37 +6,38 @@ from itertools import count
 from faults.rig import SURE, A, B, line, network
 from librt.strings import BytesWriter
 
-from swapchain.engines.load import Load
-from swapchain.engines.lockstep import LocalStation, Lockstep
-from swapchain.engines.simdisk import SimDisk
-from swapchain.engines.site import Site
-from swapchain.formats.entries import Era, Request
+from swapchain.formats.entries import Epoch, Request
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.protocol.ledger import Ledger
-from swapchain.protocol.mail import decode_mail, encode_mail
-from swapchain.protocol.packed import pack, write_array_head
-from swapchain.protocol.ports import NEVER
-from swapchain.storage.traces import BufferedTrace
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.ledger.replica import LedgerReplica
+from swapchain.protocol.ledger.update import decode_payload
+from swapchain.protocol.packed_entry import pack, write_array_head
+from swapchain.protocol.peer_messages import encode_peer_message
+from swapchain.runtime.applications import SiteApplications
+from swapchain.runtime.trace_files import BufferedTrace
+from swapchain.runtime.workload import Workload
+from swapchain.sim.disk import SimDisk
+from swapchain.sim.scheduler import SimRuntime, SimScheduler
 
 STAGES = ("ASKING", "RESTORING", "MARKING", "READY")
 CROSSING, WRITE = 4_000, 2_000  # microseconds
 
 
 def name(entry):
-    return f"era@{entry.boot // 1000}" if isinstance(entry, Era) else entry.key
+    return f"era@{entry.boot // 1000}" if isinstance(entry, Epoch) else entry.key
 
 
 def span(stream, first, end):
     return f"{'ab'[stream]}[{first}:{end}]"
 
 
-def describe(letter, sender):
+def describe(update, sender):
     """A letter in words. a[0:2] is the first two entries of a's stream."""
-    words = [STAGES[letter.stage], f"has {span(1 - sender, 0, letter.copy)}"]
-    if letter.entries:
-        words.append(f"sends {' '.join(name(packed.entry()) for packed in letter.entries)} at {letter.first}")
-    if repair := letter.repair:
+    words = [STAGES[update.stage], f"has {span(1 - sender, 0, update.copy)}"]
+    if update.entries:
+        words.append(f"sends {' '.join(name(packed.entry()) for packed in update.entries)} at {update.first}")
+    if repair := update.repair:
         if repair.fetches:
             words.append("fetches " + " ".join(span(f.stream, f.first, f.end) for f in repair.fetches))
         if repair.chunk:
@@ -44,7 +45,7 @@ def describe(letter, sender):
             words.append(
                 f"returns {span(fetch.stream, fetch.first, fetch.first + len(repair.chunk.entries))}"
             )
-    return ", ".join(words + ["again"] * letter.again)
+    return ", ".join(words + ["again"] * update.again)
 
 
 class End:
@@ -55,10 +56,12 @@ class End:
 
     def _start(self, boot):
         planner, trace = self.ends.planner, BufferedTrace(self.folder / f"{self.me}.trace")
-        station = LocalStation(Lockstep(planner), planner, self.me, boot, trace)
-        station.make_endpoint(self.disk, Site(self.me, trace, Load([], memoryview(b""), 0)))
-        self.endpoint = station.node  # its own ledgers hear nothing, so they stay unreconciled
-        self.ledger = Ledger(station.node.kit, A + B - self.me, self.disk.outlines(), 2 * CROSSING, set())
+        runtime = SimRuntime(SimScheduler(planner), planner, self.me, boot, trace)
+        runtime.make_endpoint(self.disk, SiteApplications(self.me, trace, Workload([], memoryview(b""), 0)))
+        self.endpoint = runtime.node  # its own ledgers hear nothing, so they stay unreconciled
+        self.ledger = LedgerReplica(
+            runtime.node.context, A + B - self.me, self.disk.outlines(), 2 * CROSSING, set()
+        )
 
     @property
     def stage(self):
@@ -95,17 +98,17 @@ class End:
 
     def send(self):
         """The letters that are due."""
-        letters = iter(lambda: self.ledger.next_letter(self.ends.now, 0), None)
-        return [decode_mail(encode_mail(letter)) for letter in letters]
+        updates = iter(lambda: self.ledger.next_update(self.ends.now, 0), None)
+        return [decode_payload(encode_peer_message(update)) for update in updates]
 
     def says(self, *expected):
-        letters = self.send()
-        assert [describe(letter, self.me) for letter in letters] == list(expected)
-        return letters
+        updates = self.send()
+        assert [describe(update, self.me) for update in updates] == list(expected)
+        return updates
 
-    def take(self, letters):
-        for letter in letters:
-            self.ledger.on_letter(self.ends.now, letter)
+    def take(self, updates):
+        for update in updates:
+            self.ledger.on_update(self.ends.now, update)
         return self
 
     def backup(self):
@@ -136,12 +139,12 @@ class Ends:
         events, writing, lines = [], set(), []
         while True:
             for end in ends:
-                for letter in end.send():
-                    line = f"{(self.now - began) // 1000:3} {'ab'[end.me]}: {describe(letter, end.me)}"
+                for update in end.send():
+                    line = f"{(self.now - began) // 1000:3} {'ab'[end.me]}: {describe(update, end.me)}"
                     if lose(line):
                         line += " (lost)"
                     else:
-                        heappush(events, (self.now + CROSSING, next(order), ends[1 - end.me], [letter]))
+                        heappush(events, (self.now + CROSSING, next(order), ends[1 - end.me], [update]))
                     lines.append(line)
                 if end not in writing and (lengths := end.begin_write()):
                     writing.add(end)

@@ -6,13 +6,13 @@ from msgspec.structs import replace
 
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES, Cancel, Delivered, Ended, Frame, Opened, Request, Void
-from swapchain.protocol.ledger import READY
-from swapchain.protocol.ledger_messages import Outline, Repair
-from swapchain.protocol.mail import Letter
-from swapchain.protocol.packed import pack
-from swapchain.protocol.ports import World
-from swapchain.protocol.replay import Replay
-from swapchain.protocol.stream import Stream
+from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.ledger.repair_messages import LedgerRepair, Outline
+from swapchain.protocol.ledger.replay import Replay
+from swapchain.protocol.ledger.replica import READY
+from swapchain.protocol.ledger.stream import Stream
+from swapchain.protocol.ledger.update import LedgerUpdate
+from swapchain.protocol.packed_entry import pack
 
 
 def test_an_end_tells_of_the_others_entry_only_once_it_is_on_its_own_disk(tmp_path):
@@ -26,7 +26,10 @@ def test_a_request_may_be_leased_for_only_once_its_own_write_is_done(a):
         endpoint.submit(0, B, Request(identity, "key", identity, False, 1, 10**7, 1000))
         endpoint.flush(0)
     endpoint.stored(2000)
-    assert {job.id: job.durable for job in endpoint.accounts[B].jobs.values()} == {first: True, second: False}
+    assert {job.id: job.durable for job in endpoint.peer_states[B].jobs.values()} == {
+        first: True,
+        second: False,
+    }
 
 
 def test_a_request_that_is_sent_again_after_a_wipe_is_entered_once(tmp_path):
@@ -41,7 +44,7 @@ def test_a_request_that_the_ledger_may_hold_is_never_refused(ends, a):
     for stamp in [*range(10**6, 10**6 + 20_001), 1]:  # the last was first sent to an earlier life
         identity = stamp * ID_NODES
         endpoint.submit(ends.now, B, Request(identity, "key", identity, False, 1, 10**7, 1000))
-    held = endpoint.accounts[B].held
+    held = endpoint.peer_states[B].held
     assert (len(held), ("key", ID_NODES) in held) == (20_001, True)
 
 
@@ -49,14 +52,14 @@ def late(a, verdicts, entries):
     """A sequencer becomes ready with these verdicts, and only then gets the follower's entries that they answer."""
     a.disk.write(0, msgpack.encode([Frame(B, 0, 0, verdicts)]))
     a.disk.done()
-    account, now, length = a.restart().endpoint.accounts[B], a.ends.now, len(verdicts)
-    empty = Repair(0, length, (Outline(0, {}), Outline(length, {})), [], None)
-    account.on_letter(now, Letter(0, now, 1, READY, length, 0, [], empty, False, False, 0))
-    account.on_letter(now, Letter(0, now, 2, READY, length + 1, 0, [], None, False, False, 0))
-    assert account.ready
+    peer_state, now, length = a.restart().endpoint.peer_states[B], a.ends.now, len(verdicts)
+    empty = LedgerRepair(0, length, (Outline(0, {}), Outline(length, {})), [], None)
+    peer_state.on_update(now, LedgerUpdate(0, now, 1, READY, length, 0, [], empty, False, False, 0))
+    peer_state.on_update(now, LedgerUpdate(0, now, 2, READY, length + 1, 0, [], None, False, False, 0))
+    assert peer_state.ready
     packed = [pack(entry) for entry in entries]
-    account.on_letter(now, Letter(0, now, 3, READY, length + 1, 0, packed, None, False, False, 0))
-    return account, account.ledger.own.between(length + 1, account.ledger.own.length)
+    peer_state.on_update(now, LedgerUpdate(0, now, 3, READY, length + 1, 0, packed, None, False, False, 0))
+    return peer_state, peer_state.ledger.own.between(length + 1, peer_state.ledger.own.length)
 
 
 def test_a_report_that_comes_after_its_verdict_gets_no_second_one(a):
@@ -69,13 +72,13 @@ def test_a_report_that_comes_after_its_verdict_gets_no_second_one(a):
 def test_a_request_that_comes_after_its_verdicts_inherits_them(a):
     served, failed, begun = request(1, B), request(2, B), replace(request(3, B), pairs=3)
     pairs = [Delivered(r.id + 1, r.id, 0, 0, 1.0, (0, 0), (0, 0)) for r in (served, begun)]
-    account, _ = late(a, [*pairs, Ended(failed.id, 3, 5)], [served, failed, begun])
-    assert [(job.id, job.delivered, job.told_pairs) for job in account.jobs.values()] == [(begun.id, 1, 1)]
+    peer_state, _ = late(a, [*pairs, Ended(failed.id, 3, 5)], [served, failed, begun])
+    assert [(job.id, job.delivered, job.told_pairs) for job in peer_state.jobs.values()] == [(begun.id, 1, 1)]
 
 
 def replay(verdicts, reports):
     """The order in which two streams are gone through, and what is left unanswered."""
-    streams = Stream(World(), B, 0, {}), Stream(World(), B, 1, {})
+    streams = Stream(Runtime(), B, 0, {}), Stream(Runtime(), B, 1, {})
     for stream, entries in zip(streams, (verdicts, reports), strict=True):
         stream.accept(0, [pack(entry) for entry in entries])
         stream.told = stream.length

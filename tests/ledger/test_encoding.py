@@ -5,21 +5,20 @@ from librt.strings import BytesWriter
 from msgspec import msgpack
 
 from swapchain.formats.entries import Frame, Void
-from swapchain.protocol.ledger_messages import Fetch, Repair
-from swapchain.protocol.mail import (
-    Blocked,
+from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.ledger.repair_messages import FetchEntries, LedgerRepair
+from swapchain.protocol.ledger.stream import Stream
+from swapchain.protocol.ledger.update import LedgerUpdate, decode_payload
+from swapchain.protocol.packed_entry import pack
+from swapchain.protocol.peer_messages import (
     Confirm,
-    Letter,
+    LinkDown,
     Poll,
     Query,
     Surcharge,
     Watermark,
-    decode_mail,
-    encode_mail,
+    encode_peer_message,
 )
-from swapchain.protocol.packed import pack
-from swapchain.protocol.ports import World
-from swapchain.protocol.stream import Stream
 
 HUGE = 2**60
 
@@ -27,7 +26,10 @@ HUGE = 2**60
 @pytest.mark.parametrize("first", [0, 127, 128, 65_535, 65_536, 2**40])
 @pytest.mark.parametrize("count", [1, 15, 16, 70_000])
 def test_a_streams_frame_is_what_a_store_reads(first, count):
-    stream, entries = Stream(World(), 300, 1, {(300, 1): (first, {})}), [Void(n, HUGE) for n in range(count)]
+    stream, entries = (
+        Stream(Runtime(), 300, 1, {(300, 1): (first, {})}),
+        [Void(n, HUGE) for n in range(count)],
+    )
     stream.accept(first, [pack(entry) for entry in entries])
     out = BytesWriter()
     stream.write_frame(out)
@@ -38,7 +40,7 @@ def test_a_streams_frame_is_what_a_store_reads(first, count):
     ("kind", "fields"),
     [
         (Confirm, {"chain": HUGE, "correction": 3, "stored": -41_000, "attempt": 65_534, "far_attempt": 2}),
-        (Blocked, {"path": (65_535, 0, 7)}),
+        (LinkDown, {"path": (65_535, 0, 7)}),
         (Query, {"chain": HUGE}),
         (Poll, {}),
         (Surcharge, {"thousandths": 20_500}),
@@ -46,17 +48,19 @@ def test_a_streams_frame_is_what_a_store_reads(first, count):
     ],
 )
 def test_mail_arrives_as_it_was_sent(kind, fields):
-    mail = decode_mail(encode_mail(kind(**fields)))
-    assert (type(mail), {name: getattr(mail, name) for name in fields}) == (kind, fields)
+    payload = decode_payload(encode_peer_message(kind(**fields)))
+    assert (type(payload), {name: getattr(payload, name) for name in fields}) == (kind, fields)
 
 
-@pytest.mark.parametrize("repair", [None, Repair(1, 2, None, [Fetch(0, 1, 2, 3)], None)])
+@pytest.mark.parametrize("repair", [None, LedgerRepair(1, 2, None, [FetchEntries(0, 1, 2, 3)], None)])
 @pytest.mark.parametrize("urgent", [False, True])
-def test_a_letter_arrives_as_it_was_sent(repair, urgent):
+def test_an_update_arrives_as_it_was_sent(repair, urgent):
     fields = {"boot": HUGE, "to_boot": 2, "number": 4, "stage": 3, "copy": 5, "first": 6, "backlog": 7}
     fields |= {"repair": repair, "urgent": urgent, "again": not urgent}
     entries = [Void(1, 2), Void(HUGE, 4)]
-    letter = decode_mail(encode_mail(Letter(entries=[pack(entry) for entry in entries], **fields)))
-    assert {name: getattr(letter, name) for name in fields} == fields
-    assert [(packed.chain, packed.request) for packed in letter.entries] == [(1, 2), (HUGE, 4)]
-    assert [packed.entry() for packed in letter.entries] == entries
+    update = decode_payload(
+        encode_peer_message(LedgerUpdate(entries=[pack(entry) for entry in entries], **fields))
+    )
+    assert {name: getattr(update, name) for name in fields} == fields
+    assert [(packed.chain, packed.request) for packed in update.entries] == [(1, 2), (HUGE, 4)]
+    assert [packed.entry() for packed in update.entries] == entries

@@ -3,12 +3,12 @@
 import pytest
 from planted import assert_needed, guard
 
-from swapchain.protocol.account import Account
-from swapchain.protocol.endpoint import Endpoint
-from swapchain.protocol.ledger import Ledger
-from swapchain.protocol.restore import Download
-from swapchain.protocol.stream import Stream, outlives
-from swapchain.protocol.writer import Writer
+from swapchain.protocol.ledger.peer_state import PeerState
+from swapchain.protocol.ledger.replica import LedgerReplica
+from swapchain.protocol.ledger.restore import Download
+from swapchain.protocol.ledger.stream import Stream, outlives
+from swapchain.protocol.ledger.write_batcher import WriteBatcher
+from swapchain.protocol.nodes.endpoint import Endpoint
 
 
 def scripted(test, where, snippet, replacement):
@@ -27,15 +27,15 @@ GUARDS = {
     # Two disks before any word.
     "send only what is durable": scripted(
         "an_entry_leaves_only_once_it_is_on_its_authors_disk",
-        Ledger.next_letter, "+ window, self.own.durable)", "+ window, self.own.length)",
+        LedgerReplica.next_update, "+ window, self.own.durable)", "+ window, self.own.length)",
     ),
     "acknowledge only what is durable": scripted(
         "an_entry_is_acknowledged_only_once_it_is_on_the_other_disk",
-        Ledger.next_letter, "self.stage, self.copy.durable,", "self.stage, self.copy.length,",
+        LedgerReplica.next_update, "self.stage, self.copy.durable,", "self.stage, self.copy.length,",
     ),
     "agreed needs an acknowledgement": scripted(
         "an_entry_is_agreed_only_once_it_is_acknowledged",
-        Ledger.agreed, "min(self.acknowledged, self.own.durable)", "self.own.durable",
+        LedgerReplica.agreed, "min(self.acknowledged, self.own.durable)", "self.own.durable",
     ),
     "leave no gap in a stream": scripted(
         "an_entry_that_overtakes_another_waits_for_it",
@@ -43,20 +43,20 @@ GUARDS = {
     ),
     "tell of a copied entry only when it is durable": answers(
         "an_end_tells_of_the_others_entry_only_once_it_is_on_its_own_disk",
-        Account._tell, "min(ledger.copy.durable, self._read)", "self._read",
+        PeerState._notify, "min(ledger.copy.durable, self._read)", "self._read",
     ),
     "a request counts as stored only when it is": answers(
         "a_request_may_be_leased_for_only_once_its_own_write_is_done",
-        Account._start_stored, "else self.ledger.copy).durable", "else self.ledger.copy).length",
+        PeerState._start_stored, "else self.ledger.copy).durable", "else self.ledger.copy).length",
     ),
     # Reconcile,
     "do not trust the disk": scripted(
         "a_wiped_end_takes_back_its_own_stream_before_it_marks",
-        Ledger.__init__, "self.stage = READY if fresh else ASKING", "self.stage = READY",
+        LedgerReplica.__init__, "self.stage = READY if fresh else ASKING", "self.stage = READY",
     ),
     "hold requests until ready": answers(
         "a_request_that_is_sent_again_after_a_wipe_is_entered_once",
-        Endpoint.submit, "if not account.ready:", "if False:",
+        Endpoint.submit, "if not peer_state.ready:", "if False:",
     ),
     "look a key up before entering it": answers(
         "a_request_that_is_sent_again_after_a_wipe_is_entered_once",
@@ -64,32 +64,32 @@ GUARDS = {
     ),
     "take back our own stream": scripted(
         "a_wiped_end_takes_back_its_own_stream_before_it_marks",
-        Ledger._restore, "Download(self.own, repair.copy,", "Download(self.own, 0,",
+        LedgerReplica._restore, "Download(self.own, repair.copy,", "Download(self.own, 0,",
     ),
     "take back the other stream": scripted(
         "a_wiped_end_takes_back_the_other_stream_before_it_marks",
-        Ledger._restore, "Download(self.copy, repair.own,", "Download(self.copy, 0,",
+        LedgerReplica._restore, "Download(self.copy, repair.own,", "Download(self.copy, 0,",
     ),
     "mark each life with an era": scripted(
         "an_old_disk_does_not_bring_back_an_entry_that_a_later_life_answered_without",
-        Ledger._restore, "self.append(pack(Era(self._boot)), True)", "self.acknowledged = _UNKNOWN",
+        LedgerReplica._restore, "self.append(pack(Epoch(self._boot)), True)", "self.acknowledged = _UNKNOWN",
     ),
     "wait until the era is agreed": scripted(
         "an_end_is_not_ready_until_its_era_is_on_both_disks",
-        Ledger.on_letter, " and self.acknowledged >= self.own.length:", ":",
+        LedgerReplica.on_update, " and self.acknowledged >= self.own.length:", ":",
     ),
     "cut a dead branch of our own": scripted(
         "on_a_fork_the_copy_wins_over_a_later_era_that_never_left_its_disk",
-        Ledger._align, "self.own.align(peers_copy)", "pass",
+        LedgerReplica._align, "self.own.align(peers_copy)", "pass",
     ),
     "only an agreed era outlives a copy": scripted(
         "an_era_that_was_never_agreed_does_not_beat_the_copy_when_both_ends_restart",
-        outlives, " if place + 1 < length and place + 1 not in eras]", "]",
+        outlives, " if place + 1 < length and place + 1 not in epochs]", "]",
     ),
     # also after both disks were lost,
     "cut a dead branch of the copy": scripted(
         "a_backup_from_before_gives_up_its_copy_and_acknowledges_nothing_with_it",
-        Ledger._align, "self.copy.align(peers_own)", "pass",
+        LedgerReplica._align, "self.copy.align(peers_own)", "pass",
     ),
     "a cut branch is not durable": scripted(
         "a_backup_from_before_gives_up_its_copy_and_acknowledges_nothing_with_it",
@@ -97,71 +97,71 @@ GUARDS = {
     ),
     "take no acknowledgement from an end that is asking": scripted(
         "a_backup_from_before_gives_up_its_copy_and_acknowledges_nothing_with_it",
-        Ledger.on_letter, "if letter.stage != ASKING and letter.copy", "if letter.copy",
+        LedgerReplica.on_update, "if update.stage != ASKING and update.copy", "if update.copy",
     ),
     "an author outlives an old copy": scripted(
         "a_backup_from_before_does_not_displace_what_was_agreed_since",
-        Ledger._align, "not outlives(self.own.outline(), peers_copy)", "True",
+        LedgerReplica._align, "not outlives(self.own.outline(), peers_copy)", "True",
     ),
     "an old copy gives way": scripted(
         "a_backup_from_before_gives_way_even_if_it_aligns_first",
-        Ledger._align, "outlives(peers_own, self.copy.outline())", "False",
+        LedgerReplica._align, "outlives(peers_own, self.copy.outline())", "False",
     ),
     "follow an aligned author": scripted(
         "an_author_that_has_aligned_is_followed_even_with_nothing_after_its_era",
-        Ledger._align, "if peer_aligned or outlives", "if outlives",
+        LedgerReplica._align, "if peer_aligned or outlives", "if outlives",
     ),
     "follow an aligned copy": scripted(
         "a_copy_that_has_aligned_is_followed_even_by_an_author_with_a_later_era",
-        Ledger._align, "if peer_aligned or not outlives", "if not outlives",
+        LedgerReplica._align, "if peer_aligned or not outlives", "if not outlives",
     ),
     "take targets only from an aligned peer": scripted(
         "an_end_takes_no_target_from_a_peer_that_may_yet_cut_its_streams",
-        Ledger._reconcile, "RESTORING and peer_stage != ASKING:", "RESTORING:",
+        LedgerReplica._reconcile, "RESTORING and peer_stage != ASKING:", "RESTORING:",
     ),
     "offer what is restored but not stored": scripted(
         "an_end_gets_what_the_other_has_restored_and_not_yet_stored",
-        Ledger._repair, "Repair(self._offered(),", "Repair(own.durable,",
+        LedgerReplica._repair, "LedgerRepair(self._offered(),", "LedgerRepair(own.durable,",
     ),
     "judge no pair twice": answers(
         "a_report_that_comes_after_its_verdict_gets_no_second_one",
-        Account._take_in, "packed.chain in self._judged", "False",
+        PeerState._take_in, "packed.chain in self._judged", "False",
     ),
     "end no request twice": answers(
         "a_request_that_comes_after_its_verdicts_inherits_them",
-        Account._open_job, "self._inherit_verdicts(now, job)", "pass",
+        PeerState._open_job, "self._inherit_verdicts(now, job)", "pass",
     ),
     # and fence.
     "the boot fence": scripted(
         "a_letter_from_an_earlier_life_does_not_land_on_a_reused_place",
-        Ledger.on_letter, "if boot < self.peer_boot:", "if False:",
+        LedgerReplica.on_update, "if boot < self.peer_boot:", "if False:",
     ),
     "the boot fence, in a whole network": guard(
         "faults/test_ledger_faults.py::test_a_letter_from_before_a_wipe_does_not_land_on_a_reused_place",
-        Ledger.on_letter, "if boot < self.peer_boot:", "if False:",
+        LedgerReplica.on_update, "if boot < self.peer_boot:", "if False:",
     ),
     "the to_boot fence": scripted(
         "an_answer_to_an_earlier_life_does_not_pass_for_an_answer_to_this_one",
-        Ledger.on_letter, "if letter.to_boot != self._boot:", "if False:",
+        LedgerReplica.on_update, "if update.to_boot != self._boot:", "if False:",
     ),
     "forget an earlier life's stage": scripted(
         "a_restarted_end_asks_and_then_marks_its_era",
-        Ledger._fence, "self.peer_boot, self._peer_stage = boot, ASKING", "self.peer_boot = boot",
+        LedgerReplica._fence, "self.peer_boot, self._peer_stage = boot, ASKING", "self.peer_boot = boot",
     ),
     "forget an earlier life's acknowledgements": scripted(
         "what_an_earlier_life_acknowledged_does_not_count",
-        Ledger._fence, "        self.acknowledged = _UNKNOWN\n", "",
+        LedgerReplica._fence, "        self.acknowledged = _UNKNOWN\n", "",
     ),
     "forget an earlier life's early entries": scripted(
         "an_earlier_lifes_entry_that_waited_for_a_gap_is_dropped",
-        Ledger._fence, "self.copy.forget_early()", "pass",
+        LedgerReplica._fence, "self.copy.forget_early()", "pass",
     ),
     "forget an earlier life's fetches": scripted(
-        "an_earlier_lifes_fetch_is_not_answered", Ledger._fence, "self._to_answer.clear()", "pass"
+        "an_earlier_lifes_fetch_is_not_answered", LedgerReplica._fence, "self._to_answer.clear()", "pass"
     ),
     "forget what an earlier life held": scripted(
         "an_end_stops_fetching_what_the_peer_has_lost_meanwhile",
-        Ledger._fence, "        self._close_downloads()\n        self.copy", "        self.copy",
+        LedgerReplica._fence, "        self._close_downloads()\n        self.copy", "        self.copy",
     ),
     # Refuse early or not at all.
     "never refuse what the ledger may hold": answers(
@@ -175,17 +175,18 @@ GUARDS = {
     ),
     "fetch a lost chunk when it is overdue": scripted(
         "a_lost_chunk_alone_is_fetched_again_a_round_trip_later",
-        Ledger._answered, "if (fetch := download.oldest()) is not None:", "if False:",
+        LedgerReplica._answered, "if (fetch := download.oldest()) is not None:", "if False:",
     ),
     "retry after one round trip": scripted(
         "a_lost_question_is_asked_again_a_round_trip_later",
-        Ledger._quick, "return now < self._quick_until or self.reconciling()", "return now < self._quick_until",
+        LedgerReplica._quick, "return now < self._quick_until or self.reconciling()", "return now < self._quick_until",
     ),
     "wait for no booking": scripted(
-        "a_restore_does_not_wait_for_a_booking_to_ride_on", Ledger.next_letter, "if free_ride:", "if False:"
+        "a_restore_does_not_wait_for_a_booking_to_ride_on", LedgerReplica.next_update, "if free_ride:", "if False:"
     ),
     "wait for no group commit": restore(
-        "restored_entries_wait_for_no_group_commit", Writer.add, "if account.ledger.reconciling():", "if False:"
+        "restored_entries_wait_for_no_group_commit", WriteBatcher.add,
+        "if peer_state.ledger.reconciling():", "if False:"
     ),
     "fetch only what there is room for": restore(
         "a_restoring_end_fetches_no_more_than_its_disk_has_taken",

@@ -31,7 +31,7 @@ def test_an_entry_that_overtakes_another_waits_for_it(a, b):
     assert b.take(first).take(second).take(first).streams() == ("x y", "")
 
 
-def test_a_lost_letter_is_sent_again(ends, a):
+def test_a_lost_update_is_sent_again(ends, a):
     a.append("x")
     assert ends.run(lose=once("sends")) == [
         "  2 a: READY, has b[0:0], sends x at 0 (lost)",
@@ -43,7 +43,7 @@ def test_a_lost_letter_is_sent_again(ends, a):
 # Reconcile
 
 
-def test_a_restarted_end_asks_and_then_marks_its_era(ends, a, b):
+def test_a_restarted_end_asks_and_then_marks_its_epoch(ends, a, b):
     a.append("x"), b.append("y")
     ends.run()
     a.restart()
@@ -77,7 +77,7 @@ def test_two_ends_restart_together(ends, a, b):
     ]
 
 
-def test_an_end_is_not_ready_until_its_era_is_on_both_disks(a, b):
+def test_an_end_is_not_ready_until_its_epoch_is_on_both_disks(a, b):
     a.restart()
     a.take(b.take(a.says("ASKING, has b[0:0]")).says("READY, has a[0:0]"))
     b.take(a.sync().says("MARKING, has b[0:0], sends era@1 at 0"))
@@ -122,33 +122,33 @@ def test_an_old_disk_does_not_bring_back_an_entry_that_a_later_life_answered_wit
     assert "unsent" not in ends.settle()[0]
 
 
-def test_on_a_fork_the_copy_wins_over_a_later_era_that_never_left_its_disk(ends, a, b):
+def test_on_a_fork_the_copy_wins_over_a_later_epoch_that_never_left_its_disk(ends, a, b):
     a.append("x").sync()
     with_x = a.backup()
     a.wipe().take(b.take(a.send()).send()).sync()
     assert a.streams() == ("era@2", "")
-    with_era = a.backup()
+    with_epoch = a.backup()
     a.restart(with_x)
     assert ends.settle() == ("x era@4", "")
-    a.restart(with_era)
+    a.restart(with_epoch)
     assert ends.settle()[0].startswith("x era@4")
 
 
-def test_an_era_that_was_never_agreed_does_not_beat_the_copy_when_both_ends_restart(ends, a, b):
+def test_an_epoch_that_was_never_agreed_does_not_beat_the_copy_when_both_ends_restart(ends, a, b):
     a.append("x").sync()
     with_x = a.backup()
     a.wipe().take(b.take(a.send()).send()).sync()
-    with_era = a.backup()
+    with_epoch = a.backup()
     a.restart(with_x).take(b.take(a.send()).send())
     b.take(a.says("MARKING, has b[0:0], sends x at 0")).sync()  # x is on both disks, but the new era is not
-    a.restart(with_era), b.restart()
+    a.restart(with_epoch), b.restart()
     assert ends.settle()[0].startswith("x era@")
 
 
 # and fence.
 
 
-def test_a_letter_from_an_earlier_life_does_not_land_on_a_reused_place(ends, a, b):
+def test_an_update_from_an_earlier_life_does_not_land_on_a_reused_place(ends, a, b):
     late = a.append("old").sync().says("READY, has b[0:0], sends old at 0")
     b.take(a.wipe().says("ASKING, has b[0:0]"))
     assert b.take(late).streams() == ("", "")
@@ -244,14 +244,14 @@ def test_a_backup_from_before_gives_way_even_if_it_aligns_first(ends, a, b):
     assert ends.settle()[0].startswith(stream)
 
 
-def test_an_author_that_has_aligned_is_followed_even_with_nothing_after_its_era(ends, a, b):
+def test_an_author_that_has_aligned_is_followed_even_with_nothing_after_its_epoch(ends, a, b):
     old = lose_both(ends, a, b)
     stream = a.streams()[0]
     b.restart(old)
     assert ends.settle()[0] == stream
 
 
-def test_a_copy_that_has_aligned_is_followed_even_by_an_author_with_a_later_era(ends, a, b):
+def test_a_copy_that_has_aligned_is_followed_even_by_an_author_with_a_later_epoch(ends, a, b):
     old = lose_both(ends, a, b)
     a.append("new")
     ends.run()
@@ -317,7 +317,7 @@ def test_a_lost_question_is_asked_again_a_round_trip_later(ends, a):
     ]
 
 
-def test_a_letter_lost_just_after_a_restore_is_sent_again_quickly(ends, a):
+def test_an_update_lost_just_after_a_restore_is_sent_again_quickly(ends, a):
     a.wipe()
     ends.run()
     a.append("x")
@@ -334,5 +334,5 @@ def test_a_silent_peer_is_asked_less_often_but_never_seldom(ends, a):
 
 
 def test_a_restore_does_not_wait_for_a_booking_to_ride_on(a):
-    assert a.wipe().ledger.next_letter(a.ends.now, 0, free_ride=True) is None
+    assert a.wipe().ledger.next_update(a.ends.now, 0, free_ride=True) is None
     a.says("ASKING, has b[0:0]")

@@ -11,15 +11,15 @@ import pytest
 from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network
 from msgspec import msgpack
 
-from swapchain.engines.sim import Simulation
 from swapchain.formats import records
 from swapchain.formats.entries import DELIVERED, ID_NODES, Delivered, Frame, Opened, Request
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.scenario_model import Ask
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.protocol.ledger_messages import Chunk, Fetch
-from swapchain.protocol.restore import CHUNK
-from swapchain.scenario.model import Ask
+from swapchain.protocol.ledger.repair_messages import Chunk, FetchEntries
+from swapchain.protocol.ledger.restore import CHUNK
+from swapchain.sim.simulation import Simulation
 from swapchain.storage.store import Store
 
 CLIENTS = [(Ask(A, B, "measure"), 20), (Ask(B, A), 20)]
@@ -123,7 +123,7 @@ def test_a_restore_slows_down_to_what_a_small_buffer_takes(ends, a, b):
 def test_the_largest_chunk_fits_a_message():
     huge = 2**62
     request = Request(huge, "k" * 64, huge, True, huge, huge, huge, True, 0.5, "XYZ", 65535)
-    assert len(msgpack.encode(Chunk(Fetch(1, huge, huge, huge), [request] * CHUNK))) < 40_000
+    assert len(msgpack.encode(Chunk(FetchEntries(1, huge, huge, huge), [request] * CHUNK))) < 40_000
 
 
 def test_restored_entries_wait_for_no_group_commit(tmp_path):

@@ -1,10 +1,10 @@
 """Small networks for the planner's tests."""
 
 from swapchain.audit.check import audit_tables
-from swapchain.engines.sim import simulate
+from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, Protocol, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
-from swapchain.scenario.model import Ask, Demand, Hardware, Link, Node, Protocol, Scenario
+from swapchain.sim.simulation import simulate
 
 KEEP, MEASURE = Need(False, 1000), Need(True, 1000)
 ORDERS = ("auto", "parallel", "nested", "sequential")

@@ -4,8 +4,8 @@ import pytest
 from faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
+from swapchain.formats.scenario_model import Ask
 from swapchain.scenario.load import PACKAGED, load_scenario
-from swapchain.scenario.model import Ask
 
 FAST_LINK = (
     "hardware.link_success=0.199", "hardware.endpoint_memories=100", "hardware.clock_error_ms=0", "hardware.disk_ms=0",

@@ -8,10 +8,10 @@ from lines import KEEP, MEASURE, ORDERS, line, offer, run
 from msgspec.structs import replace
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY
+from swapchain.formats.scenario_model import Ask, Demand, Fault, Link, Node, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario, with_overrides
-from swapchain.scenario.model import Ask, Demand, Fault, Link, Node, Scenario
 
 
 def two_routes(short_links):
@@ -89,7 +89,7 @@ def utility_per_cost(scenario, need):
     plans = planner.offer(0, len(scenario.links), need).plans
     if not plans:
         return 0.0
-    timing = planner.draft(plans[0].table.nodes, plans[0].terms).best()
+    timing = planner.draft(plans[0].table.nodes, plans[0].requirements).best()
     return (1.6 if plans[0].table.grade == CONFIRMED else 1.0) / timing.price
 
 

@@ -4,7 +4,7 @@ import pytest
 from lines import line, offer, run
 
 from swapchain.formats import records
-from swapchain.protocol.window import Window
+from swapchain.protocol.scheduling.congestion import CongestionWindow
 from swapchain.scenario.load import load_scenario
 
 GREEDY = {"scheduler": "greedy", "commit": "leased"}
@@ -31,7 +31,7 @@ def test_the_window_shrinks_only_when_links_fail_more_than_planned():
     plan = offer(line([(2, 2)] * 3, protocol=GREEDY)).plans[0]
 
     def size_after(cause):
-        window = Window(16)
+        window = CongestionWindow(16)
         for chain in range(200):
             window.enter(chain, plan)
             window.leave(chain, cause)

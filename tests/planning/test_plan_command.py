@@ -6,10 +6,10 @@ import pytest
 from lines import line, run
 from typer.testing import CliRunner
 
-from swapchain.capacity.ceiling import ceiling
-from swapchain.capacity.demand import streams
 from swapchain.cli.main import app
 from swapchain.errors import BadInput
+from swapchain.planning.capacity.ceiling import ceiling
+from swapchain.planning.capacity.demand import demand_classes
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 
@@ -87,7 +87,7 @@ def test_bad_input(command, words):
 
 def ceiling_of(scenario):
     planner = Planner(Network(scenario))
-    return ceiling(planner, streams(planner))
+    return ceiling(planner, demand_classes(planner))
 
 
 def test_the_ceiling_of_one_relay_is_its_memory_time_over_a_pairs():

@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 from lines import KEEP, MEASURE, run
 
-from swapchain.capacity.ceiling import ceiling
-from swapchain.capacity.demand import streams
+from swapchain.formats.scenario_model import Ask, Demand, Link, Node, Protocol, Scenario
+from swapchain.planning.capacity.ceiling import ceiling
+from swapchain.planning.capacity.demand import demand_classes
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.prices import Prices
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import Ask, Demand, Link, Node, Protocol, Scenario
 
 NOTHING = frozenset()
 
@@ -61,7 +61,7 @@ def test_a_new_plan_keeps_the_grade_and_the_minimum(need):
         for first in planner.offer(row.ask.src, row.ask.dst, need).plans[:1]:
             for plan in planner.replan(first, prices, NOTHING):
                 assert plan.table.grade == first.table.grade
-                assert plan.slack >= first.terms.slack and plan.fidelity > need.min_fidelity
+                assert plan.slack >= first.requirements.slack and plan.fidelity > need.min_fidelity
                 moved += plan.table.nodes != first.table.nodes
     assert moved >= 3
 
@@ -80,7 +80,7 @@ def test_a_run_takes_the_slow_route_only_once_the_quick_one_is_full(clients, spi
 
 def test_the_ceiling_counts_the_routes_that_prices_lead_to():
     planner = Planner(Network(crowded(1000)))
-    assert ceiling(planner, streams(planner)).use[2:] == pytest.approx([1, 1])
+    assert ceiling(planner, demand_classes(planner)).use[2:] == pytest.approx([1, 1])
 
 
 def test_an_end_that_has_crowded_a_relay_comes_back_to_it(tmp_path):
@@ -99,7 +99,7 @@ def rate(delays, memories, clients, folder):
     return run(scenario, folder).summary.delivered_per_sim_s
 
 
-def test_a_flow_that_fills_two_relays_keeps_using_both(tmp_path):
+def test_a_route_set_that_fills_two_relays_keeps_using_both(tmp_path):
     """Were it to follow the prices that it causes, it would crowd one while the other's price is still high."""
     one, two = (rate([(2, 2)] * routes, 4, 200, tmp_path / str(routes)) for routes in (1, 2))
     assert two > 1.8 * one

@@ -8,11 +8,11 @@ import pytest
 from lines import KEEP, MEASURE
 
 from swapchain.formats.entries import CONFIRMED, LOW_FIDELITY, NO_ROUTE
+from swapchain.formats.scenario_model import Link, Node, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.routes import Router
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import Link, Node, Scenario
 
 SITES = range(4)
 NOTHING = frozenset()

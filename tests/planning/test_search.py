@@ -6,7 +6,7 @@ from itertools import pairwise
 import networkx as nx
 import pytest
 
-from swapchain.planning.search import Graph, Steering, Tree
+from swapchain.planning.shortest_paths import AStar, Graph, Tree
 
 
 @pytest.mark.parametrize("nodes", [40, 300])
@@ -16,18 +16,18 @@ def test_each_of_many_steered_searches_finds_a_lightest_path(seed, nodes):
     links = nx.gnm_random_graph(nodes, nodes * 7 // 4, seed)
     nx.set_edge_attributes(links, {link: float(chance.randint(1, 4)) for link in links.edges}, "weight")
     near = [[(far, link["weight"]) for far, link in links[node].items()] for node in range(nodes)]
-    graph, steering = Graph(near, [node in sites for node in range(nodes)]), Steering(nodes)
+    graph, a_star = Graph(near, [node in sites for node in range(nodes)]), AStar(nodes)
     trees = [Tree(graph, site) for site in sites]
     for _ in range(60):
         src, dst = chance.sample(sites, 2)
         avoid = frozenset(chance.sample(list(links.edges), 8))
-        tolls = {relay: float(chance.randint(1, 5)) for relay in chance.sample(range(5, nodes), 8)}
+        penalties = {relay: float(chance.randint(1, 5)) for relay in chance.sample(range(5, nodes), 8)}
         allowed = nx.restricted_view(links, set(sites) - {src, dst}, avoid)
 
-        def weight(a, b, _=None, tolls=tolls):
-            return links[a][b]["weight"] + tolls.get(b, 0.0)
+        def weight(a, b, _=None, penalties=penalties):
+            return links[a][b]["weight"] + penalties.get(b, 0.0)
 
-        path = steering.steer(trees[src], graph, dst, tolls, avoid)
+        path = a_star.find_path(trees[src], graph, dst, penalties, avoid)
         if nx.has_path(allowed, src, dst):
             assert (path[0], path[-1]) == (src, dst) and nx.is_path(allowed, path)
             assert sum(weight(*link) for link in pairwise(path)) == nx.dijkstra_path_length(

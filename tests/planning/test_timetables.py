@@ -93,7 +93,7 @@ def test_tries_come_near_the_best_of_all_choices(order):
         chances = [rng.choice([0.05, 0.05, 0.3, 0.9]) for _ in delays]
         planner = Planner(Network(line(delays, chances, 4, protocol={"order": order, "commit": "leased"})))
         plan = planner.offer(0, 3, rng.choice([KEEP, MEASURE])).plans[0]
-        draft = planner.draft(plan.table.nodes, plan.terms)
+        draft = planner.draft(plan.table.nodes, plan.requirements)
         choices = [
             [Hop(planner.network, span, rounds, width) for rounds in range(1, 11) for width in (1, 2)]
             for span in draft.spans

@@ -2,8 +2,8 @@ import pytest
 
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.scenario_model import Arrival, Ask, Demand, Fault, Link, Node
 from swapchain.scenario.load import load_scenario, packaged_names, with_overrides
-from swapchain.scenario.model import Arrival, Ask, Demand, Fault, Link, Node
 
 
 def test_names_become_numbers_and_defaults_are_filled_in(folder):

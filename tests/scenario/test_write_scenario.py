@@ -7,8 +7,8 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from swapchain.errors import BadInput
+from swapchain.formats.scenario_model import Arrival, Ask, Demand, Fault, Link, Node, Scenario
 from swapchain.scenario.load import load_scenario, packaged_names, with_overrides
-from swapchain.scenario.model import Arrival, Ask, Demand, Fault, Link, Node, Scenario
 from swapchain.scenario.write import write_scenario
 
 names = st.from_regex(r"""[a-cA-Cé1]([a-c ,;"'#=|.<]?[a1ü,"]){0,2}""", fullmatch=True)

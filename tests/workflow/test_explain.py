@@ -9,15 +9,15 @@ import swapchain
 from swapchain.audit.rows import RECORD
 from swapchain.audit.traces import chain_records, read_chunks
 from swapchain.formats import records
-from swapchain.report import story
-from swapchain.report.life import Life
+from swapchain.report import pair_text
+from swapchain.report.pair_timeline import PairTimeline
 from swapchain.report.spacetime import Strokes, spacetime
 
 
 def some(run, **like):
     pairs = run.pairs.filter(**like).head(8).to_dicts()
     assert pairs
-    return [(pair, Life.read(run.folder, pair["pair"])) for pair in pairs]
+    return [(pair, PairTimeline.read(run.folder, pair["pair"])) for pair in pairs]
 
 
 def test_a_life_has_every_record_and_the_audited_route(rough):
@@ -52,7 +52,7 @@ def test_a_void_pair_shows_the_message_that_went_missing(rough):
         strokes = Strokes(life).by_label
         assert len(strokes["window open"]) == 1 and strokes["not seen to arrive"]
         left_out = pair["a"] if pair["opened_a_ms"] is None else pair["b"]
-        (line,) = (line for line in story.account(life) if line.startswith(f"{left_out} leased"))
+        (line,) = (line for line in pair_text.account(life) if line.startswith(f"{left_out} leased"))
         assert "did not open it" in line or "never saw the pair" in line
 
 
@@ -61,16 +61,16 @@ def test_aborted_and_stranded_chains_can_be_drawn(rough):
     trace = np.concatenate([chunk for _, chunk in read_chunks(rough.folder.trace(relay))])
     swaps = trace[(trace["kind"] == records.SWAP) & (trace["c"] == 1)]
     died = rough.folder.faults()[0].time
-    stranded = Life.read(rough.folder, int(swaps[swaps["time"] <= died]["id"][-1]))
-    assert stranded.status == "never opened" and "kill of n3" in " ".join(story.account(stranded))
+    stranded = PairTimeline.read(rough.folder, int(swaps[swaps["time"] <= died]["id"][-1]))
+    assert stranded.status == "never opened" and "kill of n3" in " ".join(pair_text.account(stranded))
     assert Strokes(stranded).by_label["fault"]
     aborted = set(trace[trace["kind"] == records.ABORT]["id"]) & set(
         trace[trace["kind"] == records.LOAD]["id"]
     )
     assert aborted
     for chain in sorted(aborted)[:10]:
-        life = Life.read(rough.folder, int(chain))
-        assert "aborted it" in story.account(life)[0]
+        life = PairTimeline.read(rough.folder, int(chain))
+        assert "aborted it" in pair_text.account(life)[0]
         assert "abort" in spacetime(life).axes[0].get_legend_handles_labels()[1]
 
 
@@ -109,6 +109,6 @@ def test_a_pair_has_one_status_in_the_list_and_in_its_story(command, copy, rough
         rows = np.fromfile(folder.trace(node), RECORD)
         seen = (rows["id"] == pair) & np.isin(rows["kind"], [records.OPEN, records.VOID])
         rows[~seen].tofile(folder.trace(node))
-    assert Life.read(folder, pair).status == "never opened"
+    assert PairTimeline.read(folder, pair).status == "never opened"
     assert swapchain.Run(copy).pairs.filter(pair=pair)["status"][0] == "void"
     assert f"Pair {pair}: void" in command("explain", copy, pair)[1]

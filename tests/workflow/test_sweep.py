@@ -14,7 +14,7 @@ import polars as pl
 import pytest
 
 import swapchain
-from swapchain.sweep import collect, grid, logbook, versions
+from swapchain.sweep import collect, grid, result_log, versions
 from swapchain.sweep.axes import parse_axes
 
 SHORT = ["duration_ms=300", "warmup_ms=100"]
@@ -260,7 +260,7 @@ def earlier_versions():
 def test_runs_outlast_a_new_version_and_new_scenario_keys(tmp_path, monkeypatch, earlier):
     with monkeypatch.context() as patch:
         patch.setattr(grid, "THIS_VERSION", earlier)
-        patch.setattr(logbook, "THIS_VERSION", earlier)
+        patch.setattr(result_log, "THIS_VERSION", earlier)
         assert runs_done("demo", {}, seeds=1, out=tmp_path) == 1
     assert runs_done("demo", {}, seeds=2, out=tmp_path) == 1
     table = swapchain.run_sweep("demo", {}, SHORT, seeds=2, out=tmp_path)

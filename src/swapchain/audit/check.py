@@ -17,13 +17,13 @@ from typing import Any, Final
 import numpy as np
 
 from swapchain.audit.checkpoint import Round, RoundExchange, checkpoint_of
+from swapchain.audit.context import RunContext
 from swapchain.audit.exchange import Exchange, FileExchange
+from swapchain.audit.partial_result import PartialResult
 from swapchain.audit.phases import Auditor, Buckets
 from swapchain.audit.rows import PAIR, REQUEST, Rows
 from swapchain.audit.summary import Summary, summarise
-from swapchain.audit.tally import Tally
-from swapchain.audit.traces import Survey
-from swapchain.audit.world import World
+from swapchain.audit.traces import TraceState
 from swapchain.cores import usable_cores
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
@@ -52,33 +52,33 @@ def audit_tables(folder: RunFolder, workers: int | None = None) -> Tables:
 
 
 def _audit(folder: RunFolder, workers: int | None, keep_rows: bool) -> Tables:
-    started, world = monotonic(), World(folder)
+    started, context = monotonic(), RunContext(folder)
     with ExitStack() as stack:
         if gc.isenabled():  # the checks make no cycles, and a great many tuples for the collector to walk
             gc.disable()
             stack.callback(gc.enable)
         np.empty(_LARGE_BLOCK, np.uint8)  # once glibc has freed one so large, it keeps smaller ones for reuse
-        earlier = stack.enter_context(checkpoint_of(world))
+        earlier = stack.enter_context(checkpoint_of(context))
         surveys, tally = earlier.surveys, earlier.tally
         records = sum(survey.read + unread(folder, survey) for survey in surveys)
-        if world.facts and world.facts.disk_full and records <= _IN_MEMORY:
+        if context.facts and context.facts.disk_full and records <= _IN_MEMORY:
             workers = workers or 1  # several would need files for their rows
         workers = workers or default_workers(records)
         buckets = Buckets.for_records(records, workers)
         if workers == 1 and records <= _IN_MEMORY and not earlier.rounds:
-            auditor = Auditor(world, Exchange(), buckets)
+            auditor = Auditor(context, Exchange(), buckets)
         else:
-            path = Path(stack.enter_context(_scratch(world)))
+            path = Path(stack.enter_context(_scratch(context)))
             auditor = (
-                Round(world, earlier, RoundExchange(folder, path, earlier.rounds))
+                Round(context, earlier, RoundExchange(folder, path, earlier.rounds))
                 if earlier.rounds
-                else Auditor(world, FileExchange(path), buckets)
+                else Auditor(context, FileExchange(path), buckets)
             )
         auditor.keep_rows = keep_rows
         surveys = run_phases(auditor, surveys, tally, workers)
-    if world.live and World(folder).disk_faults != world.disk_faults:
+    if context.live and RunContext(folder).disk_faults != context.disk_faults:
         return _audit(folder, workers, keep_rows)  # a disk changed under the reader
-    summary = summarise(world, surveys, tally, monotonic() - started)
+    summary = summarise(context, surveys, tally, monotonic() - started)
     summary.audited_live_until_ms = earlier.until / 1000 if earlier.rounds else None
     requests = np.frombuffer(b"".join(tally.requests), REQUEST)
     pairs = np.frombuffer(b"".join(tally.pairs), PAIR)
@@ -90,13 +90,13 @@ def _audit(folder: RunFolder, workers: int | None, keep_rows: bool) -> Tables:
     )
 
 
-def _scratch(world: World) -> TemporaryDirectory[str]:
+def _scratch(context: RunContext) -> TemporaryDirectory[str]:
     """Beside the traces if that is allowed: the rows are about as large, and /tmp may be held in memory."""
-    allowed = os.access(world.folder.path, os.W_OK) and not world.live
-    return TemporaryDirectory(prefix=".audit-", dir=world.folder.path if allowed else None)
+    allowed = os.access(context.folder.path, os.W_OK) and not context.live
+    return TemporaryDirectory(prefix=".audit-", dir=context.folder.path if allowed else None)
 
 
-def unread(folder: RunFolder, survey: Survey) -> int:
+def unread(folder: RunFolder, survey: TraceState) -> int:
     trace = folder.trace(survey.node)
     return max(trace.stat().st_size // SIZE - survey.read, 0) if trace.exists() else 0
 
@@ -105,7 +105,9 @@ def default_workers(records: int) -> int:
     return max(min(usable_cores(), records // _RECORDS_A_WORKER), 1)
 
 
-def run_phases(auditor: Auditor, surveys: list[Survey], tally: Tally, workers: int) -> list[Survey]:
+def run_phases(
+    auditor: Auditor, surveys: list[TraceState], tally: PartialResult, workers: int
+) -> list[TraceState]:
     """Adds what the phases find to `tally`, and returns the surveys as they then stand."""
     surveys = map_phase(auditor, surveys, tally, workers)
     for phase, buckets in auditor.reducers():
@@ -113,8 +115,10 @@ def run_phases(auditor: Auditor, surveys: list[Survey], tally: Tally, workers: i
     return surveys
 
 
-def map_phase(auditor: Auditor, surveys: list[Survey], tally: Tally, workers: int) -> list[Survey]:
-    largest_first = sorted(surveys, key=lambda survey: -unread(auditor.world.folder, survey))
+def map_phase(
+    auditor: Auditor, surveys: list[TraceState], tally: PartialResult, workers: int
+) -> list[TraceState]:
+    largest_first = sorted(surveys, key=lambda survey: -unread(auditor.context.folder, survey))
     shares = min(workers, len(surveys))
     mapped = _call(auditor.map_nodes, [(largest_first[i::shares],) for i in range(shares)], workers)
     surveys = []
@@ -125,10 +129,10 @@ def map_phase(auditor: Auditor, surveys: list[Survey], tally: Tally, workers: in
 
 
 def reduce_phase(
-    phase: Callable[[int, list[Survey]], Tally],
+    phase: Callable[[int, list[TraceState]], PartialResult],
     buckets: range,
-    surveys: list[Survey],
-    tally: Tally,
+    surveys: list[TraceState],
+    tally: PartialResult,
     workers: int,
 ) -> None:
     for found in _call(phase, [(bucket, surveys) for bucket in buckets], workers):

@@ -21,16 +21,16 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from swapchain.audit.context import RunContext
 from swapchain.audit.exchange import FileExchange
+from swapchain.audit.partial_result import PartialResult
 from swapchain.audit.phases import Auditor, Buckets
 from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, pick
-from swapchain.audit.tally import Tally
-from swapchain.audit.traces import Survey, read_chunks
-from swapchain.audit.world import World
+from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.errors import BadInput
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
-from swapchain.scenario.model import micros
+from swapchain.formats.scenario_model import micros
 
 FORMAT: Final = 2  # format 1 has no `misses`, and needs none
 SHARED_FORMAT: Final = 3
@@ -43,27 +43,27 @@ class Checkpoint(Struct):
     rounds: int
     until: int
     buckets: Buckets
-    surveys: list[Survey]
-    tally: Tally
+    surveys: list[TraceState]
+    tally: PartialResult
 
     @classmethod
-    def first(cls, world: World, shared: bool = False) -> "Checkpoint":
+    def first(cls, context: RunContext, shared: bool = False) -> "Checkpoint":
         # The run's length is not known yet, so the network's size decides the buckets.
-        nodes, endpoints = len(world.names), int(world.endpoint.sum())
+        nodes, endpoints = len(context.names), int(context.endpoint.sum())
         buckets = Buckets(chains=1 + nodes // 16, ledgers=2 * endpoints)
-        surveys = [] if shared else [Survey(node) for node in range(nodes)]
-        return cls(SHARED_FORMAT if shared else FORMAT, 0, -NEVER, buckets, surveys, Tally())
+        surveys = [] if shared else [TraceState(node) for node in range(nodes)]
+        return cls(SHARED_FORMAT if shared else FORMAT, 0, -NEVER, buckets, surveys, PartialResult())
 
 
-def audit_folder(world: World) -> Path:
-    return world.folder.path / "audit"
+def audit_folder(context: RunContext) -> Path:
+    return context.folder.path / "audit"
 
 
 @contextmanager
-def checkpoint_of(world: World, exclusive: bool = False) -> Iterator[Checkpoint]:
+def checkpoint_of(context: RunContext, exclusive: bool = False) -> Iterator[Checkpoint]:
     """The latest checkpoint, or an empty one. No other process starts a round while this is open."""
-    file = audit_folder(world) / "checkpoint"
-    with (world.folder.path / "run.json").open("rb") as lock:
+    file = audit_folder(context) / "checkpoint"
+    with (context.folder.path / "run.json").open("rb") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX if exclusive else fcntl.LOCK_SH)
         if file.exists():
             checkpoint = msgspec.msgpack.decode(file.read_bytes(), type=Checkpoint)
@@ -72,32 +72,34 @@ def checkpoint_of(world: World, exclusive: bool = False) -> Iterator[Checkpoint]
                     f"{file}: has format {checkpoint.format}, newer than this swapchain's; upgrade"
                 )
             if checkpoint.format == SHARED_FORMAT:
-                kept = kept_surveys(world.folder, checkpoint)
-                nodes = range(len(world.names))
-                checkpoint.surveys = [kept.get(n) or _lost_survey(world, n, checkpoint.until) for n in nodes]
+                kept = kept_surveys(context.folder, checkpoint)
+                nodes = range(len(context.names))
+                checkpoint.surveys = [
+                    kept.get(n) or _lost_survey(context, n, checkpoint.until) for n in nodes
+                ]
             yield checkpoint
         else:
-            yield Checkpoint.first(world)
+            yield Checkpoint.first(context)
 
 
-def save_surveys(path: Path, rank: int, until: int, surveys: list[Survey]) -> None:
+def save_surveys(path: Path, rank: int, until: int, surveys: list[TraceState]) -> None:
     path.mkdir(parents=True, exist_ok=True)
     (path / f"surveys-{rank}").write_bytes(msgspec.msgpack.encode((until, surveys)))
 
 
-def kept_surveys(folder: RunFolder, checkpoint: Checkpoint) -> dict[int, Survey]:
+def kept_surveys(folder: RunFolder, checkpoint: Checkpoint) -> dict[int, TraceState]:
     """By node, those that this folder has of a shared checkpoint."""
     files = folder.path.glob(f"audit/{checkpoint.rounds - 1}/surveys-*")
-    parts = [msgspec.msgpack.decode(file.read_bytes(), type=tuple[int, list[Survey]]) for file in files]
+    parts = [msgspec.msgpack.decode(file.read_bytes(), type=tuple[int, list[TraceState]]) for file in files]
     return {
         survey.node: survey for until, surveys in parts if until == checkpoint.until for survey in surveys
     }
 
 
-def _lost_survey(world: World, node: int, until: int) -> Survey:
+def _lost_survey(context: RunContext, node: int, until: int) -> TraceState:
     """The node's machine has lost its part of the audit so far. What its trace has of that time is left out."""
-    survey = Survey(node)
-    for first, chunk in read_chunks(world.folder.trace(node)):
+    survey = TraceState(node)
+    for first, chunk in read_chunks(context.folder.trace(node)):
         if chunk["time"][0] >= until:
             break
         survey.read = first + int(np.searchsorted(chunk["time"], until))
@@ -143,19 +145,19 @@ class Round(Auditor):
     """Goes on from a checkpoint. Without `until` it is the last round."""
 
     def __init__(
-        self, world: World, checkpoint: Checkpoint, exchange: RoundExchange, until: int = NEVER
+        self, context: RunContext, checkpoint: Checkpoint, exchange: RoundExchange, until: int = NEVER
     ) -> None:
-        super().__init__(world, exchange, checkpoint.buckets)
+        super().__init__(context, exchange, checkpoint.buckets)
         self.until = until
         # A chain is over within 100 of each thing that it can wait for. One that is not becomes unchecked.
-        disk_and_jitter = micros(world.scenario.hardware.disk_ms + world.scenario.channel.jitter_ms)
-        horizon = 100 * (world.fade + int(world.delay_in.max(initial=0)) + disk_and_jitter)
+        disk_and_jitter = micros(context.scenario.hardware.disk_ms + context.scenario.channel.jitter_ms)
+        horizon = 100 * (context.fade + int(context.delay_in.max(initial=0)) + disk_and_jitter)
         self._settled_before, self._settled_now = checkpoint.until - horizon, until - horizon
 
-    def reducers(self) -> list[tuple[Callable[[int, list[Survey]], Tally], int]]:
+    def reducers(self) -> list[tuple[Callable[[int, list[TraceState]], PartialResult], int]]:
         return super().reducers()[: None if self.until == NEVER else 1]
 
-    def chain_rows(self, bucket: int, tally: Tally) -> tuple[Rows, Rows]:
+    def chain_rows(self, bucket: int, tally: PartialResult) -> tuple[Rows, Rows]:
         halves, acts = super().chain_rows(bucket, tally)
         tally.findings.skip(
             "chains that loaded a memory after they had been audited",

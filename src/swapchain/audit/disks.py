@@ -11,7 +11,7 @@ from typing import Final
 import msgspec
 from msgspec import Raw, Struct
 
-from swapchain.audit.traces import Survey
+from swapchain.audit.traces import TraceState
 from swapchain.formats.entries import ID_NODES, Entry, Frame
 from swapchain.storage.store import Store, Streams, fold
 from swapchain.storage.write_log import LogReader
@@ -54,11 +54,11 @@ class Copies:
     def keys(self) -> set[int]:
         return {min(ends) * ID_NODES + max(ends) for ends in self._pieces}
 
-    def streams(self, ends: tuple[Survey, Survey]) -> tuple[Streams, Streams]:
+    def streams(self, ends: tuple[TraceState, TraceState]) -> tuple[Streams, Streams]:
         """What each end's disk holds of their ledger. That is mostly the same, and is then decoded once."""
         decode = cache(_decode_entries)
 
-        def held(end: Survey, peer: int) -> Streams:
+        def held(end: TraceState, peer: int) -> Streams:
             pieces = self._pieces[end.node, peer] if end.disk else []
             frames = (Frame(peer, p.stream, p.first, decode(bytes(p.entries))) for p in pieces)
             return fold(frames).get(peer, ([], []))
@@ -66,7 +66,7 @@ class Copies:
         return held(ends[0], ends[1].node), held(ends[1], ends[0].node)
 
 
-def read_disk(path: Path, survey: Survey) -> Iterator[list[Frame]]:
+def read_disk(path: Path, survey: TraceState) -> Iterator[list[Frame]]:
     """The disk in batches, so that its size does not matter. The survey notes if it is gone or damaged."""
     survey.disk = path.exists()
     if not survey.disk:

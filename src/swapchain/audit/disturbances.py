@@ -7,11 +7,11 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, ms
-from swapchain.audit.reach import delays_from, delays_to
+from swapchain.audit.min_delays import delays_from, delays_to
 from swapchain.audit.rows import NEVER, Rows
-from swapchain.audit.world import World
-from swapchain.scenario.model import Fault, micros
+from swapchain.formats.scenario_model import Fault, micros
 
 # When a fault held a directed link. A node that it held is a link from that node to itself.
 _HOLD: Final = np.dtype([("start", "<i8"), ("stop", "<i8"), ("tail", "<i8"), ("head", "<i8")])
@@ -24,38 +24,38 @@ class _LiveFaults(Struct):
     faults: dict[int, Fault] = {}
 
 
-def machine_trouble(world: World) -> str:
+def machine_trouble(context: RunContext) -> str:
     """How the real machines may have lost or delayed a message, in words. Empty if they did not."""
-    facts = world.facts
-    if world.header.engine == "sim":
+    facts = context.facts
+    if context.header.engine == "sim":
         return ""  # only a logged pause makes a message late there
     if facts is None or facts.late_messages:
         return "the machine handled messages late"
     unlogged = (
-        facts.machines > 1 and not world.strict
+        facts.machines > 1 and not context.strict
     )  # later formats log every loss between machines as a fault
     return "the network between the machines may have lost messages" if unlogged else ""
 
 
-def drain_trouble(world: World) -> str:
+def drain_trouble(context: RunContext) -> str:
     """Why the drain may have given up on two sites that could still reach each other. Empty if it had no cause."""
-    if any(event.do == "slow" for event in world.lasting):
+    if any(event.do == "slow" for event in context.lasting):
         return "a link was still slowed"
-    if world.facts and world.facts.disk_full:
+    if context.facts and context.facts.disk_full:
         return "the disk was full"
-    if any(event.fault < 0 for event in world.faults):
+    if any(event.fault < 0 for event in context.faults):
         return "nodes really crashed or stopped"
-    return "the channel loses messages" if world.scenario.channel.loss else machine_trouble(world)
+    return "the channel loses messages" if context.scenario.channel.loss else machine_trouble(context)
 
 
-def check_faults_fired_once(world: World, findings: Findings) -> None:
+def check_faults_fired_once(context: RunContext, findings: Findings) -> None:
     """A host may log again that a fault still holds a node, but may not wipe twice or start an ended fault anew."""
     spent: dict[tuple[int, int], int] = {}  # by fault and node: when it did its work
-    for event in world.faults if world.strict else ():
+    for event in context.faults if context.strict else ():
         for node in event.nodes if not event.links and event.fault >= 0 else ():
             before = spent.get((event.fault, node), NEVER)
             if not event.undone and before < event.time:
-                what = f"fault {event.fault} ({event.do}) was carried out on {world.name(node)}"
+                what = f"fault {event.fault} ({event.do}) was carried out on {context.name(node)}"
                 findings.add("outcome", event.time, f"{what} again at {ms(event.time)}")
             if event.undone or event.do in ("wipe", "rollback"):
                 spent.setdefault((event.fault, node), event.time)
@@ -64,14 +64,14 @@ def check_faults_fired_once(world: World, findings: Findings) -> None:
 class FaultMap:
     """Where and when faults were in force."""
 
-    def __init__(self, world: World) -> None:
-        self._world = world
+    def __init__(self, context: RunContext) -> None:
+        self._context = context
         self._from: dict[int, Rows] = {}
         self._to: dict[int, Rows] = {}
         # For so long after a fault, a node may still take one of its links for dead.
-        self._aftermath = _AFTERMATH * max(min(world.fade, 50 * int(world.delay_in.max(initial=0))), 1000)
+        self._aftermath = _AFTERMATH * max(min(context.fade, 50 * int(context.delay_in.max(initial=0))), 1000)
         # A host logs a signal once it has taken effect, and a real crash when it has noticed it.
-        self._log_error = self._aftermath if world.header.engine == "run" else 0
+        self._log_error = self._aftermath if context.header.engine == "run" else 0
 
     def on_nodes(self, nodes: list[int], start: int, stop: int) -> bool:
         """Did a fault hold one of these nodes, or a link between two of them, in that time?"""
@@ -84,17 +84,17 @@ class FaultMap:
         if not len(holds):
             return False
         if source not in self._from:
-            self._from[source] = delays_from(self._world, source).astype(np.int64)
+            self._from[source] = delays_from(self._context, source).astype(np.int64)
         if target not in self._to:
-            self._to[target] = delays_to(self._world, target)
-        transit = ~self._world.endpoint
+            self._to[target] = delays_to(self._context, target)
+        transit = ~self._context.endpoint
         transit[[source, target]] = True
         tail, head = holds["tail"], holds["head"]
         in_time = self._from[source][tail] + self._to[target][head] <= due - sent
         return bool((in_time & transit[tail] & transit[head]).any())
 
     def _during(self, start: int, stop: int) -> Rows:
-        holds, error = self._holds, self._log_error + self._world.clock_error
+        holds, error = self._holds, self._log_error + self._context.clock_error
         during: Rows = holds[(holds["start"] <= stop + error) & (holds["stop"] >= start - error)]
         return during
 
@@ -108,13 +108,13 @@ class FaultMap:
             for node in fault.nodes
         }
         stops = {}
-        for event in self._world.faults:
+        for event in self._context.faults:
             for tail, head in event.links or zip(event.nodes, event.nodes, strict=True):
                 starts.setdefault((event.fault, tail, head), event.time)
                 stops[event.fault, tail, head] = event.time if event.undone else NEVER
         return np.array([(start, stops.get(key, NEVER), *key[1:]) for key, start in starts.items()], _HOLD)
 
     def _given(self) -> dict[int, Fault]:
-        file = self._world.folder.path / "faults" / "live.json"
+        file = self._context.folder.path / "faults" / "live.json"
         live = msgspec.json.decode(file.read_bytes(), type=_LiveFaults).faults if file.exists() else {}
-        return dict(enumerate(self._world.scenario.faults)) | live
+        return dict(enumerate(self._context.scenario.faults)) | live

@@ -4,12 +4,12 @@ from collections.abc import Callable
 
 import numpy as np
 
-from swapchain.audit.chains import Chains
 from swapchain.audit.disturbances import FaultMap
+from swapchain.audit.entanglement import Chains
 from swapchain.audit.findings import Findings, Heading, ms
-from swapchain.audit.reach import Reach
+from swapchain.audit.min_delays import MinDelays
 from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, distinct, find, join, pick, stable_order
-from swapchain.audit.traces import Survey
+from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
 
@@ -43,8 +43,10 @@ def _spare_tries(chains: Chains, acts: Rows, held: Rows) -> Rows:
 class Ends:
     """One row for each half that was leased or opened. `acts` are LEASE, COMMIT and OPEN records."""
 
-    def __init__(self, chains: Chains, acts: Rows, reach: Reach, murky: Rows, findings: Findings) -> None:
-        self._chains, self._world, self._findings = chains, chains.world, findings
+    def __init__(
+        self, chains: Chains, acts: Rows, reach: MinDelays, has_trace_gap: Rows, findings: Findings
+    ) -> None:
+        self._chains, self._context, self._findings = chains, chains.context, findings
         acts = acts.take(stable_order(acts["time"]))
         acts = acts.take(stable_order(acts["id"]))  # searches are much quicker for keys that come in order
         rank = chains.ranks.find(acts["id"].copy())
@@ -66,7 +68,7 @@ class Ends:
         self.far = np.where(self.opened, self.open["b"], self.lease["b"])
         consumed = (self.half["fate"] == r.MEASURE) | (self.half["fate"] == r.TELEPORT)
         self.used = np.where(consumed, self.half["ended"], NEVER)
-        self.clear = ~murky[chains.rank[at]]
+        self.clear = ~has_trace_gap[chains.rank[at]]
 
         self.paths = chains.walk(at, reach)
         self.other = chains.halves.take(self.paths.last)
@@ -95,7 +97,7 @@ class Ends:
         return np.where(self._twin >= 0, values[self._twin], missing)
 
     def _flag(self, heading: Heading, wrong: Rows, verb: str, times: Rows, but: Callable[[int], str]) -> None:
-        name = self._world.name
+        name = self._context.name
         self._findings.flag(
             heading,
             wrong,
@@ -106,17 +108,17 @@ class Ends:
             ),
         )
 
-    def check(self, surveys: list[Survey]) -> None:
+    def check(self, surveys: list[TraceState]) -> None:
         self._findings.skip(
             "both ends' hold on, and the correction and fidelity of, pairs that cross a gap in a trace",
-            self._murky_pairs(),
+            self._pairs_with_trace_gaps(),
         )
         self._check_opens()
         self._check_uses()
         self._check_leases_kept(surveys)
         self._check_physics()
 
-    def _murky_pairs(self) -> int:
+    def _pairs_with_trace_gaps(self) -> int:
         seen = self.opened | (self.measured & (self.commit["time"] < NEVER))
         return len(np.unique(self.half["chain"][seen & ~self.clear]))
 
@@ -172,7 +174,7 @@ class Ends:
             return "faded"
         return {r.RELEASE: "was released", r.LOAD: "was loaded over"}.get(half["fate"], "was consumed")
 
-    def _check_leases_kept(self, surveys: list[Survey]) -> None:
+    def _check_leases_kept(self, surveys: list[TraceState]) -> None:
         half, expiry = self.half, self.lease["value"]
         committed = np.minimum(self.commit["time"], self._far(self.commit["time"])) < NEVER
         leased = (self.lease["time"] < NEVER) & ~self.measured
@@ -205,7 +207,7 @@ class Ends:
             lambda i: f"had leased it until {ms(expiry[i])}",
         )
 
-    def _relied_on(self, i: int, surveys: list[Survey]) -> bool:
+    def _relied_on(self, i: int, surveys: list[TraceState]) -> bool:
         """As a restarted end loaded over a leased half: did the other end have, or later take, a lease on the chain?"""
         rank, lost = self._chains.rank[self.at], self.half["ended"][i]
         for far in range(*np.searchsorted(rank, [rank[i], rank[i] + 1])):
@@ -249,13 +251,15 @@ class Ends:
 
     def _fidelity(self, until: Rows, far_until: Rows, slack: Rows | int = 0) -> Rows:
         stored = (until - self.half["loaded"]) + (far_until - self.other["loaded"]) - slack
-        fidelity: Rows = (3 * self.paths.werner * np.exp(-stored.clip(min=0) / self._world.coherence) + 1) / 4
+        fidelity: Rows = (
+            3 * self.paths.werner * np.exp(-stored.clip(min=0) / self._context.coherence) + 1
+        ) / 4
         return fidelity
 
     def _ceiling(self) -> Rows:
         """The fidelity at this end's opening, allowing for each node's clock and for rounding."""
         when = self.open["time"]
-        slack = 2 * self._world.clock_error * (self.paths.hops + 1)
+        slack = 2 * self._context.clock_error * (self.paths.hops + 1)
         exact = self._fidelity(np.minimum(when, self.used), np.minimum(when, self.other["ended"]), slack)
         return exact + 1 / r.FIDELITY_UNIT
 
@@ -271,7 +275,7 @@ class Ends:
 
     def misses(self, faults: FaultMap) -> Rows:
         """`MISS` rows, for the `keep` pairs that opened at the other end only and the `measure` pairs that may have."""
-        error, expiry, commit = self._world.clock_error, self.lease["value"], self.commit["time"]
+        error, expiry, commit = self._context.clock_error, self.lease["value"], self.commit["time"]
         far_commit = self._far(commit)
         late = self.measured & (commit >= expiry - error) & (np.minimum(commit, far_commit) < NEVER)
         unopened = ~self.opened & (self._far(self.open["time"]) < NEVER)

@@ -2,12 +2,12 @@
 
 import numpy as np
 
+from swapchain.audit.context import RunContext
 from swapchain.audit.disturbances import drain_trouble
 from swapchain.audit.findings import Findings, Heading
 from swapchain.audit.rows import NEVER, Rows, pick
-from swapchain.audit.traces import Survey
-from swapchain.audit.world import World
-from swapchain.formats.entries import Entry, Era
+from swapchain.audit.traces import TraceState
+from swapchain.formats.entries import Entry, Epoch
 from swapchain.storage.store import Streams
 
 
@@ -20,18 +20,18 @@ class Syncs:
         self.counts: tuple[Rows, Rows] = (rows["value"], rows["id"]) if end else (rows["id"], rows["value"])
 
 
-class Ledger:
+class MergedLedger:
     """Of two values, the first is always the sequencer's."""
 
     def __init__(
         self,
-        world: World,
-        ends: tuple[Survey, Survey],
+        context: RunContext,
+        ends: tuple[TraceState, TraceState],
         disks: tuple[Streams, Streams],
         syncs: Rows,
         findings: Findings,
     ) -> None:
-        self.world, self.surveys, self._findings = world, ends, findings
+        self.context, self.surveys, self._findings = context, ends, findings
         self.nodes = ends[0].node, ends[1].node
         self._disks = disks
         self._syncs = [Syncs(pick(syncs, syncs["node"] == self.nodes[end]), end) for end in (0, 1)]
@@ -41,18 +41,18 @@ class Ledger:
         self.lost_at = self._lost_at()
 
     def report(self, heading: Heading, time: int, words: str) -> None:
-        a, b = (self.world.name(node) for node in self.nodes)
+        a, b = (self.context.name(node) for node in self.nodes)
         self._findings.add(heading, time, f"ledger of {a} and {b}: {words}")
 
     def report_unfinished(self, heading: Heading, time: int, words: str) -> None:
         """Something that more time could have put right. It is a violation only if the drain had its chance."""
-        if trouble := drain_trouble(self.world):
+        if trouble := drain_trouble(self.context):
             self._findings.skip(f"what was still unfinished when the drain gave up, because {trouble}")
         else:
             self.report(heading, time, words)
 
     def skip(self, what: str, count: int = 1) -> None:
-        a, b = (self.world.name(node) for node in self.nodes)
+        a, b = (self.context.name(node) for node in self.nodes)
         self._findings.skip(f"ledger of {a} and {b}: {what}", count)
 
     def _choose(self, stream: int) -> list[Entry]:
@@ -63,14 +63,16 @@ class Ledger:
             self._equal[stream] = len(author) == len(reader)
             return max(author, reader, key=len)
         # A rolled-back disk can hold a branch that its author has since replaced, in a later era.
-        return max(author, reader, key=lambda es: max((e.boot for e in es if isinstance(e, Era)), default=0))
+        return max(
+            author, reader, key=lambda es: max((e.boot for e in es if isinstance(e, Epoch)), default=0)
+        )
 
-    def _stored(self, end: int, stream: int, eras: list[tuple[int, int]]) -> Rows:
-        """For each entry of a stream, when this end first had it on its disk. `eras` are their starts and places."""
+    def _stored(self, end: int, stream: int, epochs: list[tuple[int, int]]) -> Rows:
+        """For each entry of a stream, when this end first had it on its disk. `epochs` are their starts and places."""
         syncs, size = self._syncs[end], len(self.streams[stream])
         times, counts = syncs.times, syncs.counts[stream]
         stored, known, first = np.full(size, NEVER), 0, 0
-        for began, place in [*eras, (NEVER, size)]:
+        for began, place in [*epochs, (NEVER, size)]:
             later = (times[first:] >= began).nonzero()[0]
             stop = first + int(later[0]) if len(later) else len(times)
             most = np.maximum.accumulate(counts[first:stop])
@@ -83,14 +85,14 @@ class Ledger:
         return stored
 
     def _agreed(self, stream: int) -> list[int]:
-        entries, error = self.streams[stream], self.world.clock_error
-        eras = [(entry.boot - error, i) for i, entry in enumerate(entries) if type(entry) is Era]
-        stored = [self._stored(end, stream, eras) for end in (0, 1)]
+        entries, error = self.streams[stream], self.context.clock_error
+        epochs = [(entry.boot - error, i) for i, entry in enumerate(entries) if type(entry) is Epoch]
+        stored = [self._stored(end, stream, epochs) for end in (0, 1)]
         # An entry may have reached a disk during a gap in its trace, unless it was written after the gap.
         for end, survey in enumerate(self.surveys):
             for start, stop in survey.gaps:
                 # A live disk may have been written since it was read.
-                intact = survey.disk and not self.world.live and not self.world.disk_losses(survey.node)
+                intact = survey.disk and not self.context.live and not self.context.disk_losses(survey.node)
                 holds = len(self._disks[end][stream]) if intact else len(entries)
                 mine, theirs = stored[end][:holds], stored[1 - end][:holds]
                 mine[
@@ -102,7 +104,8 @@ class Ledger:
     def _lost_at(self) -> int:
         """When one end last lost its disk while the other had yet to recover from losing its own."""
         losses = [
-            self.world.disk_losses(survey.node) + ([] if survey.disk else [NEVER]) for survey in self.surveys
+            self.context.disk_losses(survey.node) + ([] if survey.disk else [NEVER])
+            for survey in self.surveys
         ]
         return max(
             (
@@ -119,7 +122,7 @@ class Ledger:
         """Is this end known to have got back, by then, all that both ends had held?"""
         syncs = self._syncs[end]
         after = np.flatnonzero((lost < syncs.times) & (syncs.times <= by))
-        if any(time < lost for node in self.nodes for time in self.world.disk_losses(node)):
+        if any(time < lost for node in self.nodes for time in self.context.disk_losses(node)):
             # The disk that it starts with may hold a dead branch, whose length proves nothing.
             after = after[~np.isin(syncs.times[after], self.surveys[end].boots)]
         return all(
@@ -140,12 +143,12 @@ class Ledger:
             if not (len(syncs.times) and survey.disk) or survey.gaps:
                 continue
             last = int(syncs.times[-1])
-            if any(time >= last for time in self.world.disk_losses(survey.node)):
+            if any(time >= last for time in self.context.disk_losses(survey.node)):
                 continue
             for stream in (0, 1):
                 synced, found = int(syncs.counts[stream][-1]), len(self._disks[end][stream])
                 if drained and found < synced:
-                    words = f"{self.world.name(survey.node)} had synced {synced} entries of stream {stream}"
+                    words = f"{self.context.name(survey.node)} had synced {synced} entries of stream {stream}"
                     self.report("outcome", last, f"{words}, but its disk holds {found}")
         if drained and all(survey.disk for survey in self.surveys):
             for stream in (0, 1):
@@ -157,7 +160,7 @@ class Ledger:
             return
         place = next((i for i, (a, b) in enumerate(zip(ours, theirs, strict=False)) if a != b), None)
         # One copy may merely be behind, or hold a branch that reconciling would have cut off.
-        curable = place is None or any(self.world.disk_losses(node) for node in self.nodes)
+        curable = place is None or any(self.context.disk_losses(node) for node in self.nodes)
         place = min(len(ours), len(theirs)) if place is None else place
         one, other = (entries[place] if place < len(entries) else "nothing" for entries in (ours, theirs))
         reordered = len(ours) == len(theirs) and all(entry in theirs for entry in ours[place:])

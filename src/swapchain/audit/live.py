@@ -19,13 +19,13 @@ from swapchain.audit.checkpoint import (
     checkpoint_of,
     pack,
 )
+from swapchain.audit.context import RunContext
 from swapchain.audit.exchange import FileExchange
 from swapchain.audit.findings import Findings
-from swapchain.audit.traces import Survey
-from swapchain.audit.world import World
+from swapchain.audit.traces import TraceState
+from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
-from swapchain.storage.files import sync, write_durably
 
 
 def advance(folder: RunFolder, until: int, drop: bool = True, workers: int | None = None) -> Findings:
@@ -35,12 +35,12 @@ def advance(folder: RunFolder, until: int, drop: bool = True, workers: int | Non
     records are then given back to the file system. `check.audit` goes on from here, with the same verdict
     as if it had read everything itself. A call that is killed half-way loses nothing.
     """
-    world = World(folder)
-    with checkpoint_of(world, exclusive=True) as checkpoint:
+    context = RunContext(folder)
+    with checkpoint_of(context, exclusive=True) as checkpoint:
         if until > checkpoint.until:
             workers = workers or default_workers(sum(unread(folder, survey) for survey in checkpoint.surveys))
-            with next_round(world, checkpoint, "rows", list(range(len(world.names)))) as path:
-                this_round = Round(world, checkpoint, RoundExchange(folder, path, checkpoint.rounds), until)
+            with next_round(context, checkpoint, "rows", list(range(len(context.names)))) as path:
+                this_round = Round(context, checkpoint, RoundExchange(folder, path, checkpoint.rounds), until)
                 checkpoint.surveys = run_phases(this_round, checkpoint.surveys, checkpoint.tally, workers)
             checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
             save(folder, checkpoint)
@@ -50,12 +50,12 @@ def advance(folder: RunFolder, until: int, drop: bool = True, workers: int | Non
 
 
 @contextmanager
-def next_round(world: World, checkpoint: Checkpoint, source: str, nodes: list[int]) -> Iterator[Path]:
+def next_round(context: RunContext, checkpoint: Checkpoint, source: str, nodes: list[int]) -> Iterator[Path]:
     """An empty folder for the round's rows, which are packed afterwards.
 
     They and the nodes' traces are on the disk before the checkpoint is, and that before any trace is dropped.
     """
-    path = audit_folder(world) / str(checkpoint.rounds)
+    path = audit_folder(context) / str(checkpoint.rounds)
     rmtree(path, ignore_errors=True)
     path.mkdir(parents=True)
     try:
@@ -65,7 +65,7 @@ def next_round(world: World, checkpoint: Checkpoint, source: str, nodes: list[in
         for table in path.glob("*/"):
             if not table.name.endswith(("-packed", "-waiting")):
                 rmtree(table)
-        traces = filter(Path.exists, map(world.folder.trace, nodes))
+        traces = filter(Path.exists, map(context.folder.trace, nodes))
         for part in (*traces, *path.rglob("*"), path, path.parent, path.parent.parent):
             sync(part)
     except OSError:  # such as a full disk, which needs the room back
@@ -82,7 +82,7 @@ def save(folder: RunFolder, checkpoint: Checkpoint) -> None:
             rmtree(table) if table.is_dir() else table.unlink()
 
 
-def drop_traces(folder: RunFolder, surveys: list[Survey]) -> None:
+def drop_traces(folder: RunFolder, surveys: list[TraceState]) -> None:
     for survey in surveys:
         _drop(folder.trace(survey.node), survey.read)
 

@@ -8,10 +8,10 @@ from typing import Final
 
 import numpy as np
 
+from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, Heading, ms
 from swapchain.audit.rows import HALF, NEVER, RECORD, Rows, as_acts, firsts, join, one_of, pick
-from swapchain.audit.traces import Survey
-from swapchain.audit.world import World
+from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
 from swapchain.formats.entries import MEASURED
 
@@ -36,10 +36,10 @@ _INHERITED: Final = 8  # the node has restarted since
 _UNKNOWN: Final = 16  # the real LOAD is lost in a hole in the trace
 
 
-class Stretch:
-    def __init__(self, world: World, survey: Survey, chunk: Rows, findings: Findings) -> None:
-        self._world, self._survey, self._findings = world, survey, findings
-        self._count = world.scenario.nodes[survey.node].memories
+class TraceChunk:
+    def __init__(self, context: RunContext, survey: TraceState, chunk: Rows, findings: Findings) -> None:
+        self._context, self._survey, self._findings = context, survey, findings
+        self._count = context.scenario.nodes[survey.node].memories
         self._sort(join([self._carried(), self._within_bank(chunk)]))
         self._follow()
 
@@ -138,7 +138,7 @@ class Stretch:
             self._findings.flag(heading, wrong & known, self._touches["time"], words)
 
     def _act(self, record: np.void, memory: int) -> str:
-        who = self._world.name(self._survey.node)
+        who = self._context.name(self._survey.node)
         return (
             f"{who} {_VERBS[record['kind']]} memory {memory} for chain {record['id']} at {ms(record['time'])}"
         )

@@ -6,9 +6,9 @@ from typing import Final
 from swapchain.audit.disturbances import drain_trouble
 from swapchain.audit.ends import UNSEEN, End
 from swapchain.audit.findings import Heading, ms
+from swapchain.audit.notifications import Notifications, corrected
+from swapchain.audit.request_history import DeliveredEntry, RequestHistories, RequestHistory
 from swapchain.audit.rows import END, NEVER, NONE, PAIR, REFUSED, REQUEST, layout
-from swapchain.audit.stories import Placed, Stories, Story
-from swapchain.audit.tellings import Tellings, corrected
 from swapchain.audit.verdicts import Verdicts
 from swapchain.formats import entries as e
 
@@ -18,16 +18,16 @@ _pack_pair: Final = layout(PAIR).pack
 _pack_request: Final = layout(REQUEST).pack
 
 
-class Pairs:
-    def __init__(self, stories: Stories, tellings: Tellings, ends: bytes) -> None:
-        self._stories, self._tellings, self._ledger = stories, tellings, stories.ledger
-        world = stories.ledger.world
-        self._strict: bool = world.strict
-        self._least_fidelity: dict[int, float] = world.least_fidelity
+class PairCheck:
+    def __init__(self, histories: RequestHistories, notifications: Notifications, ends: bytes) -> None:
+        self._histories, self._notifications, self._ledger = histories, notifications, histories.ledger
+        context = histories.ledger.context
+        self._strict: bool = context.strict
+        self._least_fidelity: dict[int, float] = context.least_fidelity
         # A late commit may shorten the hold. Only where nothing at all was lost or late is all of it owed.
-        self._on_time = not (world.faults or world.scenario.faults or drain_trouble(world))
+        self._on_time = not (context.faults or context.scenario.faults or drain_trouble(context))
         self._ends: list[dict[int, End]] = [{}, {}]
-        self._chains = stories.delivered.keys() | stories.voided.keys()
+        self._chains = histories.delivered.keys() | histories.voided.keys()
         for row in _unpack_ends(ends):
             end = End(row)
             self._ends[0 if end.node == self._ledger.nodes[0] else 1][end.chain] = end
@@ -39,7 +39,7 @@ class Pairs:
         rows = []
         for chain in sorted(self._chains):
             first, second = self._ends[0].get(chain, UNSEEN), self._ends[1].get(chain, UNSEEN)
-            placed = self._stories.delivered.get(chain)
+            placed = self._histories.delivered.get(chain)
             for side in range(2):
                 end = second if side else first
                 if end.opened < NEVER and end.opened > self._ledger.lost_at:
@@ -52,44 +52,48 @@ class Pairs:
         return b"".join(rows)
 
     def _check_open(self, end: End, side: int, must_void: bool) -> None:
-        story = self._stories.requests.get(end.request)
-        if story is not None and story.submitted <= self._ledger.lost_at:
+        history = self._histories.requests.get(end.request)
+        if history is not None and history.submitted <= self._ledger.lost_at:
             return
-        if story is None or story.entry is None or end.opened < story.accepted:
+        if history is None or history.entry is None or end.opened < history.accepted:
             self._wrong_open("outcome", end, "that was not accepted yet")
-        elif end.opened > story.told[side]:
-            self._wrong_open("outcome", end, f"had been told its outcome at {ms(story.told[side])}")
-        elif end.expiry > story.entry.deadline:
-            self._wrong_open("outcome", end, f"its lease ran past the deadline of {ms(story.entry.deadline)}")
-        elif self._on_time and end.opened + story.entry.hold > end.expiry:
+        elif end.opened > history.told[side]:
+            self._wrong_open("outcome", end, f"had been told its outcome at {ms(history.told[side])}")
+        elif end.expiry > history.entry.deadline:
             self._wrong_open(
-                "use", end, f"less than the hold of {ms(story.entry.hold)} was left of its lease"
+                "outcome", end, f"its lease ran past the deadline of {ms(history.entry.deadline)}"
             )
-        elif story.measure or (end.grade != e.CONFIRMED and story.entry.confirmed):
+        elif self._on_time and end.opened + history.entry.hold > end.expiry:
+            self._wrong_open(
+                "use", end, f"less than the hold of {ms(history.entry.hold)} was left of its lease"
+            )
+        elif history.measure or (end.grade != e.CONFIRMED and history.entry.confirmed):
             self._wrong_open("use", end, f"that does not take a {e.GRADES[end.grade]} pair")
-        if must_void and end.chain not in self._tellings.voided[side]:
+        if must_void and end.chain not in self._notifications.voided[side]:
             survey = self._ledger.surveys[side]
             if not survey.gaps and survey.boots[-1] <= end.opened:
                 words = self._of_open(end, "was told neither that it was delivered nor that it was void")
-                self._tellings.report_untold("outcome", side, self._stories.voided_at(end.chain), words)
+                self._notifications.report_untold(
+                    "outcome", side, self._histories.voided_at(end.chain), words
+                )
 
     def _wrong_open(self, heading: Heading, end: End, but: str) -> None:
         self._ledger.report(heading, end.opened, self._of_open(end, but))
 
     def _of_open(self, end: End, but: str) -> str:
-        what = f"{self._ledger.world.name(end.node)} opened pair {end.chain} at {ms(end.opened)}"
+        what = f"{self._ledger.context.name(end.node)} opened pair {end.chain} at {ms(end.opened)}"
         return f"{what} for request {end.request}, but {but}"
 
-    def _check_delivered(self, placed: Placed, end: End, side: int, far: End) -> None:
+    def _check_delivered(self, placed: DeliveredEntry, end: End, side: int, far: End) -> None:
         if (wrong := self._fault_in(placed, end, side, far)) is not None:
-            who = self._ledger.world.name(self._ledger.nodes[side])
+            who = self._ledger.context.name(self._ledger.nodes[side])
             words = f"pair {placed.entry.chain} is delivered, but at {who} {wrong[1]}"
             self._ledger.report(wrong[0], min(placed.agreed, end.opened), words)
 
-    def _fault_in(self, placed: Placed, end: End, side: int, far: End) -> tuple[Heading, str] | None:
+    def _fault_in(self, placed: DeliveredEntry, end: End, side: int, far: End) -> tuple[Heading, str] | None:
         entry, measured = placed.entry, placed.grade == e.MEASURED
-        story = self._stories.requests.get(placed.request)
-        asked = None if story is None else story.entry
+        history = self._histories.requests.get(placed.request)
+        asked = None if history is None else history.entry
         if end is UNSEEN:
             but = "no half joined to the other end was measured" if measured else "it never opened"
             return None if self._ledger.surveys[side].gaps else ("use", but)
@@ -111,7 +115,7 @@ class Pairs:
         if side == 0 and entry.correction != end.correction:
             return "physics", f"the swaps give correction {end.correction}, not {entry.correction}"
         least = 0.0 if asked is None else asked.min_fidelity
-        least = max(least, 0.0 if story is None else self._least_fidelity.get(story.client, 0.0))
+        least = max(least, 0.0 if history is None else self._least_fidelity.get(history.client, 0.0))
         if least > end.ceiling or (
             side == 0 and entry.fidelity > end.ceiling
         ):  # the claim is the sequencer's
@@ -119,11 +123,11 @@ class Pairs:
             return "physics", f"its fidelity was at most {end.ceiling:.5f}, where {words}"
         return None
 
-    def _row(self, chain: int, first: End, second: End, placed: Placed | None) -> bytes:
+    def _row(self, chain: int, first: End, second: End, placed: DeliveredEntry | None) -> bytes:
         seen, ledger, void = (
             second if first is UNSEEN else first,
             self._ledger,
-            self._stories.voided.get(chain),
+            self._histories.voided.get(chain),
         )
         one_sided = (first.opened == NEVER) != (second.opened == NEVER) and not (
             (first is UNSEEN and ledger.surveys[0].gaps) or (second is UNSEEN and ledger.surveys[1].gaps)
@@ -145,8 +149,8 @@ class Pairs:
             )
             if grade == e.MEASURED:
                 bases, bits = entry.bases, entry.bits
-            if (story := self._stories.requests.get(request)) is not None:
-                story.hops = seen.hops
+            if (history := self._histories.requests.get(request)) is not None:
+                history.hops = seen.hops
         bits = corrected(bits, bases, correction)
         return _pack_pair(
             chain, request, ledger.nodes[0], ledger.nodes[1], seen.hops, grade, position, void is not None,
@@ -155,23 +159,26 @@ class Pairs:
         )  # fmt: skip
 
 
-def request_rows(stories: Stories) -> bytes:
-    return b"".join([_request_row(story, stories.ledger.nodes) for story in stories.requests.values()])
+def request_rows(histories: RequestHistories) -> bytes:
+    return b"".join(
+        [_request_row(history, histories.ledger.nodes) for history in histories.requests.values()]
+    )
 
 
-def _request_row(story: Story, nodes: tuple[int, int]) -> bytes:
+def _request_row(history: RequestHistory, nodes: tuple[int, int]) -> bytes:
     """A `REQUEST` row. An outcome that is on one disk only does not count yet."""
     outcome, reason, ended = e.OPEN, 0, NEVER
-    if story.refused < NEVER:
-        outcome, reason, ended = REFUSED, story.reason, story.refused
-    elif story.settled < NEVER:
-        told = story.told[story.origin]
-        outcome, reason, ended = story.outcome, story.reason, told if told < NEVER else story.settled
-    wait = ended - story.submitted if max(ended, story.submitted) < NEVER else NONE
-    source, target = (nodes[1], nodes[0]) if story.origin else nodes
+    if history.refused < NEVER:
+        outcome, reason, ended = REFUSED, history.reason, history.refused
+    elif history.settled < NEVER:
+        told = history.told[history.origin]
+        outcome, reason, ended = history.outcome, history.reason, told if told < NEVER else history.settled
+    wait = ended - history.submitted if max(ended, history.submitted) < NEVER else NONE
+    source, target = (nodes[1], nodes[0]) if history.origin else nodes
     return _pack_request(
-        story.id, source, target, story.client, story.measure, 0 if story.entry is None else story.entry.pairs,
-        story.pairs, story.hops, _or_none(story.submitted), _or_none(story.accepted), _or_none(ended), wait,
+        history.id, source, target, history.client, history.measure,
+        0 if history.entry is None else history.entry.pairs,
+        history.pairs, history.hops, _or_none(history.submitted), _or_none(history.accepted), _or_none(ended), wait,
         outcome, reason,
     )  # fmt: skip
 

@@ -5,7 +5,7 @@
     reduce_ledgers  reads told, disks, ends and misses
 
 `halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger; `reach` has one bucket.
-Both reducers also need every node's `Survey`, which the first phase returns.
+Both reducers also need every node's `TraceState`, which the first phase returns.
 """
 
 import os
@@ -17,16 +17,20 @@ from typing import Final
 import numpy as np
 from msgspec import Struct
 
-from swapchain.audit.chains import Chains
+from swapchain.audit.context import RunContext
 from swapchain.audit.disks import Copies, encode_frame, read_disk
 from swapchain.audit.disturbances import FaultMap
+from swapchain.audit.entanglement import Chains
 from swapchain.audit.exchange import Exchange, Scatter
 from swapchain.audit.findings import Findings
 from swapchain.audit.leases import Ends
-from swapchain.audit.ledgers import Ledger
-from swapchain.audit.memories import Stretch
-from swapchain.audit.pairs import Pairs, request_rows
-from swapchain.audit.reach import REACH, Reach, delays_near
+from swapchain.audit.ledgers import MergedLedger
+from swapchain.audit.memories import TraceChunk
+from swapchain.audit.min_delays import REACH, MinDelays, delays_near
+from swapchain.audit.notifications import Notifications
+from swapchain.audit.pairs import PairCheck, request_rows
+from swapchain.audit.partial_result import PartialResult
+from swapchain.audit.request_history import RequestHistories
 from swapchain.audit.rows import (
     ACT,
     END,
@@ -45,12 +49,8 @@ from swapchain.audit.rows import (
     pick,
     stable_order,
 )
-from swapchain.audit.stories import Stories
-from swapchain.audit.tally import Tally
-from swapchain.audit.tellings import Tellings
-from swapchain.audit.traces import Survey, read_chunks
+from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.audit.verdicts import Miss, Verdicts
-from swapchain.audit.world import World
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 
@@ -91,20 +91,20 @@ def _ledger_keys(nodes: Rows, peers: Rows) -> Rows:
 
 
 class Auditor:
-    def __init__(self, world: World, exchange: Exchange, buckets: Buckets) -> None:
-        self.world, self.exchange, self.buckets = world, exchange, buckets
-        self._faults = FaultMap(world)
+    def __init__(self, context: RunContext, exchange: Exchange, buckets: Buckets) -> None:
+        self.context, self.exchange, self.buckets = context, exchange, buckets
+        self._faults = FaultMap(context)
         self.until = NEVER  # no later record is read; only the audit of a live run sets it
         self.keep_rows = False  # whether tallies carry the tables of requests and pairs
 
-    def map_nodes(self, surveys: list[Survey]) -> tuple[list[Survey], Tally]:
-        """Read on from where each survey stands; `Survey(node)` starts at the beginning."""
-        tally, source = Tally(), str(surveys[0].node)
+    def map_nodes(self, surveys: list[TraceState]) -> tuple[list[TraceState], PartialResult]:
+        """Read on from where each survey stands; `TraceState(node)` starts at the beginning."""
+        tally, source = PartialResult(), str(surveys[0].node)
         out = {table: Scatter(self.exchange, table, source) for table in ("halves", "acts", "told")}
         for survey in surveys:
             peers = self._map_trace(survey, out, tally.findings)
-            if self.world.endpoint[survey.node]:
-                reach = delays_near(self.world, survey.node, peers)
+            if self.context.endpoint[survey.node]:
+                reach = delays_near(self.context, survey.node, peers)
                 self.exchange.write("reach", 0, source, reach.tobytes())
                 if self.until == NEVER:
                     self._map_disk(survey, source)
@@ -112,36 +112,36 @@ class Auditor:
             scatter.flush()
         return surveys, tally
 
-    def _map_trace(self, survey: Survey, out: dict[str, Scatter], findings: Findings) -> set[int]:
+    def _map_trace(self, survey: TraceState, out: dict[str, Scatter], findings: Findings) -> set[int]:
         """Returns the far ends of the node's leases."""
         peers: set[int] = set()
 
         def follow(chunk: Rows, faded_by: int) -> None:
-            stretch = Stretch(self.world, survey, chunk, findings)
-            stretch.check()
-            claims, halves = stretch.claims(), stretch.close(faded_by)
+            trace_chunk = TraceChunk(self.context, survey, chunk, findings)
+            trace_chunk.check()
+            claims, halves = trace_chunk.claims(), trace_chunk.close(faded_by)
             peers.update(np.flatnonzero(np.bincount(claims["b"])).tolist())
             out["acts"].add(claims, self.buckets.of_chains(claims["id"]))
             out["halves"].add(halves, self.buckets.of_chains(halves["chain"]))
 
         last = np.zeros(0, RECORD)
-        until = min(self.until, NEVER - 1) if self.world.live else self.until
-        for first, chunk in read_chunks(self.world.folder.trace(survey.node), survey.read, until):
+        until = min(self.until, NEVER - 1) if self.context.live else self.until
+        for first, chunk in read_chunks(self.context.folder.trace(survey.node), survey.read, until):
             if first > survey.read:
                 follow(last, NEVER)
                 survey.note_hole(int(chunk["time"][0]))
             elif len(last):
                 follow(last, -NEVER)
-            if self.world.endpoint[survey.node]:
+            if self.context.endpoint[survey.node]:
                 self._map_words(survey, chunk, out)
             survey.note(chunk)
             last, survey.read = chunk, first + len(chunk)
-        follow(last, self.until - self.world.fade)
+        follow(last, self.until - self.context.fade)
         if self.until == NEVER and not survey.sealed:
             survey.gaps.append((survey.last_time, NEVER))
         return peers
 
-    def _map_words(self, survey: Survey, chunk: Rows, out: dict[str, Scatter]) -> None:
+    def _map_words(self, survey: TraceState, chunk: Rows, out: dict[str, Scatter]) -> None:
         kinds = chunk["kind"].copy()
         commits = as_acts(pick(chunk, kinds == r.COMMIT), survey.node)
         out["acts"].add(commits, self.buckets.of_chains(commits["id"]))
@@ -150,12 +150,12 @@ class Auditor:
         told["life"] = len(survey.boots) + np.searchsorted(np.flatnonzero(kinds == r.BOOT), chosen)
         out["told"].add(told, self.buckets.of_ledgers(told["node"], told["b"]))
 
-    def _map_disk(self, survey: Survey, source: str) -> None:
-        if self.world.facts is None and self.world.header.engine == "sim":
+    def _map_disk(self, survey: TraceState, source: str) -> None:
+        if self.context.facts is None and self.context.header.engine == "sim":
             survey.disk = False  # a simulated disk is saved in batches, so a killed `sim` leaves it behind
             return
         # One write for each bucket, since a file is opened for each.
-        for frames in read_disk(self.world.folder.disk(survey.node), survey):
+        for frames in read_disk(self.context.folder.disk(survey.node), survey):
             buckets = self.buckets.of_ledgers(np.array(survey.node), np.array([f.peer for f in frames], int))
             for bucket in np.unique(buckets).tolist():
                 data = b"".join(
@@ -164,29 +164,31 @@ class Auditor:
                 self.exchange.write("disks", bucket, source, data)
 
     @cached_property
-    def _reach(self) -> Reach:
-        return Reach(self.world, self.exchange.rows("reach", 0, REACH))
+    def _reach(self) -> MinDelays:
+        return MinDelays(self.context, self.exchange.rows("reach", 0, REACH))
 
-    def reducers(self) -> list[tuple[Callable[[int, list[Survey]], Tally], int]]:
+    def reducers(self) -> list[tuple[Callable[[int, list[TraceState]], PartialResult], int]]:
         """The phases that follow `map_nodes`, in order, each with its number of buckets."""
         return [(self.reduce_chains, self.buckets.chains), (self.reduce_ledgers, self.buckets.ledgers)]
 
-    def chain_rows(self, bucket: int, tally: Tally) -> tuple[Rows, Rows]:
+    def chain_rows(self, bucket: int, tally: PartialResult) -> tuple[Rows, Rows]:
         return self.exchange.rows("halves", bucket, HALF), self.exchange.rows("acts", bucket, ACT)
 
-    def reduce_chains(self, bucket: int, surveys: list[Survey]) -> Tally:
-        tally = Tally()
+    def reduce_chains(self, bucket: int, surveys: list[TraceState]) -> PartialResult:
+        tally = PartialResult()
         halves, acts = self.chain_rows(bucket, tally)
-        chains = Chains(self.world, halves, tally.findings)
-        murky = chains.murky(surveys)
-        ends = Ends(chains, acts, self._reach, murky, tally.findings)
+        chains = Chains(self.context, halves, tally.findings)
+        has_trace_gap = chains.has_trace_gap(surveys)
+        ends = Ends(chains, acts, self._reach, has_trace_gap, tally.findings)
         chains.check_identities()
-        chains.check_heralds(ends.spread(ends.lease["time"], NEVER), ends.spread(ends.rode, False), murky)
+        chains.check_heralds(
+            ends.spread(ends.lease["time"], NEVER), ends.spread(ends.rode, False), has_trace_gap
+        )
         ends.check(surveys)
         tally.add("uses_before_result", ends.uses_before_result())
         tally.stranded = chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
         self._to_ledgers("ends", ends.truth())
-        if self.world.strict:
+        if self.context.strict:
             self._to_ledgers("misses", ends.misses(self._faults))
         return tally
 
@@ -195,8 +197,8 @@ class Auditor:
         out.add(rows, self.buckets.of_ledgers(rows["node"], rows["far"]))
         out.flush()
 
-    def reduce_ledgers(self, bucket: int, surveys: list[Survey]) -> Tally:
-        tally, requests, pairs, world = Tally(), [], [], self.world
+    def reduce_ledgers(self, bucket: int, surveys: list[TraceState]) -> PartialResult:
+        tally, requests, pairs, context = PartialResult(), [], [], self.context
         told = self.exchange.rows("told", bucket, ACT)
         synced, submitted = told["kind"] == r.SYNC, told["kind"] == r.SUBMIT
         syncs = _by_ledger(pick(told, synced), "b")
@@ -210,21 +212,21 @@ class Auditor:
             low, high = divmod(key, ID_NODES)
             both, drained = (
                 (surveys[low], surveys[high]),
-                world.drained and not world.separated(low, high, vanished),
+                context.drained and not context.separated(low, high, vanished),
             )
-            ledger = Ledger(world, both, copies.streams(both), syncs[key], tally.findings)
+            ledger = MergedLedger(context, both, copies.streams(both), syncs[key], tally.findings)
             ledger.check_disks(drained)
-            stories = Stories(ledger)
-            tellings = Tellings(stories, _unpack_acts(acts[key].tobytes()))
+            histories = RequestHistories(ledger)
+            notifications = Notifications(histories, _unpack_acts(acts[key].tobytes()))
             if drained:
-                tellings.check_complete()
+                notifications.check_complete()
             verdicts = Verdicts(
-                tellings, stories, list(map(Miss._make, misses[key].tolist())), self._faults, resumed
+                notifications, histories, list(map(Miss._make, misses[key].tolist())), self._faults, resumed
             )
-            pairs.append(Pairs(stories, tellings, ends[key].tobytes()).check(drained, verdicts))
-            requests.append(request_rows(stories))
-            ledger.skip("requests and pairs that were lost with both ends' disks", len(tellings.gone))
-        all_requests, all_pairs, window = b"".join(requests), b"".join(pairs), world.window(surveys)
+            pairs.append(PairCheck(histories, notifications, ends[key].tobytes()).check(drained, verdicts))
+            requests.append(request_rows(histories))
+            ledger.skip("requests and pairs that were lost with both ends' disks", len(notifications.gone))
+        all_requests, all_pairs, window = b"".join(requests), b"".join(pairs), context.window(surveys)
         tally.count_requests(np.frombuffer(all_requests, REQUEST), window)
         tally.count_pairs(np.frombuffer(all_pairs, PAIR), window)
         if self.keep_rows:

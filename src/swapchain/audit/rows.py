@@ -178,7 +178,7 @@ def find(keys: Rows, wanted: Rows) -> Rows:
     return np.where(keys.take(places, mode="clip") == wanted, places, -1)
 
 
-class Index:
+class RowIndex:
     """`find` for many values in no order. A hash table has nearly all the keys, and the rest are searched for."""
 
     def __init__(self, keys: Rows) -> None:

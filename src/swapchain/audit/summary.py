@@ -10,15 +10,15 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from swapchain.audit.context import RunContext
 from swapchain.audit.disturbances import check_faults_fired_once
 from swapchain.audit.findings import HEADINGS, Findings, Heading, ms
+from swapchain.audit.partial_result import WAIT, PartialResult
 from swapchain.audit.rows import NEVER, Rows
-from swapchain.audit.tally import WAIT, Tally
-from swapchain.audit.traces import Survey
-from swapchain.audit.world import World
+from swapchain.audit.traces import TraceState
+from swapchain.files.durable import sync
 from swapchain.formats.folder import EngineFacts, RunFolder
-from swapchain.scenario.model import micros
-from swapchain.storage.files import sync
+from swapchain.formats.scenario_model import micros
 
 _TRUSTED_LATE_SHARE: Final = 0.01
 _COUNTS: Final = (
@@ -120,24 +120,26 @@ def write_summary(folder: RunFolder, summary: Summary, started: float | None = N
         draft.unlink(missing_ok=True)
 
 
-def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: float) -> Summary:
-    facts = world.facts or EngineFacts(processes=0, speed=0, end=0)
-    start, stop = window = world.window(surveys)
+def summarise(
+    context: RunContext, surveys: list[TraceState], tally: PartialResult, audit_wall_s: float
+) -> Summary:
+    facts = context.facts or EngineFacts(processes=0, speed=0, end=0)
+    start, stop = window = context.window(surveys)
     seconds = max(stop - start, 1) / 1e6
     counts: dict[str, Any] = {name: int(tally.sums.get(name, 0)) for name in _COUNTS}
     waits = np.frombuffer(b"".join(tally.waits), WAIT)
     by_hops, by_kind = _shares(tally, waits)
     rate = sum(share.delivered for share in by_kind.values()) / seconds
-    served = _served(world, surveys, tally, window)
+    served = _served(context, surveys, tally, window)
     late_share = facts.late_messages / max(facts.messages, 1)
     findings = Findings()
     findings.merge(tally.findings)
-    check_faults_fired_once(world, findings)
-    real_faults = len({event.fault for event in world.faults if event.fault < 0})
-    late_by_design = world.header.engine == "sim" or any(event.do == "pause" for event in world.faults)
+    check_faults_fired_once(context, findings)
+    real_faults = len({event.fault for event in context.faults if event.fault < 0})
+    late_by_design = context.header.engine == "sim" or any(event.do == "pause" for event in context.faults)
     return Summary(
-        scenario=world.scenario.name,
-        engine=world.header.engine,
+        scenario=context.scenario.name,
+        engine=context.header.engine,
         compiled=facts.compiled,
         processes=facts.processes,
         speed=facts.speed,
@@ -159,14 +161,14 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
         starved_clients=int(np.count_nonzero(served == 0)),
         slowest_client_per_sim_s=_percentile(served / seconds, 1),
         messages_per_request=facts.messages / counts["delivered"]
-        if counts["delivered"] and world.facts
+        if counts["delivered"] and context.facts
         else None,
         late_share=late_share,
         # Under `sim`, only a pause makes a message late.
         rates_trusted=not real_faults and (late_by_design or late_share <= _TRUSTED_LATE_SHARE),
         real_faults=real_faults,
-        interrupted=not world.drained,
-        faults_fired=len({event.fault for event in world.faults if event.fault >= 0 and not event.undone}),
+        interrupted=not context.drained,
+        faults_fired=len({event.fault for event in context.faults if event.fault >= 0 and not event.undone}),
         node_crashes=facts.node_crashes,
         node_errors=facts.node_errors or None,
         records_audited=sum(survey.read for survey in surveys),
@@ -174,8 +176,8 @@ def summarise(world: World, surveys: list[Survey], tally: Tally, audit_wall_s: f
         findings={
             h: [words for _, words in findings.examples[h]] for h in HEADINGS if h in findings.examples
         },
-        unchecked=_unfinished(world, counts["unsettled"])
-        + ([] if world.live else _gaps(world, surveys))
+        unchecked=_unfinished(context, counts["unsettled"])
+        + ([] if context.live else _gaps(context, surveys))
         + [f"{what} ({n})" for what, n in sorted(findings.unchecked.items())],
     )
 
@@ -185,7 +187,7 @@ def _percentile(values: Rows, percent: int) -> float | None:
     return round(float(np.percentile(values, percent, method="inverted_cdf")), 3) if len(values) else None
 
 
-def _shares(tally: Tally, waits: Rows) -> tuple[dict[str, HopShare], dict[str, Share]]:
+def _shares(tally: PartialResult, waits: Rows) -> tuple[dict[str, HopShare], dict[str, Share]]:
     sums: dict[tuple[str, str], float] = defaultdict(float)
     for key, amount in sorted(tally.sums.items()):
         if key.count("/") == 2:
@@ -209,13 +211,15 @@ def _shares(tally: Tally, waits: Rows) -> tuple[dict[str, HopShare], dict[str, S
     return by_hops, by_kind
 
 
-def _served(world: World, surveys: list[Survey], tally: Tally, window: tuple[int, int]) -> Rows:
+def _served(
+    context: RunContext, surveys: list[TraceState], tally: PartialResult, window: tuple[int, int]
+) -> Rows:
     """Deliveries in the window for each closed-loop client that asked in it and was not refused for good.
 
     Only its own site's trace names a client, so a gap in that leaves it out.
     """
     start, stop = window
-    demand = world.scenario.demand
+    demand = context.scenario.demand
     asking = [
         max(micros(row.start_ms), start) < min(NEVER if row.stop_ms is None else micros(row.stop_ms), stop)
         and not any(since < stop and start < until for since, until in surveys[row.ask.src].gaps)
@@ -237,22 +241,22 @@ def _peak(spans: list[tuple[int, int, int]]) -> int:
     return peak
 
 
-def _unfinished(world: World, unsettled: int) -> list[str]:
-    if world.live:
+def _unfinished(context: RunContext, unsettled: int) -> list[str]:
+    if context.live:
         return ["whether every request ends, and each node's latest acts: the run is still going"]
-    if world.facts is None:
+    if context.facts is None:
         return ["whether every request ended: the run has no engine.json, so it never finished"]
-    if world.facts.interrupted and unsettled:
+    if context.facts.interrupted and unsettled:
         return [f"how the requests that were open when the run was stopped would have ended ({unsettled})"]
     return []
 
 
-def _gaps(world: World, surveys: list[Survey]) -> list[str]:
+def _gaps(context: RunContext, surveys: list[TraceState]) -> list[str]:
     lines = []
     for survey in surveys:
-        name = world.name(survey.node)
+        name = context.name(survey.node)
         subject = f"{name}'s memories" + (
-            " and what its clients were told" * bool(world.endpoint[survey.node])
+            " and what its clients were told" * bool(context.endpoint[survey.node])
         )
         for start, stop in survey.gaps:
             span = "" if start == -NEVER else f" after {ms(start)}"

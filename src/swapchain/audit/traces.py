@@ -16,7 +16,7 @@ CHUNK: Final = 1 << 18  # records
 _NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID)
 
 
-class Survey(Struct):
+class TraceState(Struct):
     """What is known of one node's trace so far, and all that is needed to go on reading it."""
 
     node: int

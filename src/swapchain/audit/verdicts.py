@@ -5,9 +5,9 @@ from typing import Final, NamedTuple
 from swapchain.audit.disturbances import FaultMap, machine_trouble
 from swapchain.audit.ends import End
 from swapchain.audit.findings import Heading, ms
+from swapchain.audit.notifications import Notifications
+from swapchain.audit.request_history import RequestHistories, RequestHistory, VoidEntry
 from swapchain.audit.rows import NEVER
-from swapchain.audit.stories import Stories, Story, Voided
-from swapchain.audit.tellings import Tellings
 from swapchain.formats import entries as e
 
 _STAMP_LEAD: Final = 1000  # the most by which the stamp in an identity can be ahead of its node's clock
@@ -28,29 +28,34 @@ class Verdicts:
     """Of two values, the first is the sequencer's."""
 
     def __init__(
-        self, tellings: Tellings, stories: Stories, misses: list[Miss], faults: FaultMap, resumed: int
+        self,
+        notifications: Notifications,
+        histories: RequestHistories,
+        misses: list[Miss],
+        faults: FaultMap,
+        resumed: int,
     ) -> None:
         """`resumed` is when a host last took up its folder again."""
-        self._stories, self._tellings, self._ledger = stories, tellings, stories.ledger
-        self._world = world = stories.ledger.world
+        self._histories, self._notifications, self._ledger = histories, notifications, histories.ledger
+        self._context = context = histories.ledger.context
         self._misses, self._faults = {miss.chain: miss for miss in misses}, faults
         # A host that stops cuts chains short with no fault in its log, and may lose its count of late messages.
-        self._punctual_from = resumed if world.drained and not machine_trouble(world) else NEVER
+        self._punctual_from = resumed if context.drained and not machine_trouble(context) else NEVER
 
     def check(self, chain: int, both: tuple[End, End]) -> None:
         """For a pair that is not delivered, and that opened at some end or is void."""
-        planned = chain // e.ID_NODES - _STAMP_LEAD - self._world.clock_error
+        planned = chain // e.ID_NODES - _STAMP_LEAD - self._context.clock_error
         if planned <= self._ledger.lost_at:
             return
-        void, miss = self._stories.voided.get(chain), self._misses.get(chain)
+        void, miss = self._histories.voided.get(chain), self._misses.get(chain)
         opened = [end for end in both if end.opened < NEVER]
         if miss:
             self._check_miss(miss, planned, "opened" if opened else "is void, and had its commit")
         elif void and len(opened) != 1:
             self._check_void(chain, both, planned, void)
-        story = self._stories.requests.get(opened[0].request) if opened else None
-        if story and story.last_entry < NEVER:
-            self._check_verdict(chain, both, planned, story, void)
+        history = self._histories.requests.get(opened[0].request) if opened else None
+        if history and history.last_entry < NEVER:
+            self._check_verdict(chain, both, planned, history, void)
 
     def _report(self, heading: Heading, chain: int, time: int, words: str) -> None:
         self._ledger.report(heading, time, f"pair {chain} {words}")
@@ -62,16 +67,16 @@ class Verdicts:
         return lost or any(after <= boot <= by for boot in survey.boots[1:])
 
     def _check_miss(self, miss: Miss, planned: int, happened: str) -> None:
-        lossy = self._world.scenario.channel.loss > 0 and not miss.heard
+        lossy = self._context.scenario.channel.loss > 0 and not miss.heard
         if miss.faulted or lossy or planned <= self._punctual_from:
             return
-        here, there = self._world.name(miss.node), self._world.name(miss.far)
+        here, there = self._context.name(miss.node), self._context.name(miss.far)
         but = f"{here} had its commit in time" if miss.heard else "no fault, loss or late message explains it"
         self._report(
             "use", miss.chain, miss.expiry, f"{happened} at {there} only, by {ms(miss.expiry)}, but {but}"
         )
 
-    def _check_void(self, chain: int, both: tuple[End, End], planned: int, void: Voided) -> None:
+    def _check_void(self, chain: int, both: tuple[End, End], planned: int, void: VoidEntry) -> None:
         """Both ends heard enough, or neither did."""
         since = [planned if end.opened == NEVER else end.opened for end in both]
         # After a gap in a trace, an entry may have been agreed later than is assumed.
@@ -99,29 +104,29 @@ class Verdicts:
         )
 
     def _check_verdict(
-        self, chain: int, both: tuple[End, End], planned: int, story: Story, void: Voided | None
+        self, chain: int, both: tuple[End, End], planned: int, history: RequestHistory, void: VoidEntry | None
     ) -> None:
-        if void is None or void.place > story.last_entry:
+        if void is None or void.place > history.last_entry:
             forgotten = all(
                 self._restarted(side, end.opened) for side, end in enumerate(both) if end.opened < NEVER
             )
-            if self._world.recalls_leases and both[1].opened == NEVER:
+            if self._context.recalls_leases and both[1].opened == NEVER:
                 forgotten = forgotten and self._restarted(1, planned)
             if not forgotten:
                 self._report(
                     "outcome",
                     chain,
-                    story.settled,
-                    f"opened, but request {story.id} ended before it had a verdict",
+                    history.settled,
+                    f"opened, but request {history.id} ended before it had a verdict",
                 )
             return
         for side, node in enumerate(self._ledger.nodes):
-            told = self._tellings.voided[side].get(chain, NEVER)
-            if self._ledger.lost_at < story.told[side] < told and not self._restarted(side, planned):
-                who = self._world.name(node)
+            told = self._notifications.voided[side].get(chain, NEVER)
+            if self._ledger.lost_at < history.told[side] < told and not self._restarted(side, planned):
+                who = self._context.name(node)
                 self._report(
                     "outcome",
                     chain,
-                    story.settled,
-                    f"is void, but {who} was told that request {story.id} had ended first",
+                    history.settled,
+                    f"is void, but {who} was told that request {history.id} had ended first",
                 )

@@ -10,7 +10,7 @@ def check(folder: RunFolderArgument) -> None:
     from rich.console import Console
 
     from swapchain.audit.check import audit
-    from swapchain.audit.world import in_use
+    from swapchain.audit.context import in_use
     from swapchain.cli.summary import finish, show
     from swapchain.formats.folder import RunFolder
 

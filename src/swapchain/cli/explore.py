@@ -8,7 +8,7 @@ import typer
 from swapchain.cli.options import OutOption, SetOption, out_folder
 
 if TYPE_CHECKING:
-    from swapchain.explore.search import Search
+    from swapchain.explore.search import SearchResult
 
 
 def explore(
@@ -60,8 +60,8 @@ def _replay(folder: Path, settings: list[str], out: Path | None) -> int:
     return int(bool(verdict.failures))
 
 
-def _show(found: "Search") -> None:
-    from swapchain.explore.rare import PATHS
+def _show(found: "SearchResult") -> None:
+    from swapchain.explore.coverage import PATHS
 
     typer.echo(f"{'Schedules':>9}  that reached")
     for path in PATHS:
@@ -74,7 +74,7 @@ def _show(found: "Search") -> None:
     )
 
 
-def _save_first_failure(found: "Search", settings: list[str], out: Path | None) -> None:
+def _save_first_failure(found: "SearchResult", settings: list[str], out: Path | None) -> None:
     from swapchain.explore.case import write_case
     from swapchain.explore.search import schedule
     from swapchain.explore.shrink import shrink

@@ -18,10 +18,10 @@ def status(
     from msgspec import json
 
     from swapchain.cli.overview import describe, overview
-    from swapchain.cluster.remote import Remote
+    from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.folder import RunFolder
 
-    remote = Remote(folder)
+    remote = ControlClient(folder)
     statuses = remote.answering(in_detail=True)
     view = overview(RunFolder(folder).scenario(), remote.directory.machines, statuses)
     typer.echo(json.encode(view) if as_json else "\n".join(describe(view)))
@@ -50,12 +50,12 @@ def fault(
     in_flight: Annotated[int | None, typer.Option(help="after_swap: die with so many swaps unsent.")] = None,
 ) -> None:
     """Inject a fault now. Its times are simulated milliseconds, as in a scenario."""
-    from swapchain.cluster.control import Heal, Inject
-    from swapchain.cluster.remote import Remote
+    from swapchain.cluster.control.api import Heal, Inject
+    from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.folder import RunFolder
     from swapchain.scenario.faults import FaultReader
 
-    remote, names = Remote(folder), targets or []
+    remote, names = ControlClient(folder), targets or []
     given = {"for_ms": for_ms, "to_ms": to_ms, "by_ms": by_ms, "when": when, "in_flight": in_flight}
     table: dict[str, Any] = {k: v for k, v in (given | {"one_way": one_way or None}).items() if v is not None}
     if do == "heal":
@@ -84,10 +84,10 @@ def down(
 
     from swapchain.cli.progress import ProgressLine
     from swapchain.cli.run import conclude
-    from swapchain.cluster.control import Close
-    from swapchain.cluster.remote import Remote
+    from swapchain.cluster.control.api import Close
+    from swapchain.cluster.control.client import ControlClient
 
-    remote, summary = Remote(folder), Future[bytes]()
+    remote, summary = ControlClient(folder), Future[bytes]()
 
     def close() -> None:
         try:
@@ -100,6 +100,6 @@ def down(
     with ProgressLine(None) as line:
         while closing.is_alive():
             closing.join(0.25)
-            if statuses := remote.glance():
+            if statuses := remote.cached_status():
                 line.show_hosts(statuses)
     conclude(folder, summary.result(), None)

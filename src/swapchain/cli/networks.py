@@ -12,7 +12,7 @@ from swapchain.cli.options import SetOption
 from swapchain.errors import BadInput
 
 if TYPE_CHECKING:
-    from swapchain.scenario.model import Scenario
+    from swapchain.formats.scenario_model import Scenario
 
 Out = Annotated[
     Path | None, typer.Option(metavar="DIR", help="A new or empty folder. Default: named after the network.")

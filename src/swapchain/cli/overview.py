@@ -6,11 +6,11 @@ from typing import Any, Final, Literal
 from msgspec import Struct
 
 from swapchain.cli.progress import waiting_for
-from swapchain.cluster.brief import Machine
-from swapchain.cluster.control import Status
-from swapchain.cluster.gossip import STARTING
+from swapchain.cluster.config import Machine
+from swapchain.cluster.control.api import HostStatus
+from swapchain.cluster.control.heartbeat import STARTING
+from swapchain.formats.scenario_model import Scenario
 from swapchain.scenario.faults import fault_table
-from swapchain.scenario.model import Scenario
 
 _SHOWN: Final = 8
 
@@ -40,7 +40,7 @@ class Overview(Struct):
     nodes: dict[str, NodeView]  # of the machines that answered
 
 
-def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[int, Status]) -> Overview:
+def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[int, HostStatus]) -> Overview:
     shares, nodes = statuses.values(), {}
     for rank, status in statuses.items():
         for number, pid in status.pids.items():

@@ -27,10 +27,10 @@ def plan(
     """Show the route and timetable from site A to site B or, without them, what the network could deliver."""
     from rich.console import Console
 
+    from swapchain.formats.scenario_model import micros
     from swapchain.planning.network import Network
     from swapchain.planning.planner import Need, Planner
     from swapchain.scenario.load import load_scenario
-    from swapchain.scenario.model import micros
 
     if a is not None and b is None:
         raise BadInput("plan takes two sites or none: swapchain plan SCENARIO [A B]")

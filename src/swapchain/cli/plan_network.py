@@ -7,10 +7,10 @@ from msgspec.structs import replace
 from rich.console import Console
 from rich.table import Table
 
-from swapchain.capacity.ceiling import Ceiling, ceiling
-from swapchain.capacity.demand import Stream, streams
 from swapchain.cli.plan_pair import columns
 from swapchain.errors import BadInput
+from swapchain.planning.capacity.ceiling import Ceiling, ceiling
+from swapchain.planning.capacity.demand import DemandClass, demand_classes
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 
@@ -18,7 +18,7 @@ _SHOWN: Final = 8
 
 
 def show_network(planner: Planner, console: Console) -> None:
-    scenario, asked = planner.network.scenario, streams(planner)
+    scenario, asked = planner.network.scenario, demand_classes(planner)
     if not asked:
         raise BadInput(
             f"{scenario.name} has no load to plan for; name two sites: swapchain plan SCENARIO A B"
@@ -37,17 +37,17 @@ def show_network(planner: Planner, console: Console) -> None:
         planner = Planner(
             Network(replace(scenario, protocol=replace(scenario.protocol, scheduler="calendar")))
         )
-        served = [stream for stream in streams(planner) if stream.offer.plans]
+        served = [stream for stream in demand_classes(planner) if stream.offer.plans]
     if served:
         _show_ceiling(planner.network, ceiling(planner, served), console)
 
 
-def _weight(group: list[Stream]) -> int:
+def _weight(group: list[DemandClass]) -> int:
     return sum(stream.clients + stream.arrivals for stream in group)
 
 
-def _verdicts(asked: list[Stream]) -> Table:
-    groups: dict[str, list[Stream]] = defaultdict(list)
+def _verdicts(asked: list[DemandClass]) -> Table:
+    groups: dict[str, list[DemandClass]] = defaultdict(list)
     for stream in asked:
         groups[stream.verdict if stream.offer.plans else f"refused: {stream.verdict}"].append(stream)
     table = columns("Pairs", "Share", "Clients", "Trace rows", "Hops", "Lowest chance", "Lowest fidelity")

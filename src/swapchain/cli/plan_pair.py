@@ -6,13 +6,13 @@ from rich.text import Text
 
 from swapchain.errors import BadInput
 from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS, TOO_FAR
+from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import Network
 from swapchain.planning.plan import Plan
-from swapchain.planning.planner import Need, Offer, Planner
+from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.refusals import decimals_to_tell_apart
 from swapchain.planning.timing import Timing
 from swapchain.planning.tries import link_chance
-from swapchain.scenario.model import micros
 from swapchain.scenario.rules import suggest, tidy
 
 
@@ -36,7 +36,7 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     console.print(_why(planner, src, dst, need, offer))
     if plan is None:
         return
-    timing = planner.draft(plan.table.nodes, plan.terms).best()
+    timing = planner.draft(plan.table.nodes, plan.requirements).best()
     for part in (_facts(network, offer, plan), _timetable(network, plan, timing)):
         console.print()
         console.print(part)
@@ -56,7 +56,7 @@ def _site(network: Network, name: str) -> int:
     return number
 
 
-def _why(planner: Planner, src: int, dst: int, need: Need, offer: Offer) -> str:
+def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet) -> str:
     if not offer.plans:
         words = f"Refused as {REASONS[offer.reason]}: {offer.note}."
         if (
@@ -85,8 +85,8 @@ def _ms(time: float) -> str:
     return f"{time / 1000:,.{3 if 0 < abs(time) < 100 else 1}f}"
 
 
-def _facts(network: Network, offer: Offer, plan: Plan) -> Table:
-    nodes, (left, right) = plan.table.nodes, plan.table.gates
+def _facts(network: Network, offer: PlanSet, plan: Plan) -> Table:
+    nodes, (left, right) = plan.table.nodes, plan.table.commit_points
     names = [network.names[node] for node in nodes]
     facts = Table.grid(padding=(0, 2))
     facts.add_column(style="bold", no_wrap=True)
@@ -103,7 +103,7 @@ def _facts(network: Network, offer: Offer, plan: Plan) -> Table:
         facts.add_row(
             "Chance", f"{plan.chance:.3g} a chain: {plan.linked:.3g} for the links, {swaps:.3g} for the swaps"
         )
-    decimals = decimals_to_tell_apart(plan.fidelity, plan.terms.min_fidelity, 3)
+    decimals = decimals_to_tell_apart(plan.fidelity, plan.requirements.min_fidelity, 3)
     facts.add_row(
         "Fidelity",
         f"{plan.fidelity:.{decimals}f}; the links alone would give {(1 + 3 * plan.table.werner) / 4:.{decimals}f}",
@@ -131,7 +131,7 @@ def _timetable(network: Network, plan: Plan, timing: Timing) -> Table:
 def _budget(network: Network, plan: Plan, timing: Timing) -> Table:
     """Each end's half, from its first load until it fades."""
     fade, nodes = micros(network.scenario.hardware.fade_ms), plan.table.nodes
-    heard = timing.opens - 2 * network.error
+    heard = timing.opens - 2 * network.clock_error
     titles = [
         "Trying, until the last load",
         "Until the commit arrives",
@@ -144,7 +144,7 @@ def _budget(network: Network, plan: Plan, timing: Timing) -> Table:
     for load, ready, commit in zip(
         (timing.loads[0], timing.loads[-1]), (timing.ready[0], timing.ready[-1]), timing.commits, strict=True
     ):
-        doubt = 6 * network.error + fade - network.lifetime
+        doubt = 6 * network.clock_error + fade - network.lifetime
         spent = [ready - load, commit - ready, heard - commit, plan.table.hold, doubt]
         ends.append([*spent, fade - sum(spent) - 1])  # a half is given up just before it fades
     table = columns(f"Where the {fade / 1000:g} ms go", network.names[nodes[0]], network.names[nodes[-1]])

@@ -8,13 +8,13 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 if TYPE_CHECKING:
-    from swapchain.cluster.control import Status
+    from swapchain.cluster.control.api import HostStatus
 
 _EVERY: Final = 0.2  # wall seconds
 _EVERY_IN_A_LOG: Final = 5.0
 
 
-def waiting_for(statuses: "Iterable[Status]") -> str:
+def waiting_for(statuses: "Iterable[HostStatus]") -> str:
     """What the hosts wait for. One that only waits for the others adds nothing if those say why."""
     reasons = dict.fromkeys(status.waiting_for for status in statuses if status.waiting_for)
     return "; ".join(reason for reason in reasons if reason != "other machines" or len(reasons) == 1)
@@ -41,7 +41,7 @@ class ProgressLine:
         if self._console.is_terminal:
             self._bar.stop()
 
-    def show_hosts(self, statuses: "list[Status]") -> None:
+    def show_hosts(self, statuses: "list[HostStatus]") -> None:
         first = min(statuses, key=lambda status: status.phase in ("gathering", "starting", "ready"))
         words = f"{sum(status.delivered for status in statuses):,} delivered"
         if first.phase in ("running", "draining"):

@@ -39,7 +39,7 @@ def report(
     """Write a run's report: one page that works offline."""
     spare_overheads()
     from swapchain.report.pages import write_report
-    from swapchain.report.results import Run
+    from swapchain.report.run import Run
 
     run = Run(folder)
     _done(write_report(run, out or folder / "report.html", figures), browse)
@@ -74,34 +74,34 @@ def explain(
 ) -> None:
     """Tell what became of one pair, and draw it in space and time."""
     spare_overheads()
-    from swapchain.report import finding, story
-    from swapchain.report.results import Run
+    from swapchain.report import pair_text, select_pairs
+    from swapchain.report.run import Run
 
     run = Run(folder)
     if pair is None:
-        _list(finding.drawable(run, between), folder)
+        _list(select_pairs.drawable(run, between), folder)
         return
-    life = finding.life_of(run, finding.identity(run, pair, between))
+    life = select_pairs.life_of(run, select_pairs.identity(run, pair, between))
 
     from swapchain.report.pages import write_pair
 
-    typer.echo(f"Pair {life.pair}: {story.headline(life)}")
-    typer.echo("".join(f"  {line}\n" for line in story.account(life)), nl=False)
+    typer.echo(f"Pair {life.pair}: {pair_text.headline(life)}")
+    typer.echo("".join(f"  {line}\n" for line in pair_text.account(life)), nl=False)
     _done(write_pair(life, out or folder / f"pair-{life.pair}.html"), browse)
 
 
 def _list(pairs: "pl.DataFrame", folder: Path) -> None:
     import polars as pl
 
-    from swapchain.report import finding
+    from swapchain.report import select_pairs
 
-    voids = finding.voids(pairs)
+    voids = select_pairs.voids(pairs)
     typer.echo(f"Pairs: {pairs.height - voids.height:,} delivered, {voids.height:,} void")
     if pairs.is_empty():
         return
     rows = [
-        finding.LISTED,
-        *finding.listing(pl.concat([voids.head(_VOIDS_LISTED), finding.examples(pairs, 0)])),
+        select_pairs.LISTED,
+        *select_pairs.listing(pl.concat([voids.head(_VOIDS_LISTED), select_pairs.examples(pairs, 0)])),
     ]
     echo_table(rows)
     if voids.height > _VOIDS_LISTED:

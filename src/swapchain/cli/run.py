@@ -20,7 +20,7 @@ from swapchain.cli.options import OutOption, ScenarioArgument, SetOption, out_fo
 from swapchain.errors import BadInput, RunFailed
 
 if TYPE_CHECKING:
-    from swapchain.cluster.brief import Machine, Terms
+    from swapchain.cluster.config import Machine, RunOptions
 
 UpSpeedOption = Annotated[
     str | None,
@@ -47,18 +47,20 @@ def run(
     """Run a scenario with one real process for each node, and audit it."""
     started = monotonic()
     from swapchain.cli.progress import ProgressLine
-    from swapchain.cluster.brief import Brief
-    from swapchain.cluster.home import is_used, new_key
-    from swapchain.cluster.launch import Launcher
+    from swapchain.cluster.config import HostConfig
+    from swapchain.cluster.launcher import Launcher
+    from swapchain.cluster.run_dir import is_used, new_key
     from swapchain.scenario.load import load_scenario
 
     machines = _machines(hosts)
-    terms = _terms(speed, False, drop_traces)
+    options = _options(speed, False, drop_traces)
     scenario = load_scenario(source, overrides or ())
     path = out_folder(out, scenario.name)
     if is_used(path):
         raise BadInput(f"{path}: holds another run, and is never overwritten; choose another --out")
-    launcher = Launcher(Brief(str(path), scenario, terms, new_key(), machines, patience=wait), ssh, started)
+    launcher = Launcher(
+        HostConfig(str(path), scenario, options, new_key(), machines, patience=wait), ssh, started
+    )
     launcher.start(range(len(machines) or 1))
     with ProgressLine(scenario.duration_ms) as line:
         summary = launcher.until_finished(line.show_hosts)
@@ -86,27 +88,27 @@ def up(
     """Start a cluster and leave it up for outside clients, or bring a used folder's cluster up again."""
     started = monotonic()
     from swapchain.cli.progress import ProgressLine
-    from swapchain.cluster.brief import Brief
-    from swapchain.cluster.home import is_used, new_key
-    from swapchain.cluster.launch import Launcher
-    from swapchain.cluster.remote import Remote
-    from swapchain.cluster.tunnel import leave_behind
+    from swapchain.cluster.config import HostConfig
+    from swapchain.cluster.control.client import ControlClient
+    from swapchain.cluster.control.tunnel import leave_behind
+    from swapchain.cluster.launcher import Launcher
+    from swapchain.cluster.run_dir import is_used, new_key
     from swapchain.scenario.load import load_scenario
 
-    before = Remote(out) if out is not None and is_used(out) else None
+    before = ControlClient(out) if out is not None and is_used(out) else None
     scenario = load_scenario(out if before and source is None else source, overrides or ())
     path, machines = out_folder(out, scenario.name), _machines(hosts)
     if before and not machines and not before.directory.alone:
         machines = before.directory.machines
-    brief = Brief(str(path), scenario, _terms(speed, True, drop_traces), new_key(), machines, 0, wait)
+    config = HostConfig(str(path), scenario, _options(speed, True, drop_traces), new_key(), machines, 0, wait)
     ranks = set(range(len(machines) or 1))
     if before and (
         answering := before.look()
     ):  # only the machines that are missing start, and join the others
-        ranks, brief.key, brief.terms = ranks - answering.keys(), before.key, before.directory.terms
+        ranks, config.key, config.options = ranks - answering.keys(), before.key, before.directory.options
         if not ranks:
             raise BadInput(f"{path}: its cluster is up already")
-    launcher = Launcher(brief, ssh, started)
+    launcher = Launcher(config, ssh, started)
     launcher.start(sorted(ranks))
     with ProgressLine(scenario.duration_ms) as line:
         launcher.until_running(line.show_hosts)
@@ -140,27 +142,29 @@ def host(
 ) -> None:
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
-    from swapchain.cluster.brief import Brief, Finished, News, Running
-    from swapchain.cluster.home import read_key
-    from swapchain.cluster.host import Host
-    from swapchain.cluster.machines import find_rank
+    from swapchain.cluster.config import Finished, HostConfig, HostEvent, Running
+    from swapchain.cluster.host.main import Host
+    from swapchain.cluster.hosts_file import find_rank
+    from swapchain.cluster.run_dir import read_key
     from swapchain.scenario.load import load_scenario
 
     machines = _machines(hosts)
-    rank, terms = find_rank(rank, machines), _terms(speed, stay_up, drop_traces)
+    rank, options = find_rank(rank, machines), _options(speed, stay_up, drop_traces)
     path, scenario = out / f"host-{rank}", load_scenario(source, overrides or ())
     if not stay_up and (path / "summary.json").exists():
         raise BadInput(f"{path}: holds a finished run, and is never overwritten; choose another --out")
     summaries = []
 
-    def announce(news: News) -> None:
-        if isinstance(news, Running):
+    def announce(event: HostEvent) -> None:
+        if isinstance(event, Running):
             typer.echo(f"Machine {rank} of {len(machines)} is running, in {path}", err=True)
-        elif isinstance(news, Finished):
-            summaries.append(bytes(news.summary))
+        elif isinstance(event, Finished):
+            summaries.append(bytes(event.summary))
 
-    brief = Brief(str(path), scenario, terms, read_key(key), machines, rank, wait, monotonic() - started)
-    Host(brief, announce).run()
+    config = HostConfig(
+        str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
+    )
+    Host(config, announce).run()
     conclude(path, summaries[0], None, quietly=rank > 0)
 
 
@@ -171,7 +175,7 @@ def conclude(path: Path, text: bytes, started: float | None, quietly: bool = Fal
 
     from swapchain.audit.summary import Summary, write_summary
     from swapchain.cli.summary import show
-    from swapchain.cluster.brief import Failed
+    from swapchain.cluster.config import Failed
     from swapchain.formats.folder import RunFolder
 
     with suppress(ValidationError):
@@ -195,13 +199,13 @@ def conclude(path: Path, text: bytes, started: float | None, quietly: bool = Fal
 
 
 def _machines(hosts: Path | None) -> "tuple[Machine, ...]":
-    from swapchain.cluster.machines import read_machines
+    from swapchain.cluster.hosts_file import read_machines
 
     return () if hosts is None else read_machines(hosts)
 
 
-def _terms(speed: str | None, stay_up: bool, drop_traces: bool) -> "Terms":
-    from swapchain.cluster.brief import Terms
+def _options(speed: str | None, stay_up: bool, drop_traces: bool) -> "RunOptions":
+    from swapchain.cluster.config import RunOptions
 
-    fastest = SPEED_FOR_CLIENTS if stay_up and speed is None else Terms().fastest
-    return Terms(read_speed(speed or "auto"), fastest, stay_up, drop_traces)
+    fastest = SPEED_FOR_CLIENTS if stay_up and speed is None else RunOptions().fastest
+    return RunOptions(read_speed(speed or "auto"), fastest, stay_up, drop_traces)

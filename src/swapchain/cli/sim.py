@@ -12,8 +12,8 @@ def sim(source: ScenarioArgument = None, out: OutOption = None, overrides: SetOp
     started = monotonic()
     from swapchain.cli.progress import ProgressLine
     from swapchain.cli.summary import finish
-    from swapchain.engines.sim import simulate
     from swapchain.scenario.load import load_scenario
+    from swapchain.sim.simulation import simulate
 
     scenario = load_scenario(source, overrides or ())
     with ProgressLine(scenario.duration_ms) as line:

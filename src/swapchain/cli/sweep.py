@@ -18,7 +18,7 @@ if TYPE_CHECKING:
     import polars as pl
 
     from swapchain.sweep.grid import Grid
-    from swapchain.sweep.logbook import Logbook
+    from swapchain.sweep.result_log import ResultLog
 
 _SETTINGS_SHOWN = 40
 _MOST_COUNTED = 100_000  # runs, of which those still to do are counted before the first starts
@@ -67,17 +67,17 @@ def sweep(
     spare_overheads()
     from swapchain.sweep.axes import parse_axes
     from swapchain.sweep.grid import make_grid
-    from swapchain.sweep.logbook import EARLIER, Logbook
+    from swapchain.sweep.result_log import EARLIER, ResultLog
 
     grid = make_grid(scenario, parse_axes(vary or ()), seeds, overrides or ())
     out = out_folder(out, "sweep")
-    logbook = Logbook(out)
-    _collect(grid, logbook, jobs, out)
+    result_log = ResultLog(out)
+    _collect(grid, result_log, jobs, out)
 
     from swapchain.sweep.plot import USUAL, TooManyPanels, plot_sweep
     from swapchain.sweep.table import SERVED, tabulate, write_table
 
-    results = tabulate(grid, logbook)
+    results = tabulate(grid, result_log)
     write_table(results, out / f"results.{table}")
     typer.echo(f"Wrote {out / f'results.{table}'}")
     try:
@@ -91,7 +91,7 @@ def sweep(
             f"{results[EARLIER].sum():,} runs were made by an earlier swapchain, whose figures may differ; the column "
             f"{EARLIER} marks them. To do them again, give a new --out."
         )
-    broken = [(words, seed) for words, seed, key in grid.visited() if not logbook.done[key]["held"]]
+    broken = [(words, seed) for words, seed, key in grid.visited() if not result_log.done[key]["held"]]
     if not broken:
         typer.echo(f"All five promises held in each of the {len(grid):,} runs.")
         return
@@ -107,16 +107,16 @@ def sweep(
     raise typer.Exit(1)
 
 
-def _collect(grid: "Grid", logbook: "Logbook", jobs: int | None, out: Path) -> None:
+def _collect(grid: "Grid", result_log: "ResultLog", jobs: int | None, out: Path) -> None:
     from swapchain.sweep.collect import collect
 
     todo = ""
     if grid.checked and len(grid) <= _MOST_COUNTED:
-        missing = {point.key for point in grid.points(logbook.earlier) if not logbook.holds(point)}
+        missing = {point.key for point in grid.points(result_log.earlier) if not result_log.holds(point)}
         todo = f", of which {len(missing):,} to do,"
     typer.echo(f"{len(grid):,} runs{todo} in {out}")
     try:
-        with closing(collect(grid, logbook, jobs=jobs, meanwhile=_warm_up)) as runs:
+        with closing(collect(grid, result_log, jobs=jobs, meanwhile=_warm_up)) as runs:
             _show_progress(runs, len(grid))
     except KeyboardInterrupt:
         typer.echo(f"Stopped. To go on, give the same command with --out {shlex.quote(str(out))}", err=True)

@@ -6,7 +6,7 @@ with connect("lab", "west") as site:
 """
 
 from swapchain.client.blocking import Site, connect
-from swapchain.gateway.wire import (
+from swapchain.client_protocol.messages import (
     Accepted,
     Basis,
     Delivered,

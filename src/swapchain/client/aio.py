@@ -7,16 +7,16 @@ from pathlib import Path
 from typing import TypedDict, Unpack
 from uuid import uuid4
 
+from swapchain.client.connection import ReconnectingConnection
 from swapchain.client.inbox import Inbox
-from swapchain.client.link import Link
+from swapchain.client_protocol import messages
+from swapchain.client_protocol.address import address_file
+from swapchain.client_protocol.messages import Accepted, Basis, Event, Kind, Opened, Pauli, Request, Status
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
-from swapchain.gateway import wire
-from swapchain.gateway.address import address_file
-from swapchain.gateway.wire import Accepted, Basis, Event, Kind, Opened, Pauli, Request, Status
 
 
-class Terms(TypedDict, total=False):
+class RequestOptions(TypedDict, total=False):
     """What a request may say. Times are simulated milliseconds."""
 
     kind: Kind  # "keep" (the default) for live qubits, "measure" for bits
@@ -31,7 +31,7 @@ class Terms(TypedDict, total=False):
 class Site:
     """One application at one site. A method that the site turns down raises `Refusal`."""
 
-    def __init__(self, link: Link, inbox: Inbox) -> None:
+    def __init__(self, link: ReconnectingConnection, inbox: Inbox) -> None:
         self._link = link
         self._inbox = inbox
 
@@ -40,9 +40,11 @@ class Site:
         """The names of the other sites."""
         return self._link.peers
 
-    async def submit(self, peer: str, key: str | None = None, **terms: Unpack[Terms]) -> Status:
+    async def submit(self, peer: str, key: str | None = None, **terms: Unpack[RequestOptions]) -> Status:
         """Ask for pairs, and wait until both sites have accepted. A known key gives its first request."""
-        return await self._link.call(wire.Submit(peer, uuid4().hex if key is None else key, **terms), Status)
+        return await self._link.call(
+            messages.Submit(peer, uuid4().hex if key is None else key, **terms), Status
+        )
 
     async def accept(self, peer: str | None = None, key: str | None = None) -> Accepted:
         """Take the oldest request that another site has made to this one, or wait for one."""
@@ -50,11 +52,11 @@ class Site:
 
     async def ask(self, peer: str, key: str, incoming: bool = False) -> Status:
         """How a request stands. `incoming` means that it was submitted at `peer`."""
-        return await self._link.call(wire.Ask(peer, key, incoming), Status)
+        return await self._link.call(messages.Ask(peer, key, incoming), Status)
 
     async def cancel(self, request: Request) -> None:
         """The request ends at both sites as failed, unless it ends otherwise first. Either site may cancel."""
-        await self._link.call(wire.Cancel(request.peer, request.key, request.incoming), Status)
+        await self._link.call(messages.Cancel(request.peer, request.key, request.incoming), Status)
 
     async def follow(self, request: Request) -> AsyncGenerator[Event, None]:
         """Take one request's events, up to its `Ended`."""
@@ -73,11 +75,11 @@ class Site:
 
     async def measure(self, pair: Opened, basis: Basis) -> int:
         """Use a pair. Noise aside, the two sites get equal bits in X and in Z, and opposite bits in Y."""
-        return (await self._link.call(wire.Measure(pair.pair, basis), wire.Measured)).bit
+        return (await self._link.call(messages.Measure(pair.pair, basis), messages.Measured)).bit
 
     async def teleport(self, pair: Opened, basis: Basis, bit: int) -> Pauli:
         """Use a pair to send the state that gives `bit` in `basis`. The receiver needs the gate returned."""
-        return (await self._link.call(wire.Teleport(pair.pair, basis, bit), wire.Teleported)).pauli
+        return (await self._link.call(messages.Teleport(pair.pair, basis, bit), messages.Teleported)).pauli
 
 
 @asynccontextmanager
@@ -96,7 +98,7 @@ async def connect(
     """
     _check_site(Path(folder), site)
     inbox = Inbox(dict(after or {}))
-    link = Link(Path(folder), site, app, inbox, reconnect_s)
+    link = ReconnectingConnection(Path(folder), site, app, inbox, reconnect_s)
     try:
         await link.connected()
         yield Site(link, inbox)

@@ -11,7 +11,7 @@ from threading import Thread
 from typing import TypeVar, Unpack
 
 from swapchain.client import aio
-from swapchain.gateway.wire import Accepted, Basis, Event, Opened, Pauli, Request, Status
+from swapchain.client_protocol.messages import Accepted, Basis, Event, Opened, Pauli, Request, Status
 
 T = TypeVar("T")
 
@@ -32,7 +32,7 @@ class Site:
         """The names of the other sites."""
         return self._site.peers
 
-    def submit(self, peer: str, key: str | None = None, **terms: Unpack[aio.Terms]) -> Status:
+    def submit(self, peer: str, key: str | None = None, **terms: Unpack[aio.RequestOptions]) -> Status:
         """Ask for pairs, and wait until both sites have accepted. A known key gives its first request."""
         return self._wait(self._site.submit(peer, key, **terms))
 

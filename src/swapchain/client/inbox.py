@@ -3,7 +3,7 @@
 from collections import OrderedDict, deque
 from itertools import count
 
-from swapchain.gateway.wire import Accepted, Ended, Event, Opened, Void
+from swapchain.client_protocol.messages import Accepted, Ended, Event, Opened, Void
 
 
 class Inbox:

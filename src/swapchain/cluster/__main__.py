@@ -14,14 +14,14 @@ from threading import Thread
 from msgspec import json
 
 from swapchain import __version__
-from swapchain.cluster.brief import Brief, Failed, Listening, News
-from swapchain.cluster.host import Host
+from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
+from swapchain.cluster.host.main import Host
 from swapchain.errors import BadInput
 from swapchain.failures import describe
-from swapchain.storage.space import log
+from swapchain.files.space import log
 
 
-class _Ward:
+class _LaunchedHost:
     def __init__(self) -> None:
         self._logging = False
 
@@ -29,8 +29,8 @@ class _Ward:
         try:
             if sys.argv[1:] != [__version__]:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
-            self._brief = json.decode(sys.stdin.buffer.readline(), type=Brief)
-            self._host = Host(self._brief, self._announce, self._interrupted)
+            self._config = json.decode(sys.stdin.buffer.readline(), type=HostConfig)
+            self._host = Host(self._config, self._announce, self._interrupted)
             Thread(target=self._await_interrupt, daemon=True).start()
             self._host.run()
         except Exception as error:
@@ -49,18 +49,18 @@ class _Ward:
         if sys.stdin.buffer.read(1):
             self._host.interrupt()
 
-    def _announce(self, news: News) -> None:
+    def _announce(self, event: HostEvent) -> None:
         with suppress(OSError):
-            if isinstance(news, Listening):
-                file = Path(self._brief.folder) / "host.log"
+            if isinstance(event, Listening):
+                file = Path(self._config.folder) / "host.log"
                 os.dup2(os.open(file, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644), 2)
                 self._logging = True
-            elif isinstance(news, Failed) and self._logging:
-                log(news.words)
+            elif isinstance(event, Failed) and self._logging:
+                log(event.words)
         with suppress(OSError), open(1, "wb", closefd=False) as out:
             # A login's greeting may have left its last line unfinished.
-            out.write(b"\n" + json.format(json.encode(news), indent=-1) + b"\n")
+            out.write(b"\n" + json.format(json.encode(event), indent=-1) + b"\n")
 
 
 signal.signal(signal.SIGHUP, signal.SIG_IGN)
-os._exit(_Ward().run())  # an orderly exit would trip over the thread that is reading standard input
+os._exit(_LaunchedHost().run())  # an orderly exit would trip over the thread that is reading standard input

@@ -7,16 +7,16 @@ from typing import Final, NamedTuple
 import msgspec
 from msgspec import Struct
 
+from swapchain.client_protocol.messages import Ask, Cancel, Submit
 from swapchain.errors import BadInput
-from swapchain.gateway.wire import Ask, Cancel, Submit
+from swapchain.formats.scenario_model import Scenario
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.model import Scenario
 from swapchain.scenario.write import write_scenario
 
 SCRIPT_FILE: Final = "script.json"
 
 
-class Step(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+class ClientStep(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """What the client at one site does. With no command, it reconnects and reads its whole history again."""
 
     at_ms: float
@@ -35,7 +35,7 @@ class FullDisk(Struct, frozen=True, forbid_unknown_fields=True):
 class Script(Struct, frozen=True, forbid_unknown_fields=True):
     """The part of a case that a scenario cannot say."""
 
-    steps: tuple[Step, ...] = ()
+    steps: tuple[ClientStep, ...] = ()
     full_disks: tuple[FullDisk, ...] = ()
 
     def sites(self) -> set[str]:

@@ -19,46 +19,46 @@ from typing import Final, NamedTuple, cast
 import msgspec
 from msgspec.structs import replace
 
-from swapchain.engines.site import Listener
-from swapchain.engines.station import Station
-from swapchain.engines.timer import Timer
-from swapchain.explore.case import Step
-from swapchain.gateway import wire
+from swapchain.client_protocol import messages
+from swapchain.explore.case import ClientStep
+from swapchain.formats.scenario_model import micros
 from swapchain.gateway.server import Gateway
-from swapchain.scenario.model import micros
+from swapchain.runtime.applications import Listener
+from swapchain.runtime.callback_timer import CallbackTimer
+from swapchain.runtime.node_runtime import NodeRuntime
 
 _TURNS: Final = 8  # of the gateway in one instant: enough to connect, greet and answer
 _UNUSED_KEY: Final = "never submitted"
-_decode: Final = msgspec.json.Decoder(wire.Answer | wire.Event).decode
+_decode: Final = msgspec.json.Decoder(messages.Answer | messages.Event).decode
 
-Use = wire.Measure | wire.Teleport
+Use = messages.Measure | messages.Teleport
 
 
-class Line(NamedTuple):
+class Received(NamedTuple):
     time: int  # true microseconds
     site: str
-    message: wire.Answer | wire.Event
-    command: wire.AnyCommand | None = None  # that it answers
+    message: messages.Answer | messages.Event
+    command: messages.AnyCommand | None = None  # that it answers
 
 
-class Client:
+class ScriptedClient:
     """It outlives the site's crashes. After each it resumes, or starts over, and sends what has no answer yet."""
 
-    def __init__(self, site: str, steps: list[Step], folder: Path) -> None:
+    def __init__(self, site: str, steps: list[ClientStep], folder: Path) -> None:
         self.site = site
-        self.lines: list[Line] = []
-        self.unanswered: dict[int, Step | Use] = {}
+        self.lines: list[Received] = []
+        self.unanswered: dict[int, ClientStep | Use] = {}
         self.busy_until = 0  # the last deadline that it knows of
         self._folder = folder
         self._serials = count(1)
-        self._due: list[tuple[int, int, Step | Use]] = []
-        self._waiting: list[Step] = []  # for pairs
+        self._due: list[tuple[int, int, ClientStep | Use]] = []
+        self._waiting: list[ClientStep] = []  # for pairs
         self._cursors: dict[str, int] = {}
         self._names: dict[str, tuple[str, str, bool]] = {}  # of each request: peer, key and incoming
         self._pairs: set[str] = set()
         self._seen: Counter[tuple[str, str, bool]] = Counter()  # pairs, by their request's name
         self._lives = 0
-        self._life: _Life | None = None
+        self._connection: _ClientConnection | None = None
         for step in steps:
             self._plan(micros(step.at_ms), step)
 
@@ -67,150 +67,160 @@ class Client:
         return max((time for time, _, _ in self._due), default=-1)
 
     def settled(self) -> bool:
-        return self._life is not None and self._life.station.settled() and not (self.unanswered or self._due)
+        return (
+            self._connection is not None
+            and self._connection.runtime.settled()
+            and not (self.unanswered or self._due)
+        )
 
-    def attach(self, station: Station) -> None:
-        self._life = _Life(station, self._folder, self._ring)
+    def attach(self, runtime: NodeRuntime) -> None:
+        self._connection = _ClientConnection(runtime, self._folder, self._on_timer)
         self._lives += 1
         if self._lives % 3 == 0:
             self._cursors.clear()
 
     def detach(self) -> None:
         """The site has died. What it sent before still arrives."""
-        life, self._life = self._life, None
-        if life is not None:
-            for message in life.receive():
-                self._hear(life.station, message)
-            life.close()
+        connection, self._connection = self._connection, None
+        if connection is not None:
+            for message in connection.receive():
+                self._hear(connection.runtime, message)
+            connection.close()
 
-    def _plan(self, time: int, action: Step | Use) -> None:
+    def _plan(self, time: int, action: ClientStep | Use) -> None:
         heappush(self._due, (time, next(self._serials), action))
 
-    def _ring(self, now: int) -> None:
-        life = self._life
-        assert life is not None
-        station, heard = life.station, len(self.lines)
+    def _on_timer(self, now: int) -> None:
+        connection = self._connection
+        assert connection is not None
+        runtime, heard = connection.runtime, len(self.lines)
         for _ in range(_TURNS):
-            while self._due and self._due[0][0] <= station.now:
-                self._act(life, heappop(self._due)[2])
-            if life.connection is None:
-                self._connect(life)
-            life.gateway.serve(now)
-            for message in life.receive():
-                self._hear(station, message)
-            if not life.busy() and not (self._due and self._due[0][0] <= station.now):
+            while self._due and self._due[0][0] <= runtime.now:
+                self._act(connection, heappop(self._due)[2])
+            if connection.connection is None:
+                self._connect(connection)
+            connection.gateway.serve(now)
+            for message in connection.receive():
+                self._hear(runtime, message)
+            if not connection.busy() and not (self._due and self._due[0][0] <= runtime.now):
                 break
         # A gateway that waits for the clock stays busy, so it is asked less and less often.
-        life.pause = 1 if len(self.lines) > heard or not life.busy() else 2 * life.pause
-        if life.busy():
-            life.wake_by(now + life.pause)
+        connection.pause = 1 if len(self.lines) > heard or not connection.busy() else 2 * connection.pause
+        if connection.busy():
+            connection.set_timer_by(now + connection.pause)
         if self._due:
-            life.wake_by(self._due[0][0] + station.skew)
+            connection.set_timer_by(self._due[0][0] + runtime.skew)
 
-    def _connect(self, life: "_Life") -> None:
-        life.connect(self._cursors)
+    def _connect(self, connection: "_ClientConnection") -> None:
+        connection.connect(self._cursors)
         again, self.unanswered = self.unanswered.values(), {}
         for action in again:
-            if isinstance(action, Step) and action.command and action.command.key != _UNUSED_KEY:
-                self._send(life, action)
-        network = life.station.node.kit.network
+            if isinstance(action, ClientStep) and action.command and action.command.key != _UNUSED_KEY:
+                self._send(connection, action)
+        network = connection.runtime.node.context.network
         for peer in network.endpoints:  # the answer shows when that ledger is reconciled
-            if peer != life.station.me:
-                self._send(life, Step(0, self.site, wire.Ask(network.names[peer], _UNUSED_KEY)))
+            if peer != connection.runtime.me:
+                self._send(
+                    connection, ClientStep(0, self.site, messages.Ask(network.names[peer], _UNUSED_KEY))
+                )
 
-    def _act(self, life: "_Life", action: Step | Use) -> None:
-        if isinstance(action, Step) and action.command is None:
-            life.disconnect()
+    def _act(self, connection: "_ClientConnection", action: ClientStep | Use) -> None:
+        if isinstance(action, ClientStep) and action.command is None:
+            connection.disconnect()
             self._cursors.clear()
-        elif isinstance(action, Step) and self._seen[_name(action)] < action.after_pairs:
+        elif isinstance(action, ClientStep) and self._seen[_name(action)] < action.after_pairs:
             self._waiting.append(action)
         else:
-            self._send(life, action)
+            self._send(connection, action)
 
-    def _send(self, life: "_Life", action: Step | Use) -> None:
+    def _send(self, connection: "_ClientConnection", action: ClientStep | Use) -> None:
         ref, command = next(self._serials), _command(action)
         self.unanswered[ref] = action
-        self._expect(life.station.now, command)
-        life.send(replace(command, ref=ref))
+        self._expect(connection.runtime.now, command)
+        connection.send(replace(command, ref=ref))
 
-    def _expect(self, now: int, command: wire.AnyCommand) -> None:
-        patience = micros(command.deadline_ms) if isinstance(command, wire.Submit) else 0
+    def _expect(self, now: int, command: messages.AnyCommand) -> None:
+        patience = micros(command.deadline_ms) if isinstance(command, messages.Submit) else 0
         self.busy_until = max(self.busy_until, now + patience)
 
-    def _hear(self, station: Station, message: wire.Answer | wire.Event) -> None:
-        now, action = station.now, self.unanswered.pop(getattr(message, "ref", None) or 0, None)
-        self.lines.append(Line(now, self.site, message, _command(action) if action else None))
-        if isinstance(message, wire.Accepted):
+    def _hear(self, runtime: NodeRuntime, message: messages.Answer | messages.Event) -> None:
+        now, action = runtime.now, self.unanswered.pop(getattr(message, "ref", None) or 0, None)
+        self.lines.append(Received(now, self.site, message, _command(action) if action else None))
+        if isinstance(message, messages.Accepted):
             self._names[message.request] = message.peer, message.key, message.incoming
-        if isinstance(message, wire.Status) and action and message.outcome == "open":
+        if isinstance(message, messages.Status) and action and message.outcome == "open":
             self._expect(now, _command(action))
-        if isinstance(message, wire.Refused):
+        if isinstance(message, messages.Refused):
             self._on_refused(now, message, action)
-        if isinstance(message, wire.Verdict):
+        if isinstance(message, messages.Verdict):
             self._cursors[message.peer] = message.cursor
-        if isinstance(message, wire.Opened):
+        if isinstance(message, messages.Opened):
             self._plan_use(now, message)
-        if isinstance(message, wire.Opened | wire.Delivered) and message.pair not in self._pairs:
+        if isinstance(message, messages.Opened | messages.Delivered) and message.pair not in self._pairs:
             self._pairs.add(message.pair)
             self._seen[self._names[message.request]] += 1
             waiting, self._waiting = self._waiting, []
             for step in waiting:
                 self._plan(now, step)
 
-    def _on_refused(self, now: int, refused: wire.Refused, action: Step | Use | None) -> None:
+    def _on_refused(self, now: int, refused: messages.Refused, action: ClientStep | Use | None) -> None:
         if refused.reason == "history_lost":
             self._cursors.clear()
-        elif refused.reason == "unreachable" and isinstance(action, Step) and action.probe:
-            assert isinstance(action.command, wire.Submit) and refused.retry_ms
+        elif refused.reason == "unreachable" and isinstance(action, ClientStep) and action.probe:
+            assert isinstance(action.command, messages.Submit) and refused.retry_ms
             again = now + micros(refused.retry_ms)
             if again < micros(action.at_ms + action.command.deadline_ms):
                 self._plan(again, action)
 
-    def _plan_use(self, now: int, opened: wire.Opened) -> None:
+    def _plan_use(self, now: int, opened: messages.Opened) -> None:
         """Both ends draw the basis from the pair's identity. Each uses its half at once, late or never."""
-        basis = cast(wire.Basis, "XYZ"[(int(opened.pair) >> 16) % 3])
+        basis = cast(messages.Basis, "XYZ"[(int(opened.pair) >> 16) % 3])
         dice = Random(f"{opened.pair} {self.site}")
-        use: Use = wire.Measure(opened.pair, basis)
+        use: Use = messages.Measure(opened.pair, basis)
         if self.site < opened.peer and dice.random() < 0.2:
-            use = wire.Teleport(opened.pair, basis, dice.randrange(2))
+            use = messages.Teleport(opened.pair, basis, dice.randrange(2))
         share = dice.choice((0, 0, 0, 0, dice.random(), 0.999, 1.1))  # of the window
         self._plan(now + int(share * micros(opened.closes_ms - opened.at_ms)), use)
 
 
-def _command(action: Step | Use) -> wire.AnyCommand:
-    command = action.command if isinstance(action, Step) else action
+def _command(action: ClientStep | Use) -> messages.AnyCommand:
+    command = action.command if isinstance(action, ClientStep) else action
     assert command is not None
     return command
 
 
-def _name(step: Step) -> tuple[str, str, bool]:
+def _name(step: ClientStep) -> tuple[str, str, bool]:
     assert step.command is not None
-    return step.command.peer, step.command.key, isinstance(step.command, wire.Ask) and step.command.incoming
+    return (
+        step.command.peer,
+        step.command.key,
+        isinstance(step.command, messages.Ask) and step.command.incoming,
+    )
 
 
-class _Life:
+class _ClientConnection:
     """The gateway of one life of the site, and the client's connection to it."""
 
-    def __init__(self, station: Station, folder: Path, ring: Callable[[int], None]) -> None:
-        assert station.site is not None
+    def __init__(self, runtime: NodeRuntime, folder: Path, on_timer: Callable[[int], None]) -> None:
+        assert runtime.site is not None
         server = socket.socket(socket.AF_UNIX)
         server.bind("")  # the kernel picks a name
         server.listen()
-        self.station = station
+        self.runtime = runtime
         self.connection: socket.socket | None = None
         self.pause = 1
         self._address, self._token = server.getsockname(), token_hex()
-        self.gateway = Gateway(folder, station, (server, self._token))
-        self._timer = Timer(ring)
+        self.gateway = Gateway(folder, runtime, (server, self._token))
+        self._timer = CallbackTimer(on_timer)
         self._poll = poll()
         self._poll.register(self.gateway, POLLIN)
         self._unsent = bytearray()
         self._unread = b""
-        station.site.listener = cast(Listener, _Waker(self))
-        self.wake_by(station.clock())
+        runtime.site.listener = cast(Listener, _Waker(self))
+        self.set_timer_by(runtime.clock())
 
-    def wake_by(self, at: int) -> None:
-        self.station.wake_by(self._timer, at)
+    def set_timer_by(self, at: int) -> None:
+        self.runtime.set_timer_by(self._timer, at)
 
     def busy(self) -> bool:
         return self.connection is None or bool(self._unsent or self._poll.poll(0))
@@ -219,18 +229,18 @@ class _Life:
         self.connection = socket.socket(socket.AF_UNIX)
         self.connection.connect(self._address)
         self.connection.setblocking(False)
-        self.send(wire.Hello(self._token, after=cursors))
+        self.send(messages.Hello(self._token, after=cursors))
 
     def disconnect(self) -> None:
         if self.connection is not None:
             self.connection.close()
         self.connection, self._unsent, self._unread = None, bytearray(), b""
 
-    def send(self, command: wire.AnyCommand) -> None:
+    def send(self, command: messages.AnyCommand) -> None:
         if self.connection is not None:
             self._unsent += msgspec.json.encode(command) + b"\n"
 
-    def receive(self) -> list[wire.Answer | wire.Event]:
+    def receive(self) -> list[messages.Answer | messages.Event]:
         """Also sends what the socket takes."""
         if self.connection is None:
             return []
@@ -256,9 +266,9 @@ class _Life:
 class _Waker:
     """Passes all that the site tells on to the gateway, and has the client look at its socket afterwards."""
 
-    def __init__(self, life: _Life) -> None:
-        self._life = life
+    def __init__(self, connection: _ClientConnection) -> None:
+        self._connection = connection
 
     def __getattr__(self, name: str) -> object:
-        self._life.wake_by(self._life.station.clock())
-        return getattr(self._life.gateway, name)
+        self._connection.set_timer_by(self._connection.runtime.clock())
+        return getattr(self._connection.gateway, name)

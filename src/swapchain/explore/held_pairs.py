@@ -7,27 +7,29 @@ from random import Random
 
 from msgspec.structs import replace
 
-from swapchain.explore.case import Step
+from swapchain.explore.case import ClientStep
 from swapchain.explore.random_clients import submit
-from swapchain.explore.worlds import tidy, usually
+from swapchain.explore.random_networks import tidy, usually
+from swapchain.formats.scenario_model import Action, Ask, Fault, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner, need_of
-from swapchain.scenario.model import Action, Ask, Fault, Scenario
 
 _DEATHS: tuple[Action, ...] = ("kill", "kill", "wipe")
 _PEERS_FAULTS: tuple[Action, ...] = ("partition", "pause", "kill")
 
 
-def draw_held_pairs(dice: Random, world: Scenario) -> tuple[tuple[Fault, ...], list[Step]]:
+def draw_held_pairs(dice: Random, world: Scenario) -> tuple[tuple[Fault, ...], list[ClientStep]]:
     """In each round the site has pairs with every peer, dies, and then asks for more. One peer may not answer."""
     planner, hardware = Planner(Network(world)), world.hardware
     fade, sites = hardware.fade_ms, planner.network.endpoints
-    gap = 2 * fade + 10 * (planner.network.beat / 1000 + hardware.disk_ms)
+    gap = 2 * fade + 10 * (planner.network.base_timeout / 1000 + hardware.disk_ms)
     faults: list[Fault] = []
-    steps: list[Step] = []
+    steps: list[ClientStep] = []
 
     def ask_at(at: float, ask: Ask) -> None:
-        steps.append(Step(round(at, 3), world.nodes[ask.src].name, submit(world, ask, f"k{len(steps)}")))
+        steps.append(
+            ClientStep(round(at, 3), world.nodes[ask.src].name, submit(world, ask, f"k{len(steps)}"))
+        )
 
     for number in range(6):
         site, *peers = dice.sample(sites, len(sites))

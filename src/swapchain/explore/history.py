@@ -5,13 +5,13 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
-from swapchain.engines.faults import KILLS
+from swapchain.client_protocol import messages
 from swapchain.explore.case import Script
-from swapchain.explore.client import Line
+from swapchain.explore.client import Received
 from swapchain.formats.folder import FaultEvent
-from swapchain.gateway import wire
-from swapchain.protocol.ports import NEVER
-from swapchain.scenario.model import Scenario, micros
+from swapchain.formats.scenario_model import Scenario, micros
+from swapchain.protocol.interfaces import NEVER
+from swapchain.runtime.faults import KILLS
 
 DISK_LOSSES: Final = ("wipe", "rollback")
 
@@ -31,39 +31,41 @@ class Outage(NamedTuple):
 class PairHistory:
     request: str
     ledger: Ledger
-    openings: dict[str, Line] = field(default_factory=dict)  # by site
-    verdicts: dict[str, Line] = field(default_factory=dict)
+    openings: dict[str, Received] = field(default_factory=dict)  # by site
+    verdicts: dict[str, Received] = field(default_factory=dict)
 
     def void(self) -> bool:
-        return any(isinstance(line.message, wire.Void) for line in self.verdicts.values())
+        return any(isinstance(line.message, messages.Void) for line in self.verdicts.values())
 
 
 class History:
-    def __init__(self, scenario: Scenario, script: Script, events: list[FaultEvent], lines: list[Line]):
+    def __init__(self, scenario: Scenario, script: Script, events: list[FaultEvent], lines: list[Received]):
         self.scenario = scenario
         self.script = script
         self.lines = lines
         self.outages = list(_outages(scenario, events))
         self.pairs: dict[str, PairHistory] = {}
         self.strict: set[str] = set()  # the requests that take only `confirmed` pairs
-        self.endings: dict[str, dict[str, Line]] = defaultdict(dict)  # by request and site
+        self.endings: dict[str, dict[str, Received]] = defaultdict(dict)  # by request and site
         self._answers: dict[tuple[str, str], list[int]] = defaultdict(list)  # by site and peer
         for line in self.lines:
             self._take(line)
         self.lost = {ledger for ledger in map(frozenset, self._answers) if self._may_be_lost(ledger)}
 
-    def _take(self, line: Line) -> None:
+    def _take(self, line: Received) -> None:
         message = line.message
-        if isinstance(message, wire.Opened | wire.Delivered | wire.Void):
+        if isinstance(message, messages.Opened | messages.Delivered | messages.Void):
             pair = PairHistory(message.request, frozenset((line.site, message.peer)))
             pair = self.pairs.setdefault(message.pair, pair)
-            (pair.openings if isinstance(message, wire.Opened) else pair.verdicts).setdefault(line.site, line)
-        elif isinstance(message, wire.Accepted):
+            (pair.openings if isinstance(message, messages.Opened) else pair.verdicts).setdefault(
+                line.site, line
+            )
+        elif isinstance(message, messages.Accepted):
             if message.confirmed or self.scenario.protocol.commit == "confirmed":
                 self.strict.add(message.request)
-        elif isinstance(message, wire.Ended):
+        elif isinstance(message, messages.Ended):
             self.endings[message.request].setdefault(line.site, line)
-        elif isinstance(line.command, wire.Ask):
+        elif isinstance(line.command, messages.Ask):
             self._answers[line.site, line.command.peer].append(line.time)
 
     def restorations(self, site: str, peer: str) -> list[tuple[int, int]]:

@@ -7,12 +7,12 @@ from random import Random
 
 from msgspec.structs import replace
 
-from swapchain.explore.case import Step
+from swapchain.explore.case import ClientStep
 from swapchain.explore.random_clients import submit
-from swapchain.explore.worlds import draw_ask, tidy
+from swapchain.explore.random_networks import draw_ask, tidy
+from swapchain.formats.scenario_model import Fault, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner, need_of
-from swapchain.scenario.model import Fault, Scenario
 
 
 def with_long_leases(dice: Random, world: Scenario) -> Scenario:
@@ -27,20 +27,20 @@ def with_long_leases(dice: Random, world: Scenario) -> Scenario:
     )
 
 
-def draw_lost_commits(dice: Random, world: Scenario) -> tuple[tuple[Fault, ...], list[Step]]:
+def draw_lost_commits(dice: Random, world: Scenario) -> tuple[tuple[Fault, ...], list[ClientStep]]:
     """Requests, each with a cut that starts while its first pairs are made, and ends early or late in their leases."""
     planner, hardware = Planner(Network(world)), world.hardware
-    beat = planner.network.beat / 1000
+    base_timeout = planner.network.base_timeout / 1000
     hold, gap = (
-        tidy(min(hardware.fade_ms / 2, 2 * beat)),
-        2 * hardware.fade_ms + 10 * (beat + hardware.disk_ms),
+        tidy(min(hardware.fade_ms / 2, 2 * base_timeout)),
+        2 * hardware.fade_ms + 10 * (base_timeout + hardware.disk_ms),
     )
     faults, steps = [], []
     for number in range(12):
         at = tidy(gap * number)  # by then, links that the last cut took down are in use again
         ask = replace(draw_ask(dice, world), kind="keep", pairs=4, deadline_ms=tidy(gap), hold_ms=hold)
         ask = replace(ask, min_fidelity=0)
-        steps.append(Step(at, world.nodes[ask.src].name, submit(world, ask, f"k{number}")))
+        steps.append(ClientStep(at, world.nodes[ask.src].name, submit(world, ask, f"k{number}")))
         for plan in planner.offer(ask.src, ask.dst, need_of(ask)).plans[:1]:
             cut = at + hardware.disk_ms + (plan.lead + plan.table.opens * dice.uniform(0.3, 1.2)) / 1000
             lasts = dice.choice((plan.table.opens / 1000, hardware.fade_ms * dice.uniform(0.5, 0.9)))

@@ -5,24 +5,26 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from swapchain.explore.case import Step
-from swapchain.explore.worlds import draw_ask, tempo, tidy, usually
-from swapchain.gateway import wire
-from swapchain.scenario.model import Ask, Scenario
+from swapchain.client_protocol import messages
+from swapchain.explore.case import ClientStep
+from swapchain.explore.random_networks import draw_ask, tidy, time_scale, usually
+from swapchain.formats.scenario_model import Ask, Scenario
 
 _A_DAY_MS: Final = 86_400_000  # the longest deadline that a client may give
 
 
-def submit(world: Scenario, ask: Ask, key: str) -> wire.Submit:
+def submit(world: Scenario, ask: Ask, key: str) -> messages.Submit:
     deadline, hold = min(ask.deadline_ms, _A_DAY_MS), tidy(ask.hold_ms)
     peer = world.nodes[ask.dst].name
-    return wire.Submit(peer, key, ask.kind, ask.pairs, deadline, hold, min_fidelity=ask.min_fidelity)
+    return messages.Submit(peer, key, ask.kind, ask.pairs, deadline, hold, min_fidelity=ask.min_fidelity)
 
 
-def draw_steps(dice: Random, world: Scenario, duration: float, healed: float, requests: int) -> list[Step]:
+def draw_steps(
+    dice: Random, world: Scenario, duration: float, healed: float, requests: int
+) -> list[ClientStep]:
     """Requests come within `duration`. Their keys come again until just after the last fault has `healed`."""
-    steps: list[Step] = []
-    unit, sites = tempo(world), [node.name for node in world.nodes if node.endpoint]
+    steps: list[ClientStep] = []
+    unit, sites = time_scale(world), [node.name for node in world.nodes if node.endpoint]
     fade = world.hardware.fade_ms
     # Greedy chains that block each other go on trying until they fade, which on short links costs much CPU time.
     sizes = (1, 3) if world.protocol.scheduler == "greedy" and fade > 5 * unit else (1, 3, 10, 40, 40)
@@ -34,23 +36,23 @@ def draw_steps(dice: Random, world: Scenario, duration: float, healed: float, re
             ask = replace(ask, deadline_ms=tidy(unit * dice.uniform(0.3, 2.5)))
         site, command = world.nodes[ask.src].name, submit(world, ask, f"k{number}")
         command.confirmed = ask.kind == "keep" and dice.random() < 0.1
-        steps.append(Step(tidy(at), site, command))
+        steps.append(ClientStep(tidy(at), site, command))
         for _ in range(dice.choice((0, 0, 1, 1, 2))):
             steps.append(_cancel(dice, steps[-1].at_ms, unit, site, command))
         for _ in range(dice.choice((0, 1, 3))):
             later = dice.choice((at, dice.uniform(at, healed + unit), healed + unit))
             again = usually(dice, command, replace(command, pairs=command.pairs + 1), share=0.2)
-            steps.append(Step(tidy(later), site, again))
+            steps.append(ClientStep(tidy(later), site, again))
     for _ in range(usually(dice, 0, 1, 3) if steps else 0):
-        steps.append(Step(tidy(dice.uniform(0, healed + unit)), dice.choice(sites)))
+        steps.append(ClientStep(tidy(dice.uniform(0, healed + unit)), dice.choice(sites)))
     return sorted(steps, key=lambda step: step.at_ms)
 
 
-def _cancel(dice: Random, at: float, unit: float, site: str, request: wire.Submit) -> Step:
+def _cancel(dice: Random, at: float, unit: float, site: str, request: messages.Submit) -> ClientStep:
     """From either end, at some time or just as a pair has come."""
-    cancel = wire.Cancel(request.peer, request.key)
+    cancel = messages.Cancel(request.peer, request.key)
     if dice.random() < 0.5:
-        site, cancel = request.peer, wire.Cancel(site, request.key, incoming=True)
+        site, cancel = request.peer, messages.Cancel(site, request.key, incoming=True)
     if dice.random() < 0.5:
-        return Step(at, site, cancel, after_pairs=dice.randint(1, min(request.pairs, 8)))
-    return Step(tidy(at + unit * dice.uniform(0, 2)), site, cancel)
+        return ClientStep(at, site, cancel, after_pairs=dice.randint(1, min(request.pairs, 8)))
+    return ClientStep(tidy(at + unit * dice.uniform(0, 2)), site, cancel)

@@ -6,10 +6,10 @@ from typing import get_args
 from msgspec.structs import replace
 
 from swapchain.explore.case import FullDisk
-from swapchain.explore.worlds import tempo, tidy, usually
+from swapchain.explore.random_networks import tidy, time_scale, usually
+from swapchain.formats.scenario_model import Action, Ask, Fault, Moment, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.routes import Router
-from swapchain.scenario.model import Action, Ask, Fault, Moment, Scenario
 
 
 class FaultMix:
@@ -21,7 +21,7 @@ class FaultMix:
         self._dice = dice
         self._world = world
         self._duration = duration
-        self._unit = tempo(world)
+        self._unit = time_scale(world)
         self._actions: tuple[Action, ...] = get_args(Action)
         self._weights = [dice.choice((0.01, 1, 4)) for _ in self._actions]
         self._aimed = dice.choice((0, 0.5, 0.9))  # the share of crashes that wait for a bad moment
@@ -40,7 +40,7 @@ class FaultMix:
             action = dice.choices(self._actions, self._weights)[0]
             faults.append(self._aim(Fault(tidy(at), action, for_ms=tidy(lasts))))
             last_end = at + lasts
-        for sequence in (self._dead_branch, self._late_letters, self._replaced_host, self._quick_restarts):
+        for sequence in (self._dead_branch, self._late_updates, self._replaced_host, self._quick_restarts):
             faults += sequence() if dice.random() < (0.15 if faults else 0.4) else []
         faults += self._second_loss() if dice.random() < 0.08 else []
         return tuple(sorted(faults, key=lambda fault: fault.at_ms))
@@ -88,7 +88,7 @@ class FaultMix:
         host = (ask.src, *(node for node in others if dice.random() < 0.4))
         return [*faults, Fault(tidy(at), "wipe", host, for_ms=tidy(unit * dice.choice((0.01, 0.3, 3))))]
 
-    def _late_letters(self) -> list[Fault]:
+    def _late_updates(self) -> list[Fault]:
         """A peer's first answer to a restarted site is held up, and reaches a later life that has an older disk."""
         dice, unit, ask = self._dice, self._unit, self._dice.choice(self._asks)
         site, peer = dice.sample((ask.src, ask.dst), 2)

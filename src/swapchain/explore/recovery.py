@@ -4,14 +4,14 @@ from collections.abc import Iterator
 from math import pow
 from typing import Final
 
+from swapchain.client_protocol import messages
 from swapchain.explore.history import History
-from swapchain.explore.schedules import calm_ms
+from swapchain.explore.random_cases import calm_ms
 from swapchain.formats.entries import PERMANENT, REASONS
-from swapchain.gateway import wire
+from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.timetable import Timetable
-from swapchain.scenario.model import micros
 
 _FAIR_CHANCE: Final = 0.03  # of one chain; with less, a probe may expire by bad luck
 _FOR_GOOD: Final = [REASONS[reason] for reason in PERMANENT]
@@ -22,30 +22,32 @@ def failed_probes(history: History, planner: Planner) -> Iterator[str]:
     calm_from = max([micros(scenario.duration_ms), *(outage.end for outage in history.outages)])
     for step in history.script.steps:
         if step.probe and micros(step.at_ms) >= calm_from + micros(calm_ms(scenario)):
-            assert isinstance(step.command, wire.Submit)
+            assert isinstance(step.command, messages.Submit)
             if fate := _fate(history, planner, step.site, step.command):
                 sites = f"from {step.site} to {step.command.peer}"
                 yield f"after all had healed, a request {sites} at {step.at_ms:g} ms was {fate}"
 
 
-def _fate(history: History, planner: Planner, site: str, probe: wire.Submit) -> str:
+def _fate(history: History, planner: Planner, site: str, probe: messages.Submit) -> str:
     """What became of a probe, if that is wrong. Loss can look like a cut, but not for the whole of its patience."""
     answers = [
         line.message
         for line in history.lines
-        if line.site == site and isinstance(line.command, wire.Submit) and line.command.key == probe.key
+        if line.site == site and isinstance(line.command, messages.Submit) and line.command.key == probe.key
     ]
     if not answers:
         return "never answered"
     answer = answers[-1 if history.scenario.channel.loss else 0]
-    if isinstance(answer, wire.Refused):
+    if isinstance(answer, messages.Refused):
         if answer.reason in _FOR_GOOD:
             return ""
         fate, by_chance = f"refused as {answer.reason}", len(answers) > 1 and answer is answers[-1]
     else:
-        assert isinstance(answer, wire.Status)
+        assert isinstance(answer, messages.Status)
         ending = history.endings[answer.request].get(site)
-        fate = ending.message.outcome if ending and isinstance(ending.message, wire.Ended) else "never ended"
+        fate = (
+            ending.message.outcome if ending and isinstance(ending.message, messages.Ended) else "never ended"
+        )
         by_chance = fate == "expired"
     if fate == "refused as overloaded" and _behind_an_unlikely_probe(history, planner, site, probe):
         return ""
@@ -54,12 +56,12 @@ def _fate(history: History, planner: Planner, site: str, probe: wire.Submit) -> 
     return fate
 
 
-def _behind_an_unlikely_probe(history: History, planner: Planner, site: str, probe: wire.Submit) -> bool:
+def _behind_an_unlikely_probe(history: History, planner: Planner, site: str, probe: messages.Submit) -> bool:
     """Whether the same ledger took another probe, which may have kept it busy for most of this one's patience."""
     keys = {step.command.key for step in history.script.steps if step.probe and step.command}
     return any(
-        isinstance(line.message, wire.Status)
-        and isinstance(line.command, wire.Submit)
+        isinstance(line.message, messages.Status)
+        and isinstance(line.command, messages.Submit)
         and line.command.key in keys
         and {line.site, line.command.peer} == {site, probe.peer}
         and _chance(planner, line.site, line.command) < _FAIR_CHANCE
@@ -67,7 +69,7 @@ def _behind_an_unlikely_probe(history: History, planner: Planner, site: str, pro
     )
 
 
-def _chance(planner: Planner, site: str, probe: wire.Submit) -> float:
+def _chance(planner: Planner, site: str, probe: messages.Submit) -> float:
     """That one chain gives a pair, on the worst route that the planner would use."""
     assert probe.hold_ms is not None and probe.min_fidelity is not None
     network = planner.network

@@ -13,17 +13,17 @@ import numpy as np
 
 from swapchain.audit.findings import ms
 from swapchain.audit.rows import RECORD, Rows
-from swapchain.engines.faults import KILLS
+from swapchain.client_protocol import messages
 from swapchain.explore.history import History, PairHistory
-from swapchain.explore.schedules import calm_ms
+from swapchain.explore.random_cases import calm_ms
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
-from swapchain.gateway import wire
+from swapchain.formats.scenario_model import micros
 from swapchain.planning.planner import Planner
-from swapchain.protocol.identity import LOAN, stamp_of
-from swapchain.protocol.ports import NEVER
-from swapchain.scenario.model import micros
+from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
+from swapchain.protocol.interfaces import NEVER
+from swapchain.runtime.faults import KILLS
 
 _EXCHANGES: Final = 12  # round trips, each with a write at both ends, in which a small ledger is restored
 
@@ -45,12 +45,12 @@ class Rules:
             if len(pair.openings) == 1:
                 ((site, line),) = pair.openings.items()
                 (other,) = pair.ledger - {site}
-                assert isinstance(line.message, wire.Opened)
+                assert isinstance(line.message, messages.Opened)
                 if why := self._should_have_opened(other, line.time, line.message, site):
                     yield f"pair {identity} opened at {site} at {ms(line.time)} and never at {other}, {why}"
 
-    def _should_have_opened(self, site: str, time: int, opened: wire.Opened, peer: str) -> str:
-        history, error = self._history, self._network.error
+    def _should_have_opened(self, site: str, time: int, opened: messages.Opened, peer: str) -> str:
+        history, error = self._history, self._network.clock_error
         planned, closes = self._planned(opened.pair), micros(opened.closes_ms) - error
         if self._without_cause(opened.pair, closes + 2 * error):
             return "with no fault and no loss"
@@ -65,7 +65,7 @@ class Rules:
         ):
             return f"which had the commit at {ms(commits[0])}, before the window closed"
         calm = history.longest_calm(time, closes)
-        to_ask = max(closes - time, 0) // 4 + 2 * self._any_round_trip() + self._network.grace
+        to_ask = max(closes - time, 0) // 4 + 2 * self._any_round_trip() + self._network.late_after
         if self._lossless and calm > to_ask and not history.stopped(peer, planned, closes):
             return f"although no fault held for {ms(calm)} of the window"
         return ""
@@ -91,9 +91,9 @@ class Rules:
     def one_copy_is_restored_at_once(self) -> Iterator[str]:
         """A site that has lost its disk has each ledger back within a few round trips of calm."""
         network = self._network
-        exchange = self._any_round_trip() + 2 * (network.disk + network.commit_gap + network.grace)
+        exchange = self._any_round_trip() + 2 * (network.disk + network.commit_gap + network.late_after)
         # The answer may wait behind a request, for which a new life has no identity until clock error has passed.
-        allowed = _EXCHANGES * exchange + 4 * network.error
+        allowed = _EXCHANGES * exchange + 4 * network.clock_error
         for site, peer in permutations(network.endpoints, 2) if self._lossless else ():
             if not self._router.fastest(site, peer):
                 continue
@@ -116,13 +116,15 @@ class Rules:
         for name, trace in self._traces.items():
             boot = np.maximum.accumulate(np.where(trace["kind"] == records.BOOT, trace["time"], 0))
             acts = np.isin(trace["kind"], (records.LOAD, records.ABORT))
-            for row in np.flatnonzero(acts & (trace["id"] // ID_NODES + self._network.error < boot))[:1]:
+            for row in np.flatnonzero(acts & (trace["id"] // ID_NODES + self._network.clock_error < boot))[
+                :1
+            ]:
                 chain, time = trace["id"][row], ms(trace["time"][row])
                 yield f"{name} started at {ms(boot[row])}, and at {time} acted on the earlier chain {chain}"
 
     def _planned(self, pair: str) -> int:
         """No later than the true time at which a pair's chain was planned."""
-        return stamp_of(int(pair)) - LOAN - self._network.error
+        return stamp_of(int(pair)) - MAX_STAMP_LEAD - self._network.clock_error
 
     def _settled(self, pair: PairHistory) -> int:
         lines = pair.verdicts or self._history.endings[pair.request]
@@ -139,6 +141,6 @@ class Rules:
         return sum(delays[-2 * (len(network.names) - 1) :])
 
 
-def _cursor(message: wire.Answer | wire.Event) -> int:
-    assert isinstance(message, wire.Verdict)
+def _cursor(message: messages.Answer | messages.Event) -> int:
+    assert isinstance(message, messages.Verdict)
     return message.cursor

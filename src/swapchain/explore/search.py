@@ -14,15 +14,15 @@ from typing import Final
 
 from swapchain.errors import RunFailed
 from swapchain.explore.case import Case
-from swapchain.explore.schedules import draw_case
-from swapchain.explore.trial import Failure, Verdict, judge
+from swapchain.explore.random_cases import draw_case
+from swapchain.explore.trial import CaseResult, Failure, judge
 from swapchain.scenario.load import with_overrides
 
 _STUCK_S: Final = 900
 
 
 @dataclass
-class Search:
+class SearchResult:
     schedules: int = 0
     requests: int = 0  # delivered
     reached: Counter[str] = field(default_factory=Counter)  # schedules that took each rare path
@@ -36,10 +36,10 @@ def schedule(seed: int, overrides: Sequence[str] = ()) -> Case:
 
 def search(
     seeds: range, workers: int, overrides: Sequence[str] = (), keep_going: bool = False,
-    progress: Callable[[Search], None] | None = None,
-) -> Search:  # fmt: skip
+    progress: Callable[[SearchResult], None] | None = None,
+) -> SearchResult:  # fmt: skip
     """Stops at the failure with the lowest seed, unless told to keep going."""
-    found = Search()
+    found = SearchResult()
     pool = ProcessPoolExecutor(workers, get_context("spawn"), signal.signal, (signal.SIGINT, signal.SIG_IGN))
     try:
         verdicts = pool.map(partial(_judge_seed, overrides), seeds, chunksize=min(len(seeds) // 500 + 1, 20))
@@ -60,7 +60,7 @@ def search(
     return found
 
 
-def _judge_seed(overrides: Sequence[str], seed: int) -> Verdict:
+def _judge_seed(overrides: Sequence[str], seed: int) -> CaseResult:
     # Only this can end a loop in compiled code that never lets simulated time pass.
     faulthandler.dump_traceback_later(_STUCK_S, exit=True, file=sys.stderr)
     try:

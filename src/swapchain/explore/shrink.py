@@ -8,10 +8,10 @@ from msgspec.structs import asdict, replace
 
 from swapchain.errors import BadInput
 from swapchain.explore.case import Case
+from swapchain.explore.random_networks import tidy
 from swapchain.explore.trial import Failure, judge
-from swapchain.explore.worlds import tidy
+from swapchain.formats.scenario_model import Ask, Fault, Scenario
 from swapchain.scenario.load import with_overrides
-from swapchain.scenario.model import Ask, Fault, Scenario
 
 
 def shrink(case: Case, failure: Failure, cpu_s: float = 180) -> tuple[Case, Failure]:

@@ -3,13 +3,13 @@
 from collections import Counter
 from pathlib import Path
 
-from swapchain.engines.sim import Progress, Simulation
 from swapchain.explore.case import Case
-from swapchain.explore.client import Client, Line
+from swapchain.explore.client import Received, ScriptedClient
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.scenario.model import micros
+from swapchain.sim.simulation import Progress, Simulation
 
 
 class ScriptedSimulation(Simulation):
@@ -19,7 +19,9 @@ class ScriptedSimulation(Simulation):
         self.folder = RunFolder.create(out, scenario, "sim")
         names = self.planner.network.names
         self.clients = {
-            site: Client(names[site], [step for step in script.steps if step.site == names[site]], out)
+            site: ScriptedClient(
+                names[site], [step for step in script.steps if step.site == names[site]], out
+            )
             for site in self.planner.network.endpoints
         }
         self._full: Counter[int] = Counter()
@@ -30,7 +32,7 @@ class ScriptedSimulation(Simulation):
         )
         super().__init__(self.planner, self.folder)
 
-    def lines(self) -> list[Line]:
+    def lines(self) -> list[Received]:
         """All that the clients were told, in the order of time."""
         lines = (line for client in self.clients.values() for line in client.lines)
         return sorted(lines, key=lambda line: line.time)
@@ -42,8 +44,8 @@ class ScriptedSimulation(Simulation):
     def _boot(self, node: int, boot: int) -> None:
         super()._boot(node, boot)
         if node in self.clients:
-            self.clients[node].attach(self._station(node))
-            self._lockstep.wake(node, self._station(node).next_due())
+            self.clients[node].attach(self._runtime(node))
+            self._scheduler.wake(node, self._runtime(node).next_due())
 
     def _kill(self, node: int) -> None:
         if node in self.clients:
@@ -62,7 +64,7 @@ class ScriptedSimulation(Simulation):
         """The engine knows only the built-in clients' deadlines, so it drains after the others have passed."""
         while True:
             while self._script_goes_on():
-                self._run_until(self._now + 2 * self.planner.network.beat, progress)
+                self._run_until(self._now + 2 * self.planner.network.base_timeout, progress)
             super()._drain(progress)
             if not self._script_goes_on():
                 return

@@ -13,8 +13,8 @@ import msgspec
 from swapchain.audit.check import Tables, audit_tables
 from swapchain.explore import promises
 from swapchain.explore.case import Case
+from swapchain.explore.coverage import rare_paths
 from swapchain.explore.history import History
-from swapchain.explore.rare import rare_paths
 from swapchain.explore.recovery import failed_probes
 from swapchain.explore.rules import Rules
 from swapchain.explore.simulation import ScriptedSimulation
@@ -29,13 +29,13 @@ class Failure(NamedTuple):
     words: str
 
 
-class Verdict(NamedTuple):
+class CaseResult(NamedTuple):
     failures: tuple[Failure, ...]  # the first of each kind
     reached: frozenset[str] = frozenset()  # rare paths
     requests: int = 0  # delivered
 
 
-def judge(case: Case, cpu_s: float = 60, out: Path | None = None) -> Verdict:
+def judge(case: Case, cpu_s: float = 60, out: Path | None = None) -> CaseResult:
     """A simulation that takes more than `cpu_s` is stopped, and fails. `out` keeps its run folder."""
     with TemporaryDirectory(prefix="swapchain-explore-", dir=_IN_MEMORY) as scratch:
         simulation = ScriptedSimulation(case, out or Path(scratch))
@@ -47,7 +47,7 @@ def judge(case: Case, cpu_s: float = 60, out: Path | None = None) -> Verdict:
             place = traceback.extract_tb(error.__traceback__)[-1]
             if out:
                 traceback.print_exc()
-            return Verdict(
+            return CaseResult(
                 (Failure("exception", f"{error!r} at {Path(place.filename).name}:{place.lineno}"),)
             )
         finally:
@@ -57,7 +57,7 @@ def judge(case: Case, cpu_s: float = 60, out: Path | None = None) -> Verdict:
                 (out / RECORD_FILE).write_bytes(msgspec.json.Encoder().encode_lines(lines))
 
 
-def _judge(case: Case, simulation: ScriptedSimulation, cpu_s: float) -> Verdict:
+def _judge(case: Case, simulation: ScriptedSimulation, cpu_s: float) -> CaseResult:
     give_up_at = process_time() + cpu_s
 
     def watch(now: int, delivered: int) -> None:
@@ -69,14 +69,14 @@ def _judge(case: Case, simulation: ScriptedSimulation, cpu_s: float) -> Verdict:
     tables = audit_tables(folder, workers=1)
     failures = [Failure(heading, findings[0]) for heading, findings in tables.summary.findings.items()]
     if endless:
-        return Verdict((*failures, Failure("endless", f"still running after {cpu_s} s of CPU")))
+        return CaseResult((*failures, Failure("endless", f"still running after {cpu_s} s of CPU")))
     if tables.summary.interrupted:
         raise KeyboardInterrupt
     history = History(*case, folder.faults(), simulation.lines())
     for kind, findings in _checks(simulation, tables, history).items():
         if words := next(findings, None):
             failures.append(Failure(kind, words))
-    return Verdict(tuple(failures), rare_paths(folder, tables, history), tables.summary.delivered)
+    return CaseResult(tuple(failures), rare_paths(folder, tables, history), tables.summary.delivered)
 
 
 def _checks(simulation: ScriptedSimulation, tables: Tables, history: History) -> dict[str, Iterator[str]]:

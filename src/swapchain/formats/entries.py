@@ -49,7 +49,7 @@ CONFIRMED: Final = 1
 MEASURED: Final = 2
 
 # The tag of each kind of entry, which is the first field of its MessagePack array.
-ERA_TAG: Final = 0
+EPOCH_TAG: Final = 0
 REQUEST_TAG: Final = 1
 OPENED_TAG: Final = 2
 CANCEL_TAG: Final = 3
@@ -58,7 +58,7 @@ VOID_TAG: Final = 5
 ENDED_TAG: Final = 6
 
 
-class Era(Struct, array_like=True, gc=False, tag=ERA_TAG):
+class Epoch(Struct, array_like=True, gc=False, tag=EPOCH_TAG):
     """The stream's author restarted. Lets two copies of a stream find where they part."""
 
     boot: int
@@ -128,7 +128,7 @@ class Ended(Struct, array_like=True, gc=False, tag=ENDED_TAG):
     reason: int
 
 
-Entry = Era | Request | Opened | Cancel | Delivered | Void | Ended
+Entry = Epoch | Request | Opened | Cancel | Delivered | Void | Ended
 
 
 class Frame(Struct, array_like=True, gc=False):

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from swapchain import __version__
 from swapchain.errors import BadInput
-from swapchain.scenario.model import Action, Scenario
-from swapchain.storage.files import append_lines, whole_lines, write_durably
+from swapchain.files.durable import append_lines, whole_lines, write_durably
+from swapchain.formats.scenario_model import Action, Scenario
 
 FORMAT = 3
 

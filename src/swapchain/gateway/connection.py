@@ -7,7 +7,7 @@ from typing import Final
 
 import msgspec
 
-from swapchain.gateway.wire import LONGEST_LINE, MOST_UNREAD, Message, Refusal, Refused
+from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Message, Refusal, Refused
 
 _KERNEL_BUFFER: Final = 1 << 16
 

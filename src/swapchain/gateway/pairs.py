@@ -8,14 +8,14 @@ from collections import OrderedDict
 from dataclasses import dataclass
 from typing import Final
 
+from swapchain.client_protocol.messages import Measure, Measured, Pauli, Refusal, Teleport, Teleported
 from swapchain.formats.entries import BASES
-from swapchain.gateway.wire import Measure, Measured, Pauli, Refusal, Teleport, Teleported
 from swapchain.hardware.device import parity
-from swapchain.protocol.endpoint import Endpoint
-from swapchain.protocol.ports import Pair
+from swapchain.protocol.applications import Pair
+from swapchain.protocol.nodes.endpoint import Endpoint
 
 # A correction's bits say which results it flips: 1 for X's and 2 for Z's. The gate that flips X's is Z.
-GATES: Final[tuple[Pauli, ...]] = ("I", "Z", "X", "Y")
+PAULI_CORRECTIONS: Final[tuple[Pauli, ...]] = ("I", "Z", "X", "Y")
 _REMEMBERED: Final = 16_384  # far more than can be open, so that a late use is told just what was wrong
 
 
@@ -27,13 +27,13 @@ class _Offered:
     used: bool = False
 
 
-class Pairs:
+class OpenPairs:
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
         self._offered: OrderedDict[str, _Offered] = OrderedDict()
 
     def offer(self, pair: Pair, app: str) -> None:
-        follower = self._endpoint.kit.me > pair.peer
+        follower = self._endpoint.context.me > pair.peer
         self._offered[str(pair.chain)] = _Offered(pair, app, pair.correction if follower else 0)
         if len(self._offered) > _REMEMBERED:
             self._offered.popitem(last=False)
@@ -46,7 +46,7 @@ class Pairs:
     def teleport(self, now: int, app: str, command: Teleport) -> Teleported:
         offered = self._take(now, app, command.pair)
         outcome = self._endpoint.teleport(now, offered.pair.chain, BASES[command.basis], command.bit)
-        return Teleported(GATES[outcome ^ offered.correction], now / 1000, command.ref)
+        return Teleported(PAULI_CORRECTIONS[outcome ^ offered.correction], now / 1000, command.ref)
 
     def _take(self, now: int, app: str, identity: str) -> _Offered:
         offered = self._offered.get(identity)

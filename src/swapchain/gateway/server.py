@@ -14,23 +14,23 @@ from typing import Final
 import msgspec
 from msgspec import Struct
 
-from swapchain.engines.station import Station
+from swapchain.client_protocol import messages
+from swapchain.client_protocol.address import listen
+from swapchain.client_protocol.messages import AnyCommand, Cancel, Hello, Measure, Refusal, Teleport, Welcome
+from swapchain.files.space import when_there_is_room
 from swapchain.formats.entries import REASONS, Delivered, Request
 from swapchain.formats.folder import RunFolder
-from swapchain.gateway import wire
-from swapchain.gateway.address import listen
 from swapchain.gateway.connection import Connection
-from swapchain.gateway.desk import Desk
-from swapchain.gateway.feed import Feed, describe
-from swapchain.gateway.history import History
-from swapchain.gateway.pairs import Pairs
-from swapchain.gateway.reader import Reader
-from swapchain.gateway.recall import Bookmarks, recall
-from swapchain.gateway.wire import AnyCommand, Cancel, Hello, Measure, Refusal, Teleport, Welcome
-from swapchain.protocol.endpoint import Endpoint
-from swapchain.protocol.ports import Pair
-from swapchain.storage.space import when_there_is_room
-from swapchain.storage.traces import MappedTrace
+from swapchain.gateway.events import EventPublisher, describe
+from swapchain.gateway.pairs import OpenPairs
+from swapchain.gateway.replay import ReplayPositions, replay_ledger
+from swapchain.gateway.request_index import RequestIndex
+from swapchain.gateway.requests import RequestHandler
+from swapchain.gateway.subscription import Subscription
+from swapchain.protocol.applications import Pair
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.runtime.node_runtime import NodeRuntime
+from swapchain.runtime.trace_files import MappedTrace
 
 _PER_TURN: Final = 16  # commands of one client
 _MALFORMED: Final = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
@@ -45,19 +45,25 @@ class _Ref(Struct):
 class Gateway:
     """`listening` is a server socket and its token, for a site that should have no TCP port."""
 
-    def __init__(self, folder: Path, station: Station, listening: tuple[socket, str] | None = None) -> None:
-        endpoint, site = station.node, station.site
+    def __init__(
+        self, folder: Path, runtime: NodeRuntime, listening: tuple[socket, str] | None = None
+    ) -> None:
+        endpoint, site = runtime.node, runtime.site
         assert isinstance(endpoint, Endpoint) and site is not None
         self.on_offer: Callable[[Pair], None] = lambda pair: None  # a pair has opened for an attached client
         self._endpoint = endpoint
         self._site = site
-        self._me = endpoint.kit.me
-        self._names = endpoint.kit.network.names
+        self._me = endpoint.context.me
+        self._names = endpoint.context.network.names
         trace = RunFolder(folder).trace(self._me)
-        self._feed = Feed(when_there_is_room(lambda: History(trace.with_suffix(".history"))))
-        self._bookmarks = when_there_is_room(lambda: Bookmarks(trace.with_suffix(".told"), len(self._names)))
-        self._desk = Desk(endpoint, self._feed.history)
-        self._pairs = Pairs(endpoint)
+        self._publisher = EventPublisher(
+            when_there_is_room(lambda: RequestIndex(trace.with_suffix(".history")))
+        )
+        self._positions = when_there_is_room(
+            lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names))
+        )
+        self._handler = RequestHandler(endpoint, self._publisher.history)
+        self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
         self._server, self._token = listening or when_there_is_room(
             lambda: listen(folder, self._names[self._me])
@@ -66,8 +72,8 @@ class Gateway:
         self._selector = DefaultSelector()
         self._selector.register(self._server, EVENT_READ)
         site.listener = self
-        if isinstance(station.trace, MappedTrace):
-            station.trace.while_waiting = self.serve_stalled
+        if isinstance(runtime.trace, MappedTrace):
+            runtime.trace.while_waiting = self.serve_stalled
 
     def fileno(self) -> int:
         return self._selector.fileno()
@@ -89,53 +95,55 @@ class Gateway:
 
     def serve_stalled(self) -> None:
         """While time stands still for lack of room, even in mid-event: answer what needs nothing of the endpoint."""
-        self._desk.stalled = True
-        self.serve(self._endpoint.kit.trace.now)
-        self._desk.stalled = False
+        self._handler.stalled = True
+        self.serve(self._endpoint.context.trace.now)
+        self._handler.stalled = False
 
     def refuse_new_requests(self, now: int) -> None:
-        self._desk.close(now)
+        self._handler.close(now)
 
     def close(self) -> None:
         for connection in self._connections:
             connection.close()
         self._server.close()
         self._selector.close()
-        self._bookmarks.close()
-        self._feed.history.close()
+        self._positions.close()
+        self._publisher.history.close()
 
     # What the site is told
 
     def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None:
-        self._desk.on_refused(peer, request, Refusal(REASONS[reason], note, retry / 1000 or None))
+        self._handler.on_refused(peer, request, Refusal(REASONS[reason], note, retry / 1000 or None))
 
     def accepted(self, now: int, peer: int, request: Request) -> None:
         topic, status = describe(request, self._names[peer], self._me)
-        self._feed.accepted(topic, status)
-        self._desk.on_accepted(peer, request, topic.app, status.incoming)
+        self._publisher.accepted(topic, status)
+        self._handler.on_accepted(peer, request, topic.app, status.incoming)
 
     def opened(self, now: int, pair: Pair) -> None:
-        app = wire.app_of(pair.job.request.key)
+        app = messages.app_of(pair.job.request.key)
         self._pairs.offer(pair, app)
-        self._feed.opened(now, pair)
+        self._publisher.opened(now, pair)
         if any(connection.app == app and not connection.closed for connection in self._connections):
             self.on_offer(pair)
 
     def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
-        self._bookmarks.set(peer, pair.chain)
-        self._feed.delivered(pair, position, self._me > peer)
+        self._positions.set(peer, pair.chain)
+        self._publisher.delivered(pair, position, self._me > peer)
 
     def voided(self, now: int, peer: int, request: int, chain: int) -> None:
-        self._feed.voided(request, chain)
+        self._publisher.voided(request, chain)
 
     def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None:
-        self._feed.ended(request.id, outcome, reason)
-        self._desk.on_ended(request)
+        self._publisher.ended(request.id, outcome, reason)
+        self._handler.on_ended(request)
 
     def caught_up(self, now: int, peer: int) -> None:
-        recall(now, self._endpoint.accounts[peer], self._site, self._feed, self._bookmarks.get(peer))
-        self._desk.on_reconciled(peer)
-        for connection in self._feed.readers:
+        replay_ledger(
+            now, self._endpoint.peer_states[peer], self._site, self._publisher, self._positions.get(peer)
+        )
+        self._handler.on_reconciled(peer)
+        for connection in self._publisher.subscriptions:
             connection.ask_for_turn()
 
     # What clients send
@@ -147,25 +155,27 @@ class Gateway:
             return
         self._sweep()
         self._connections.append(connection)
-        if len(self._connections) > wire.MOST_CLIENTS:
+        if len(self._connections) > messages.MOST_CLIENTS:
             # Those that have not shown the token make room, oldest first, so silence cannot lock others out.
             oldest = next(other for other in self._connections if not other.app)
-            oldest.dismiss(Refusal("too_many_clients", f"a site takes {wire.MOST_CLIENTS} connections"))
+            oldest.dismiss(Refusal("too_many_clients", f"a site takes {messages.MOST_CLIENTS} connections"))
 
     def _sweep(self) -> None:
         for connection in [connection for connection in self._connections if connection.closed]:
             self._connections.remove(connection)
-            if reader := self._feed.readers.pop(connection, None):
-                self._desk.forget(reader)
+            if subscription := self._publisher.subscriptions.pop(connection, None):
+                self._handler.forget(subscription)
 
     def _turn(self, now: int, connection: Connection) -> None:
         try:
             if not connection.app and connection.lines:
                 self._greet(connection, connection.lines.popleft())
-            if reader := self._feed.readers.get(connection):
-                self._obey(now, reader)
+            if subscription := self._publisher.subscriptions.get(connection):
+                self._handle_commands(now, subscription)
                 connection.flush()
-                connection.busy = reader.catch_up(self._desk.reconciled) or bool(reader.errands)
+                connection.busy = subscription.catch_up(self._handler.reconciled) or bool(
+                    subscription.errands
+                )
         except Refusal as refusal:
             connection.dismiss(refusal)
 
@@ -173,30 +183,32 @@ class Gateway:
         hello = _parse(line)
         if not isinstance(hello, Hello) or not compare_digest(hello.token.encode(), self._token.encode()):
             raise Refusal("bad_token", "the first line must be a hello with this site's token")
-        if hello.version != wire.VERSION:
-            raise Refusal("bad_version", f"this site speaks version {wire.VERSION}")
+        if hello.version != messages.VERSION:
+            raise Refusal("bad_version", f"this site speaks version {messages.VERSION}")
         for peer in hello.after:
-            self._desk.number(peer)
+            self._handler.number(peer)
         connection.app = hello.app
-        cursors = dict.fromkeys(self._desk.peers, 0) | hello.after
-        self._feed.readers[connection] = Reader(connection, self._feed.history, cursors)
-        connection.send(Welcome(self._names[self._me], list(self._desk.peers), wire.VERSION, hello.ref))
+        cursors = dict.fromkeys(self._handler.peers, 0) | hello.after
+        self._publisher.subscriptions[connection] = Subscription(connection, self._publisher.history, cursors)
+        connection.send(
+            Welcome(self._names[self._me], list(self._handler.peers), messages.VERSION, hello.ref)
+        )
 
-    def _obey(self, now: int, reader: Reader) -> None:
-        connection = reader.connection
+    def _handle_commands(self, now: int, subscription: Subscription) -> None:
+        connection = subscription.connection
         for _ in range(_PER_TURN):
-            if connection.closed or not (reader.errands or connection.lines):
+            if connection.closed or not (subscription.errands or connection.lines):
                 return
-            next_up = reader.errands.popleft() if reader.errands else connection.lines.popleft()
+            next_up = subscription.errands.popleft() if subscription.errands else connection.lines.popleft()
             try:
-                self._carry_out(now, reader, _parse(next_up) if isinstance(next_up, bytes) else next_up)
+                self._carry_out(now, subscription, _parse(next_up) if isinstance(next_up, bytes) else next_up)
             except Refusal as refusal:
                 connection.refuse(refusal, _ref(next_up) if isinstance(next_up, bytes) else next_up.ref)
 
-    def _carry_out(self, now: int, reader: Reader, command: AnyCommand) -> None:
-        connection = reader.connection
-        if self._desk.stalled and isinstance(command, Measure | Teleport | Cancel):
-            raise self._desk.disk_full()
+    def _carry_out(self, now: int, subscription: Subscription, command: AnyCommand) -> None:
+        connection = subscription.connection
+        if self._handler.stalled and isinstance(command, Measure | Teleport | Cancel):
+            raise self._handler.disk_full()
         if isinstance(command, Measure):
             connection.send(self._pairs.measure(now, connection.app, command))
         elif isinstance(command, Teleport):
@@ -204,7 +216,7 @@ class Gateway:
         elif isinstance(command, Hello):
             raise Refusal("bad_command", "a connection says hello once")
         else:
-            self._desk.handle(now, reader, command)
+            self._handler.handle(now, subscription, command)
 
 
 def _parse(line: bytes) -> AnyCommand:

@@ -12,9 +12,9 @@ from librt.vecs import vec
 from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
-from swapchain.hardware.chance import RANGE, mix, mix_wide, offset, seed_hash, threshold
+from swapchain.formats.scenario_model import Link, Scenario, micros
+from swapchain.hardware.rng import RANGE, hash32, hash_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
-from swapchain.scenario.model import Link, Scenario, micros
 
 # Each use of chance has its own salt.
 _BITS: Final = 1
@@ -33,7 +33,7 @@ def parity(bits: i64) -> i64:
 
 
 @mypyc_attr(acyclic=True)
-class Fibre:
+class QuantumLink:
     def __init__(self, link: Link, me: i64) -> None:
         low, high = min(link.a, link.b), max(link.a, link.b)
         self.neighbour: i64 = low + high - me
@@ -65,18 +65,20 @@ class Device:
         self._spread: i64 = micros(hardware.fade_spread_ms)
         self._coherence = hardware.coherence_ms * 1000.0
         self._swap_success: i64 = threshold(hardware.swap_success)
-        self.fibres = {link.a + link.b - me: Fibre(link, me) for link in links}
+        self.quantum_links = {link.a + link.b - me: QuantumLink(link, me) for link in links}
         self._memories: Final = vec[_Memory]([_Memory() for _ in range(scenario.nodes[me].memories)])
 
-    def load(self, memory: i64, chain: i64, fibre: Fibre, attempt: i64) -> None:
+    def load(self, memory: i64, chain: i64, quantum_link: QuantumLink, attempt: i64) -> None:
         half, now = self._memories[memory], self._trace.now
-        shared = mix(mix(mix_wide(self._seed, chain), fibre.name), attempt)
-        own = mix(shared, self._me + 256)
-        fades = now + self._fade + offset(mix(own, _FADE), self._spread)
-        good = shared < fibre.success
-        self._trace.record(records.LOAD, chain, fades, memory, fibre.neighbour, attempt, 1 if good else 0)
+        shared = hash32(hash32(hash_wide(self._seed, chain), quantum_link.name), attempt)
+        own = hash32(shared, self._me + 256)
+        fades = now + self._fade + offset(hash32(own, _FADE), self._spread)
+        good = shared < quantum_link.success
+        self._trace.record(
+            records.LOAD, chain, fades, memory, quantum_link.neighbour, attempt, 1 if good else 0
+        )
         half.good, half.attempt, half.shared, half.own = good, attempt, shared, own
-        half.werner, half.loaded, half.fades = fibre.werner, now, fades
+        half.werner, half.loaded, half.fades = quantum_link.werner, now, fades
 
     def attempt(self, memory: i64) -> i64:
         return self._memories[memory].attempt
@@ -87,7 +89,7 @@ class Device:
 
     def swap(self, left: i64, right: i64, chain: i64) -> i64:
         """A Bell measurement of two halves. Returns its outcome, or -1 if it failed."""
-        worked = mix(self._memories[left].own, _SWAP) < self._swap_success
+        worked = hash32(self._memories[left].own, _SWAP) < self._swap_success
         outcome = self._consume(left) ^ self._consume(right)
         self._trace.record(records.SWAP, chain, 0, left, right, 1 if worked else 0, outcome)
         self.swaps += 1
@@ -101,7 +103,7 @@ class Device:
     def teleport(self, memory: i64, chain: i64, basis: i64, bit: i64, follower: bool) -> i64:
         """Bell-measure a half with a fresh eigenstate of `basis`. The far end corrects by the outcome."""
         wanted = bit ^ (1 if basis == _Y and not follower else 0)
-        state = mix(self._memories[memory].own, _INPUT) & 3
+        state = hash32(self._memories[memory].own, _INPUT) & 3
         if parity(state & basis) != wanted:
             state ^= basis & -basis
         outcome = self._consume(memory) ^ state
@@ -114,7 +116,7 @@ class Device:
 
     def pick(self, memory: i64, choices: i64) -> i64:
         """A private random choice, for the basis in which to measure this half."""
-        return mix(self._memories[memory].own, _BASIS) % choices
+        return hash32(self._memories[memory].own, _BASIS) % choices
 
     def _consume(self, memory: i64) -> i64:
         """Empty a memory, and return its hidden bits as noise and time have left them."""
@@ -122,5 +124,5 @@ class Device:
         alive = half.good and now < half.fades
         half.good = False
         intact = half.werner * exp(float(half.loaded - now) / self._coherence) if alive else 0.0
-        bits = mix(half.shared, _BITS) & 3
-        return bits if mix(half.own, _NOISE) < i64(intact * RANGE) else bits ^ mix(half.own, _PAULI) & 3
+        bits = hash32(half.shared, _BITS) & 3
+        return bits if hash32(half.own, _NOISE) < i64(intact * RANGE) else bits ^ hash32(half.own, _PAULI) & 3

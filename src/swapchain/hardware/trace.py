@@ -1,4 +1,4 @@
-"""Appends records to a node's trace. Where the pages go is the engine's choice (see `storage.traces`)."""
+"""Appends records to a node's trace. Where the pages go is the engine's choice (see `runtime.trace_files`)."""
 
 from typing import Final
 
@@ -30,7 +30,7 @@ class Trace:
         if (a | b | c) >> 16 | flags >> 8:
             raise OverflowError("a field does not fit in a trace record")
         if self.used == self.end:
-            self.turn_page()
+            self.rotate()
         at = self.used
         self.page[at] = self.now
         self.page[at + 1] = id
@@ -38,6 +38,6 @@ class Trace:
         self.page[at + 3] = a | b << 16 | c << 32 | flags << 48 | kind << 56
         self.used = at + 4
 
-    def turn_page(self) -> None:
+    def rotate(self) -> None:
         """Make room: set `used` and `end`."""
         raise NotImplementedError

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 from random import Random
 
-from swapchain.scenario.model import Ask, Demand, Hardware, Kind, Link, Node
+from swapchain.formats.scenario_model import Ask, Demand, Hardware, Kind, Link, Node
 
 FARTHEST_HOPS = 12
 MEASURE_SHARE = 0.25

@@ -11,13 +11,13 @@ import networkx as nx
 from msgspec.structs import replace
 
 from swapchain.errors import BadInput
+from swapchain.formats.scenario_model import Hardware, Link, Node, Scenario
 from swapchain.networks.attributes import Attributes, Quantity
 from swapchain.networks.demand import uneven_demand
+from swapchain.networks.edges import FIBRE_MS_PER_KM, EdgeValues
 from swapchain.networks.provenance import counted
-from swapchain.networks.spans import FIBRE_MS_PER_KM, Span
 from swapchain.networks.topology import Topology, is_junction
 from swapchain.scenario.load import with_overrides
-from swapchain.scenario.model import Hardware, Link, Node, Scenario
 from swapchain.scenario.rules import NodeName, Number, shown
 from swapchain.scenario.schema import LAYOUTS, MEMORIES, SEED, SPAN
 
@@ -167,7 +167,7 @@ class _Builder:
         self.nodes[at] = replace(relay, name=renamed)
         north = None if relay.y_km is None else round(relay.y_km + ACCESS_KM, 1)
         self.nodes[site] = Node(name, True, self.hardware.endpoint_memories, relay.x_km, north)
-        self.links.append(self._link(at, site, Span(ACCESS_KM)))
+        self.links.append(self._link(at, site, EdgeValues(ACCESS_KM)))
 
     def _node(self, name: str, memories: float | None) -> Node:
         endpoint = _role(self.topology.nodes[name]) == "endpoint"
@@ -175,12 +175,12 @@ class _Builder:
         place = (round(km, 1) for km in self.topology.places.get(name, ()))
         return Node(name, endpoint, int(memories or usual), *place)
 
-    def _link(self, a: int, b: int, span: Span) -> Link:
+    def _link(self, a: int, b: int, span: EdgeValues) -> Link:
         success = span.success or self.hardware.link_success
         fidelity = span.fidelity or self.hardware.link_fidelity
         return Link(a, b, *self._delays(span), success, fidelity, span.km and float(f"{span.km:.5g}"))
 
-    def _delays(self, span: Span) -> tuple[float, float]:
+    def _delays(self, span: EdgeValues) -> tuple[float, float]:
         if given := [delay for delay in (span.there_ms, span.back_ms) if delay is not None]:
             return given[0], given[-1]
         quick = self.hop_ms + FIBRE_MS_PER_KM * (span.km or 0)

@@ -12,9 +12,9 @@ import networkx as nx
 
 from swapchain.errors import BadInput
 from swapchain.networks.attributes import Attributes, fold
+from swapchain.networks.edges import EdgeReader, EdgeValues
 from swapchain.networks.geometry import LENGTH, Ends, Geometry
 from swapchain.networks.provenance import Provenance, counted
-from swapchain.networks.spans import Span, SpanReader
 from swapchain.scenario.rules import FORMULA_OR_COMMENT, shown, suggest, tidy
 from swapchain.scenario.schema import MAX_LINKS, MAX_NODES, SECTIONS
 
@@ -59,7 +59,7 @@ class Topology:
             attributes.place = f"node {shown(name)}"
         self._geometry = Geometry(self.nodes, positions)
         self._unread: dict[Ends, list[str]] = {}  # attributes that may hold a link's length
-        self.spans = self._read_spans(graph, length, SpanReader(length, unit, delay_unit))
+        self.spans = self._read_spans(graph, length, EdgeReader(length, unit, delay_unit))
         self._fill_lengths(None if km is None else LENGTH.at("km", km))
         self.places = self._geometry.drawing({ends: span.km or USUAL_KM for ends, span in self.spans.items()})
         settings = {fold(key) for section in ("hardware", "channel") for key in SECTIONS[section]}
@@ -69,9 +69,11 @@ class Topology:
             if fold(str(name)) in settings or (name == "demands" and value)
         ]
 
-    def _read_spans(self, graph: nx.Graph[Any], length: str | None, reader: SpanReader) -> dict[Ends, Span]:
+    def _read_spans(
+        self, graph: nx.Graph[Any], length: str | None, reader: EdgeReader
+    ) -> dict[Ends, EdgeValues]:
         directed = graph.is_directed() and bool(graph.graph.get("directed", True))
-        spans: dict[Ends, Span] = {}
+        spans: dict[Ends, EdgeValues] = {}
         kept, given = set[Ends](), set[str]()
         for source, target, data in graph.edges(data=True):
             a, b = self.names[source], self.names[target]

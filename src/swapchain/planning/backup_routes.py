@@ -36,8 +36,8 @@ def backup_route(
     """
 
     def cheapest(price: float) -> Path:
-        tolls = {relay: price * risk for relay, risk in risks.items()}
-        return router.fastest_with_tolls(first[0], first[-1], tolls, avoid) or first
+        penalties = {relay: price * risk for relay, risk in risks.items()}
+        return router.fastest_with_penalties(first[0], first[-1], penalties, avoid) or first
 
     slack = limit - network.crossing(first)
     if slack < 0 or not risks:

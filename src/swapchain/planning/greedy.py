@@ -8,8 +8,8 @@ from itertools import accumulate
 from math import ceil
 from typing import Final
 
-from swapchain.planning.draft import Draft
 from swapchain.planning.orders import Schedule
+from swapchain.planning.timetable_search import TimetableSearch
 from swapchain.planning.timing import Timing
 from swapchain.planning.tries import MOST_TRIES, Hop, choose_hops
 
@@ -17,7 +17,7 @@ _SURE: Final = 20.0  # a link has tries enough when all fail with a chance of e 
 _SHORTEST_TRYING: Final = 100_000
 
 
-class GreedyDraft(Draft):
+class GreedySearch(TimetableSearch):
     def best(self) -> Timing:
         first = self._first_round()
         if not first.fits:
@@ -37,15 +37,15 @@ class GreedyDraft(Draft):
         hops = [Hop(self.network, span, 1, 1) for span in self.spans]
         if self.aligned:
             passing = Timing(
-                self.network, self.terms, hops, Schedule([*accumulate([h.forward for h in hops])])
+                self.network, self.requirements, hops, Schedule([*accumulate([h.forward for h in hops])])
             )
             if passing.fits:
                 return passing
-        return Timing(self.network, self.terms, hops, Schedule(self.time(hops).loads))
+        return Timing(self.network, self.requirements, hops, Schedule(self.time(hops).loads))
 
     def _most_rounds(self, hop: Hop) -> int:
         """Leases last as long as the rounds, and a fault can strand one. So rounds end even if halves do not fade."""
-        in_a_crowd = max(_SHORTEST_TRYING, 4 * self.network.beat) // hop.period
+        in_a_crowd = max(_SHORTEST_TRYING, 4 * self.network.base_timeout) // hop.period
         return min(max(in_a_crowd, ceil(_SURE / hop.span.gain)), MOST_TRIES)
 
     def _rounds_until(self, first: Timing, end: int) -> list[int]:
@@ -60,7 +60,7 @@ class GreedyDraft(Draft):
 
     def _with(self, first: Timing, rounds: list[int]) -> Timing:
         hops = [Hop(self.network, span, rounds[i], 1) for i, span in enumerate(self.spans)]
-        return Timing(self.network, self.terms, hops, first.schedule)
+        return Timing(self.network, self.requirements, hops, first.schedule)
 
     def _widened(self, first: Timing, rounds: list[int]) -> Timing:
         """Load several memories at once only where the rounds give fewer tries than a link is worth."""
@@ -70,7 +70,7 @@ class GreedyDraft(Draft):
         for i, hop in enumerate(worth):
             width = -(-hop.rounds * hop.width // rounds[i])
             hops.append(Hop(self.network, hop.span, min(rounds[i], MOST_TRIES // width), width))
-        timing = Timing(self.network, self.terms, hops, first.schedule)
+        timing = Timing(self.network, self.requirements, hops, first.schedule)
         # Few chains need all their rounds, so the latest times would overstate the cost and the noise.
         timing.utility = first.utility
         timing.cost = first.cost + sum([hop.cost - first.hops[i].cost for i, hop in enumerate(worth)])

@@ -24,7 +24,7 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
     """
     if network.greedy:  # its rounds already go on until the memories fade
         return [hop.tries() for hop in timing.hops], 0
-    allowed = min(max(slack, 0), network.beat)
+    allowed = min(max(slack, 0), network.base_timeout)
     latest = _latest_ready(network, timing)
     tries: list[Tries] = []
     delay = 0
@@ -69,13 +69,15 @@ def _latest_ready(network: Network, timing: Timing) -> list[int]:
         outward.append(outward[-1] + hop.forward)
         homeward.append(homeward[-1] + hop.backward)
     latest = [timing.opens] * len(outward)
-    first, second = timing.gates
-    from_first, from_last = timing.terms.confirms
-    for gate, rest in (
+    first, second = timing.commit_points
+    from_first, from_last = timing.requirements.confirms
+    for commit_point, rest in (
         (first, homeward[first] + from_first),
         (second, outward[-1] - outward[second] + from_last),
     ):
         for node in range(len(latest)):
-            to_gate = max(outward[gate] - outward[node], homeward[node] - homeward[gate])
-            latest[node] = min(latest[node], timing.opens - 2 * network.error - rest - to_gate)
+            to_commit_point = max(
+                outward[commit_point] - outward[node], homeward[node] - homeward[commit_point]
+            )
+            latest[node] = min(latest[node], timing.opens - 2 * network.clock_error - rest - to_commit_point)
     return latest

@@ -4,8 +4,8 @@ from math import log
 from statistics import median_low
 from typing import Final
 
+from swapchain.formats.scenario_model import Link, Scenario, micros
 from swapchain.planning.prices import Prices
-from swapchain.scenario.model import Link, Scenario, micros
 
 Path = tuple[int, ...]
 Avoid = frozenset[tuple[int, int]]  # (a, b): a cannot reach its neighbour b
@@ -15,7 +15,7 @@ Avoid = frozenset[tuple[int, int]]  # (a, b): a cannot reach its neighbour b
 UTILITY_EXPONENT: Final = 2
 
 
-class Span:
+class DirectedLink:
     """A link, seen from one of its nodes."""
 
     def __init__(
@@ -34,9 +34,9 @@ class Span:
         self.near_price = near_price
         self.far_price = far_price
 
-    def priced(self, prices: Prices) -> "Span":
+    def priced(self, prices: Prices) -> "DirectedLink":
         near, far = self.near_price * prices.of(self.near), self.far_price * prices.of(self.far)
-        return Span(self.near, self.far, self.out, self.back, self.link, near, far)
+        return DirectedLink(self.near, self.far, self.out, self.back, self.link, near, far)
 
 
 class Network:
@@ -48,18 +48,18 @@ class Network:
         self.memories = [node.memories for node in scenario.nodes]
         self.is_endpoint = [node.endpoint for node in scenario.nodes]
         self.endpoints = [number for number, node in enumerate(scenario.nodes) if node.endpoint]
-        self.spans: list[dict[int, Span]] = [{} for _ in scenario.nodes]
+        self.spans: list[dict[int, DirectedLink]] = [{} for _ in scenario.nodes]
         for link in scenario.links:
             ab, ba = micros(link.delay_ab_ms), micros(link.delay_ba_ms)
             a, b = 1 / max(self.memories[link.a], 1), 1 / max(self.memories[link.b], 1)
-            self.spans[link.a][link.b] = Span(link.a, link.b, ab, ba, link, a, b)
-            self.spans[link.b][link.a] = Span(link.b, link.a, ba, ab, link, b, a)
+            self.spans[link.a][link.b] = DirectedLink(link.a, link.b, ab, ba, link, a, b)
+            self.spans[link.b][link.a] = DirectedLink(link.b, link.a, ba, ab, link, b, a)
 
         self.swap_success = float(hardware.swap_success)
         self.coherence = hardware.coherence_ms * 1000.0
         # What a microsecond more in one memory takes from the logarithm of a pair's utility.
         self.storage_loss = UTILITY_EXPONENT / self.coherence
-        self.error = micros(hardware.clock_error_ms)
+        self.clock_error = micros(hardware.clock_error_ms)
         self.jitter = micros(scenario.channel.jitter_ms)
         self.disk = micros(hardware.disk_ms)
         self.lifetime = micros(hardware.fade_ms) - micros(hardware.fade_spread_ms)  # no half fades sooner
@@ -67,13 +67,13 @@ class Network:
         delays = [span.out for spans in self.spans for span in spans.values()] or [1000]
         typical = median_low(delays)
         # The protocol's own timers are fractions and multiples of this: how long a chain can usefully last.
-        self.beat = max(min(micros(hardware.fade_ms), 50 * typical), 1000)
-        self.grace = self.beat // 10  # how late a message may be before it counts as lost
-        self.margin = self.beat // 50  # slack that a timetable leaves for a host that runs late
-        self.slot = max(typical // 8, self.beat // 256)  # the calendar's unit
+        self.base_timeout = max(min(micros(hardware.fade_ms), 50 * typical), 1000)
+        self.late_after = self.base_timeout // 10  # how late a message may be before it counts as lost
+        self.margin = self.base_timeout // 50  # slack that a timetable leaves for a host that runs late
+        self.slot = max(typical // 8, self.base_timeout // 256)  # the calendar's unit
         self.commit_gap = 3 * self.disk  # an endpoint groups its writes, and starts one at most this often
 
-    def along(self, path: Path, prices: Prices | None = None) -> list[Span]:
+    def along(self, path: Path, prices: Prices | None = None) -> list[DirectedLink]:
         spans = [self.spans[path[i]][path[i + 1]] for i in range(len(path) - 1)]
         return spans if prices is None else [span.priced(prices) for span in spans]
 

@@ -18,36 +18,37 @@ _TRIPS: Final = 1.5  # round trips of its route for which a client waits for one
 
 class Plan:
     def __init__(self, network: Network, timing: Timing) -> None:
-        hops, loads, terms = timing.hops, timing.loads, timing.terms
+        hops, loads, requirements = timing.hops, timing.loads, timing.requirements
         # Storage that the fidelity has to spare is shared out, so that no delay can take a pair below its minimum.
         spare = int(max(min(timing.spare_storage, 4.0 * len(hops) * network.lifetime), 0.0))
-        if terms.grade == MEASURED:
-            expires, leeway = timing.opens + network.beat, spare // (len(hops) + 1)
+        if requirements.grade == MEASURED:
+            expires, leeway = timing.opens + network.base_timeout, spare // (len(hops) + 1)
         else:
             expires = min(
-                min(loads[0], loads[-1]) + network.lifetime - 3 * network.error - 1,
-                timing.opens + terms.hold + network.error + spare // 4,
+                min(loads[0], loads[-1]) + network.lifetime - 3 * network.clock_error - 1,
+                timing.opens + requirements.hold + network.clock_error + spare // 4,
             )
-            tail = max(expires - timing.opens - terms.hold - network.error, 0)
+            tail = max(expires - timing.opens - requirements.hold - network.clock_error, 0)
             leeway = (spare - 2 * tail) // max(len(hops) - 1, 1)
         nodes = (hops[0].span.near, *[hop.span.far for hop in hops])
         self.lead = 0  # a booking must leave this long before the start
         arrival = 0
         for i, hop in enumerate(hops):
             arrival += hop.forward
-            self.lead = max(self.lead, arrival + 2 * network.error + network.margin - loads[i])
+            self.lead = max(self.lead, arrival + 2 * network.clock_error + network.margin - loads[i])
         # A request often travels with its first booking, and the far end leases only once it is on its disk.
         self.lead = max(self.lead, arrival + network.commit_gap + network.disk - timing.ready[-1])
         self.lead = max(self.lead, network.commit_gap + network.disk - timing.ready[0])
-        unneeded = expires - timing.opens - terms.hold - network.error - network.margin
+        unneeded = expires - timing.opens - requirements.hold - network.clock_error - network.margin
         tries, delay = with_late_rounds(network, timing, unneeded, leeway)
         self.table = Timetable(
             nodes, tuple(tries), tuple(loads), tuple(timing.ready),
-            timing.schedule.swaps is not None, timing.gates, terms.grade, timing.opens, terms.hold, expires,
-            timing.werner, leeway, self.lead, delay, strict=terms.strict,
+            timing.schedule.swaps is not None, timing.commit_points, requirements.grade, timing.opens,
+            requirements.hold, expires,
+            timing.werner, leeway, self.lead, delay, strict=requirements.strict,
         )  # fmt: skip
         self.wire: bytes = encode(self.table)
-        self.terms = terms
+        self.requirements = requirements
         self.linked = links_chance(network, self.table)
         self.chance: float = self.linked * network.swap_success ** (len(hops) - 1)
         self.cost = timing.cost  # memory time of one chain; each node's counts as a share of all its memories

@@ -25,7 +25,7 @@ def too_far_note(network: Network, nearest: Plan) -> str:
 
 
 def too_noisy_note(network: Network, nearest: Plan) -> str:
-    least = nearest.terms.min_fidelity
+    least = nearest.requirements.min_fidelity
     decimals = decimals_to_tell_apart(nearest.fidelity, least, 4)
     return (
         f"{_best_route(network, nearest)} gives fidelity {nearest.fidelity:.{decimals}f}, "

@@ -4,9 +4,9 @@ from functools import lru_cache
 from math import log
 from typing import Final
 
-from swapchain.planning import search
-from swapchain.planning.network import UTILITY_EXPONENT, Avoid, Network, Path, Span
-from swapchain.planning.search import Graph, Steering, Tree
+from swapchain.planning import shortest_paths
+from swapchain.planning.network import UTILITY_EXPONENT, Avoid, DirectedLink, Network, Path
+from swapchain.planning.shortest_paths import AStar, Graph, Tree
 from swapchain.planning.tries import Hop, choose_hop, choose_hops
 
 __all__ = ["Avoid", "Path", "Router", "touches"]
@@ -30,7 +30,7 @@ _MOST_TREES: Final = 512
 _TREE_NODES: Final = 1 << 22  # in all trees together, were each to cover the whole network
 _PER_HOP: Final = 1 / 1024  # of a microsecond: among equally quick paths, the fewest hops win
 # A neighbour that one node cannot reach has most likely died, so passing it costs so many times the whole distance.
-_SUSPECT_TOLL: Final = 16
+_SUSPECT_PENALTY: Final = 16
 _DEARER: Final = 0.1  # an end whose surcharge exceeds the other's by this share gets a route that favours it
 _LEAN: Final = 0.9  # such a route weighs that end's direction by 1 plus this, and the other by 1 minus this
 _RISK: Final = 2.0  # and a failure by so much more
@@ -44,7 +44,7 @@ class Router:
         self._failure_cost = _typical_cost(network)
         # Every site needs these. Made now, they are shared by the processes that are forked later.
         self._graphs = {metric: self._weigh(metric) for metric in (_OUT, _BACK, _COST, _COST_OUT, _COST_BACK)}
-        self._steering = Steering(len(network.spans))
+        self._a_star = AStar(len(network.spans))
         self.most_trees = min(_MOST_TREES, _TREE_NODES // len(network.spans))
         self._trees: dict[tuple[int, int], Tree] = {}
         self._fastest: dict[tuple[int, int], Path] = {}
@@ -54,21 +54,21 @@ class Router:
         path = self._fastest.get((src, dst))
         if path is None:
             path = self._fastest[src, dst] = self._tree(src, _OUT).path(dst)
-        return self._steer(src, dst, _OUT, avoid) if touches(path, avoid) else path
+        return self._find_path(src, dst, _OUT, avoid) if touches(path, avoid) else path
 
-    def fastest_with_tolls(self, src: int, dst: int, tolls: dict[int, float], avoid: Avoid) -> Path:
+    def fastest_with_penalties(self, src: int, dst: int, penalties: dict[int, float], avoid: Avoid) -> Path:
         """The quickest way to a site for a message, were some relays to delay it by their tolls."""
         outward = self._network.is_endpoint[src]
         tree, target = (self._tree(src, _OUT), dst) if outward else (self._tree(dst, _BACK), src)
         reverse = self._graph(_BACK if outward else _OUT)
-        suspect_toll = _SUSPECT_TOLL * tree.reach(target) + sum(tolls.values())
-        path = self._steering.steer(tree, reverse, target, tolls, avoid, suspect_toll)
+        suspect_penalty = _SUSPECT_PENALTY * tree.reach(target) + sum(penalties.values())
+        path = self._a_star.find_path(tree, reverse, target, penalties, avoid, suspect_penalty)
         return path if outward else path[::-1]
 
     def way_home(self, src: int, dst: int, avoid: Avoid) -> Path:
         """The quickest way for an answer, from `dst` to `src`."""
         home = self._tree(src, _BACK).path(dst)[::-1]
-        return self._steer(src, dst, _BACK, avoid)[::-1] if touches(home, avoid) else home
+        return self._find_path(src, dst, _BACK, avoid)[::-1] if touches(home, avoid) else home
 
     def round_trip(self, src: int, dst: int, avoid: Avoid) -> tuple[int, int]:
         """The delays of the quickest message to `dst`, and of the quickest answer."""
@@ -83,47 +83,47 @@ class Router:
     def diverse(self, src: int, dst: int, avoid: Avoid) -> list[Path]:
         """The path that costs the least memory time for its utility, then others that share few relays with it."""
         tree = self._tree(src, _COST)
-        tolls: dict[int, float] = {}
+        penalties: dict[int, float] = {}
         paths: list[Path] = []
         for _ in range(_DIVERSE_ROUTES):
-            path = self._steering.steer(
-                tree, self._graph(_COST), dst, tolls, avoid, _SUSPECT_TOLL * tree.reach(dst)
+            path = self._a_star.find_path(
+                tree, self._graph(_COST), dst, penalties, avoid, _SUSPECT_PENALTY * tree.reach(dst)
             )
             if not path:
                 break
             if path not in paths:
                 paths.append(path)
             for relay in path[1:-1]:
-                tolls[relay] = tolls.get(relay, 0.0) + tree.reach(dst) / (2 * len(path))
+                penalties[relay] = penalties.get(relay, 0.0) + tree.reach(dst) / (2 * len(path))
         return paths
 
     def cheapest(self, src: int, dst: int, surcharges: dict[int, float], avoid: Avoid) -> Path:
         """The first of `diverse`, were each node's links dearer by its share in `surcharges`."""
-        self._steering.surcharge(surcharges)
+        self._a_star.surcharge(surcharges)
         lean = surcharges.get(src, 0.0) - surcharges.get(dst, 0.0)
         metric = _COST_OUT if lean > _DEARER else _COST_BACK if lean < -_DEARER else _COST
-        path = self._steer(src, dst, metric, avoid)
-        self._steering.surcharge(dict.fromkeys(surcharges, 0.0))
+        path = self._find_path(src, dst, metric, avoid)
+        self._a_star.surcharge(dict.fromkeys(surcharges, 0.0))
         return path
 
     def tightest(self, src: int, dst: int, confirms: tuple[int, int], avoid: Avoid) -> Path:
         """The path on which the ends keep their halves for the shortest time, whatever it costs the relays."""
         trees = self._tree(src, _OUT), self._tree(src, _BACK)
         delays = self._graph(_CHAIN_OUT), self._graph(_CHAIN_BACK)
-        return search.balanced(trees, delays, dst, (confirms[1], confirms[0]), avoid)
+        return shortest_paths.balanced(trees, delays, dst, (confirms[1], confirms[0]), avoid)
 
     def shortest(self, src: int, dst: int, avoid: Avoid) -> Path:
         """The path with the quickest round trip, which is what an end waits for under some orders."""
-        return self._steer(src, dst, _TRIP, avoid)
+        return self._find_path(src, dst, _TRIP, avoid)
 
     def cleanest(self, src: int, dst: int, avoid: Avoid) -> Path:
         """The path with the highest fidelity."""
-        return self._steer(src, dst, _NOISE, avoid)
+        return self._find_path(src, dst, _NOISE, avoid)
 
-    def _steer(self, src: int, dst: int, metric: int, avoid: Avoid) -> Path:
+    def _find_path(self, src: int, dst: int, metric: int, avoid: Avoid) -> Path:
         tree = self._tree(src, metric)
         reverse = self._graph(_REVERSE.get(metric, metric))
-        return self._steering.steer(tree, reverse, dst, {}, avoid, _SUSPECT_TOLL * tree.reach(dst))
+        return self._a_star.find_path(tree, reverse, dst, {}, avoid, _SUSPECT_PENALTY * tree.reach(dst))
 
     def _tree(self, root: int, metric: int) -> Tree:
         """The one that has gone unused for longest makes way."""
@@ -148,7 +148,7 @@ class Router:
             links.append([(span.far, self._weight(span, metric)) for span in spans])
         return Graph(links, network.is_endpoint)
 
-    def _weight(self, span: Span, metric: int) -> float:
+    def _weight(self, span: DirectedLink, metric: int) -> float:
         network = self._network
         if metric in (_OUT, _BACK):
             return (span.out if metric == _OUT else span.back) + network.jitter + _PER_HOP
@@ -172,7 +172,7 @@ class Router:
         # A link whose herald outlasts a memory is a last resort, which serves to explain a refusal.
         return weight * 1e6 if max(hop.left, hop.right) >= network.lifetime else weight
 
-    def _quantum(self, node: int) -> list[Span]:
+    def _quantum(self, node: int) -> list[DirectedLink]:
         """A node's links that can be part of a chain."""
         network = self._network
         spans = network.spans[node].values()

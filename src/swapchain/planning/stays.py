@@ -34,7 +34,7 @@ class LinkUse:
         relay = 0 < place < len(table.tries) and not network.greedy
         self.firm: Final[int] = tries.firm if relay else tries.first_width()
         # How long after a load the other side's herald has come, at the latest.
-        self.herald: Final = self.span.back + network.jitter + 2 * network.error
+        self.herald: Final = self.span.back + network.jitter + 2 * network.clock_error
         self.heralded: Final = self.load + (self.rounds - 1) * self.period + self.herald
 
     def up_by(self, time: int) -> float:

@@ -32,7 +32,7 @@ class Timetable(Struct, array_like=True, frozen=True):
     wait_to_swap: bool  # relays swap at `ready`, not as soon as they can
     # A lease passes these nodes only once the other end's lease has reached them: the first on its way to
     # node 0, the second on its way from it. They are the commit relay, or the two nodes of the commit link.
-    gates: tuple[int, int]
+    commit_points: tuple[int, int]
     grade: int
     opens: int
     hold: int
@@ -43,7 +43,9 @@ class Timetable(Struct, array_like=True, frozen=True):
     )
     lead: int = 0  # a booking must leave this long before the start
     delay: int = 0  # late rounds can make the pair open this much after `opens`
-    spares: tuple[tuple[int, ...], ...] = ()  # second routes for the commit, each from a relay to an end
+    second_routes: tuple[
+        tuple[int, ...], ...
+    ] = ()  # second routes for the commit, each from a relay to an end
     strict: bool = False  # an end may not open the pair as `leased` when a confirm does not come
 
     def planned_storage(self, place: int) -> int:

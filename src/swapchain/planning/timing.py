@@ -12,7 +12,7 @@ _TURN: Final = 3  # round trips that a failed chain costs its client: the bookin
 _NOISIEST: Final = 0.1  # a Werner value. All pairs below it are alike, so that their rate still counts
 
 
-class Terms:
+class Requirements:
     """What a chain must give. `confirms` are the delays of a confirm from node 0 and to it."""
 
     def __init__(
@@ -31,8 +31,10 @@ class Terms:
 class Timing:
     """Times count from the first load. They are the latest: those of a chain that needs its last tries."""
 
-    def __init__(self, network: Network, terms: Terms, hops: list[Hop], schedule: Schedule) -> None:
-        self.terms = terms
+    def __init__(
+        self, network: Network, requirements: Requirements, hops: list[Hop], schedule: Schedule
+    ) -> None:
+        self.requirements = requirements
         self.hops = hops
         self.schedule = schedule
         loads, swaps = schedule
@@ -42,19 +44,21 @@ class Timing:
         for i, hop in enumerate(hops):
             self.ready[i] = max(self.ready[i], self.loads[i] + hop.left)
             self.ready[i + 1] = max(self.ready[i + 1], self.loads[i] + hop.right)
-        if terms.grade != MEASURED:  # an end's lease rides the herald of its last round
+        if requirements.grade != MEASURED:  # an end's lease rides the herald of its last round
             self.ready[0] = self.loads[0] + hops[0].retrying
             self.ready[-1] = self.loads[-1] + hops[-1].retrying
-        self.gates, self.commits = _commit(hops, self.ready, terms.confirms)  # when each end has the commit
-        heard = max(self.commits[0] + terms.confirms[0], self.commits[1] + terms.confirms[1])
-        self.opens = heard + 2 * network.error
+        self.commit_points, self.commits = _commit(
+            hops, self.ready, requirements.confirms
+        )  # when each end has the commit
+        heard = max(self.commits[0] + requirements.confirms[0], self.commits[1] + requirements.confirms[1])
+        self.opens = heard + 2 * network.clock_error
 
         self.chance = 1.0
         self.werner = 1.0  # of the links alone
         self.cost = 0.0  # memory time of one chain; each node's counts as a share of all its memories
         self.needs: list[int] = []  # for each link, the longest that one of its halves must last
         # The most that all halves are stored, added up. See `Timetable.planned_storage` for a relay's share.
-        stored = 0 if terms.grade == MEASURED else 2 * network.error
+        stored = 0 if requirements.grade == MEASURED else 2 * network.clock_error
         for i, hop in enumerate(hops):
             left, right = self.kept(i, i), self.kept(i, i + 1)
             stored += left + right - (min(hops[i - 1].retrying, hop.retrying) if i and swaps is None else 0)
@@ -62,15 +66,15 @@ class Timing:
             self.werner *= hop.span.werner
             self.cost += hop.cost + (left - hop.left) * hop.span.near_price
             self.cost += (right - hop.right) * hop.span.far_price
-            guard = 4 * network.error
+            guard = 4 * network.clock_error
             self.needs.append(1 + max(left + guard * self._keeps(i), right + guard * self._keeps(i + 1)))
         self.slack = network.lifetime - max(self.needs)
         self.decay = exp(-stored / network.coherence)
         self.fidelity = (1 + 3 * self.werner * self.decay) / 4  # the lowest, at the end of the hold
         self.utility: float = max(self.werner * self.decay, _NOISIEST) ** UTILITY_EXPONENT
-        self.spare_storage = _most_storage(network, self.werner, terms) - stored
+        self.spare_storage = _most_storage(network, self.werner, requirements) - stored
         self.clean = self.spare_storage > 0
-        self.fits = self.slack >= terms.slack and self.clean
+        self.fits = self.slack >= requirements.slack and self.clean
         # A chain also takes up a client's time, which counts as much as one of its end's memories would.
         turn = _TURN * sum([hop.forward + hop.backward for hop in hops]) / network.memories[hops[0].span.near]
         self.overhead = self.cost - sum([hop.cost for hop in hops]) + turn  # all but the tries
@@ -79,7 +83,9 @@ class Timing:
 
     def kept(self, link: int, node: int) -> int:
         """How long a node may have to keep its half of a link."""
-        return (self.opens + self.terms.hold if self._keeps(node) else self.ready[node]) - self.loads[link]
+        return (self.opens + self.requirements.hold if self._keeps(node) else self.ready[node]) - self.loads[
+            link
+        ]
 
     def cost_per_utility(self) -> float:
         """What routes are ranked by."""
@@ -89,19 +95,21 @@ class Timing:
         """Of two that fit, the cheaper for its utility wins. Of two that do not, the one that comes nearer."""
         if self.fits or other.fits:
             return self.fits and (not other.fits or self.price < other.price * (1 - 1e-9))
-        if min(self.slack, other.slack) >= self.terms.slack:
+        if min(self.slack, other.slack) >= self.requirements.slack:
             return self.fidelity > other.fidelity
         return self.slack > other.slack
 
     def _keeps(self, node: int) -> bool:
-        return self.terms.grade != MEASURED and (node == 0 or node == len(self.hops))
+        return self.requirements.grade != MEASURED and (node == 0 or node == len(self.hops))
 
 
-def _most_storage(network: Network, werner: float, terms: Terms) -> float:
+def _most_storage(network: Network, werner: float, requirements: Requirements) -> float:
     """The storage, over all halves, that would bring a pair from links of this Werner value down to its minimum."""
-    if terms.min_werner <= 0:
+    if requirements.min_werner <= 0:
         return inf
-    return network.coherence * log(werner / terms.min_werner) if werner > terms.min_werner else 0.0
+    return (
+        network.coherence * log(werner / requirements.min_werner) if werner > requirements.min_werner else 0.0
+    )
 
 
 def _commit(
@@ -117,7 +125,7 @@ def _commit(
         j = last - 1 - i
         homeward[j] = max(homeward[j], homeward[j + 1] + hops[j].backward)
         to_last[j] = to_last[j + 1] + hops[j].forward
-    gates, commits, soonest = (0, 1), (0, 0), 1 << 61
+    commit_points, commits, soonest = (0, 1), (0, 0), 1 << 61
     for apart in range(2):
         for left in range(1 - apart, last):
             right = left + apart
@@ -125,5 +133,5 @@ def _commit(
             at_last = max(outward[right], homeward[right]) + to_last[right]
             time = max(at_first + confirms[0], at_last + confirms[1])
             if time < soonest:
-                gates, commits, soonest = (left, right), (at_first, at_last), time
-    return gates, commits
+                commit_points, commits, soonest = (left, right), (at_first, at_last), time
+    return commit_points, commits

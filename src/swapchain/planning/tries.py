@@ -10,7 +10,7 @@ from typing import Final
 
 from mypy_extensions import mypyc_attr
 
-from swapchain.planning.network import Network, Span
+from swapchain.planning.network import DirectedLink, Network
 from swapchain.planning.timetable import Tries
 
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
@@ -23,7 +23,7 @@ _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of 
 class Hop:
     """One link of a route, with its tries. Times are microseconds, and allow for jitter and clock error."""
 
-    def __init__(self, network: Network, span: Span, rounds: int, width: int) -> None:
+    def __init__(self, network: Network, span: DirectedLink, rounds: int, width: int) -> None:
         self.span: Final = span
         self.rounds: Final = rounds
         self.width: Final = width
@@ -31,7 +31,7 @@ class Hop:
         self.backward: Final = span.back + network.jitter
         self.period: Final = _period(network, span)
         self.retrying: Final = (rounds - 1) * self.period  # from the first round's load to the last's
-        last_load = self.retrying + 2 * network.error
+        last_load = self.retrying + 2 * network.clock_error
         self.left: Final = (
             last_load + self.backward
         )  # from the first load until the left node knows the result
@@ -52,7 +52,7 @@ class Hop:
         return Tries(self.rounds, self.period, self.width, self.firm())
 
 
-def link_chance(span: Span, tries: int) -> float:
+def link_chance(span: DirectedLink, tries: int) -> float:
     return 1.0 - exp(-span.gain * tries)
 
 
@@ -83,7 +83,9 @@ def choose_hops(
     return best
 
 
-def choose_hop(network: Network, span: Span, chain_cost: float, longest: int, storage_loss: float) -> Hop:
+def choose_hop(
+    network: Network, span: DirectedLink, chain_cost: float, longest: int, storage_loss: float
+) -> Hop:
     """The best tries for one link of a chain that costs `chain_cost` in all. Rounds may add `longest`."""
     period = _period(network, span)
     most = 1 + max(min(longest, network.lifetime - period), 0) // period
@@ -91,11 +93,11 @@ def choose_hop(network: Network, span: Span, chain_cost: float, longest: int, st
 
 
 def choose_within(
-    network: Network, span: Span, chain_cost: float, fewest: int, most: int, storage_loss: float
+    network: Network, span: DirectedLink, chain_cost: float, fewest: int, most: int, storage_loss: float
 ) -> Hop:
     """The best width, and the best number of rounds within these bounds."""
     near, far = chain_cost / span.near_price, chain_cost / span.far_price
-    margin = network.jitter + 2 * network.error
+    margin = network.jitter + 2 * network.clock_error
     first_round = (span.back + margin) / near + (span.out + margin) / far
     period = _period(network, span)
     rate = span.gain
@@ -120,11 +122,11 @@ def _cost(hops: list[Hop], fixed_cost: float) -> float:
     return fixed_cost + sum([hop.burden for hop in hops])
 
 
-def _waste(network: Network, span: Span, width: int) -> float:
+def _waste(network: Network, span: DirectedLink, width: int) -> float:
     """A wide booking packs badly, and leaves gaps of about this share of its own time. A pair of tries does not."""
     return _PACKING * max(width - 2, 0) / min(network.memories[span.near], network.memories[span.far])
 
 
-def _period(network: Network, span: Span) -> int:
+def _period(network: Network, span: DirectedLink) -> int:
     """Another round waits until both sides know of the last."""
-    return max(span.out, span.back) + network.jitter + 2 * network.error + 1
+    return max(span.out, span.back) + network.jitter + 2 * network.clock_error + 1

@@ -16,7 +16,7 @@ _WHOLE: Final = 16  # memories are booked in sixteenths
 
 
 @mypyc_attr(acyclic=True)
-class Claims:
+class MemoryDemand:
     """What a chain needs of one node, rounded outwards to whole slots."""
 
     def __init__(self, slot: int, stays: list[Stay]) -> None:
@@ -56,15 +56,15 @@ class Calendar:
         self._size: i64 = _FEWEST_SLOTS
         self._today: i64 = 0  # the ring holds the slots from this one on
 
-    def earliest(self, now: i64, claims: Claims, soonest: i64, urgent: bool) -> i64:
+    def earliest(self, now: i64, demand: MemoryDemand, soonest: i64, urgent: bool) -> i64:
         """The first start, from `soonest` on, at which the claims fit. Beyond its reach, everything does.
 
         An `urgent` chain may overbook a little. Some of the chains before it will have aborted by then.
         """
         self._turn_to(now // self._slot)
-        layers, start = claims.layers, (soonest + self._slot - 1) // self._slot
+        layers, start = demand.layers, (soonest + self._slot - 1) // self._slot
         # Wide claims leave gaps enough by themselves.
-        unbooked = max(self._unbooked - claims.surplus, 0)
+        unbooked = max(self._unbooked - demand.surplus, 0)
         spare = unbooked - self._leeway if urgent else unbooked
         at: i64 = 0
         while at < len(layers):
@@ -75,13 +75,13 @@ class Calendar:
                 start, at = full + 1 - layers[at], 0
         return start * self._slot
 
-    def book(self, claims: Claims, start: i64, sign: i64 = 1) -> None:
+    def book(self, demand: MemoryDemand, start: i64, sign: i64 = 1) -> None:
         """Enter the claims or, with a negative sign, give back what is left of them."""
-        layers, first = claims.layers, start // self._slot
+        layers, first = demand.layers, start // self._slot
         for at in range(0, len(layers), 3):
             self._add(first + layers[at], first + layers[at + 1], sign * layers[at + 2])
 
-    def squeeze_in(self, since: i64, until: i64) -> bool:
+    def try_book(self, since: i64, until: i64) -> bool:
         """Book one more memory, if there is room."""
         first, end = since // self._slot, until // self._slot + 1
         if self._last_full(first, end, _WHOLE) >= 0:
@@ -93,10 +93,10 @@ class Calendar:
         """Enter a late round's memories, so that spare tries keep out of their way."""
         self._add(since // self._slot, until // self._slot + 1, memories * _WHOLE)
 
-    def bears_late(self, since: i64, until: i64, memories: i64, claims: Claims) -> bool:
+    def bears_late(self, since: i64, until: i64, memories: i64, demand: MemoryDemand) -> bool:
         """A late round may overbook, but not far: chains that it leaves no memory would then run late too."""
         first, end = since // self._slot, until // self._slot + 1
-        tolerance = self._tolerance + claims.surplus  # wide claims are seldom all in use at once
+        tolerance = self._tolerance + demand.surplus  # wide claims are seldom all in use at once
         return self._last_full(first, end, memories * _WHOLE - tolerance) < 0
 
     def used(self) -> int:
@@ -104,25 +104,25 @@ class Calendar:
         return int(self._used) * int(self._slot) // _WHOLE
 
     def _turn_to(self, today: i64) -> None:
-        booked, ring = self._booked, self._size - 1
+        booked, on_timer = self._booked, self._size - 1
         for past in range(max(self._today, today - self._size), today):
-            self._used += i64(booked[past & ring])
-            booked[past & ring] = 0
+            self._used += i64(booked[past & on_timer])
+            booked[past & on_timer] = 0
         self._today = max(self._today, today)
 
     def _last_full(self, first: i64, end: i64, count: i64) -> i64:
-        booked, ring, most = self._booked, self._size - 1, self._memories - count
+        booked, on_timer, most = self._booked, self._size - 1, self._memories - count
         for slot in range(min(end, self._today + self._size) - 1, max(first, self._today) - 1, -1):
-            if i64(booked[slot & ring]) > most:
+            if i64(booked[slot & on_timer]) > most:
                 return slot
         return -1
 
     def _add(self, first: i64, end: i64, count: i64) -> None:
         while end > self._today + self._size and self._size < _MOST_SLOTS:
             self._grow()
-        booked, ring = self._booked, self._size - 1
+        booked, on_timer = self._booked, self._size - 1
         for slot in range(max(first, self._today), min(end, self._today + self._size)):
-            booked[slot & ring] = i32(max(i64(booked[slot & ring]) + count, 0))
+            booked[slot & on_timer] = i32(max(i64(booked[slot & on_timer]) + count, 0))
 
     def _grow(self) -> None:
         old, size = self._booked, self._size

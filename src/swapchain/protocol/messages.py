@@ -16,17 +16,17 @@ class Event:
 
 
 @mypyc_attr(acyclic=True)
-class Message(Event):
+class LinkMessage(Event):
     """Never changed once it is sent."""
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
-class Book(Message):
+class Book(LinkMessage):
     """Asks each node of a route in turn to take part in a chain."""
 
     def __init__(
         self, chain: i64, table_id: i64, table: bytes, start: i64, expiry: i64, request: i64, urgent: bool,
-        mail: bytes,
+        payload: bytes,
     ) -> None:  # fmt: skip
         self.chain: Final = chain
         self.table_id: Final = table_id  # the first chain that had this timetable
@@ -34,12 +34,14 @@ class Book(Message):
         self.start: Final = start
         self.expiry: Final = expiry
         self.request: Final = request
-        self.mail: Final = mail  # rides along to the far end, even if the booking is declined; may be empty
+        self.payload: Final = (
+            payload  # rides along to the far end, even if the booking is declined; may be empty
+        )
         self.urgent: Final = urgent  # its request has waited long, so it may overbook
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
-class Herald(Message):
+class Herald(LinkMessage):
     """My side of our link loaded so many memories in this round."""
 
     def __init__(self, chain: i64, round: i64, count: i64, leased: bool) -> None:
@@ -50,7 +52,7 @@ class Herald(Message):
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
-class Lease(Message):
+class Lease(LinkMessage):
     """One end's lease, with the results of every swap that it has passed. Past its gate, it is the commit."""
 
     def __init__(self, chain: i64, attempt: i64, correction: i64, stored: i64, origin: i64) -> None:
@@ -62,7 +64,7 @@ class Lease(Message):
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
-class Abort(Message):
+class Abort(LinkMessage):
     """Some node will never contribute to this chain, so no commit can exist."""
 
     def __init__(self, chain: i64, cause: i64, hint: i64) -> None:
@@ -72,7 +74,7 @@ class Abort(Message):
 
 
 @mypyc_attr(acyclic=True)
-class Ping(Message):
+class Ping(LinkMessage):
     def __init__(self, sent: i64, echo: bool, restarted: bool = False) -> None:
         self.sent: Final = sent
         self.echo: Final = echo
@@ -80,7 +82,7 @@ class Ping(Message):
 
 
 @mypyc_attr(acyclic=True)
-class LossReport(Message):
+class LossReport(LinkMessage):
     """Your messages from this number on, so many of them, were lost. With none, it only warns of loss nearby."""
 
     def __init__(self, first: i64, count: i64, hops: i64) -> None:
@@ -90,17 +92,19 @@ class LossReport(Message):
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)
-class Post(Message):
+class Routed(LinkMessage):
     """Carries mail to an endpoint. `place` says where on its route the node is that has it now, up to `last`."""
 
-    def __init__(self, body: bytes, place: i64, last: i64, doubt: bool) -> None:
+    def __init__(self, body: bytes, place: i64, last: i64, suspect: bool) -> None:
         self.body: Final = body  # the route's node numbers, two bytes each, and then the mail
         self.place: Final = place
         self.last: Final = last
-        self.doubt: Final = doubt  # the sender has had no answer: each node on the way checks its next link
+        self.suspect: Final = (
+            suspect  # the sender has had no answer: each node on the way checks its next link
+        )
 
     @property
-    def mail(self) -> bytes:
+    def payload(self) -> bytes:
         return self.body[2 * self.last + 2 :]
 
     def node(self, place: i64) -> i64:
@@ -109,13 +113,13 @@ class Post(Message):
     def path_to_next(self) -> tuple[int, ...]:
         return tuple([self.node(place) for place in range(self.place + 2)])
 
-    def passed_on(self) -> "Post":
-        return Post(self.body, self.place + 1, self.last, self.doubt)
+    def passed_on(self) -> "Routed":
+        return Routed(self.body, self.place + 1, self.last, self.suspect)
 
 
-def post_along(path: tuple[int, ...], mail: bytes, doubt: bool = False, place: int = 0) -> Post:
+def route_along(path: tuple[int, ...], payload: bytes, suspect: bool = False, place: int = 0) -> Routed:
     body = BytesWriter()
     for node in path:
         write_u16_le(body, node)
-    body.write(mail)
-    return Post(body.getvalue(), place, len(path) - 1, doubt)
+    body.write(payload)
+    return Routed(body.getvalue(), place, len(path) - 1, suspect)

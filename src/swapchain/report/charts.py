@@ -9,9 +9,9 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator
 
+from swapchain.report.fault_intervals import FaultInterval
 from swapchain.report.figures import BLUE, GREY, INK, ORANGE, PURPLE, RED
-from swapchain.report.results import Run
-from swapchain.report.spells import Spell
+from swapchain.report.results import RunResults
 
 MOST_FAULTS: Final = 200  # that are drawn and listed
 _OUTCOMES: Final = {"delivered": BLUE, "refused": ORANGE, "expired": PURPLE, "failed": INK}
@@ -24,12 +24,12 @@ def percentile(column: str, percent: int) -> pl.Expr:
     return values.slice((values.len() * percent + 99) // 100 - 1, 1).first()
 
 
-def time_edges(run: Run) -> np.ndarray:
+def time_edges(run: RunResults) -> np.ndarray:
     """Bins with about 25 requests each, so that a line shows the rate and not the noise."""
     return np.linspace(0, run.end_ms, int(np.clip(run.requests.height / 25, 10, 200)) + 1)
 
 
-def over_time(run: Run, faults: Sequence[Spell]) -> Figure:
+def over_time(run: RunResults, faults: Sequence[FaultInterval]) -> Figure:
     figure = Figure((11, 5.2))
     grid = {"left": 0.07, "right": 0.985, "top": 0.9, "bottom": 0.09, "hspace": 0.28}
     rates, waits = figure.subplots(2, sharex=True, gridspec_kw=grid)
@@ -59,7 +59,7 @@ def over_time(run: Run, faults: Sequence[Spell]) -> Figure:
     return figure
 
 
-def _mark_time(axes: Axes, run: Run, faults: Sequence[Spell]) -> None:
+def _mark_time(axes: Axes, run: RunResults, faults: Sequence[FaultInterval]) -> None:
     start, stop = run.window_ms
     for outside in ((0, start), (stop, max(stop, run.end_ms))):
         axes.axvspan(*outside, color=GREY, alpha=0.12, lw=0)
@@ -68,7 +68,7 @@ def _mark_time(axes: Axes, run: Run, faults: Sequence[Spell]) -> None:
         axes.axvline(spell.start_ms, color=RED, lw=0.8)
 
 
-def _label_faults(axes: Axes, run: Run, faults: Sequence[Spell]) -> None:
+def _label_faults(axes: Axes, run: RunResults, faults: Sequence[FaultInterval]) -> None:
     """Each with its number in the page's table of faults, as far as there is room."""
     starts = [spell.start_ms for spell in faults[:MOST_FAULTS]]
     letter_ms, free_from = 0.0065 * run.end_ms, 0.0
@@ -80,7 +80,7 @@ def _label_faults(axes: Axes, run: Run, faults: Sequence[Spell]) -> None:
             free_from = spell.start_ms + letter_ms * (len(label) + 1)
 
 
-def by_hops(run: Run) -> Figure:
+def by_hops(run: RunResults) -> Figure:
     """Over the window, like the summary's `by_hops`."""
     figure = Figure((11, 3.2))
     grid = {"left": 0.07, "right": 0.985, "top": 0.9, "bottom": 0.15, "wspace": 0.24}

@@ -7,7 +7,7 @@ import polars as pl
 
 from swapchain.audit.rows import NONE, OUTCOMES, Rows
 from swapchain.formats.entries import BASES, GRADES, REASONS
-from swapchain.scenario.model import Scenario
+from swapchain.formats.scenario_model import Scenario
 
 _BASIS_NAMES = ["", *sorted(BASES, key=BASES.__getitem__)]
 

@@ -6,7 +6,7 @@ import numpy as np
 import rustworkx
 
 from swapchain.audit.rows import Rows
-from swapchain.scenario.model import Scenario
+from swapchain.formats.scenario_model import Scenario
 
 _PIVOTS: Final = 50
 _MOST_REFINED: Final = 300  # nodes; refining takes every distance

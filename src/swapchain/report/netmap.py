@@ -12,13 +12,13 @@ from matplotlib.ticker import PercentFormatter
 
 from swapchain.audit.rows import Rows
 from swapchain.report.figures import BLUE, INK, short
-from swapchain.report.results import Run
+from swapchain.report.results import RunResults
 
 _MOST_NAMED: Final = 40
 _SIZE: Final = (8.0, 6.0)  # inches, at most
 
 
-def network_map(run: Run, points: Rows) -> Figure:
+def network_map(run: RunResults, points: Rows) -> Figure:
     x, y = points.T
     width, height = np.ptp(points, axis=0)
     figure = Figure((_SIZE[0], float(np.clip(_SIZE[0] * height / max(width, 1e-9), 2.6, _SIZE[1]))))
@@ -60,7 +60,7 @@ def network_map(run: Run, points: Rows) -> Figure:
     return figure
 
 
-def _name_nodes(axes: Axes, run: Run, points: Rows, site: Rows) -> None:
+def _name_nodes(axes: Axes, run: RunResults, points: Rows, site: Rows) -> None:
     """Every node of a small network, the sites of a middling one, and none of a large one."""
     named = np.flatnonzero(site | (len(site) <= _MOST_NAMED))
     for node in named if len(named) <= _MOST_NAMED else ():
@@ -75,7 +75,7 @@ def _name_nodes(axes: Axes, run: Run, points: Rows, site: Rows) -> None:
         )
 
 
-def with_tooltips(svg: str, run: Run) -> str:
+def with_tooltips(svg: str, run: RunResults) -> str:
     """Matplotlib can give each dot a link but no title, so the links become titles."""
     nodes = run.nodes.select("name", "memory_use", "memories").rows()
 

@@ -11,22 +11,22 @@ from markupsafe import Markup
 from matplotlib.figure import Figure
 
 from swapchain import __version__
-from swapchain.audit.world import World
+from swapchain.audit.context import RunContext
 from swapchain.errors import BadInput
-from swapchain.report import charts, finding, story
+from swapchain.report import charts, pair_text, select_pairs
+from swapchain.report.fault_intervals import spells
 from swapchain.report.figures import FORMATS, inline, save, styled
 from swapchain.report.layout import positions
-from swapchain.report.life import Life
 from swapchain.report.netmap import network_map, with_tooltips
-from swapchain.report.results import Run
+from swapchain.report.pair_timeline import PairTimeline
+from swapchain.report.results import RunResults
 from swapchain.report.spacetime import spacetime
-from swapchain.report.spells import spells
 
 _VOIDS_DRAWN: Final = 3
 _VOIDS_LISTED: Final = 200
 
 
-def write_report(run: Run, out: Path, figure_format: str | None = None) -> Path:
+def write_report(run: RunResults, out: Path, figure_format: str | None = None) -> Path:
     """With a `figure_format`, each figure also goes into a file of its own, in figures/ beside the page.
 
     Unless the page is report.html, those files' names start with its name, so that pages can share a folder.
@@ -36,12 +36,12 @@ def write_report(run: Run, out: Path, figure_format: str | None = None) -> Path:
             f"{out}: a report is a web page, so name an .html file; --figures pdf saves its figures"
         )
     prefix = "" if out.name == "report.html" else f"{out.stem}-"
-    summary, world = run.summary, World(run.folder)
-    faults, pairs = spells(world.faults), finding.drawable(run)
+    summary, context = run.summary, RunContext(run.folder)
+    faults, pairs = spells(context.faults), select_pairs.drawable(run)
     points, own_positions = positions(run.scenario)
-    chosen = finding.examples(pairs, _VOIDS_DRAWN).select("pair", "status").rows()
-    lives = [life for pair, status in chosen if (life := Life.find(world, pair, status))]
-    voids = finding.voids(pairs)
+    chosen = select_pairs.examples(pairs, _VOIDS_DRAWN).select("pair", "status").rows()
+    lives = [life for pair, status in chosen if (life := PairTimeline.find(context, pair, status))]
+    voids = select_pairs.voids(pairs)
     with styled():
         figures = {
             "map": network_map(run, points),
@@ -59,12 +59,12 @@ def write_report(run: Run, out: Path, figure_format: str | None = None) -> Path:
             waits=_waits(run),
             untraced=[
                 name
-                for at, name in enumerate(world.names)
-                if world.endpoint[at] and not run.folder.trace(at).exists()
+                for at, name in enumerate(context.names)
+                if context.endpoint[at] and not run.folder.trace(at).exists()
             ],
             made_by=run.folder.header().version,
             folder=shlex.quote(run.path.name),
-            names=world.names,
+            names=context.names,
             map=Markup(with_tooltips(inline(figures["map"]), run)),
             own_positions=own_positions,
             busiest=run.nodes.sort("memory_use", descending=True, maintain_order=True).head(10).to_dicts(),
@@ -76,36 +76,36 @@ def write_report(run: Run, out: Path, figure_format: str | None = None) -> Path:
             reasons=_reasons(run),
             lives=[_told(life, figures[f"pair-{life.pair}"]) for life in lives],
             void_count=voids.height,
-            void_rows=finding.listing(voids.head(_VOIDS_LISTED)),
-            listed=finding.LISTED,
+            void_rows=select_pairs.listing(voids.head(_VOIDS_LISTED)),
+            listed=select_pairs.LISTED,
             settings=_settings(run),
         )
 
 
-def write_pair(life: Life, out: Path) -> Path:
+def write_pair(life: PairTimeline, out: Path) -> Path:
     suffix = out.suffix[1:].lower()
     if suffix not in ("html", *FORMATS):
         raise BadInput(f"{out}: the name must end in .html, .svg, .pdf or .png")
     with styled():
         figure = spacetime(life)
         if suffix == "html":
-            return _write("pair.html", out, life=_told(life, figure), scenario=life.world.scenario)
+            return _write("pair.html", out, life=_told(life, figure), scenario=life.context.scenario)
         save(figure, out)
     return out
 
 
-def _told(life: Life, figure: Figure) -> dict[str, Any]:
+def _told(life: PairTimeline, figure: Figure) -> dict[str, Any]:
     return {
         "pair": life.pair,
         "status": life.status,
-        "headline": story.headline(life),
-        "account": story.account(life),
-        "events": story.events(life),
+        "headline": pair_text.headline(life),
+        "account": pair_text.account(life),
+        "events": pair_text.events(life),
         "diagram": Markup(inline(figure)),
     }
 
 
-def _waits(run: Run) -> dict[str, Any]:
+def _waits(run: RunResults) -> dict[str, Any]:
     """The summary's waits are of the window. These say what that leaves out."""
     waited = pl.col("accepted_ms").is_not_null() & pl.col("wait_ms").is_not_null()
     inside = pl.col("submitted_ms").is_between(*run.window_ms, closed="left").fill_null(False)
@@ -119,7 +119,7 @@ def _waits(run: Run) -> dict[str, Any]:
     return counts.row(0, named=True) | run.requests.filter(waited).select(ranks).row(0, named=True)
 
 
-def _reasons(run: Run) -> list[dict[str, Any]]:
+def _reasons(run: RunResults) -> list[dict[str, Any]]:
     """Each way in which requests ended without their pairs, and the two sites that it hit most."""
     return (
         run.requests.filter(pl.col("outcome") != "delivered")
@@ -133,7 +133,7 @@ def _reasons(run: Run) -> list[dict[str, Any]]:
     )
 
 
-def _settings(run: Run) -> dict[str, dict[str, Any]]:
+def _settings(run: RunResults) -> dict[str, dict[str, Any]]:
     sections = ("hardware", "channel", "protocol", "load")
     return {section: msgspec.to_builtins(getattr(run.scenario, section)) for section in sections}
 

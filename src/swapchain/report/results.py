@@ -1,4 +1,4 @@
-"""A finished run, as Python sees it."""
+"""A finished run's summary and tables."""
 
 from functools import cached_property
 from pathlib import Path
@@ -7,12 +7,12 @@ import polars as pl
 
 from swapchain.audit.check import Tables
 from swapchain.audit.summary import Summary
+from swapchain.report.cache import tables_of
 from swapchain.report.frames import node_frame, pair_frame, request_frame
-from swapchain.report.gathered import open_run
-from swapchain.report.saved import tables_of
+from swapchain.report.merged_folder import open_run
 
 
-class Run:
+class RunResults:
     """A run folder. It is audited, from its files alone, when a result is first asked for."""
 
     def __init__(self, path: str | Path) -> None:
@@ -64,16 +64,3 @@ class Run:
             return facts.end / 1000
         requests = self._tables.requests
         return max(int(requests[time].max(initial=1)) for time in ("submitted", "ended")) / 1000
-
-    def report(self, out: str | Path | None = None) -> Path:
-        """Writes the report, by default to report.html in the run folder, and returns its path."""
-        from swapchain.report.pages import write_report
-
-        return write_report(self, Path(out or self.path / "report.html"))
-
-    def explain(self, pair: int, out: str | Path | None = None) -> Path:
-        """Draws one pair, as an .html page or an .svg, .pdf or .png figure, and returns the file's path."""
-        from swapchain.report.finding import life_of
-        from swapchain.report.pages import write_pair
-
-        return write_pair(life_of(self, pair), Path(out or self.path / f"pair-{pair}.html"))

@@ -9,10 +9,10 @@ from typing import Any, Final
 
 from matplotlib.figure import Figure
 
-from swapchain.audit.reach import delays_to
+from swapchain.audit.min_delays import delays_to
 from swapchain.formats import records as r
 from swapchain.report.figures import BLUE, GREEN, GREY, INK, ORANGE, PURPLE, RED, SKY, short
-from swapchain.report.life import USES, Life
+from swapchain.report.pair_timeline import USES, PairTimeline
 
 Point = tuple[float, float]
 
@@ -52,10 +52,10 @@ _GAP: Final = (float("nan"), float("nan"))
 _LEGEND_INCHES: Final = 1.25
 
 
-def spacetime(life: Life) -> Figure:
+def spacetime(life: PairTimeline) -> Figure:
     height = _LEGEND_INCHES + 0.42 * max(len(life.route), 5)
     figure = Figure((11, height))
-    names = [short(life.world.names[node]) for node in life.route]
+    names = [short(life.context.names[node]) for node in life.route]
     left = (0.35 + 0.085 * max(map(len, names))) / 11
     axes = figure.add_axes((left, _LEGEND_INCHES / height, 0.985 - left, 0.99 - _LEGEND_INCHES / height))
     strokes = Strokes(life).by_label
@@ -79,7 +79,7 @@ def spacetime(life: Life) -> Figure:
 class Strokes:
     """What to draw under each label, as lists of (time, row) points."""
 
-    def __init__(self, life: Life) -> None:
+    def __init__(self, life: PairTimeline) -> None:
         self.by_label: dict[str, list[list[Point]]] = {label: [] for label in _STYLES}
         self._life = life
         self._row = {node: row for row, node in enumerate(life.route)}
@@ -135,15 +135,19 @@ class Strokes:
         if lease is None:
             return
         decisions = {node: act.ms for node in route if (act := life.first(node, r.DECIDE))}
-        gate = max(map(route.index, decisions), default=len(route) - 1 if learnt else 0)
+        commit_point = max(map(route.index, decisions), default=len(route) - 1 if learnt else 0)
         now = lease.ms
         for place, (here, there) in enumerate(pairwise(route)):
             delay, swap = life.delay_ms(here, there), life.first(there, r.SWAP)
             if delay is None:
                 return
-            label = "lease and results" if place < gate else "commit" if learnt else "not seen to arrive"
+            label = (
+                "lease and results" if place < commit_point else "commit" if learnt else "not seen to arrive"
+            )
             arrives = now + delay
-            waits = max(arrives, swap.ms if swap else 0, decisions.get(there, 0) if place + 1 == gate else 0)
+            waits = max(
+                arrives, swap.ms if swap else 0, decisions.get(there, 0) if place + 1 == commit_point else 0
+            )
             self._add(label, (now, self._row[here]), (arrives, self._row[there]), (waits, self._row[there]))
             if not (swap and swap.c and (decisions or learnt)):
                 return
@@ -152,6 +156,6 @@ class Strokes:
     def _confirm(self, sender: int, receiver: int) -> None:
         life = self._life
         if commit := life.first(sender, r.COMMIT):
-            arrives = commit.ms + delays_to(life.world, receiver)[sender] / 1000
+            arrives = commit.ms + delays_to(life.context, receiver)[sender] / 1000
             label = "confirm" if life.first(receiver, r.OPEN) else "not seen to arrive"
             self._add(label, (commit.ms, self._row[sender]), (arrives, self._row[receiver]))

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, get_args
 
 from swapchain.errors import BadInput
-from swapchain.scenario.model import Fault, Link, Moment, Node
+from swapchain.formats.scenario_model import Fault, Link, Moment, Node
 from swapchain.scenario.rules import Choice, Flag, ListOf, NodeName, Number, Rule, suggest
 from swapchain.scenario.schema import SPAN, TIME
 

@@ -8,7 +8,7 @@ import msgspec
 
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
-from swapchain.scenario.model import Scenario
+from swapchain.formats.scenario_model import Scenario
 from swapchain.scenario.notes import note_rounding
 from swapchain.scenario.resolve import resolve
 from swapchain.scenario.rules import suggest

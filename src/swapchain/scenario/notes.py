@@ -8,7 +8,7 @@ from typing import Final
 
 from msgspec import Struct
 
-from swapchain.scenario.model import Scenario, micros
+from swapchain.formats.scenario_model import Scenario, micros
 
 _TOLERANCE: Final = 0.01  # a time may change by this share without a note
 _EXACT: Final = ("coherence_ms",)  # never rounded

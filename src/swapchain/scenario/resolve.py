@@ -10,8 +10,7 @@ from msgspec import Struct
 from msgspec.structs import asdict, astuple
 
 from swapchain.errors import BadInput
-from swapchain.scenario.faults import FaultReader
-from swapchain.scenario.model import (
+from swapchain.formats.scenario_model import (
     Arrival,
     Ask,
     Channel,
@@ -24,6 +23,7 @@ from swapchain.scenario.model import (
     Protocol,
     Scenario,
 )
+from swapchain.scenario.faults import FaultReader
 from swapchain.scenario.rules import NodeName
 from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, TOP
 from swapchain.scenario.source import Source

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import Any, NamedTuple, get_args
 
 from swapchain.errors import BadInput
-from swapchain.scenario.model import Commit, Kind, SecondRoute
+from swapchain.formats.scenario_model import Commit, Kind, SecondRoute
 from swapchain.scenario.rules import Choice, Flag, Name, Number, Order, Rule, Text, suggest
 
 MAX_NODES = 60_000  # node numbers are stored in 16 bits

@@ -9,8 +9,8 @@ import msgspec
 from msgspec.structs import asdict
 
 from swapchain.errors import BadInput
+from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.scenario.faults import fault_table
-from swapchain.scenario.model import Ask, Scenario
 from swapchain.scenario.resolve import resolve
 from swapchain.scenario.schema import ASK, LAYOUTS, TOP, flatten
 from swapchain.scenario.source import Source

@@ -1,1 +1,1 @@
-"""Durable ledgers."""
+"""The files that hold ledgers and traces."""

@@ -8,7 +8,7 @@ from bisect import bisect_right
 from dataclasses import dataclass, field
 from typing import Final
 
-from swapchain.formats.entries import Entry, Era, Frame
+from swapchain.formats.entries import Entry, Epoch, Frame
 from swapchain.storage.store import Store
 
 _EXTENT: Final = 1024  # entries, after which the next frame starts a new extent
@@ -27,21 +27,21 @@ class _Extent:
 @dataclass
 class _Stream:
     length: int = 0
-    eras: dict[int, int] = field(default_factory=dict)
+    epochs: dict[int, int] = field(default_factory=dict)
     extents: list[_Extent] = field(default_factory=list)
 
     def add(self, write: int, frame: Frame) -> None:
         cut = frame.first < self.length
         if cut:
-            self.eras = {place: boot for place, boot in self.eras.items() if place < frame.first}
+            self.epochs = {place: boot for place, boot in self.epochs.items() if place < frame.first}
             self.extents = [extent for extent in self.extents if extent.first < frame.first]
         if cut or not self.extents or frame.first - self.extents[-1].first >= _EXTENT:
             self.extents.append(_Extent(frame.first, write, write))
         self.extents[-1].last_write = write
         self.length = frame.first + len(frame.entries)
         for place, entry in enumerate(frame.entries, frame.first):
-            if type(entry) is Era:
-                self.eras[place] = entry.boot
+            if type(entry) is Epoch:
+                self.epochs[place] = entry.boot
 
 
 class Index:
@@ -53,9 +53,9 @@ class Index:
         self._cache: dict[tuple[int, int, int, int], list[Entry]] = {}  # least recently used first
 
     def outlines(self, store: Store) -> dict[tuple[int, int], tuple[int, dict[int, int]]]:
-        """By peer and stream: its length, and the place and boot time of each `Era`."""
+        """By peer and stream: its length, and the place and boot time of each `Epoch`."""
         self._catch_up(store)
-        return {key: (stream.length, stream.eras.copy()) for key, stream in self._streams.items()}
+        return {key: (stream.length, stream.epochs.copy()) for key, stream in self._streams.items()}
 
     def read(self, store: Store, peer: int, stream: int, first: int, end: int) -> list[Entry]:
         self._catch_up(store)

@@ -11,9 +11,9 @@ from threading import Lock
 import msgspec
 
 from swapchain.errors import BadInput
+from swapchain.files.durable import sync, write_durably
 from swapchain.formats.entries import Entry, Frame
 from swapchain.storage.database import connect
-from swapchain.storage.files import sync, write_durably
 
 FORMAT = 1
 

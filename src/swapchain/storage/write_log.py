@@ -26,8 +26,8 @@ from zlib import crc32
 from msgspec import json, msgpack
 
 from swapchain.errors import BadInput
-from swapchain.storage.files import sync, write_durably
-from swapchain.storage.space import with_reserve
+from swapchain.files.durable import sync, write_durably
+from swapchain.files.space import with_reserve
 from swapchain.storage.store import NumberedWrite, Store
 
 FORMAT: Final = 1

@@ -16,7 +16,7 @@ from typing import Any, Final, Protocol
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.sweep.grid import Grid, Point
-from swapchain.sweep.logbook import Logbook
+from swapchain.sweep.result_log import ResultLog
 from swapchain.sweep.trial import run_point
 
 _QUEUED_PER_WORKER: Final = 16  # enough to last while `meanwhile` keeps the parent busy
@@ -31,7 +31,7 @@ class Executor(Protocol):
 
 def collect(
     grid: Grid,
-    logbook: Logbook,
+    result_log: ResultLog,
     executor: Executor | None = None,
     jobs: int | None = None,
     meanwhile: Callable[[], None] = lambda: None,
@@ -44,9 +44,9 @@ def collect(
     workers = min(jobs or usable_cores(), len(grid))
     limit = _HANDED_OUT if executor else _QUEUED_PER_WORKER * workers
     with ExitStack() as stack:
-        runs = _Runs(stack, logbook, executor, workers, meanwhile)
-        for point in grid.points(logbook.earlier):
-            if logbook.holds(point) or point.key in runs.pending:
+        runs = _Runs(stack, result_log, executor, workers, meanwhile)
+        for point in grid.points(result_log.earlier):
+            if result_log.holds(point) or point.key in runs.pending:
                 yield point
                 continue
             runs.start(point)
@@ -68,12 +68,12 @@ class _Runs:
     def __init__(
         self,
         stack: ExitStack,
-        logbook: Logbook,
+        result_log: ResultLog,
         executor: Executor | None,
         workers: int,
         meanwhile: Callable[[], None],
     ) -> None:
-        self._stack, self._logbook, self._executor, self._workers = stack, logbook, executor, workers
+        self._stack, self._result_log, self._executor, self._workers = stack, result_log, executor, workers
         self._meanwhile: Callable[[], None] | None = meanwhile
         self._scratch: Path | None = None
         self._finished: SimpleQueue[Point] = SimpleQueue()
@@ -108,7 +108,7 @@ class _Runs:
             except Exception as error:
                 self.failures.append(({**point.setting, "seed": point.seed}, error))
             else:
-                self._logbook.add(point.key, figures)
+                self._result_log.add(point.key, figures)
         return point
 
     def _cancel(self) -> None:

@@ -12,12 +12,12 @@ import msgspec
 from msgspec.structs import replace
 
 from swapchain.errors import BadInput
-from swapchain.planning.custom import CustomOrder
-from swapchain.scenario.model import Scenario
+from swapchain.formats.scenario_model import Scenario
+from swapchain.planning.plugins import CustomOrder
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
+from swapchain.scenario.settings import Where, as_word, load
 from swapchain.sweep.axes import MAX_RUNS
-from swapchain.sweep.settings import Where, as_word, load
 from swapchain.sweep.versions import THIS_VERSION, Version
 
 CHECKED_FIRST: Final = 200  # settings; loading one takes from 1 ms to seconds

@@ -12,7 +12,7 @@ from scipy.special import stdtrit
 from swapchain.errors import BadInput
 from swapchain.scenario.rules import suggest
 from swapchain.sweep.grid import Grid
-from swapchain.sweep.logbook import EARLIER, Logbook
+from swapchain.sweep.result_log import EARLIER, ResultLog
 
 SERVED: Final = "served_share"
 _FIRST: Final = (
@@ -27,10 +27,10 @@ _FIRST: Final = (
 _COUNTS: Final = r"^(reasons\..*|by_hops\..*delivered)$"  # a summary leaves these out where they are zero
 
 
-def tabulate(grid: Grid, logbook: Logbook) -> pl.DataFrame:
+def tabulate(grid: Grid, result_log: ResultLog) -> pl.DataFrame:
     """A row for each run: the varied keys, `seed`, then the figures."""
     words, seeds, keys = zip(*grid.visited(), strict=True)
-    figures = pl.DataFrame([{SERVED: None} | logbook.done[key] for key in keys], infer_schema_length=None)
+    figures = pl.DataFrame([{SERVED: None} | result_log.done[key] for key in keys], infer_schema_length=None)
     figures = figures.with_columns(pl.col(f"^{EARLIER}$").fill_null(False))
     rest = sorted((name for name in figures.columns if name not in _FIRST), key=_column_order)
     figures = figures.select(*_FIRST, *rest).cast({pl.Null: pl.Float64})

@@ -10,9 +10,9 @@ import numpy as np
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.rows import Rows
-from swapchain.engines.sim import simulate
 from swapchain.formats.entries import DELIVERED
-from swapchain.scenario.model import Scenario
+from swapchain.formats.scenario_model import Scenario
+from swapchain.sim.simulation import simulate
 from swapchain.sweep.grid import Point
 
 Figures = dict[str, Any]

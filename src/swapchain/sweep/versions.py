@@ -9,7 +9,7 @@ from msgspec import NODEFAULT, Struct
 from msgspec.structs import FieldInfo, fields
 
 from swapchain import __version__
-from swapchain.scenario.model import Scenario
+from swapchain.formats.scenario_model import Scenario
 
 
 class Version(Struct, frozen=True):

@@ -23,7 +23,7 @@ from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cores import usable_cores
 from swapchain.planning.network import Network
-from swapchain.protocol.ports import NEVER
+from swapchain.protocol.interfaces import NEVER
 
 _fence: Final = _native.fence
 _queue: Final = _dispatch.queue
@@ -43,7 +43,7 @@ _HEAD: Final = 16
 # A row for each node, side by side, so that a search reads little.
 _AWAKE: Final = 0  # 0, 1 or _STILL
 _NEXT: Final = 1  # when its next event is due, of those that it knows
-_MAIL: Final = 2  # some link may have unread messages
+_ARRIVALS: Final = 2  # some link may have unread messages
 _FROM: Final = 3  # it does nothing before this time; NEVER while it is dead or stopped
 _ROW: Final = 4
 _STILL: Final = 2
@@ -145,12 +145,12 @@ class Bounds:
         _fence()
         return safe
 
-    def take_mail(self, place: i64) -> bool:
+    def take_arrivals(self, place: i64) -> bool:
         """Whether there is any. If so, the node must empty its inbox in this turn."""
         cells, slot, row = self._cells, self._slots[place], self._rows + _ROW * place
-        if not cells[row + _MAIL]:
+        if not cells[row + _ARRIVALS]:
             return False
-        cells[row + _MAIL] = 0
+        cells[row + _ARRIVALS] = 0
         _fence()
         mailbox, end = self._mailbox(slot, 0), self._outlet(slot, 0)
         while mailbox < end:
@@ -217,7 +217,7 @@ class Bounds:
         if not self._search(_HOST):
             for place in range(self.bridge):
                 row = self._rows + _ROW * place
-                if not cells[row + _AWAKE] and (cells[row + _MAIL] or cells[row + _NEXT] <= limit):
+                if not cells[row + _AWAKE] and (cells[row + _ARRIVALS] or cells[row + _NEXT] <= limit):
                     self._look_at(place, limit)
 
     def set_speed(self, speed: float) -> None:
@@ -263,7 +263,7 @@ class Bounds:
     def join(self, place: i64, time: i64) -> None:
         """A node goes on from this time, which lies beyond the limit. The others wait for it from then on."""
         cells, row = self._cells, self._rows + _ROW * place
-        cells[row + _NEXT], cells[row + _AWAKE], cells[row + _MAIL] = 0, 1, 1
+        cells[row + _NEXT], cells[row + _AWAKE], cells[row + _ARRIVALS] = 0, 1, 1
         _fence()
         cells[row + _FROM] = time
         _fence()
@@ -416,7 +416,9 @@ class Bounds:
         due = vec[i64]()
         for other in range(self.bridge):
             row = self._rows + _ROW * other
-            first = self._first(other) if cells[row + _MAIL] else max(cells[row + _NEXT], cells[row + _FROM])
+            first = (
+                self._first(other) if cells[row + _ARRIVALS] else max(cells[row + _NEXT], cells[row + _FROM])
+            )
             earliest, own = min(earliest, first), min(own, first)
             if first <= limit and first < earliest + self._longest and not cells[row + _AWAKE]:
                 due = append(due, other)
@@ -470,13 +472,13 @@ class Bounds:
             cells[mailbox + _FIRST_DUE] = first_due
         cells[mailbox + _SENT] = sent + 1
         _fence()
-        cells[self._rows + _ROW * place + _MAIL] = 1
+        cells[self._rows + _ROW * place + _ARRIVALS] = 1
 
     def _first(self, place: i64) -> i64:
         """When a node's next event is due, unread messages included."""
         cells, slot, row = self._cells, self._slots[place], self._rows + _ROW * place
         first: i64 = NEVER
-        if cells[row + _MAIL]:
+        if cells[row + _ARRIVALS]:
             mailbox, end = self._mailbox(slot, 0), self._outlet(slot, 0)
             while mailbox < end:
                 if cells[mailbox + _SENT] != cells[mailbox + _TAKEN]:

@@ -11,9 +11,9 @@ from typing import Final
 
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.cluster.clock.mark import HighWaterMark
-from swapchain.protocol.ports import NEVER
-from swapchain.storage.space import succeeds
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
+from swapchain.files.space import succeeds
+from swapchain.protocol.interfaces import NEVER
 
 # All in wall seconds.
 _MARK_AHEAD: Final = 2.0
@@ -28,13 +28,15 @@ _STALL: Final = 0.2
 class Timekeeper:
     """`edges` are the ends of the summary's window. A `live` cluster has outside clients."""
 
-    def __init__(self, folder: Path, bounds: Bounds, beat: int, edges: tuple[int, int], live: bool) -> None:
+    def __init__(
+        self, folder: Path, bounds: Bounds, base_timeout: int, edges: tuple[int, int], live: bool
+    ) -> None:
         self.mark = HighWaterMark(folder)
         self.origin = self.mark.time
         self.still_for = 0.0  # wall seconds that the host has spent watching the nodes get no further
         self._looked_at = monotonic()
         self._bounds = bounds
-        self._beat = beat
+        self._base_timeout = base_timeout
         self._live = live
         self._edges = list(edges)
         self._passed: list[tuple[int, float]] = []  # the simulated and the wall time of each edge
@@ -98,7 +100,9 @@ class Timekeeper:
         edge = self._pass_edges(wall, reached, clock)
         clock = self._clock(wall, speed)
 
-        lead = self._beat if self._live else max(4 * self._beat, int(_LEAD * self.speed() * 1e6))
+        lead = (
+            self._base_timeout if self._live else max(4 * self._base_timeout, int(_LEAD * self.speed() * 1e6))
+        )
         upcoming = min(bounds.earliest(), stop, edge, clock) if complete else NEVER
         quiet_until = max(upcoming, reached) if upcoming < NEVER else reached
         paced = clock if self._live or speed is None else clock + int(_LEAD * speed * 1e6)

@@ -1,1 +1,1 @@
-"""How messages get from one process to another."""
+"""Sockets: a node's inbox and its datagrams, and the TLS connections between machines."""

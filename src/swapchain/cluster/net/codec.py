@@ -15,8 +15,8 @@ from librt.strings import (
 )
 from mypy_extensions import i64
 
-from swapchain.protocol.link_layer import TAG_BITS
-from swapchain.protocol.messages import Abort, Book, Herald, Lease, LossReport, Message, Ping, Post
+from swapchain.protocol.messages import Abort, Book, Herald, Lease, LinkMessage, LossReport, Ping, Routed
+from swapchain.protocol.transport.link_repair import TAG_BITS
 
 _LONGEST_DELAY: Final = (1 << 62 - TAG_BITS) - 1  # twelve days
 
@@ -24,7 +24,7 @@ _BOOK: Final = 0
 _HERALD: Final = 1
 _LEASE: Final = 2
 _ABORT: Final = 3
-_POST: Final = 4
+_ROUTED: Final = 4
 _PING: Final = 5
 _LOSS_REPORT: Final = 6
 _LEASED_HERALD: Final = 7
@@ -34,7 +34,7 @@ def write_head(out: BytesWriter, link: int) -> None:
     write_u16_le(out, link)
 
 
-def write_message(out: BytesWriter, sent: i64, due: i64, message: Message, tag: i64) -> None:
+def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, tag: i64) -> None:
     write_i64_le(out, min(due - sent, i64(_LONGEST_DELAY)) << TAG_BITS | tag)
     if isinstance(message, Herald):
         kind = _LEASED_HERALD if message.leased else _HERALD
@@ -42,18 +42,18 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: Message, tag: 
     elif isinstance(message, Lease):
         _write(out, due, _LEASE, message.chain, message.attempt, message.origin)
         write_i64_le(out, message.stored << 2 | message.correction)
-    elif isinstance(message, Post):
-        _write(out, due, _POST, len(message.body), message.last, 2 * message.place + i64(message.doubt))
+    elif isinstance(message, Routed):
+        _write(out, due, _ROUTED, len(message.body), message.last, 2 * message.place + i64(message.suspect))
         out.write(message.body)
     elif isinstance(message, Book):
-        _write(out, due, _BOOK, message.chain, len(message.mail), int(message.urgent))
+        _write(out, due, _BOOK, message.chain, len(message.payload), int(message.urgent))
         write_i64_le(out, message.table_id)
         write_i64_le(out, message.start)
         write_i64_le(out, message.expiry)
         write_i64_le(out, message.request)
         write_i64_le(out, len(message.table))
         out.write(message.table)
-        out.write(message.mail)
+        out.write(message.payload)
     elif isinstance(message, Abort):
         _write(out, due, _ABORT, message.chain, message.cause, 0)
         write_i64_le(out, message.hint)
@@ -71,7 +71,7 @@ def _write(out: BytesWriter, due: i64, kind: i64, wide: i64, first: i64, second:
     write_u16_le(out, int(second))
 
 
-class Reader:
+class BatchReader:
     """Goes through one batch at a time."""
 
     def __init__(self) -> None:
@@ -86,7 +86,7 @@ class Reader:
         self._batch, self._at = batch, 2
         return int(read_u16_le(batch, 0))
 
-    def next(self) -> Message | None:
+    def next(self) -> LinkMessage | None:
         batch, at = self._batch, self._at
         if at >= len(batch):
             self._batch = b""
@@ -102,8 +102,8 @@ class Reader:
         if kind == _LEASE:
             result = self._number()
             return Lease(wide, first, result & 3, result >> 2, second)
-        if kind == _POST:
-            return Post(self._bytes(wide), second >> 1, first, second & 1 == 1)
+        if kind == _ROUTED:
+            return Routed(self._bytes(wide), second >> 1, first, second & 1 == 1)
         if kind == _BOOK:
             table_id, start, expiry, request = self._number(), self._number(), self._number(), self._number()
             table = self._bytes(self._number())

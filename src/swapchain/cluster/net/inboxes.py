@@ -13,7 +13,7 @@ from mypy_extensions import i64
 
 from swapchain.cluster import _native
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.protocol.ports import NEVER
+from swapchain.protocol.interfaces import NEVER
 
 _send: Final = _native.send
 _BUFFER: Final = 4 << 20  # bytes, or as many as the system allows

@@ -3,49 +3,54 @@
 from librt.vecs import vec
 from mypy_extensions import i64
 
-from swapchain.cluster import board
+from swapchain.cluster import counter_layout
+from swapchain.cluster.control.child_messages import ChildPipe, Faults, Refusals, StopAsking
+from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.outside_clients import OutsideClients
-from swapchain.cluster.orders import Channel, Faults, Refusals, StopAsking
-from swapchain.cluster.saboteur import Saboteur
-from swapchain.engines.station import Station
+from swapchain.runtime.node_runtime import NodeRuntime
 
 
 class HostLink:
     """The node's counters are those from `slot` on."""
 
-    def __init__(self, station: Station, channel: Channel, counters: vec[i64], slot: int) -> None:
-        self.saboteur = Saboteur(station)
+    def __init__(self, runtime: NodeRuntime, channel: ChildPipe, counters: vec[i64], slot: int) -> None:
+        self.local_faults = LocalFaults(runtime)
         self.clients: OutsideClients | None = None
-        self._station = station
+        self._runtime = runtime
         self._channel = channel
         self._counters = counters
         self._slot: i64 = slot
         self._obeyed: i64 = 0
         self._reasons = 0
 
-    def has_orders(self) -> bool:
-        return self._counters[self._slot + board.ORDERS] > self._obeyed
+    def has_commands(self) -> bool:
+        return self._counters[self._slot + counter_layout.COMMANDS] > self._obeyed
 
-    def obey(self) -> None:
-        while self.has_orders():
-            order = self._channel.receive()
+    def handle_commands(self) -> None:
+        while self.has_commands():
+            command = self._channel.receive()
             self._obeyed += 1
-            if isinstance(order, Faults):
-                self.saboteur.plan(order.faults)
-            elif isinstance(order, StopAsking) and self._station.site is not None:
-                self._station.site.load.stop()
+            if isinstance(command, Faults):
+                self.local_faults.plan(command.faults)
+            elif isinstance(command, StopAsking) and self._runtime.site is not None:
+                self._runtime.site.load.stop()
                 if self.clients is not None:
                     self.clients.cancel_soon()
 
     def report(self) -> None:
-        station, counters, slot = self._station, self._counters, self._slot
-        counters[slot + board.MESSAGES], counters[slot + board.LATE] = station.messages, station.late_messages
-        in_use: i64 = station.node.kit.bank.in_use()
-        counters[slot + board.MEMORIES] += 1000 * in_use - counters[slot + board.MEMORIES] >> 4
-        if (site := station.site) is not None:
-            counters[slot + board.DELIVERED] = site.delivered_requests
+        runtime, counters, slot = self._runtime, self._counters, self._slot
+        counters[slot + counter_layout.MESSAGES], counters[slot + counter_layout.LATE] = (
+            runtime.messages,
+            runtime.late_messages,
+        )
+        in_use: i64 = runtime.node.context.pool.in_use()
+        counters[slot + counter_layout.MEMORIES] += (
+            1000 * in_use - counters[slot + counter_layout.MEMORIES] >> 4
+        )
+        if (site := runtime.site) is not None:
+            counters[slot + counter_layout.DELIVERED] = site.delivered_requests
             if len(site.refusal_notes) > self._reasons:
                 self._reasons = len(site.refusal_notes)
                 self._channel.send(Refusals(site.refusal_notes))
-        if counters[slot + board.ASK_SETTLED]:
-            counters[slot + board.SETTLED] = int(station.settled())
+        if counters[slot + counter_layout.ASK_SETTLED]:
+            counters[slot + counter_layout.SETTLED] = int(runtime.settled())

@@ -6,13 +6,13 @@ from swapchain.cluster.node.runtime import SocketRuntime
 
 
 def take_turns(runtime: SocketRuntime, host: HostLink, clients: OutsideClients | None) -> None:
-    """Returns only by raising `Died`."""
+    """Returns only by raising `InjectedCrash`."""
     bounds, place = runtime.bounds, runtime.place
     while True:
         safe = bounds.begin_turn(place)
-        if host.has_orders():
-            host.obey()
-        if bounds.take_mail(place):
+        if host.has_commands():
+            host.handle_commands()
+        if bounds.take_arrivals(place):
             runtime.receive_all()
         if clients is not None:
             clients.notice()

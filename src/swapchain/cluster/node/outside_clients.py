@@ -5,11 +5,12 @@ from threading import Event, Thread
 from time import monotonic
 from typing import Final, Protocol
 
-from swapchain.cluster.brief import Terms
+from swapchain.cluster.config import RunOptions
 from swapchain.cluster.node.runtime import SocketRuntime
-from swapchain.protocol.endpoint import Endpoint
-from swapchain.protocol.ports import NEVER, Alarm, Pair
-from swapchain.storage.space import announced_full
+from swapchain.files.space import announced_full
+from swapchain.protocol.applications import Pair
+from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.nodes.endpoint import Endpoint
 
 _HOLD: Final = (
     0.05  # wall seconds from a pair's opening, for which no lease ends unused unless a speed is given
@@ -19,7 +20,7 @@ _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulate
 _GRACE: Final = 20
 
 
-class Gateway(Protocol):
+class ClientServer(Protocol):
     def fileno(self) -> int:
         """Readable when a client needs attention."""
 
@@ -31,17 +32,17 @@ class Gateway(Protocol):
     def refuse_new_requests(self, now: int) -> None: ...
 
 
-class OutsideClients(Alarm):
+class OutsideClients(Timer):
     """It rings to serve them. A lease lasts as long in wall time as the speed says, even while time catches up."""
 
-    def __init__(self, runtime: SocketRuntime, gateway: Gateway, terms: Terms) -> None:
+    def __init__(self, runtime: SocketRuntime, gateway: ClientServer, options: RunOptions) -> None:
         super().__init__()
         assert isinstance(runtime.node, Endpoint)
         self._runtime = runtime
         self._endpoint = runtime.node
         self._gateway = gateway
-        self._speed = terms.speed or terms.fastest
-        self._hold = 0.0 if terms.speed else _HOLD
+        self._speed = options.speed or options.fastest
+        self._hold = 0.0 if options.speed else _HOLD
         self._last_chances: dict[LastChance, None] = {}
         self._waiting = False
         self._overdue = False
@@ -52,12 +53,12 @@ class OutsideClients(Alarm):
         """At the start of a turn. A command takes effect at the present, but in time for a pair that is still open."""
         if self._waiting and self.due == NEVER:
             present = int(self._runtime.bounds.highest()) + self._runtime.skew
-            self._runtime.wake(self, min([present, *[chance.due for chance in self._last_chances]]))
+            self._runtime.set_timer(self, min([present, *[chance.due for chance in self._last_chances]]))
         if self._waiting and self._overdue and announced_full():  # some node waits for room, and holds up all
             self._gateway.serve_stalled()
             self._have_served()
 
-    def ring(self, now: int) -> None:
+    def on_timer(self, now: int) -> None:
         self._gateway.serve(now)
         self._overdue = False
         self._have_served()
@@ -67,7 +68,7 @@ class OutsideClients(Alarm):
         seconds = float(pair.closes - self._runtime.clock()) / 1e6 / self._speed
         chance = LastChance(self, pair.chain, monotonic() + max(seconds, self._hold))
         self._last_chances[chance] = None
-        self._runtime.wake(chance, pair.closes - 1)
+        self._runtime.set_timer(chance, pair.closes - 1)
 
     def wait_for_use(self, now: int, chance: "LastChance") -> None:
         """Time stands still here until the pair is used, or the program has had its share of wall time."""
@@ -83,8 +84,10 @@ class OutsideClients(Alarm):
 
     def cancel_soon(self) -> None:
         runtime = self._runtime
-        grace = _GRACE * self._endpoint.kit.network.beat
-        runtime.wake(_Cancel(runtime, self._endpoint, self._gateway), int(runtime.bounds.highest()) + grace)
+        grace = _GRACE * self._endpoint.context.network.base_timeout
+        runtime.set_timer(
+            _Cancel(runtime, self._endpoint, self._gateway), int(runtime.bounds.highest()) + grace
+        )
 
     def _have_served(self) -> None:
         self._waiting = False
@@ -107,7 +110,7 @@ class OutsideClients(Alarm):
                     self._runtime.bounds.wake(self._runtime.place)
 
 
-class LastChance(Alarm):
+class LastChance(Timer):
     """It rings in the last microsecond of a pair's lease."""
 
     def __init__(self, clients: OutsideClients, chain: int, until: float) -> None:
@@ -116,25 +119,25 @@ class LastChance(Alarm):
         self.until = until  # wall time
         self._clients = clients
 
-    def ring(self, now: int) -> None:
+    def on_timer(self, now: int) -> None:
         self._clients.wait_for_use(now, self)
 
 
-class _Cancel(Alarm):
+class _Cancel(Timer):
     """Cancels outside clients' requests, and then those that were on their way. New ones are refused."""
 
-    def __init__(self, runtime: SocketRuntime, endpoint: Endpoint, gateway: Gateway) -> None:
+    def __init__(self, runtime: SocketRuntime, endpoint: Endpoint, gateway: ClientServer) -> None:
         super().__init__()
         self._gateway = gateway
         self._runtime = runtime
         self._endpoint = endpoint
         self._cancelled: set[int] = set()
 
-    def ring(self, now: int) -> None:
+    def on_timer(self, now: int) -> None:
         self._gateway.refuse_new_requests(now)
-        for account in self._endpoint.accounts.values():
-            for job in account.jobs.values() if account.ready else []:
+        for peer_state in self._endpoint.peer_states.values():
+            for job in peer_state.jobs.values() if peer_state.ready else []:
                 if not job.serial and job.id not in self._cancelled:
                     self._cancelled.add(job.id)
                     self._endpoint.cancel(now, job)
-        self._runtime.wake(self, now + self._endpoint.kit.network.beat)
+        self._runtime.set_timer(self, now + self._endpoint.context.network.base_timeout)

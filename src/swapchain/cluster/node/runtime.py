@@ -7,14 +7,14 @@ from mypy_extensions import i64
 
 from swapchain.cluster import _native
 from swapchain.cluster.clock.bounds import Bounds
-from swapchain.cluster.disk import RealDisk
-from swapchain.cluster.net.codec import Reader, write_head, write_message
+from swapchain.cluster.net.codec import BatchReader, write_head, write_message
 from swapchain.cluster.net.inboxes import try_send
-from swapchain.engines.station import Station, Wire
+from swapchain.cluster.node.disk import RealDisk
 from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
-from swapchain.protocol.messages import Message
-from swapchain.protocol.ports import NEVER
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.messages import LinkMessage
+from swapchain.runtime.node_runtime import ClassicalChannel, NodeRuntime
 
 _receive: Final = _native.receive
 _FULL: Final = 1 << 15  # bytes; a batch this long leaves at once
@@ -36,7 +36,7 @@ class Neighbour:
         self.via: i64 = via
 
 
-class SocketRuntime(Station):
+class SocketRuntime(NodeRuntime):
     def __init__(
         self, planner: Planner, me: int, boot: int, trace: Trace, bounds: Bounds, place: int, inbox: int,
         neighbours: list[Neighbour],
@@ -46,16 +46,16 @@ class SocketRuntime(Station):
         self.disk: RealDisk | None = None
         self._inbox = inbox
         self._neighbours = neighbours
-        self._filling: list[Wire] = []
-        self._reader = Reader()
+        self._filling: list[ClassicalChannel] = []
+        self._reader = BatchReader()
         self._boot: i64 = boot
         super().__init__(planner, me, boot, trace)
 
-    def transmit(self, wire: Wire, due: i64, message: Message, tag: i64) -> None:
-        neighbour = self._neighbours[wire.number]
+    def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
+        neighbour = self._neighbours[channel.number]
         if neighbour.first_due == NEVER:
             write_head(neighbour.batch, neighbour.link)
-            self._filling.append(wire)
+            self._filling.append(channel)
         neighbour.first_due = min(neighbour.first_due, due)
         write_message(neighbour.batch, self.now, due, message, tag)
         if len(neighbour.batch) > _FULL:

@@ -5,9 +5,9 @@ from time import sleep
 from typing import Final
 
 from swapchain.cluster.writes.slots import Slots
+from swapchain.files.space import announced_full, is_no_room
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
-from swapchain.storage.space import announced_full, is_no_room
 
 _RETRY: Final = 0.05  # wall seconds
 

@@ -15,7 +15,7 @@ from mypy_extensions import i64
 
 from swapchain.cluster import _native
 from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells, memory_file
-from swapchain.storage.space import when_there_is_room
+from swapchain.files.space import when_there_is_room
 
 _fence: Final = _native.fence
 _post: Final = _native.post

@@ -1,0 +1,168 @@
+"""What the auditor knows apart from traces and disks: the network, the faults and how the run ended."""
+
+import fcntl
+from functools import cached_property
+from typing import Final
+
+import numpy as np
+import rustworkx
+
+from swapchain.audit.rows import NEVER, RowIndex, Rows
+from swapchain.audit.traces import TraceState
+from swapchain.formats.entries import ID_NODES
+from swapchain.formats.folder import FaultEvent, RunFolder
+from swapchain.formats.records import FIRST_ARRIVAL
+from swapchain.formats.scenario_model import micros
+
+_DEADLY: Final = ("kill", "wipe", "rollback")
+
+
+def in_use(folder: RunFolder) -> bool:
+    """Whether an engine is still running in the folder. It holds a lock on scenario.json for that long."""
+    with (folder.path / "scenario.json").open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+class RunContext:
+    def __init__(self, folder: RunFolder) -> None:
+        self.folder = folder
+        self.header = folder.header()
+        # Format 1 predates the rules on verdicts, on faults that fire twice and on the scenario's least fidelity.
+        self.strict = (self.header.first_format or self.header.format) >= 2
+        self.recalls_leases = (
+            self.header.first_format or self.header.format
+        ) >= 3  # for a restarted sequencer
+        self.scenario = scenario = folder.scenario()
+        self.facts = folder.facts()
+        self.faults = folder.faults()
+        self.disk_faults = [e for e in self.faults if e.do in ("wipe", "rollback") and not e.undone]
+        self.names = [node.name for node in scenario.nodes]
+        self.endpoint = np.array([node.endpoint for node in scenario.nodes])
+        self.clock_error = micros(scenario.hardware.clock_error_ms)
+        self.fade = micros(scenario.hardware.fade_ms + scenario.hardware.fade_spread_ms)
+        self.coherence = scenario.hardware.coherence_ms * 1000
+        self.live = self.facts is None and in_use(folder)
+        self.drained = self.facts is not None and not self.facts.interrupted
+
+        # Link i has two sides: 2i at its node `a`, and 2i + 1 at its node `b`.
+        links = scenario.links
+        self._here = np.array([(link.a, link.b) for link in links], np.int64).ravel()
+        self._there = np.array([(link.b, link.a) for link in links], np.int64).ravel()
+        self.delay_in = np.array([(micros(k.delay_ba_ms), micros(k.delay_ab_ms)) for k in links]).ravel()
+        self.werner = np.repeat([(4 * link.fidelity - 1) / 3 for link in links], 2)
+        keys = self._here * ID_NODES + self._there
+        self._side_index, self._sides = RowIndex(np.sort(keys)), np.append(np.argsort(keys), -1)
+        self._parts: dict[frozenset[int], list[set[int]]] = {}
+
+    def name(self, node: int) -> str:
+        return self.names[node] if node < len(self.names) else f"node {node}"
+
+    def sides(self, nodes: Rows, peers: Rows) -> Rows:
+        """Each node's side of its link to its peer, or -1 if they are not neighbours."""
+        return self._sides.take(self._side_index.find(nodes.astype(np.int64) * ID_NODES + peers))
+
+    def window(self, surveys: list[TraceState]) -> tuple[int, int]:
+        """From the end of the warm-up until the built-in clients stop asking, or else the run stops.
+
+        It is empty if the run stopped during its warm-up.
+        """
+        scenario, facts = self.scenario, self.facts
+        start, stop = micros(scenario.warmup_ms), micros(scenario.duration_ms)
+        end = facts.end if facts else max(survey.last_time for survey in surveys)
+        if not (scenario.demand or scenario.arrivals):
+            stop = end
+        elif not self.drained or self.header.engine == "run":
+            stop = min(stop, end)
+        if facts and facts.load_stopped is not None:
+            stop = min(stop, facts.load_stopped)
+        return start, max(start, stop)
+
+    @cached_property
+    def senders(self) -> list[list[tuple[int, int]]]:
+        """For each node, its neighbours and their messages' delays to it."""
+        return self._neighbours(self._here, self._there)
+
+    @cached_property
+    def sending_relays(self) -> list[list[tuple[int, int]]]:
+        """The `senders` that are relays."""
+        endpoint = self.endpoint.tolist()
+        return [[sender for sender in near if not endpoint[sender[0]]] for near in self.senders]
+
+    @cached_property
+    def receivers(self) -> list[list[tuple[int, int]]]:
+        """For each node, its neighbours and its messages' delays to them."""
+        return self._neighbours(self._there, self._here)
+
+    def _neighbours(self, nodes: Rows, others: Rows) -> list[list[tuple[int, int]]]:
+        neighbours: list[list[tuple[int, int]]] = [[] for _ in self.names]
+        for node, other, delay in np.column_stack([nodes, others, self.delay_in]).tolist():
+            neighbours[node].append((other, delay))
+        return neighbours
+
+    @cached_property
+    def least_fidelity(self) -> dict[int, float]:
+        """The scenario's `min_fidelity` for each built-in client, by its number in SUBMIT."""
+        scenario = self.scenario
+        closed = [row.ask.min_fidelity for row in scenario.demand for _ in range(row.clients)]
+        arrivals = {
+            FIRST_ARRIVAL - number: row.ask.min_fidelity for number, row in enumerate(scenario.arrivals)
+        }
+        return dict(enumerate(closed)) | arrivals if self.strict else {}
+
+    @cached_property
+    def deaths(self) -> list[tuple[int, int]]:
+        """Each time that a fault killed a node: the node, and when."""
+        return [(n, e.time) for e in self.faults if e.do in _DEADLY and not e.undone for n in e.nodes]
+
+    def disk_losses(self, node: int) -> list[int]:
+        return [e.time for e in self.disk_faults if node in e.nodes]
+
+    @cached_property
+    def lasting(self) -> list[FaultEvent]:
+        """The faults that were never undone."""
+        undone = {(e.fault, node) for e in self.faults if e.undone for node in e.nodes or (NEVER,)}
+        return [
+            e
+            for e in self.faults
+            if not e.undone and any((e.fault, n) not in undone for n in e.nodes or (NEVER,))
+        ]
+
+    @cached_property
+    def _blocking(self) -> list[FaultEvent]:
+        return [event for event in self.lasting if event.do != "slow"]
+
+    def separated(self, a: int, b: int, vanished: frozenset[int]) -> bool:
+        """Did the run end with no working route between these endpoints? `vanished` nodes count as dead."""
+        if not self._blocking and not vanished:
+            return False
+        if vanished not in self._parts:
+            self._parts[vanished] = self._working_parts(vanished)
+        parts = self._parts[vanished]
+        return not parts[a] & parts[b]
+
+    def _working_parts(self, vanished: frozenset[int]) -> list[set[int]]:
+        """For each node, the connected groups of relays, or the direct links, that it can still talk to."""
+        dead = vanished.union(*(e.nodes for e in self._blocking if e.do in (*_DEADLY, "pause")))
+        cut = {frozenset(link) for e in self._blocking for link in e.links}
+        sides = [set(e.nodes) for e in self._blocking if e.do == "partition" and e.nodes]
+        working = [
+            (link.a, link.b)
+            for link in self.scenario.links
+            if not {link.a, link.b} & dead
+            and frozenset((link.a, link.b)) not in cut
+            and all((link.a in side) == (link.b in side) for side in sides)
+        ]
+        relays: rustworkx.PyGraph[int, None] = rustworkx.PyGraph()
+        relays.add_nodes_from(range(len(self.names)))
+        relays.add_edges_from_no_data([link for link in working if not self.endpoint[list(link)].any()])
+        group = {node: min(part) for part in rustworkx.connected_components(relays) for node in part}
+        parts = [{group[node]} for node in range(len(self.names))]
+        for a, b in working:
+            direct = {len(self.names) * (1 + a) + b} if self.endpoint[a] and self.endpoint[b] else None
+            parts[a] |= direct or (set() if self.endpoint[b] else {group[b]})
+            parts[b] |= direct or (set() if self.endpoint[a] else {group[a]})
+        return parts

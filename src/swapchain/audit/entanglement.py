@@ -1,0 +1,213 @@
+"""Rebuilds what was really entangled with what, from the halves of some whole chains."""
+
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from swapchain.audit.context import RunContext
+from swapchain.audit.findings import Findings, ms
+from swapchain.audit.min_delays import MinDelays
+from swapchain.audit.rows import NEVER, RowIndex, Rows, distinct, find, firsts, one_of, pick, stable_order
+from swapchain.audit.traces import TraceState
+from swapchain.formats import records as r
+
+_CONSUMES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT)
+
+
+@dataclass
+class Paths:
+    """Where the entanglement leads from each of some halves."""
+
+    last: Rows  # the half at which it stops
+    whole: Rows  # that half is at another endpoint
+    hops: Rows
+    correction: Rows
+    werner: Rows  # of the links and the relays' storage; the two ends' storage is left out
+    news: Rows  # the earliest time at which the first half's node can know of every swap
+
+
+class Chains:
+    """`halves`, sorted so that the two halves of a link pair are neighbours, and how they are tied."""
+
+    def __init__(self, context: RunContext, halves: Rows, findings: Findings) -> None:
+        self.context, self._findings = context, findings
+        sides = context.sides(halves["node"], halves["peer"])
+        self.halves = halves
+        findings.flag(
+            "physics",
+            sides < 0,
+            halves["loaded"],
+            lambda i: f"{self.describe(i)} has no link: the two nodes are not neighbours",
+        )
+        self.ids = distinct(chain := halves["chain"].copy())
+        self.ranks = RowIndex(self.ids)
+        rank = self.ranks.find(chain)
+        keys = self._key(rank, sides, halves["attempt"])
+        order = stable_order(keys)[np.count_nonzero(sides < 0) :]
+        self.halves = halves.take(order)
+        self._keys, self.rank, self.side = keys.take(order), rank.take(order), sides.take(order)
+        # The fields that are read most, since NumPy is slow on those of packed rows.
+        self.node, self._loaded, self._ended, self._fate = (
+            self.halves[field].copy() for field in ("node", "loaded", "ended", "fate")
+        )
+
+        facing = self._keys[:-1] ^ 1 == self._keys[1:]
+        together, succeeded = (
+            abs(np.diff(self._loaded)) <= 2 * context.clock_error,
+            self.halves["lucky"].copy(),
+        )
+        made = np.flatnonzero(facing & together & succeeded[:-1] & succeeded[1:])
+        self.across = np.full(len(order), -1)
+        self.across[made], self.across[made + 1] = made + 1, made
+
+    def _key(self, rank: Rows, sides: Rows, attempts: Rows) -> Rows:
+        """Orders halves by chain, link, try and side. Negative where there is no such chain or link."""
+        link = rank << len(self.context.delay_in).bit_length() | sides >> 1
+        keys: Rows = link << 17 | attempts.astype(np.int64) << 1 | sides & 1
+        return keys
+
+    def describe(self, i: int) -> str:
+        half, name = self.halves[i], self.context.name
+        return (
+            f"{name(half['node'])}'s half of chain {half['chain']} (try {half['attempt']} with "
+            f"{name(half['peer'])}, loaded at {ms(half['loaded'])})"
+        )
+
+    def locate(self, rank: Rows, nodes: Rows, peers: Rows, attempts: Rows) -> Rows:
+        return find(self._keys, self._key(rank, self.context.sides(nodes, peers), attempts))
+
+    def halves_of(self, rank: int) -> Rows:
+        start, stop = np.searchsorted(self.rank, [rank, rank + 1])
+        return self.halves[start:stop]
+
+    def has_trace_gap(self, surveys: list[TraceState]) -> Rows:
+        """For each chain: did it touch a node at a time that the node's trace leaves out?"""
+        has_trace_gap = np.zeros(len(self.ids), bool)
+        gaps = [(survey.node, *gap) for survey in surveys for gap in survey.gaps]
+        nodes, starts, stops = np.array(gaps, np.int64).reshape(-1, 3).T
+        # A node's gaps are taken as one, which can only leave more unchecked.
+        start, stop = np.full(len(surveys), NEVER), np.full(len(surveys), -NEVER)
+        np.minimum.at(start, nodes, starts - 2 * self.context.fade)
+        np.maximum.at(stop, nodes, stops + self.context.fade)
+        for who in ("node", "peer") if gaps else ():
+            node, loaded = self.halves[who], self.halves["loaded"]
+            has_trace_gap[self.rank[(start[node] <= loaded) & (loaded <= stop[node])]] = True
+        return has_trace_gap
+
+    def check_identities(self) -> None:
+        halves = self.halves
+        self._findings.flag(
+            "memory",
+            self._keys[1:] == self._keys[:-1],
+            halves["loaded"][1:],
+            lambda i: (
+                f"{self.describe(i + 1)} reuses the identity of one loaded at {ms(halves['loaded'][i])}"
+            ),
+        )
+        # One identity is one path: two links at a relay and one at an endpoint, with one swap a relay.
+        visit = self.rank << 16 | self.node
+        on_link = np.cumsum(firsts(self._keys >> 17)) - 1
+        visits = np.full(
+            2 * (on_link[-1] + 1 if len(halves) else 0), -1
+        )  # of each side of each link of a chain
+        visits[2 * on_link + (self.side & 1)] = visit
+        links = _sorted(pick(visits, visits >= 0))
+        at_ends = pick(links, self.context.endpoint.take(links & 0xFFFF))
+        self._reused(_repeated(links, 3), "on more than two links of")
+        self._reused(_repeated(at_ends, 2), "on two links of")
+        self._reused(_repeated(_sorted(pick(visit, self._fate == r.SWAP)), 3), "for two swaps at")
+        self._reused(at_ends[2:][at_ends[2:] >> 16 == at_ends[:-2] >> 16], "at a third endpoint,")
+
+    def _reused(self, visits: Rows, how: str) -> None:
+        chains = self.ids[visits >> 16]
+        self._findings.flag(
+            "memory",
+            np.ones(len(visits), bool),
+            chains >> 16,
+            lambda i: (
+                f"the identity of chain {chains[i]} was used {how} {self.context.name(visits[i] & 0xFFFF)}"
+            ),
+        )
+
+    def check_heralds(self, leased: Rows, rode: Rows, has_trace_gap: Rows) -> None:
+        """A node acts on a half only when it can know that the link pair exists.
+
+        A lease that `rode` the herald claims no such thing. Its end may learn from the commit, which `Ends` checks.
+        """
+        consumed = np.where(_CONSUMES.take(self._fate), self._ended, NEVER)
+        acted = np.minimum(consumed, np.where(rode, NEVER, leased))
+        heralded = self._loaded.take(self.across) + self.context.delay_in.take(self.side)
+        self._findings.flag(
+            "physics",
+            (acted < NEVER) & (self.across < 0) & ~has_trace_gap.take(self.rank),
+            acted,
+            lambda i: f"{self.describe(i)} was acted on at {ms(acted[i])}, but that try made no link pair",
+        )
+        self._findings.flag(
+            "physics",
+            (self.across >= 0) & (acted < heralded) & ~rode,
+            acted,
+            lambda i: (
+                f"{self.describe(i)} was acted on at {ms(acted[i])}, "
+                f"before its herald could arrive at {ms(heralded[i])}"
+            ),
+        )
+
+    def walk(self, starts: Rows, reach: MinDelays) -> Paths:
+        """Follow links and swaps from each start."""
+        halves, context, count = self.halves, self.context, len(starts)
+        node, across, result = self.node, self.across, halves["result"].copy()
+        partner, joined_by_swap = np.full(len(halves), -1), np.flatnonzero(halves["spliced"])
+        partner[joined_by_swap] = self.locate(
+            *(
+                values.take(joined_by_swap)
+                for values in (self.rank, node, halves["mate_peer"], halves["mate_attempt"])
+            )
+        )
+        stored, ends = self._ended - self._loaded, node[starts]
+        hops, correction, news = np.zeros((3, count), np.int64)
+        paths = Paths(starts.copy(), np.zeros(count, bool), hops, correction, np.ones(count), news - NEVER)
+        going = np.flatnonzero(self._fate[starts] != r.SWAP)
+        here = starts[going]
+        for _ in context.names:  # no path is longer, unless a reused identity has tied it into a loop
+            onward = np.flatnonzero((here := across.take(here)) >= 0)
+            if not len(onward):
+                break
+            going, here = going.take(onward), here.take(onward)
+            paths.last[going] = here
+            paths.hops[going] += 1
+            paths.werner[going] *= context.werner.take(self.side.take(here))
+            paths.whole[going] = context.endpoint.take(node.take(here)) & (self._fate.take(here) != r.SWAP)
+            onward = np.flatnonzero(partner.take(here) >= 0)
+            going, swapped = going.take(onward), here.take(onward)
+            paths.last[going] = here = partner.take(swapped)
+            paths.correction[going] ^= result.take(swapped)
+            paths.werner[going] *= np.exp(-(stored.take(swapped) + stored.take(here)) / context.coherence)
+            heard = self._ended.take(swapped) + reach.delays(node.take(swapped), ends.take(going))
+            paths.news[going] = np.maximum(paths.news.take(going), heard)
+        return paths
+
+    def stranded(self, committed: Rows) -> list[tuple[int, int, int]]:
+        """(endpoint, from, until) for each half held for a chain that a killed relay left unfinished."""
+        halves, spans = self.halves, []
+        until = np.minimum(self._ended, halves["fades"])
+        for relay, died in self.context.deaths:
+            if self.context.endpoint[relay]:
+                continue
+            begun = self.rank[(halves["node"] == relay) & (halves["loaded"] <= died)]
+            waiting = np.flatnonzero((until > died) & self.context.endpoint[halves["node"]] & ~committed)
+            for i in waiting[np.isin(self.rank[waiting], begun)]:
+                spans.append((int(halves["node"][i]), max(died, int(halves["loaded"][i])), int(until[i])))
+        return spans
+
+
+def _sorted(values: Rows) -> Rows:
+    """For values that are not negative. Narrow ones sort twice as fast."""
+    return np.sort(values.astype(np.min_scalar_type(values.max(initial=1 << 16)))).astype(np.int64)
+
+
+def _repeated(values: Rows, times: int) -> Rows:
+    """Those of the sorted values that occur at least so many times."""
+    later = values[times - 1 :]
+    return np.unique(later[later == values[: len(later)]])

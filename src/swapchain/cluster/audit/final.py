@@ -1,0 +1,189 @@
+"""The audit of a run on many machines. No trace leaves its machine: only the rows that one phase hands the next.
+
+Each host maps its own nodes. It then reduces every nth bucket, and fetches that bucket's rows from all the others.
+"""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from secrets import token_hex
+from shutil import rmtree
+from time import monotonic
+from typing import Any
+
+from msgspec import json, msgpack
+from msgspec.structs import replace
+
+from swapchain.audit import live
+from swapchain.audit.check import audit, default_workers, map_phase, reduce_phase, unread
+from swapchain.audit.checkpoint import Checkpoint, Round, RoundExchange, checkpoint_of, kept_surveys
+from swapchain.audit.context import RunContext
+from swapchain.audit.partial_result import PartialResult
+from swapchain.audit.phases import Auditor, Buckets
+from swapchain.audit.summary import Summary, summarise
+from swapchain.audit.traces import TraceState
+from swapchain.cluster.control.api import AuditInput, AuditPhase, GetAuditInput, GetRows, PhaseResult
+from swapchain.cluster.control.child_messages import Audit, AuditStep
+from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.net.rpc import RpcConnection, ask
+from swapchain.cluster.run_dir import scratch_of
+from swapchain.errors import RunFailed
+from swapchain.formats.folder import EngineFacts
+
+Result = tuple[list[TraceState], PartialResult]
+
+
+def carry_out(context: HostContext, command: Audit | AuditStep) -> bytes:
+    if isinstance(command, AuditStep):
+        return msgpack.encode(_step(context, command.step))
+    summary = audit(context.folder) if len(context.hosts) == 1 else _lead(context, command.ranks)
+    summary.wall_s = round(monotonic() - command.started, 3)
+    return json.format(json.encode(summary)) + b"\n"
+
+
+def _lead(context: HostContext, ranks: list[int]) -> Summary:
+    shares: list[AuditInput] = ask_all(context, ranks, GetAuditInput(), AuditInput)
+    started, records = monotonic(), sum(share.records for share in shares)
+    workers = min(sum(share.cores for share in shares), max(len(ranks), records // 150_000))
+    buckets = Buckets.for_records(records, workers)
+    facts = _combine([share.facts for share in shares], len(context.placement), len(context.hosts))
+    faults = {rank: share.faults for rank, share in zip(ranks, shares, strict=True)}
+    earlier = latest_checkpoint([share.checkpoint for share in shares])
+    checkpoint, tally = (msgpack.encode(earlier), earlier.tally) if earlier else (b"", PartialResult())
+    step = AuditPhase(
+        "map", token_hex(8), ranks, (buckets.chains, buckets.ledgers), facts, faults, b"", checkpoint
+    )
+    surveys = run_step(context, step, tally)
+    step = replace(step, faults={}, surveys=msgpack.encode(surveys), checkpoint=b"")
+    for phase in ("chains", "ledgers"):
+        run_step(context, replace(step, phase=phase), tally)
+    summary = summarise(RunContext(context.folder), surveys, tally, monotonic() - started)
+    summary.audited_live_until_ms = earlier.until / 1000 if earlier and earlier.rounds else None
+    summary.unchecked[:0] = [
+        f"all that machine {rank}, {machine}, recorded: it took no part in the audit"
+        for rank, machine in enumerate(context.config.machines)
+        if rank not in ranks
+    ]
+    return summary
+
+
+def latest_checkpoint(files: list[bytes]) -> Checkpoint | None:
+    checkpoints = [msgpack.decode(file, type=Checkpoint) for file in files if file]
+    return max(checkpoints, key=lambda checkpoint: checkpoint.rounds, default=None)
+
+
+def run_step(context: HostContext, step: AuditPhase, tally: PartialResult) -> list[TraceState]:
+    """Has every host do it, and adds what they find to `tally`. Returns the surveys that they have made."""
+    surveys: list[TraceState] = []
+    for answer in ask_all(context, step.ranks, step, PhaseResult):
+        found = msgpack.decode(answer.result, type=Result)
+        surveys += [replace(survey, memories=b"") for survey in found[0]]
+        tally.merge(found[1])
+    return sorted(surveys, key=lambda survey: survey.node)
+
+
+def ask_all(context: HostContext, ranks: list[int], request: object, kind: Any) -> list[Any]:
+    with ThreadPoolExecutor(len(ranks)) as pool:
+        return list(pool.map(lambda rank: _ask(context, rank, request, kind), ranks))
+
+
+def _ask(context: HostContext, rank: int, request: object, kind: Any) -> Any:
+    try:
+        answer = ask(context.hosts[rank], context.config.key, request, kind, None)
+    except OSError as error:
+        answer = PhaseResult(b"", str(error))
+    if isinstance(answer, PhaseResult) and answer.failure:
+        raise RunFailed(f"machine {rank}, {context.config.machines[rank]}: {answer.failure}")
+    return answer
+
+
+def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts:
+    return replace(
+        max(parts, key=lambda part: part.wall_s),  # the speed is from a machine that was there throughout
+        processes=nodes,
+        machines=machines,
+        compiled=all(part.compiled for part in parts),
+        node_crashes=sum(part.node_crashes for part in parts),
+        node_errors=[error for part in parts for error in part.node_errors],
+        end=max(part.end for part in parts),
+        messages=sum(part.messages for part in parts),
+        late_messages=sum(part.late_messages for part in parts),
+        cpu_s=sum(part.cpu_s for part in parts),
+        peak_memory_mb=sum(part.peak_memory_mb for part in parts),
+        interrupted=any(part.interrupted for part in parts),
+        refusal_notes={reason: note for part in parts for reason, note in part.refusal_notes.items()},
+    )
+
+
+def _step(context: HostContext, step: AuditPhase) -> Result:
+    folder, place, tally = context.folder, step.ranks.index(context.config.rank), PartialResult()
+    if step.phase == "map":
+        take_in(context, step)
+    run_context = RunContext(folder)
+    with checkpoint_of(run_context) as earlier:
+        exchange = RemoteExchange(context, step, earlier.rounds)
+    auditor = (
+        Round(run_context, earlier, exchange)
+        if earlier.rounds
+        else Auditor(run_context, exchange, Buckets(*step.buckets))
+    )
+    if step.phase == "map":
+        # The first machine also stands in for those that are missing, and finds their traces missing.
+        ranks = {context.config.rank} | (set() if place else set(context.placement) - set(step.ranks))
+        surveys = [earlier.surveys[node] for node, rank in enumerate(context.placement) if rank in ranks]
+        workers = default_workers(sum(unread(folder, survey) for survey in surveys))
+        return map_phase(auditor, surveys, tally, workers) if surveys else [], tally
+    surveys = msgpack.decode(step.surveys, type=list[TraceState])
+    phase, count = auditor.reducers()[step.phase == "ledgers"]
+    if step.phase == "chains":
+        exchange.prefetch("reach")
+    workers = default_workers(sum(survey.read for survey in surveys) // len(step.ranks))
+    reduce_phase(phase, range(place, count, len(step.ranks)), surveys, tally, workers)
+    return [], tally
+
+
+def take_in(context: HostContext, step: AuditPhase) -> None:
+    """The folder gets the whole run's facts and faults, which every check needs, and its latest checkpoint."""
+    folder = context.folder
+    if step.facts is not None:
+        folder.write_facts(step.facts)
+    for rank, events in step.faults.items():
+        if rank != context.config.rank:
+            folder.fault_log(rank).unlink(missing_ok=True)
+            folder.log_faults(events, rank)
+    if checkpoint := latest_checkpoint([step.checkpoint]):
+        if not kept_surveys(
+            folder, checkpoint
+        ):  # this machine has lost rounds, so its earlier ones must go too
+            rmtree(folder.path / "audit", ignore_errors=True)
+        live.save(folder, checkpoint)
+
+
+class RemoteExchange(RoundExchange):
+    """Writes to this machine, and reads from all."""
+
+    def __init__(self, context: HostContext, step: AuditPhase, rounds: int) -> None:
+        super().__init__(context.folder, scratch_of(context.folder, step.attempt), rounds)
+        self._context = context
+        self._step = step
+        self._fetched: dict[str, bytes] = {}
+        self._lines: dict[tuple[int, int], RpcConnection] = {}  # by process and rank: workers are forked
+
+    def prefetch(self, table: str) -> None:
+        """A table of one bucket, which every worker reads."""
+        self._fetched[table] = self.read(table, 0)
+
+    def read(self, table: str, bucket: int) -> bytes:
+        return self._fetched[table] if table in self._fetched else super().read(table, bucket)
+
+    def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
+        lines = [self._line(rank) for rank in self._step.ranks if rank != self._context.config.rank]
+        for line in lines:
+            line.send(GetRows(table, bucket, rounds, self._step.attempt))
+        own = super()._files(table, bucket, rounds)
+        return own + [file for line in lines for file in line.receive(list[bytes])]
+
+    def _line(self, rank: int) -> RpcConnection:
+        key = os.getpid(), rank
+        if key not in self._lines:
+            self._lines[key] = RpcConnection.call(self._context.hosts[rank], self._context.config.key, None)
+        return self._lines[key]

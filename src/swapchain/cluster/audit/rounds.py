@@ -1,0 +1,130 @@
+"""The live audit of a run on many machines, for `--drop-traces`. A round needs all of them, and the first leads it.
+
+Every host keeps the same checkpoint, and the rows and surveys of its own nodes. So a machine that is lost takes with it
+only what its traces would have told. No host saves a checkpoint before all have that round's rows on their disks.
+"""
+
+import os
+from pathlib import Path
+from secrets import token_hex
+from shutil import rmtree
+from typing import Final
+
+import numpy as np
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from swapchain.audit import live
+from swapchain.audit.check import default_workers, map_phase, reduce_phase, unread
+from swapchain.audit.checkpoint import WAITING, Checkpoint, Round, checkpoint_of, save_surveys
+from swapchain.audit.context import RunContext
+from swapchain.audit.exchange import FileExchange, Scatter
+from swapchain.audit.partial_result import PartialResult
+from swapchain.audit.rows import ACT, END, HALF, MISS
+from swapchain.audit.traces import TraceState
+from swapchain.cluster.audit.final import (
+    RemoteExchange,
+    Result,
+    ask_all,
+    latest_checkpoint,
+    run_step,
+    take_in,
+)
+from swapchain.cluster.control.api import AuditPhase, AuditProgress, GetProgress
+from swapchain.cluster.control.child_messages import AuditPast, AuditStep
+from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.run_dir import scratch_of
+
+# What a round's second phase leaves for later, which goes to the machine of each row's node.
+_LEFT: Final = {"ends": END, "misses": MISS, WAITING["halves"]: HALF, WAITING["acts"]: ACT}
+
+
+def carry_out(context: HostContext, command: AuditPast | AuditStep) -> bytes:
+    """At the nodes' own priority: at a lower one, a run that keeps every core busy would never finish a round."""
+    if isinstance(command, AuditStep):
+        return msgpack.encode(_step(context, command.step))
+    if len(context.hosts) == 1:
+        live.advance(context.folder, command.until)
+    else:
+        _lead(context)
+    return b""
+
+
+def _lead(context: HostContext) -> None:
+    ranks = list(range(len(context.hosts)))
+    pasts: list[AuditProgress] = ask_all(context, ranks, GetProgress(), AuditProgress)
+    until = min(past.until for past in pasts)
+    checkpoint = latest_checkpoint([past.checkpoint for past in pasts])
+    checkpoint = checkpoint or Checkpoint.first(RunContext(context.folder), shared=True)
+    if until <= max(checkpoint.until, 0):
+        return
+    faults = {rank: past.faults for rank, past in enumerate(pasts)}
+    step = AuditPhase(
+        "map", token_hex(8), ranks, (0, 0), None, faults, b"", msgpack.encode(checkpoint), until
+    )
+    surveys = run_step(context, step, checkpoint.tally)
+    step = replace(step, faults={}, checkpoint=b"")
+    run_step(context, replace(step, phase="chains", surveys=msgpack.encode(surveys)), checkpoint.tally)
+    run_step(context, replace(step, phase="keep"), checkpoint.tally)
+    checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
+    run_step(context, replace(step, phase="commit", checkpoint=msgpack.encode(checkpoint)), PartialResult())
+
+
+def _step(context: HostContext, step: AuditPhase) -> Result:
+    folder, rank, tally = context.folder, context.config.rank, PartialResult()
+    scratch = scratch_of(folder, step.attempt)
+    if step.checkpoint:
+        take_in(context, step)
+    run_context = RunContext(folder)
+    with checkpoint_of(run_context, exclusive=True) as checkpoint:
+        mine = [checkpoint.surveys[node] for node in context.places]
+        exchange = _Sorter(context, step, checkpoint.rounds)
+        this_round = Round(run_context, checkpoint, exchange, step.until)
+        if step.phase == "map":
+            workers = default_workers(sum(unread(folder, survey) for survey in mine))
+            mine = map_phase(this_round, mine, tally, workers) if mine else []
+            save_surveys(scratch, rank, step.until, mine)
+            return mine, tally
+        if step.phase == "chains":
+            exchange.prefetch("reach")
+            buckets = range(rank, checkpoint.buckets.chains, len(step.ranks))
+            surveys = msgpack.decode(step.surveys, type=list[TraceState])
+            workers = default_workers(exchange.size() // HALF.itemsize)
+            reduce_phase(this_round.reduce_chains, buckets, surveys, tally, workers)
+        elif step.phase == "keep":
+            with live.next_round(run_context, checkpoint, str(rank), list(context.places)) as path:
+                _keep(exchange, checkpoint, path, rank)
+        else:
+            rmtree(scratch)
+            live.drop_traces(folder, mine)
+    return [], tally
+
+
+def _keep(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, rank: int) -> None:
+    for table, kind in _LEFT.items():
+        rows, out = (
+            exchange.rows(f"{table}-by-rank", rank, kind),
+            Scatter(FileExchange(path), table, str(rank)),
+        )
+        if table in WAITING.values():
+            out.add(rows, checkpoint.buckets.of_chains(rows["chain" if kind == HALF else "id"]))
+        else:
+            out.add(rows, checkpoint.buckets.of_ledgers(rows["node"], rows["far"]))
+        out.flush()
+    for made in (*exchange.path.glob("told"), *exchange.path.glob("surveys-*")):
+        made.rename(path / made.name)
+
+
+class _Sorter(RemoteExchange):
+    """Sorts what is left for later by machine."""
+
+    def size(self) -> int:
+        return sum(file.stat().st_size for file in self.path.glob("halves/*/*"))
+
+    def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
+        if table not in _LEFT:
+            return super().write(table, bucket, source, data)
+        rows = np.frombuffer(data, _LEFT[table])
+        out = Scatter(FileExchange(self.path), f"{table}-by-rank", str(os.getpid()))
+        out.add(rows, np.array(self._context.placement).take(rows["node"]))
+        out.flush()

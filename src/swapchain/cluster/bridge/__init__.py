@@ -1,0 +1,1 @@
+"""The bridge: one process on each machine, which carries its links to the other machines."""

@@ -1,0 +1,69 @@
+"""Makes a bridge's TLS connections, in threads of their own. Of two machines, the one of lower rank calls the other."""
+
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from queue import SimpleQueue
+from threading import Thread
+from time import sleep
+from typing import Final
+
+from swapchain.cluster.bridge.state import TICK
+from swapchain.cluster.net import tls
+from swapchain.cluster.net.rpc import Address
+
+GREETING: Final = b"L"  # a bridge's first byte, by which the host tells it from callers that start with TLS
+
+_RANK: Final = struct.Struct("<i")
+# In wall seconds.
+_CONNECT_WITHIN: Final = 1.0
+_GREET_WITHIN: Final = 10.0
+
+
+class Connector:
+    """It puts each connection in `made` with the other's rank, and then calls `notify`."""
+
+    def __init__(self, rank: int, hosts: list[Address], key: bytes, notify: Callable[[], None]) -> None:
+        self.made: SimpleQueue[tuple[int, ssl.SSLSocket]] = SimpleQueue()
+        self.rank = rank
+        self._hosts = hosts
+        self._key = key
+        self._notify = notify
+
+    def listen(self, calls: socket.socket) -> None:
+        Thread(target=self._take_calls, args=(calls,), daemon=True).start()
+
+    def connect(self, rank: int) -> None:
+        """There is no connection to that machine."""
+        if rank > self.rank:
+            Thread(target=self._call, args=(rank,), daemon=True).start()
+
+    def _take_calls(self, calls: socket.socket) -> None:
+        while True:
+            for file in socket.recv_fds(calls, 1, 1)[1]:
+                with suppress(RuntimeError):  # at the limit of processes
+                    Thread(target=self._greet, args=(socket.socket(fileno=file), True), daemon=True).start()
+
+    def _call(self, rank: int) -> None:
+        while True:
+            with suppress(OSError), socket.create_connection(self._hosts[rank], _CONNECT_WITHIN) as plain:
+                plain.sendall(GREETING)
+                if self._greet(plain, False):
+                    return
+            sleep(TICK)
+
+    def _greet(self, plain: socket.socket, server: bool) -> bool:
+        with suppress(OSError, struct.error), plain, ExitStack() as on_failure:
+            plain.settimeout(_GREET_WITHIN)
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection = on_failure.enter_context(tls.context(self._key, server).wrap_socket(plain, server))
+            connection.sendall(_RANK.pack(self.rank))
+            (rank,) = _RANK.unpack(connection.recv(_RANK.size))
+            connection.setblocking(False)
+            on_failure.pop_all()
+            self.made.put((rank, connection))
+            self._notify()
+            return True
+        return False

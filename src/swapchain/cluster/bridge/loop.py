@@ -1,0 +1,273 @@
+"""The bridge's process. To this machine's nodes it is one more neighbour, which stands for all those elsewhere.
+
+It sends each machine the batches for it, and then the bounds of its links that have risen. A machine that falls
+silent is waited for only so long. When it is back, whichever is behind skips to the other's time, as after a pause.
+"""
+
+import math
+import os
+import select
+from time import monotonic
+from typing import Final
+
+from librt.strings import read_i64_le
+from librt.vecs import append, vec
+from mypy_extensions import i64
+
+from swapchain.cluster import _native
+from swapchain.cluster.bridge.connection import BUSY, COUNT, HEARTBEAT, NO_LINK, UNTIL, BridgeConnection
+from swapchain.cluster.bridge.connector import Connector
+from swapchain.cluster.bridge.idle_reports import Border, IdleReports
+from swapchain.cluster.bridge.state import (
+    BREAKS,
+    LEFT_BEHIND,
+    LOOKS,
+    SILENT,
+    SKIP_TO,
+    STARTED,
+    TICK,
+    TICKS,
+    TICKS_SEEN,
+    BridgeState,
+)
+from swapchain.cluster.clock.bounds import Bounds
+from swapchain.cluster.net.inboxes import try_send
+from swapchain.protocol.interfaces import NEVER
+
+_receive: Final = _native.receive
+_TRAILER: Final = 16  # bytes, after a batch in the bridge's inbox: its link here, and its first due time
+
+
+# A packet costs both machines far more than what is in it. So one is sent only so often, as a share of the wall time
+# that the round trip of their quickest link takes at the present speed. It is the longer, the busier either machine is.
+_IDLE_GAP: Final = 0.05
+_BUSY_GAP: Final = 0.4
+_BUSY_POWER: Final = 6.0  # a machine that is idle now and then gains more from news than it pays for them
+_LONGEST_TRIP: Final = 0.02  # wall seconds
+_BUSY_OVER: Final = 0.03  # wall seconds
+# In round trips of the quickest link to another machine. Bounds cross a shorter stretch as soon.
+_JUMP: Final = 2
+
+
+class BridgeLoop:
+    """`placement` has every node's rank, and `places` are of this machine's nodes."""
+
+    def __init__(
+        self, bounds: Bounds, inboxes: list[int], state: BridgeState, placement: list[int],
+        places: dict[int, int], connector: Connector, patience: float,
+    ) -> None:  # fmt: skip
+        leaving = bounds.leaving
+        self._bounds = bounds
+        self._cells = state.cells
+        self._head: i64 = state.head
+        self._connector = connector
+        self._reports = IdleReports(connector.rank)
+        self._patience: i64 = round(patience / TICK)
+        self._places = [places[span.near] for span in leaving]
+        self._inbox, self._inboxes = inboxes[0], dict(zip(self._places, inboxes[1:], strict=True))
+        by_rank: dict[int, list[int]] = {}
+        for link, span in sorted(enumerate(leaving), key=lambda e: sorted((e[1].near, e[1].far))):
+            by_rank.setdefault(placement[span.far], []).append(link)
+        self._peers = [
+            BridgeConnection(
+                rank, links, min(leaving[k].out + leaving[k].back for k in links), state.row(rank)
+            )
+            for rank, links in by_rank.items()
+        ]
+        routes = {k: (peer, n) for peer in self._peers for n, k in enumerate(by_rank[peer.rank])}
+        self._routes = [routes[link] for link in range(len(leaving))]
+        self._worth_a_jump: i64 = _JUMP * min(peer.round_trip for peer in self._peers)
+        self._busy, self._looked_at = 0.0, 0.0
+        self._untils = vec[i64]([0] * len(leaving))
+        self._by_file: dict[int, BridgeConnection] = {}
+        self._poll = select.epoll()
+        self._poll.register(bounds.bridge_alert, select.EPOLLIN)
+        for peer in self._peers:
+            self._cells[peer.row + BREAKS] += self._cells[self._head + STARTED]
+            connector.connect(peer.rank)
+        self._cells[self._head + STARTED] = 1
+        bounds.leave([])  # the last bridge may have died as it was about to wake a node
+
+    def run(self) -> None:
+        bounds, poll, waiting = self._bounds, self._poll, [self._poll.fileno()]
+        look_at = 0.0  # 0: once there is news
+        while True:
+            if look_at:  # `epoll` alone would wait whole milliseconds
+                ready = select.select(waiting, [], [], max(look_at - monotonic(), 0.0))[0]
+                events = poll.poll(0) if ready else []
+            else:
+                events = poll.poll()
+            alerted = False
+            changed = vec[i64]()
+            for file, what in events:
+                peer = self._by_file.get(file)
+                if peer is None:
+                    alerted = True
+                elif what == select.EPOLLOUT:
+                    self._send(peer)
+                else:
+                    changed = self._take_in(peer, changed)
+            bounds.pass_on(changed)
+            if alerted:
+                os.eventfd_read(bounds.bridge_alert)
+                self._keep_connections()
+            wall, idle = monotonic(), not bounds.any_awake()
+            if alerted or idle or 0 < look_at <= wall:
+                look_at = self._send_news(wall, idle and self._try_to_jump())
+
+    def _take_in(self, peer: BridgeConnection, changed: vec[i64]) -> vec[i64]:
+        """Adds the places whose links have new bounds."""
+        bounds, cells = self._bounds, self._cells
+        try:
+            peer.receive()
+        except OSError:
+            self._disconnect(peer)
+        while peer.next_record():
+            peer.unheard = 0
+            if cells[peer.row + SILENT]:
+                for link in peer.links:
+                    bounds.set_entering(link, 0)
+                cells[peer.row + LEFT_BEHIND] = bounds.highest() + 1
+                cells[peer.row + BREAKS] += 1
+                cells[peer.row + SILENT] = 0
+            if peer.kind == UNTIL:
+                changed = self._raise_entering(peer.link, peer.time, changed)
+            elif peer.kind == HEARTBEAT:
+                cells[self._head + SKIP_TO] = max(cells[self._head + SKIP_TO], peer.time)
+            elif peer.kind == BUSY:
+                peer.busy = float(peer.time) / 1000
+            elif peer.kind == COUNT:
+                peer.received = peer.time
+            elif peer.link == NO_LINK:
+                self._reports.take(peer.rank, peer.body)
+            else:
+                place = self._places[peer.link]
+                while not try_send(bounds, place, self._inboxes[place], peer.body):
+                    pass
+                bounds.entered(peer.link, peer.time)
+                peer.received += 1
+        return changed
+
+    def _raise_entering(self, link: i64, until: i64, changed: vec[i64]) -> vec[i64]:
+        if until <= self._bounds.entering(link):
+            return changed
+        return append(changed, self._bounds.set_entering(link, until))
+
+    def _try_to_jump(self) -> bool:
+        """Returns whether this machine's next event is so far off that the others should hear of it."""
+        bounds = self._bounds
+        earliest = bounds.own_earliest()
+        if earliest < bounds.earliest() + self._worth_a_jump:
+            return False
+        self._sort_batches()  # so that the counts have all that was sent before
+        borders = {
+            peer.rank: Border(peer.sent, peer.received, min([bounds.entering(link) for link in peer.links]))
+            for peer in self._peers
+        }
+        self._cells[self._head + LOOKS] += 1
+        self._reports.make((bounds.highest(), self._cells[self._head + LOOKS]), earliest, borders)
+        time, group = self._reports.quiet_group()
+        changed = vec[i64]()
+        for peer in self._peers:
+            if peer.rank in group:
+                for link in peer.links:
+                    changed = self._raise_entering(link, time + bounds.leaving[link].back, changed)
+        bounds.pass_on(changed)
+        return True
+
+    def _send_news(self, wall: float, reporting: bool) -> float:
+        """Returns when to look again, or 0 if the nodes are to say when."""
+        untils = self._untils
+        self._bounds.read_leaving(untils)
+        self._sort_batches()
+        weight, self._looked_at = min((wall - self._looked_at) / _BUSY_OVER, 1.0), wall
+        self._busy += weight * ((1.0 if self._bounds.busy() else 0.0) - self._busy)
+        look_at = 0.0
+        for peer in self._peers:
+            reports = self._reports.news_for(peer.rank, peer.reported) if reporting else []
+            if not peer.speaking or not (reports or self._has_news(peer)):
+                continue
+            busy = max(self._busy, peer.busy)
+            share = _IDLE_GAP + (_BUSY_GAP - _IDLE_GAP) * math.pow(busy, _BUSY_POWER)
+            gap = share * min(self._bounds.wall_seconds(peer.round_trip), _LONGEST_TRIP)
+            due = peer.sent_at + gap
+            if due <= wall:
+                for number in range(i64(len(peer.links))):
+                    if (until := untils[peer.links[number]]) != peer.promised[number]:
+                        peer.promised[number] = until
+                        peer.add(UNTIL, number, until)
+                if reports:
+                    peer.reported = self._reports.serial
+                    for report in reports:
+                        peer.add_report(report)
+                peer.add(BUSY, NO_LINK, int(1000 * self._busy))
+                self._send(peer)
+                peer.sent_at, due = wall, wall + gap
+            look_at = min(look_at, due) if look_at else due
+        if look_at:
+            self._bounds.rest_bridge()
+        return look_at
+
+    def _has_news(self, peer: BridgeConnection) -> bool:
+        """A batch is of no use before its link's bound has passed it."""
+        for number in range(i64(len(peer.links))):  # noqa: SIM110 (a generator would be slow)
+            if self._untils[peer.links[number]] != peer.promised[number]:
+                return True
+        return False
+
+    def _sort_batches(self) -> None:
+        batches: list[bytes] = _receive(self._inbox)
+        for batch in batches:
+            end: i64 = len(batch) - _TRAILER
+            peer, number = self._routes[read_i64_le(batch, end)]
+            if peer.connection is not None or not self._cells[peer.row + SILENT]:
+                peer.add_batch(number, read_i64_le(batch, end + 8), batch[:end])
+
+    def _send(self, peer: BridgeConnection) -> None:
+        if peer.connection is None:
+            return
+        blocked = peer.blocked
+        try:
+            peer.send()
+        except OSError:
+            self._disconnect(peer)
+        else:
+            if peer.blocked != blocked:
+                self._poll.modify(peer.connection, select.EPOLLIN | (select.EPOLLOUT if peer.blocked else 0))
+
+    def _keep_connections(self) -> None:
+        cells, head = self._cells, self._head
+        while not self._connector.made.empty():
+            rank, connection = self._connector.made.get()
+            for peer in self._peers:
+                if peer.rank == rank:
+                    if peer.connection is not None:
+                        self._disconnect(peer)
+                    peer.connection, self._by_file[connection.fileno()] = connection, peer
+                    self._poll.register(connection, select.EPOLLIN)
+        if cells[head + TICKS_SEEN] != cells[head + TICKS]:
+            cells[head + TICKS_SEEN] = cells[head + TICKS]
+            for peer in self._peers:
+                self._tick(peer)
+
+    def _tick(self, peer: BridgeConnection) -> None:
+        """Only time that the host and the bridge were both there to see counts as a machine's silence."""
+        peer.unheard += 1
+        if peer.unheard > self._patience:
+            peer.unheard, self._cells[peer.row + SILENT] = 0, 1
+            if peer.connection is not None:  # after a long cut, TCP would take as long again to try once more
+                self._disconnect(peer)
+            peer.reset()
+            self._bounds.pass_on(vec[i64]([self._bounds.set_entering(link, NEVER) for link in peer.links]))
+        elif peer.connection is not None:
+            peer.speaking = True
+            peer.add(HEARTBEAT, NO_LINK, self._cells[peer.row + LEFT_BEHIND])
+            self._send(peer)
+
+    def _disconnect(self, peer: BridgeConnection) -> None:
+        assert peer.connection is not None
+        self._cells[peer.row + BREAKS] += 1
+        self._poll.unregister(peer.connection)
+        del self._by_file[peer.connection.fileno()]
+        peer.reset()
+        self._connector.connect(peer.rank)

@@ -1,0 +1,56 @@
+"""The clock's high-water mark. It is on the disk before any node gets there, so no time is ever used twice."""
+
+import os
+import struct
+from pathlib import Path
+from typing import Final
+
+from msgspec import Struct, json
+
+from swapchain.files.durable import sync
+from swapchain.files.space import with_reserve
+
+_SIZE: Final = 256  # one write within one sector, in place: it needs no free space and is never torn
+_COPY: Final = struct.Struct("32xd24x")
+
+
+class _Stored(Struct):
+    limit: int = 0  # microseconds
+    boot_id: str = ""  # the machine's, when this was written
+
+
+class HighWaterMark:
+    def __init__(self, folder: Path) -> None:
+        self._file, self._copy = folder / "mark.json", folder / "clock"
+        text = _read(self._file)
+        stored = json.decode(text, type=_Stored) if text else _Stored()
+        self.time = stored.limit
+        # The copy is never synced, and changes after the mark does. If it is as new, so are the traces.
+        self.cache_survived = (
+            stored.boot_id == _boot_id() and _read(self._copy)[32:40] == _COPY.pack(self.time)[32:40]
+        )
+
+    def write(self, time: int) -> None:
+        _overwrite(self._file, json.encode(_Stored(time, _boot_id())).ljust(_SIZE), os.O_SYNC)
+        if not self.time:  # the file is new
+            sync(self._file.parent)
+        _overwrite(self._copy, _COPY.pack(time), 0)
+        self.time = time
+
+
+def _read(path: Path) -> bytes:
+    return path.read_bytes() if path.exists() else b""
+
+
+def _overwrite(path: Path, content: bytes, flags: int) -> None:
+    file = os.open(path, os.O_WRONLY | os.O_CREAT | flags, 0o644)
+    try:
+        with_reserve(
+            lambda: os.pwrite(file, content, 0)
+        )  # a copy-on-write file system needs room even for this
+    finally:
+        os.close(file)
+
+
+def _boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

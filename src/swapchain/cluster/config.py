@@ -1,0 +1,67 @@
+"""What a host is told when it starts, and what it announces to whoever started it."""
+
+from msgspec import Raw, Struct
+
+from swapchain.formats.scenario_model import Scenario
+
+
+class Machine(Struct, frozen=True):
+    """A line of a hosts file. The host takes `port` for UDP and TCP, the next for TCP, and one more UDP port a node."""
+
+    address: str
+    port: int
+    cores: float = 1.0  # only the ratios between machines matter
+    ssh: str = ""
+    python: str = ""
+
+    def __str__(self) -> str:
+        return f"{self.address}:{self.port}"
+
+
+class RunOptions(Struct, frozen=True):
+    """How the run is to go. All its hosts have the same."""
+
+    speed: float | None = None  # None: the fastest that the machines hold, up to `fastest`
+    fastest: float = 20.0
+    stay_up: bool = False  # serve outside clients until `down`
+    drop_traces: bool = False
+
+    @property
+    def patience(self) -> float:
+        """Wall seconds that time stands still for another machine. Going on changes figures, but serves clients."""
+        return 1.0 if self.stay_up else 15.0
+
+
+class HostConfig(Struct):
+    folder: str
+    scenario: Scenario
+    options: RunOptions
+    key: bytes
+    machines: tuple[Machine, ...] = ()  # none: this machine alone, on ports that the system picks
+    rank: int = 0
+    patience: float = 60.0  # wall seconds to wait for the other machines
+    elapsed: float = 0.0  # wall seconds that the command has taken so far
+
+
+class Starting(Struct, tag=True):
+    """The host has its brief. From now on it names any machine that does not show up."""
+
+
+class Listening(Struct, tag=True):
+    """The folder is ready, and the host answers requests."""
+
+
+class Running(Struct, tag=True):
+    """The nodes are up and the clock runs."""
+
+
+class Finished(Struct, tag=True):
+    summary: Raw
+
+
+class Failed(Struct, tag=True):
+    words: str
+    bad_input: bool
+
+
+HostEvent = Starting | Listening | Running | Finished | Failed

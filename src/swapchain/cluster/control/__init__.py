@@ -1,0 +1,1 @@
+"""How hosts, their children and commands talk to each other."""

@@ -1,0 +1,159 @@
+"""The fixed requests that a host answers on its control port. None of them names a program or a path."""
+
+from hashlib import sha256
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from swapchain.cluster.control.heartbeat import Phase
+from swapchain.formats.folder import EngineFacts, FaultEvent
+from swapchain.formats.scenario_model import Fault
+
+Name = Annotated[str, Meta(pattern=r"^[a-z0-9-]+\Z")]  # it becomes part of a path
+
+
+class GetStatus(Struct, tag=True):
+    """Answered with `HostStatus`."""
+
+    in_detail: bool = False
+
+
+class HostStatus(Struct):
+    """One host's share. Nodes and faults are given by number."""
+
+    phase: Phase
+    now: int  # microseconds
+    speed: float
+    nodes: int
+    up: int
+    messages: int
+    late: int
+    delivered: int
+    delivered_per_wall_s: float  # over the last second
+    waiting_for: str = ""  # why time stands still, or why the drain is not over
+    pids: dict[int, int | None] = {}  # None: the node is down
+    paused: list[int] = []
+    memories: dict[int, float] = {}  # in use lately
+    faults: dict[int, Fault] = {}  # in force, or waiting for their moment
+    disk_full: bool = False
+
+
+class FaultSet(Struct, tag=True):
+    """All faults given to the live cluster. As a request, it is merged with the host's, which is the answer."""
+
+    faults: dict[int, Fault] = {}
+    healed: int = -1  # every fault that had begun by then is over
+
+    def digest(self) -> bytes:
+        """Equal for two hosts that know the same set of faults."""
+        return sha256(repr((sorted(self.faults), self.healed)).encode()).digest()[:8]
+
+
+class Inject(Struct, tag=True):
+    """The host puts in the time, and answers with the fault's number."""
+
+    fault: Fault
+
+
+class Heal(Struct, tag=True):
+    """Answered with None."""
+
+
+class Close(Struct, tag=True):
+    """Stop the load and drain or, `at_once`, just stop. Answered with the summary's JSON."""
+
+    at_once: bool
+
+
+class GetAuditInput(Struct, tag=True):
+    """Answered with `AuditInput`, once the host's nodes have stopped."""
+
+
+class AuditInput(Struct):
+    facts: EngineFacts
+    faults: list[FaultEvent]
+    records: int
+    cores: int
+    checkpoint: bytes  # of the live audit, if there was one
+
+
+class GetProgress(Struct, tag=True):
+    """Answered with `AuditProgress`, while the host's nodes run."""
+
+
+class AuditProgress(Struct):
+    until: int  # its traces and its faults are complete up to this time
+    faults: list[FaultEvent]
+    checkpoint: bytes
+
+
+class AuditPhase(Struct, tag=True):
+    """Do your part of a phase of the audit: see `assize` and `audit_rounds`."""
+
+    phase: Literal["map", "chains", "ledgers", "keep", "commit"]
+    attempt: Name  # the same in all phases of one audit or round. A host takes part in one at a time.
+    ranks: list[int]  # the ranks that take part
+    buckets: tuple[int, int]
+    facts: EngineFacts | None
+    faults: dict[int, list[FaultEvent]]  # by rank
+    surveys: bytes
+    checkpoint: bytes
+    until: int = 0  # only for a round of the live audit
+
+
+class PhaseResult(Struct):
+    """The answer to `AuditPhase`."""
+
+    result: bytes
+    failure: str = ""
+
+
+class GetRows(Struct, tag=True):
+    """Answered with the files that the host's part of the audit, or these earlier rounds, have left in this bucket."""
+
+    table: Name
+    bucket: int
+    rounds: list[int]
+    attempt: Name  # as in `AuditPhase`
+
+
+class AuditDone(Struct, tag=True):
+    """The audit is done. Answered with None."""
+
+    summary: bytes
+
+
+class Tunnel(Struct, tag=True):
+    """From here on the line carries an outside client's bytes to and from this site: see `tunnel`."""
+
+    site: int
+
+
+class GetOffer(Struct, tag=True):
+    """From a host that has no placement yet. The answer is a `HostOffer`."""
+
+    rank: int
+
+
+class HostOffer(Struct):
+    scenario: bytes  # its fingerprint
+    cores: int = 0
+    speed: float = 0.0  # of one core, if it was measured
+    nodes: list[int] = []  # whose files it holds, in a folder that does not record the placement
+    placement: list[int] = []  # if it has one
+
+
+Request = (
+    GetOffer
+    | GetStatus
+    | FaultSet
+    | Inject
+    | Heal
+    | Close
+    | GetAuditInput
+    | GetProgress
+    | AuditPhase
+    | GetRows
+    | AuditDone
+    | Tunnel
+)

@@ -1,0 +1,125 @@
+"""What a host and its child processes say to each other, over a socket pair."""
+
+from multiprocessing.connection import Connection
+
+from msgspec import Struct, msgpack
+
+from swapchain.cluster.control.api import AuditPhase
+from swapchain.formats.scenario_model import Fault
+
+
+class StartNode(Struct, tag=True):
+    """The first order to a node's process."""
+
+    node: int
+    boot: int  # 0 for a folder's very first start
+    faults: dict[int, Fault]
+    asking: bool  # whether the built-in clients still make requests
+
+
+class Faults(Struct, tag=True):
+    """By number, all the faults that the node must carry out itself: see `local_faults`."""
+
+    faults: dict[int, Fault]
+
+
+class StopAsking(Struct, tag=True):
+    """The built-in clients make no new requests."""
+
+
+class Audit(Struct, tag=True):
+    """The first order to a process that audits the run, or leads these ranks in that."""
+
+    ranks: list[int]
+    started: float  # on the monotonic clock
+
+
+class AuditStep(Struct, tag=True):
+    step: AuditPhase
+
+
+class AuditPast(Struct, tag=True):
+    until: int
+
+
+class KeepMirrors(Struct, tag=True):
+    """The first order to the process that serves the `mirror_server`."""
+
+
+class CarryLinks(Struct, tag=True):
+    """The first order to the bridge."""
+
+
+class AppendWrites(Struct, tag=True):
+    """The first order to the write log's `appender`."""
+
+    lap_size: int  # bytes
+
+
+class MoveWrites(Struct, tag=True):
+    """The first order to the write log's `mover`."""
+
+
+class Done(Struct, tag=True):
+    result: bytes = b""
+
+
+class Ready(Struct, tag=True):
+    """The node has booted."""
+
+
+class Refusals(Struct, tag=True):
+    notes: dict[str, str]
+
+
+class Dying(Struct, tag=True):
+    """A fault that waited for its moment has fired."""
+
+    fault: int
+    time: int
+
+
+class Crashed(Struct, tag=True):
+    words: str
+
+
+Command = (
+    StartNode
+    | Faults
+    | StopAsking
+    | Audit
+    | AuditStep
+    | AuditPast
+    | KeepMirrors
+    | CarryLinks
+    | AppendWrites
+    | MoveWrites
+)
+Report = Ready | Refusals | Dying | Done | Crashed
+
+_decode = msgpack.Decoder(Command | Report).decode
+
+
+class ChildPipe:
+    def __init__(self, file: int) -> None:
+        self._connection = Connection(file)
+
+    def send(self, word: Command | Report) -> None:
+        self._connection.send_bytes(msgpack.encode(word))
+
+    def receive(self) -> Command | Report | None:
+        """Waits for the next word. None: the other process has ended."""
+        try:
+            word: Command | Report = _decode(self._connection.recv_bytes())
+        except (EOFError, ConnectionError):
+            return None
+        return word
+
+    def has_message(self) -> bool:
+        return self._connection.poll()
+
+    def fileno(self) -> int:
+        return self._connection.fileno()
+
+    def close(self) -> None:
+        self._connection.close()

@@ -1,0 +1,100 @@
+"""A cluster that is up, as commands reach it through its folder."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from threading import Thread
+from typing import Any, Final
+
+from swapchain.cluster.control.api import GetStatus, HostStatus
+from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
+from swapchain.cluster.run_dir import read_cluster_info, read_key
+from swapchain.errors import RunFailed
+
+_PATIENCE: Final = 5.0  # wall seconds
+
+
+class ControlClient:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.directory = read_cluster_info(path)
+        self.key = read_key(path / "key")
+        self._wrong_key = False
+        self._glanced: list[HostStatus] = []
+        self._lines: dict[
+            int, RpcConnection
+        ] = {}  # kept for `cached_status`, since a handshake costs milliseconds of CPU time
+        self._glancing: Thread | None = None
+
+    def ask(self, rank: int, request: object, kind: Any, timeout: float | None = _PATIENCE) -> Any:
+        machine = self.directory.machines[rank]
+        return ask((machine.address, machine.port), self.key, request, kind, timeout)
+
+    def ask_any(self, request: object, kind: Any, timeout: float | None = _PATIENCE) -> Any:
+        """The answer of the first host that gives one. The hosts pass such requests on among themselves."""
+        for rank in self.answering():
+            with suppress(OSError):
+                return self.ask(rank, request, kind, timeout)
+        raise RunFailed(
+            f"{self.path}: no host could do that: the cluster is starting or stopping{self._log()}"
+        )
+
+    def answering(self, in_detail: bool = False) -> dict[int, HostStatus]:
+        if statuses := self.look(in_detail):
+            return statuses
+        raise RunFailed(f"{self.path}: {self._why_silent()}")
+
+    def look(self, in_detail: bool = False) -> dict[int, HostStatus]:
+        """By rank, each host that answers."""
+
+        return self._from_all(lambda rank: self.ask(rank, GetStatus(in_detail), HostStatus))
+
+    def _look_again(self, rank: int) -> HostStatus:
+        machine = self.directory.machines[rank]
+        with ExitStack() as on_failure:
+            line = self._lines.pop(rank, None) or RpcConnection.call(
+                (machine.address, machine.port), self.key, _PATIENCE
+            )
+            on_failure.callback(line.close)
+            status: HostStatus = line.ask(GetStatus(), HostStatus)
+            on_failure.pop_all()
+        self._lines[rank] = line
+        return status
+
+    def _from_all(self, look: Callable[[int], HostStatus]) -> dict[int, HostStatus]:
+        def status(rank: int) -> HostStatus | None:
+            try:
+                return look(rank)
+            except OSError as error:
+                self._wrong_key |= isinstance(error, WrongKey)
+                return None
+
+        count = len(self.directory.machines)
+        with ThreadPoolExecutor(count) as pool:
+            return {rank: s for rank, s in enumerate(pool.map(status, range(count))) if s is not None}
+
+    def cached_status(self) -> list[HostStatus]:
+        """The latest that is known, without waiting for a machine that is down."""
+
+        def refresh() -> None:
+            with suppress(RuntimeError):  # the interpreter is ending
+                self._glanced = list(self._from_all(self._look_again).values())
+
+        if self._glancing is None or not self._glancing.is_alive():
+            self._glancing = Thread(target=refresh, daemon=True)
+            self._glancing.start()
+            self._glancing.join(0.05)
+        return self._glanced
+
+    def _why_silent(self) -> str:
+        if (self.path / "summary.json").exists():
+            return "the cluster is down, and its audit is in summary.json"
+        if self._wrong_key:
+            return f"the host that answers has another key than {self.path / 'key'}, so it is of another run"
+        return f"no host of the cluster answers{self._log()}"
+
+    def _log(self) -> str:
+        log = self.path / "host.log"
+        words = log.read_text().strip() if log.exists() else ""
+        return f"; host.log says:\n{words}" if words else ""

@@ -1,0 +1,13 @@
+"""The layout of a host's shared array of counters. Each node has a slot, which only it and the host look at."""
+
+from typing import Final
+
+SLOT: Final = 8  # 64-bit cells; a whole cache line, so that nodes do not slow each other
+
+COMMANDS: Final = 0  # written by the host: how many orders it has sent to this life
+ASK_SETTLED: Final = 1  # written by the host: the run is draining, so SETTLED is wanted
+SETTLED: Final = 2  # it had nothing left to do at the end of its last turn
+MESSAGES: Final = 3
+LATE: Final = 4
+DELIVERED: Final = 5
+MEMORIES: Final = 6  # a running mean of the memories in use, in thousandths

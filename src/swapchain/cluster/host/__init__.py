@@ -1,0 +1,1 @@
+"""The host: one process on each machine, which starts and watches all the others."""

@@ -1,0 +1,65 @@
+"""A host's side of its *bridge*, the process that carries the links between this machine and the others."""
+
+import socket
+from contextlib import closing, suppress
+from threading import Thread
+from time import sleep
+
+from swapchain.cluster.bridge.connector import GREETING
+from swapchain.cluster.bridge.state import BREAKS, SILENT, SKIP_TO, TICK, TICKS, TICKS_SEEN
+from swapchain.cluster.control.child_messages import CarryLinks
+from swapchain.cluster.control.fork_server import ForkServer
+from swapchain.cluster.host.supervisor import Supervisor
+from swapchain.cluster.host_context import HostContext
+
+
+class BridgeService:
+    def __init__(self, context: HostContext, fork_server: ForkServer) -> None:
+        self._bounds, self._state = context.bounds, context.bridge_state
+        self._process = Supervisor(fork_server, CarryLinks(), "the bridge", context.bridge_inboxes())
+        self.errors = self._process.errors
+        self._links: dict[int, set[tuple[int, int]]] = {}  # by the other machine's rank
+        for span in self._bounds.leaving:
+            both_ways = (span.near, span.far), (span.far, span.near)
+            self._links.setdefault(context.placement[span.far], set()).update(both_ways)
+        self._breaks = dict.fromkeys(self._links, 0)
+
+    def start(self) -> None:
+        """Once this machine's nodes are up."""
+        if self._links:
+            self._process.start()
+            Thread(target=self._tick, daemon=True).start()
+
+    def divert(self, connection: socket.socket) -> bool:
+        """If this call to the host's port comes from another bridge, pass it on and return True."""
+        if connection.recv(1, socket.MSG_PEEK) != GREETING:
+            return False
+        with closing(connection), suppress(BlockingIOError):  # it will call again
+            socket.send_fds(self._state.handing, [connection.recv(1)], [connection.fileno()])
+        return True
+
+    def skip_to(self) -> int:
+        """Another machine went on without this one until then."""
+        return self._state.cells[self._state.head + SKIP_TO]
+
+    def silent(self) -> list[int]:
+        return [rank for rank in self._links if self._state.cells[self._state.row(rank) + SILENT]]
+
+    def take_outages(self) -> set[tuple[int, int]]:
+        """The directed links on which messages are being lost, or may have been since the last call."""
+        ranks = self.silent()
+        for rank, before in self._breaks.items():
+            self._breaks[rank] = self._state.cells[self._state.row(rank) + BREAKS]
+            if self._breaks[rank] != before:
+                ranks.append(rank)
+        return {link for rank in ranks for link in self._links[rank]}
+
+    def _tick(self) -> None:
+        """The bridge's heartbeats and patience go by these ticks, so a host that is stopped falls silent."""
+        cells, head = self._state.cells, self._state.head
+        while True:
+            if cells[head + TICKS_SEEN] != cells[head + TICKS]:
+                self._process.resume()
+            cells[head + TICKS] += 1
+            self._bounds.wake(self._bounds.bridge)
+            sleep(TICK)

@@ -1,0 +1,164 @@
+"""Answers the requests on a host's control port, each caller in a thread of its own."""
+
+import socket
+from contextlib import suppress
+from threading import RLock, Thread
+from time import monotonic, sleep
+from typing import Final
+
+from msgspec.structs import replace
+
+from swapchain.cluster import counter_layout
+from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.control.api import (
+    Close,
+    FaultSet,
+    GetOffer,
+    GetStatus,
+    Heal,
+    HostOffer,
+    HostStatus,
+    Inject,
+    Request,
+    Tunnel,
+)
+from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.tunnel import lead_to_site
+from swapchain.cluster.host.audit_coordinator import AuditCoordinator
+from swapchain.cluster.host.bridge_service import BridgeService
+from swapchain.cluster.host.fault_injector import FaultInjector
+from swapchain.cluster.host.node_processes import NodeProcesses
+from swapchain.cluster.host.run_control import RunController
+from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.net.rpc import RpcConnection, ask, serve
+from swapchain.cluster.run_dir import fingerprint
+from swapchain.files.space import announced_full
+from swapchain.formats.scenario_model import micros
+
+_TAKES_HOLD: Final = 3.0  # wall seconds for which the answer waits for that
+_NOTICE: Final = 0.15  # wall seconds, for other machines to hear of a live fault before it fires
+
+
+class ControlServer:
+    def __init__(
+        self, context: HostContext, lock: RLock, processes: NodeProcesses, injector: FaultInjector,
+        controller: RunController,
+        membership: Membership, time: Timekeeper, audit_coordinator: AuditCoordinator, bridge: BridgeService,
+    ) -> None:  # fmt: skip
+        self._context = context
+        self._lock = lock
+        self._processes = processes
+        self._injector = injector
+        self._controller = controller
+        self._membership = membership
+        self._time = time
+        self._audit_coordinator = audit_coordinator
+        self._bridge = bridge
+        self._scenario = fingerprint(context.config.scenario)
+        self._waiting: set[RpcConnection] = set()  # for the summary
+
+    def open(self, listener: socket.socket) -> None:
+        serve(listener, self._context.config.key, self._talk, self._bridge.divert)
+        if self._membership.peers:
+            Thread(target=self._keep_faults_in_step, daemon=True).start()
+
+    def exchange_faults(self, rank: int, timeout: float) -> None:
+        """Afterwards that host and this one both know the live faults that either did."""
+        address, key = self._context.hosts[rank], self._context.config.key
+        self._change_faults(ask(address, key, self._injector.fault_set, FaultSet, timeout))
+
+    def wait_for_clients(self) -> None:
+        deadline = monotonic() + 5
+        while self._waiting and monotonic() < deadline:
+            sleep(0.005)
+
+    def _talk(self, line: RpcConnection) -> None:
+        request: Request = line.receive(Request)
+        if isinstance(request, Tunnel):
+            context = self._context
+            lead_to_site(line, context.folder.path, context.planner.network.names[request.site])
+        elif isinstance(request, GetOffer):
+            line.send(HostOffer(self._scenario, placement=self._context.placement))
+        elif isinstance(request, GetStatus):
+            line.send(self._status(request.in_detail))
+        elif isinstance(request, FaultSet | Inject | Heal):
+            answer = self._change_faults(request)
+            if isinstance(answer, int):
+                self._await_fault(answer)
+            line.send(answer)
+        else:
+            self._waiting.add(line)
+            try:
+                line.send(
+                    self._close(request)
+                    if isinstance(request, Close)
+                    else self._audit_coordinator.answer(request)
+                )
+            finally:
+                self._waiting.discard(line)
+
+    def _status(self, in_detail: bool) -> HostStatus:
+        processes, places, phase = self._processes, self._context.places, self._membership.state.phase
+        up = len(processes.alive) - len(processes.booting)
+        counts = (
+            processes.total(counter_layout.MESSAGES),
+            processes.total(counter_layout.LATE),
+            processes.total(counter_layout.DELIVERED),
+        )
+        speed, rate = self._time.speed(), self._controller.rate()
+        status = HostStatus(phase, self._time.reached(), speed, len(places), up, *counts, rate)
+        status.waiting_for = self._controller.waiting_for()
+        status.disk_full = announced_full()
+        if in_detail:
+            with self._lock:
+                status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}
+                status.paused, status.faults = sorted(processes.paused), self._injector.in_force()
+                used = processes.column(counter_layout.MEMORIES)
+                status.memories = {node: used[place] / 1000 for node, place in places.items()}
+        return status
+
+    def _close(self, request: Close) -> bytes:
+        state = self._membership.state
+        state.closing = True
+        state.interrupted |= (request.at_once and state.phase != "auditing") or state.phase == "gathering"
+        return self._audit_coordinator.await_verdict()
+
+    def _change_faults(self, request: FaultSet | Inject | Heal) -> FaultSet | int | None:
+        injector, hosts, rank = self._injector, len(self._context.hosts), self._context.config.rank
+        with self._lock:
+            if not injector.active and not isinstance(request, FaultSet):
+                raise ConnectionRefusedError
+            answer: FaultSet | int | None = None
+            if isinstance(request, FaultSet):
+                injector.merge(request)
+                answer = injector.fault_set
+            elif isinstance(request, Heal):
+                injector.merge(FaultSet({}, self._soon()))
+            else:
+                answer = max(injector.faults, default=-1) + 1
+                answer += (rank - answer) % hosts  # so that two hosts never give out the same number
+                start = max(self._soon(), injector.fault_set.healed + 1)
+                injector.merge(FaultSet({answer: replace(request.fault, at_ms=start / 1000)}))
+            self._membership.state.faults = injector.fault_set.digest()
+        self._membership.hurry()
+        return answer
+
+    def _await_fault(self, number: int) -> None:
+        """It takes hold once the nodes have reached its time."""
+        deadline, start = monotonic() + _TAKES_HOLD, micros(self._injector.faults[number].at_ms)
+        while self._injector.applied_until < start and monotonic() < deadline:
+            sleep(0.002)
+
+    def _soon(self) -> int:
+        return self._time.unused() + int(_NOTICE * self._time.speed() * 1e6 * bool(self._membership.peers))
+
+    def _keep_faults_in_step(self) -> None:
+        mine = self._membership.state
+        with self._lock:
+            mine.faults = self._injector.fault_set.digest()
+        while True:
+            sleep(0.03)
+            for rank, state in self._membership.present().items():
+                if self._injector.active and state.faults != mine.faults:
+                    with suppress(OSError):
+                        self.exchange_faults(rank, 2)

@@ -1,0 +1,251 @@
+"""Carries out faults on this machine's nodes with real signals, and logs them.
+
+No fault is carried out twice. It is logged before a disk is touched, and one that is in the log is not planned
+again. Among several machines a folder may have been deleted or replaced by an old copy, so there the log is not
+trusted for faults that began before this host did: see `_without_lasting_harm`.
+"""
+
+import sqlite3
+from time import monotonic
+
+from msgspec import json
+from msgspec.structs import replace
+
+from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.control.api import FaultSet
+from swapchain.cluster.control.child_messages import Faults
+from swapchain.cluster.host.fault_log import FaultLog
+from swapchain.cluster.host.node_processes import Crash, NodeProcesses
+from swapchain.cluster.host.real_faults import RealFaults
+from swapchain.cluster.host.write_log_service import WriteLogService
+from swapchain.cluster.host_context import HostContext
+from swapchain.errors import RunFailed
+from swapchain.files.durable import write_durably
+from swapchain.files.space import announced_full, is_no_room
+from swapchain.formats.folder import FaultEvent
+from swapchain.formats.scenario_model import Fault, micros
+from swapchain.runtime.faults import ActiveFaults, FaultSchedule, disk_kept_until, on_links, span_of
+
+_LINKS = -1  # stands for the nodes of a fault on links, which takes hold and lets go as a whole
+
+
+class FaultInjector:
+    def __init__(
+        self, context: HostContext, processes: NodeProcesses, time: Timekeeper, write_log: WriteLogService
+    ) -> None:
+        network = context.planner.network
+        self._file = context.folder.path / "faults" / "live.json"
+        self.fault_set = (
+            json.decode(self._file.read_bytes(), type=FaultSet) if self._file.exists() else FaultSet()
+        )
+        self.log = FaultLog(context.folder, context.config.rank)
+        self.real = RealFaults(context, processes, self.log)
+        self.applied_until = 0
+        self.active = False  # between the start of the nodes and their end
+        self.faults: dict[int, Fault] = {}
+        self.schedule = FaultSchedule(())
+        self._context = context
+        self._processes = processes
+        self._time = time
+        self._write_log = write_log
+        self._holds = ActiveFaults(network)
+        self._held: set[tuple[int, int]] = set()  # a fault, and a node that it holds now
+        self._fired: set[tuple[int, int]] = set()
+        # For each node, the faults that it carries out itself.
+        self._errands: dict[int, dict[int, Fault]] = {node: {} for node in context.places}
+        self._began = -1  # when this host started its nodes, unless that was the run's very first start
+        self._healed = -1
+        self._rollbacks: list[
+            tuple[int, int, int]
+        ] = []  # a site, the time that it keeps, and the fault's time
+
+    def start_nodes(self, fresh: bool) -> None:
+        """Faults that held nodes when this folder was last used go on holding them, for as long as they would have."""
+        context = self._context
+        self._began = -1 if fresh else self._time.now()
+        self.faults = dict(enumerate(context.config.scenario.faults)) | self.fault_set.faults
+        self.real.end_earlier()
+        self._recall(self.log.earlier)
+        self._take_up(list(self.faults))
+        self.active = True
+        # Endpoints come first, since they have routes to plan.
+        nodes = sorted(context.places, key=lambda node: node not in context.clients)
+        self._processes.start({node: self._errands[node] for node in nodes if self._may_run(node)}, fresh)
+
+    def merge(self, fault_set: FaultSet) -> None:
+        """Take in the live faults that are new to this host. They are on its disk before any takes hold."""
+        new = {
+            number: fault for number, fault in fault_set.faults.items() if number not in self.fault_set.faults
+        }
+        if not new and fault_set.healed <= self.fault_set.healed:
+            return
+        merged = FaultSet(self.fault_set.faults | new, max(fault_set.healed, self.fault_set.healed))
+        write_durably(self._file, json.encode(merged))
+        self.fault_set = merged
+        if self.active:
+            if merged.healed > self._healed:
+                self._processes.continue_stopped()
+            self.faults |= new
+            self._take_up(list(new))
+
+    def healing(self) -> bool:
+        return self.schedule.healing() or self.real.healing() or bool(self._rollbacks)
+
+    def seconds_until_due(self) -> float:
+        """Of wall time, until a crashed node is to be restarted."""
+        return self.real.next_restart() - monotonic()
+
+    def skip_to(self, time: int) -> None:
+        """Other machines have gone on without this one."""
+        self.real.note_skip(self._time.reached(), time)
+        self._processes.skip_to(time)
+        self._time.skip_to(time)
+
+    def attend(self) -> None:
+        """See to what has happened to the nodes, and to all that is due."""
+        for node, report in self._processes.listen():
+            if isinstance(report, Crash):
+                self.real.crashed(node, *report)
+            elif self._errands[node].pop(report.fault, None):
+                self._change(report.fault, False, (node,), report.time)
+            else:  # the fault was healed just too late
+                self._enforce(node)
+        self.real.note_stops(self._processes.stopped)
+        self._apply_due()
+        for node in self.real.take_due():
+            self._enforce(node)
+        self.log.flush()
+        self._roll_back()
+
+    def in_force(self) -> dict[int, Fault]:
+        now = self._time.now()
+        waiting = {n for errands in self._errands.values() for n, fault in errands.items() if fault.when}
+        numbers = {n for n, _ in self._held} | {n for n in waiting if span_of(self.faults[n])[0] <= now}
+        return {number: self.faults[number] for number in sorted(numbers)}
+
+    def _take_up(self, numbers: list[int]) -> None:
+        self._tell({node for number in numbers for node in self._plan(number)})
+        self._heal(self.fault_set.healed)
+        self._apply_due()
+
+    def _apply_due(self) -> None:
+        reached = self._time.reached()
+        while self.schedule.next_time() <= reached:
+            time, number, undo, nodes = self.schedule.pop()
+            self._change(number, undo, nodes, time if nodes == (_LINKS,) else None)
+        self.applied_until = reached
+
+    def _recall(self, events: list[FaultEvent]) -> None:
+        lasting: dict[tuple[int, int], int] = {}
+        for event in events:
+            if event.fault in self.faults:
+                for node in (_LINKS,) if on_links(self.faults[event.fault]) else event.nodes:
+                    self._fired.add((event.fault, node))
+                    lasting[event.fault, node] = event.time
+                    if event.undone:
+                        del lasting[event.fault, node]
+        for (number, node), time in lasting.items():
+            self._hold(time, number, False, (node,))
+            self.schedule.fired(time, number, self.faults[number], (node,))
+
+    def _plan(self, number: int) -> set[int]:
+        """Schedule what is still to come of a fault. Returns the nodes that have a new errand."""
+        fault = self.faults[number]
+        start, end = span_of(fault)
+        targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._errands]
+        nodes = tuple(node for node in targets if (number, node) not in self._fired)
+        if start <= self.fault_set.healed:
+            return set()
+        if start <= self._began and len(self._context.hosts) > 1 and not on_links(fault):
+            if fault.when:
+                return set()
+            if nodes and end > self._began:
+                self.faults[number] = _without_lasting_harm(fault, self._began)
+        if nodes and fault.when is None and end > self._began:  # or it came and went while this host was down
+            self.schedule.add(start, number, False, nodes)
+        if on_links(fault):
+            runners = {node for link in self._holds.links_of(fault) for node in link} & self._errands.keys()
+        else:
+            runners = set(nodes if fault.when else ())
+        for node in runners:
+            self._errands[node][number] = fault
+        return runners
+
+    def _heal(self, time: int) -> None:
+        if time <= self._healed:
+            return
+        self._healed = time
+        over = {number for number, fault in self.faults.items() if micros(fault.at_ms) <= time}
+        self.schedule.forget(over)
+        runners = {node for node, errands in self._errands.items() if over & errands.keys()}
+        for node in runners:
+            self._errands[node] = {n: fault for n, fault in self._errands[node].items() if n not in over}
+        self._tell(runners)
+        for number in sorted(over):
+            if nodes := tuple(sorted(node for n, node in self._held if n == number)):
+                self._change(number, True, nodes, None)
+
+    def _tell(self, nodes: set[int]) -> None:
+        for node in nodes & self._processes.alive.keys():
+            self._processes.tell(node, Faults(self._errands[node]))
+
+    def _hold(self, time: int, number: int, undo: bool, nodes: tuple[int, ...]) -> FaultEvent:
+        self._held ^= {(number, node) for node in nodes}
+        return self._holds.change(time, number, self.faults[number], undo, nodes)
+
+    def _change(self, number: int, undo: bool, nodes: tuple[int, ...], time: int | None) -> None:
+        """`time` is given if the nodes have done it themselves, and it only remains to be logged."""
+        context, processes, fault = self._context, self._processes, self.faults[number]
+        event = self._hold(self._time.now() if time is None else time, number, undo, nodes)
+        if not on_links(fault):
+            processes.kill([node for node in nodes if self._holds.dead(node) and node in processes.alive])
+            for node in nodes:
+                self._enforce(node)
+        if not undo:
+            if time is None:  # stamped once it has taken hold, so that no act of a dead node comes later
+                event.time = processes.earliest_change(nodes)
+            self.schedule.fired(event.time, number, fault, nodes)
+        kept = None if undo else disk_kept_until(fault)
+        if not self.log.append(event, durably=kept is not None or fault.when is not None):
+            # A fault that is not in the log could be carried out again, so the disk is left alone.
+            event.do = event.do if kept is None else "kill"
+        elif kept is not None:
+            for site in context.clients.keys() & nodes:
+                self._rollbacks.append((site, kept, event.time))
+            self._roll_back()
+
+    def _roll_back(self) -> None:
+        """On a full disk the rollbacks wait, in order, and their sites stay dead meanwhile."""
+        while self._rollbacks and not announced_full():
+            site, kept, time = self._rollbacks[0]
+            try:
+                self._write_log.roll_back(site, kept, time)
+            except (OSError, sqlite3.Error) as error:
+                if not is_no_room(error):
+                    raise
+                return
+            del self._rollbacks[0]
+            self._enforce(site)
+
+    def _may_run(self, node: int) -> bool:
+        held = self._holds.paused(node) or self._holds.dead(node) or node in self.real.down
+        return not held and all(site != node for site, _, _ in self._rollbacks)
+
+    def _enforce(self, node: int) -> None:
+        processes = self._processes
+        if node not in processes.alive:
+            if self.active and self._may_run(node):
+                try:
+                    processes.start({node: self._errands[node]}, False)
+                except (RunFailed, OSError) as error:
+                    self.real.crashed(node, f"could not be restarted: {error}", True)
+        elif self._holds.paused(node):
+            processes.pause([node])
+        else:
+            processes.resume(node)
+
+
+def _without_lasting_harm(fault: Fault, now: int) -> Fault:
+    """What is left of a fault that may have been carried out already: it holds its nodes until its time is up."""
+    left_ms = None if fault.for_ms is None else (span_of(fault)[1] - now) / 1000
+    return replace(fault, do="pause" if fault.do == "pause" else "kill", for_ms=left_ms)

@@ -1,0 +1,283 @@
+"""One machine's part of a run, from meeting the others to the audit."""
+
+import resource
+import signal
+import socket
+import sqlite3
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from threading import RLock, Thread
+from time import monotonic, sleep
+from typing import Final
+
+from msgspec import Raw
+
+from swapchain.cluster import counter_layout
+from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Machine, Running, Starting
+from swapchain.cluster.control.child_messages import KeepMirrors
+from swapchain.cluster.control.fork_server import ForkServer
+from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.host.audit_coordinator import AuditCoordinator
+from swapchain.cluster.host.bridge_service import BridgeService
+from swapchain.cluster.host.children import run_child
+from swapchain.cluster.host.control_server import ControlServer
+from swapchain.cluster.host.fault_injector import FaultInjector
+from swapchain.cluster.host.join import (
+    RunIsOver,
+    await_peers,
+    first_unused,
+    identity,
+    recover_folder,
+    restore,
+)
+from swapchain.cluster.host.node_processes import NodeProcesses
+from swapchain.cluster.host.run_control import RunController
+from swapchain.cluster.host.space_monitor import SpaceMonitor
+from swapchain.cluster.host.supervisor import Supervisor
+from swapchain.cluster.host.trace_sync import keep_syncing
+from swapchain.cluster.host.write_log_service import WriteLogService
+from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.mirror.restore import last_times
+from swapchain.cluster.placement.exchange import keep_placement
+from swapchain.cluster.run_dir import ClusterInfo, occupy, write_cluster_info
+from swapchain.errors import RunFailed
+from swapchain.files.space import announced_full, with_reserve
+from swapchain.formats.folder import EngineFacts
+from swapchain.formats.scenario_model import micros
+from swapchain.protocol.interfaces import NEVER
+from swapchain.runtime.trace_files import seal
+from swapchain.storage.store import Store
+
+_TICK: Final = 0.1  # wall seconds
+_ABSENT_AFTER: Final = 2.0  # wall seconds without a heartbeat
+_SAMPLE_MEMORY_EVERY: Final = 30.0  # wall seconds
+
+
+class Host:
+    """Make it in the main thread, before any other thread. That may wait for other hosts, until it is `stopped`."""
+
+    def __init__(
+        self,
+        config: HostConfig,
+        announce: Callable[[HostEvent], None],
+        stopped: Callable[[], bool] = lambda: False,
+    ) -> None:
+        self._started = monotonic() - config.elapsed
+        self._config = config
+        self._announce = announce
+        announce(Starting())
+        self._context = context = HostContext(occupy(config), config, stopped)
+        self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
+        scenario = config.scenario
+        window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
+        edges, base_timeout = (micros(scenario.warmup_ms), window_ends), context.planner.network.base_timeout
+        self._time = time = Timekeeper(
+            context.folder.path, context.bounds, base_timeout, edges, config.options.stay_up
+        )
+        self._fork_server = ForkServer(partial(run_child, context))
+        context.open_inboxes()
+        self._bridge = BridgeService(context, self._fork_server)
+        self._lock = RLock()  # for the brood, the injector and the conductor
+        self._processes = NodeProcesses(context, self._fork_server, time)
+        self._mirrors = Supervisor(self._fork_server, KeepMirrors(), "the mirror server")
+        self._write_log = WriteLogService(context.folder, context.slots, context.mirror, self._fork_server)
+        self._injector = FaultInjector(context, self._processes, time, self._write_log)
+        self._membership = Membership(
+            config.rank, context.hosts, config.key, identity(config, context.placement), time
+        )
+        self._controller = RunController(
+            context, self._processes, self._injector, time, self._membership, self._bridge
+        )
+        self._audit_coordinator = AuditCoordinator(
+            context, self._fork_server, self._membership, self._started
+        )
+        self._control_server = ControlServer(
+            context,
+            self._lock,
+            self._processes,
+            self._injector,
+            self._controller,
+            self._membership,
+            time,
+            self._audit_coordinator,
+            self._bridge,
+        )
+        self._facts = EngineFacts(len(context.places), 0.0, 0)
+
+    def interrupt(self) -> None:
+        """Stop without draining. For any thread, and for signal handlers."""
+        self._membership.state.interrupted |= self._membership.state.phase != "auditing"
+
+    def run(self) -> None:
+        for number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(number, lambda *_: self.interrupt())
+        try:
+            self._open()
+            end = self._take_part()
+            try:
+                end()
+            except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
+                self._audit_coordinator.give_up(error)
+            summary = self._audit_coordinator.verdict()
+            self._control_server.wait_for_clients()
+            self._announce(Finished(Raw(summary)))
+        finally:
+            with self._lock:
+                self._injector.active = False
+                self._fork_server.close()
+
+    def _take_part(self) -> Callable[[], None]:
+        """Until the audit. Returns what makes this machine ready for that."""
+        try:
+            fresh = self._meet()
+        except RunIsOver:
+            if not self._time.origin or (self._context.folder.path / "summary.json").exists():
+                raise
+            return self._hand_in_earlier_life
+        self._start(fresh)
+        self._watch()
+        return self._close
+
+    def _hand_in_earlier_life(self) -> None:
+        """The others are auditing already. They get this machine's files as they are, unless those are an old copy."""
+        log, self._membership.state.phase = self._write_log, "auditing"
+        log.recover()
+        log.last_times = last_times(self._context.disks())
+        if not self._membership.vouches_for(log.written()):
+            raise RunIsOver
+        self._facts.end = self._time.origin - 1
+        self._audit_coordinator.hand_in(self._facts)
+
+    def _open(self) -> None:
+        context, config = self._context, self._config
+        port = context.hosts[config.rank][1]
+        listener = context.bind(socket.SOCK_STREAM, port)
+        if len(context.hosts) > 1:
+            self._mirrors.start()
+            self._membership.start(context.bind(socket.SOCK_DGRAM, port))
+        machines = config.machines or (Machine(*listener.getsockname()),)
+        write_cluster_info(
+            context.folder.path,
+            ClusterInfo(machines, config.options, config.rank, not config.machines),
+            config.key,
+        )
+        self._space.start(self._membership.state)
+        self._control_server.open(listener)
+        self._announce(Listening())
+
+    def _meet(self) -> bool:
+        """Returns whether this is the run's very first start."""
+        context, membership, time, log = self._context, self._membership, self._time, self._write_log
+        await_peers(self._config, membership)
+        log.recover()
+        unused, restored, fresh = time.origin == 0, False, first_unused(membership, time) == 0
+        if membership.peers:
+            keep_placement(context.folder.path, context.placement)
+            log.last_times = last_times(context.disks())
+            if not fresh:
+                restored = restore(context, membership, None if unused else log.written())
+                log.last_times = last_times(context.disks())
+                self._learn_faults()
+            Thread(target=self._inform_mirror, daemon=True).start()
+        last_end = time.origin - 1
+        time.start_at(first_unused(membership, time))
+        membership.state.phase = "starting"
+        if not fresh:
+            recover_folder(context, time, last_end, unused or restored)
+        return fresh
+
+    def _learn_faults(self) -> None:
+        try:
+            for rank in self._membership.present().keys() & self._membership.peers.keys():
+                self._control_server.exchange_faults(rank, 30)
+        except OSError as error:
+            raise RunFailed(f"could not ask the other machines for their faults: {error}") from None
+
+    def _inform_mirror(self) -> None:
+        while True:
+            self._context.mirror.set_present(list(self._membership.heard_within(_ABSENT_AFTER)))
+            with self._lock:
+                self._membership.state.written = self._write_log.written()
+            sleep(_TICK)
+
+    def _start(self, fresh: bool) -> None:
+        processes, membership = self._processes, self._membership
+        self._write_log.start()
+        with self._lock:
+            self._injector.start_nodes(fresh)
+        starting = set(processes.booting)
+        while starting and not membership.state.interrupted:
+            self._attend(_TICK)
+            starting &= processes.booting & processes.present
+        errors = self._injector.real.errors
+        if errors and len(errors) == len(self._context.places):
+            raise RunFailed(f"no node could start; {next(iter(errors.values()))}")
+        membership.state.phase = "ready"
+        membership.hurry()
+        while not membership.state.interrupted:
+            await_peers(self._config, membership)
+            if all(s.phase not in ("gathering", "starting") for s in membership.present().values()):
+                break
+            self._attend(0.002)
+        self._bridge.start()
+        membership.state.phase = "running"
+        self._facts.startup_wall_s = monotonic() - self._started
+        self._announce(Running())
+
+    def _attend(self, seconds: float) -> None:
+        """Wait that long at most, and see to the nodes' reports and to the faults that are due."""
+        self._processes.wait(max(min(seconds, self._injector.seconds_until_due()), 0.0))
+        self._space.check(self._membership.state)
+        with self._lock:
+            self._injector.attend()
+
+    def _watch(self) -> None:
+        Thread(target=self._sample_memory, daemon=True).start()
+        traces = [self._context.folder.trace(node) for node in self._context.places]
+        Thread(target=keep_syncing, args=(traces,), daemon=True).start()
+        seconds = 0.0
+        while not self._membership.state.interrupted and not self._controller.over:
+            self._attend(seconds)
+            with self._lock:
+                seconds = self._controller.step()
+                self._audit_coordinator.audit_the_past(self._time.reached())
+
+    def _sample_memory(self) -> None:
+        while True:
+            sleep(_SAMPLE_MEMORY_EVERY)
+            memory_mb = self._processes.memory_mb()  # first, since the run may end meanwhile
+            self._facts.peak_memory_mb = max(self._facts.peak_memory_mb, memory_mb)
+
+    def _close(self) -> None:
+        processes, facts, folder = self._processes, self._facts, self._context.folder
+        facts.interrupted = self._membership.state.interrupted
+        self._membership.state.phase = "auditing"
+        self._membership.hurry()
+        with self._lock:
+            self._injector.active = False
+            processes.pause(list(processes.alive))  # weighing takes a while
+            facts.end = self._time.stop()
+            facts.peak_memory_mb = max(facts.peak_memory_mb, processes.memory_mb())
+            processes.kill(list(processes.alive))
+        self._write_log.stop()
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda node: seal(folder.trace(node), facts.end), self._context.places))
+            # Closing a ledger moves its log into its file. That takes room, and can be done without.
+            disks = map(folder.disk, () if announced_full() else self._context.clients)
+            list(pool.map(lambda disk: with_reserve(partial(Store, disk)).close(), disks))
+        usage = resource.getrusage(resource.RUSAGE_SELF)
+        facts.speed, facts.refusal_notes = self._time.measured_speed(), processes.refusal_notes
+        real = self._injector.real
+        facts.node_crashes = real.crashes
+        facts.node_errors = [*real.errors.values(), *self._mirrors.errors, *self._write_log.errors()]
+        facts.node_errors += self._bridge.errors
+        facts.load_stopped = self._controller.load_stopped
+        facts.messages, facts.late_messages = (
+            processes.total(counter_layout.MESSAGES),
+            processes.total(counter_layout.LATE),
+        )
+        facts.cpu_s = self._fork_server.cpu_s + usage.ru_utime + usage.ru_stime
+        facts.wall_s = monotonic() - self._started
+        self._audit_coordinator.hand_in(facts)

@@ -1,0 +1,267 @@
+"""A host's nodes: starts, signals and watches their processes, and adds up their counters.
+
+A node is *present* while it has a process that is not stopped. That changes only in `_became_present` and
+`_became_absent`, whether a fault was injected or real.
+"""
+
+import os
+import selectors
+import signal
+from collections import Counter
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from swapchain.cluster import counter_layout
+from swapchain.cluster.clock import _dispatch
+from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.control.child_messages import (
+    Command,
+    Crashed,
+    Dying,
+    Ready,
+    Refusals,
+    StartNode,
+    StopAsking,
+)
+from swapchain.cluster.control.fork_server import Child, ForkServer
+from swapchain.cluster.host_context import HostContext
+from swapchain.formats.scenario_model import Fault
+
+_MOST_SAMPLED: Final = 1000
+
+
+class Crash(NamedTuple):
+    """A death that no fault caused."""
+
+    cause: str  # follows the node's name
+    is_error: bool  # the node failed by itself, and was not ended by a signal
+
+
+class NodeProcesses:
+    def __init__(self, context: HostContext, fork_server: ForkServer, time: Timekeeper) -> None:
+        self.alive: dict[int, Child] = {}
+        self.present: set[int] = set()
+        self.stopped: set[int] = set()  # by a signal from outside
+        self.booting: set[int] = set()
+        self.refusal_notes: dict[str, str] = {}
+        self._context = context
+        self._fork_server = fork_server
+        self._time = time
+        self._bounds = context.bounds
+        self._held: set[int] = set()  # stopped by `pause`
+        self._unsent: dict[int, list[Command]] = {}  # a stopped node would let its channel fill up
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(fork_server, selectors.EVENT_READ)
+        self._selector.register(self._bounds.alert, selectors.EVENT_READ)
+        self._past: Counter[int] = Counter()  # the counts of lives that are over
+        self._asking = True
+        self._draining = False
+
+    @property
+    def paused(self) -> set[int]:
+        return self._held | self.stopped
+
+    def start(self, faults: dict[int, dict[int, Fault]], fresh: bool) -> None:
+        """Start each of these nodes, with the faults that it must carry out."""
+        context = self._context
+        commands = [
+            StartNode(node, 0 if fresh else self.earliest_change([node]), its, self._asking)
+            for node, its in faults.items()
+        ]
+        for node in faults:
+            context.slot(node)[counter_layout.ASK_SETTLED] = self._draining
+        children = self._fork_server.spawn_all(
+            [(command, context.inboxes_for(command.node)) for command in commands]
+        )
+        for command, child in zip(commands, children, strict=True):
+            self.alive[command.node] = child
+            self._selector.register(child.channel, selectors.EVENT_READ, command.node)
+            self.booting.add(command.node)
+            self._became_present(command.node, command.boot)
+
+    def tell(self, node: int, command: Command) -> None:
+        if node not in self.present:
+            self._unsent.setdefault(node, []).append(command)
+            return
+        self._context.slot(node)[counter_layout.COMMANDS] += 1
+        with suppress(ConnectionError):  # it has just died, as `listen` will find
+            self.alive[node].channel.send(command)
+        self._bounds.wake(self._context.places[node])
+
+    def kill(self, nodes: list[int]) -> list[int]:
+        """They are dead when this returns their exit codes."""
+        for node in nodes:
+            self._signal(node, signal.SIGKILL)
+        codes = [self._reap(node) for node in nodes]
+        self._became_absent(nodes)
+        return codes
+
+    def pause(self, nodes: list[int]) -> None:
+        self._held.update(nodes)
+        for node in nodes:
+            self._signal(node, signal.SIGSTOP)
+        self._became_absent(nodes)
+
+    def resume(self, node: int) -> None:
+        """Undo `pause`, if there was one."""
+        if node in self._held:
+            self._held.remove(node)
+            if node not in self.stopped:
+                self._became_present(node, self.earliest_change([node]))
+                self._signal(node, signal.SIGCONT)
+
+    def continue_stopped(self) -> None:
+        for node in self.stopped:
+            self._signal(node, signal.SIGCONT)  # `listen` hears of it as of anybody else's
+
+    def earliest_change(self, nodes: Iterable[int]) -> int:
+        """The time at which a death, a pause or a start of these nodes counts, if it is done now."""
+        return max([self._time.now(), *(self.stopped_at(node) for node in nodes)])
+
+    def stopped_at(self, node: int) -> int:
+        """An absent node has done nothing at this time or later."""
+        return self._bounds.progress(self._context.places[node]) + 1
+
+    def skip_to(self, time: int) -> None:
+        """All go on from this time, as after a pause."""
+        for node in self.present:
+            self._bounds.join(self._context.places[node], time)
+
+    def drain(self, stop_asking: bool) -> None:
+        """From now on, `unsettled` is kept up to date."""
+        self._draining, self._asking = True, not stop_asking
+        for node in self.alive:
+            self._context.slot(node)[counter_layout.ASK_SETTLED] = 1
+            if stop_asking and node in self._context.clients:
+                self.tell(node, StopAsking())
+            elif node in self.present:
+                self._bounds.wake(self._context.places[node])
+
+    def wait(self, seconds: float) -> None:
+        """Until there is something to `listen` to, or the nodes have reached their limit. It needs no lock."""
+        self._selector.select(seconds)
+
+    def listen(self) -> list[tuple[int, Dying | Crash]]:
+        """Take the nodes' reports, notice stops and continues, and return the deaths that `kill` did not cause."""
+        deaths: list[tuple[int, Dying | Crash]] = []
+        for key, _ in self._selector.select(0):
+            if key.fd == self._bounds.alert:
+                os.eventfd_read(key.fd)
+                continue
+            if key.data is None:
+                self._notice_signals()
+                continue
+            node: int = key.data
+            report = self.alive[node].channel.receive()
+            if isinstance(report, Ready):
+                self.booting.discard(node)
+            elif isinstance(report, Refusals):
+                self.refusal_notes |= report.notes
+            else:
+                if isinstance(report, Dying):  # nobody may go on until it is known when the node is back
+                    self._time.hold_at(report.time)
+                (code,) = self.kill([node])
+                deaths.append((node, report if isinstance(report, Dying) else _crash(report, code)))
+        return deaths
+
+    def column(self, cell: int) -> list[int]:
+        """One counter of every node, in the order of their slots."""
+        return self._context.cells[cell :: counter_layout.SLOT].tolist()
+
+    def total(self, cell: int) -> int:
+        return self._past[cell] + sum(self.column(cell))
+
+    def unsettled(self) -> list[int]:
+        settled, places = self.column(counter_layout.SETTLED), self._context.places
+        return sorted(node for node in self.present.copy() if not settled[places[node]])
+
+    def awake(self) -> list[int]:
+        nodes = list(self._context.places)
+        return [nodes[place] for place in self._bounds.awake()]
+
+    def memory_mb(self) -> float:
+        """The proportional set sizes of the host and its children, which count a shared page once.
+
+        Reading one takes milliseconds, so of thousands of nodes only every so many are read.
+        """
+        sites = self._context.clients
+        nodes = [child.pid for _, child in sorted(self.alive.copy().items(), key=lambda e: e[0] in sites)]
+        sample = nodes[:: 1 + len(nodes) // _MOST_SAMPLED]
+        others = {os.getpid(), *self._fork_server.pids()}.difference(nodes)
+        with ThreadPoolExecutor(8) as pool:
+            of_nodes = sum(pool.map(_pss_kb, sample)) * len(nodes) / max(len(sample), 1)
+            return (of_nodes + sum(pool.map(_pss_kb, others))) / 1024
+
+    def _became_present(self, node: int, time: int) -> None:
+        """It has been started or continued. After an outside SIGCONT it has already run for a moment."""
+        self.present.add(node)
+        for command in self._unsent.pop(node, ()):
+            self.tell(node, command)
+        self._bounds.join(self._context.places[node], time)
+
+    def _became_absent(self, nodes: list[int]) -> None:
+        """They are dead, or have been sent SIGSTOP. Some may have been absent already."""
+        gone = self.present.intersection(nodes)
+        self.present -= gone
+        if gone:
+            self._bounds.leave([self._context.places[node] for node in gone])
+
+    def _notice_signals(self) -> None:
+        """News of a signal may be stale, so each process that it names is looked at."""
+        nodes = {child.pid: node for node, child in self.alive.items()}
+        for pid in self._fork_server.changes():
+            node, stopped = nodes.get(pid), _is_stopped(pid)
+            if node is None:
+                if stopped:  # no fault stops the processes that serve the nodes
+                    os.kill(pid, signal.SIGCONT)
+            elif stopped:
+                if node in self.present:
+                    self.stopped.add(node)
+                    self._became_absent([node])
+            else:
+                self.stopped.discard(node)
+                if node in self._held:
+                    self._signal(node, signal.SIGSTOP)
+                elif node not in self.present:
+                    self._became_present(node, self.earliest_change([node]))
+
+    def _signal(self, node: int, number: int) -> None:
+        os.kill(self.alive[node].pid, number)
+
+    def _reap(self, node: int) -> int:
+        child, slot = self.alive.pop(node), self._context.slot(node)
+        self._selector.unregister(child.channel)
+        _dispatch.forget(self._context.places[node])
+        code = self._fork_server.reap(child)
+        for cell in range(counter_layout.SLOT):
+            self._past[cell] += slot[cell]
+            slot[cell] = 0
+        for nodes in (self._held, self.stopped, self.booting):
+            nodes.discard(node)
+        self._unsent.pop(node, None)
+        return code
+
+
+def _crash(report: object, code: int) -> Crash:
+    if isinstance(report, Crashed):
+        return Crash(f"crashed:\n{report.words}", True)
+    if code < 0:
+        return Crash(f"was ended by signal {-code} ({signal.strsignal(-code)})", False)
+    return Crash(f"ended with status {code}", True)
+
+
+def _is_stopped(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0] == b"T"
+    except OSError:
+        return False  # it has been reaped meanwhile
+
+
+def _pss_kb(pid: int) -> int:
+    try:
+        return int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss:")[2].split()[0])
+    except (OSError, IndexError):
+        return 0  # it has died meanwhile

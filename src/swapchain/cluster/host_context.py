@@ -1,0 +1,125 @@
+"""All that a host prepares once, and that every node of its machine inherits."""
+
+import mmap
+import os
+import resource
+import socket
+from collections import defaultdict
+from collections.abc import Callable, Container
+from functools import partial
+from pathlib import Path
+
+from swapchain.client_protocol.address import LOOPBACK
+from swapchain.cluster import counter_layout
+from swapchain.cluster.bridge.state import BridgeState
+from swapchain.cluster.clock.bounds import Bounds
+from swapchain.cluster.clock.shared import SharedCells
+from swapchain.cluster.config import HostConfig
+from swapchain.cluster.hosts_file import resolve
+from swapchain.cluster.mirror.state import MirrorState
+from swapchain.cluster.net.inboxes import make_inbox
+from swapchain.cluster.net.rpc import Address
+from swapchain.cluster.placement.exchange import find_placement
+from swapchain.cluster.writes.slots import Slots
+from swapchain.errors import RunFailed
+from swapchain.files.space import extend
+from swapchain.formats.folder import RunFolder
+from swapchain.formats.scenario_model import Scenario
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Need, Planner, need_of
+from swapchain.runtime.trace_files import trace_window
+from swapchain.runtime.workload import clients_by_site
+
+
+class HostContext:
+    def __init__(self, folder: RunFolder, config: HostConfig, stopped: Callable[[], bool]) -> None:
+        scenario = config.scenario
+        self.folder = folder
+        self.config = config
+        self.planner = Planner(Network(scenario))
+        self.hosts = [resolve(machine) for machine in config.machines] or [(LOOPBACK, 0)]
+        self.placement = self._place(stopped)
+        mine = [node for node, rank in enumerate(self.placement) if rank == config.rank]
+        self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
+        self.clients = {site: c for site, c in clients_by_site(scenario).items() if site in self.places}
+        self.needs = _needs(scenario, self.places)
+        self.counters = SharedCells(counter_layout.SLOT * max(len(mine), 1))
+        self.cells = self.counters.view()[: counter_layout.SLOT * max(len(mine), 1)]
+        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        self.bounds = Bounds(self.planner.network, mine)
+        self.slots = Slots(list(self.clients))
+        self.bridge_state = BridgeState(len(self.hosts))
+        self.mirror = MirrorState(len(self.clients), len(self.hosts))
+        self.trace_window = trace_window()
+        self._inboxes: list[int] = []  # by place; the last is the bridge's
+
+    def open_inboxes(self) -> None:
+        """Once the fork server is forked, so that no child inherits them."""
+        self._inboxes = [make_inbox() for _ in range(len(self.places) + 1)]
+
+    def places_near(self, node: int) -> list[int]:
+        """For each of a node's links, the place that it leads to."""
+        return [self.places.get(far, self.bounds.bridge) for far in self.planner.network.spans[node]]
+
+    def inboxes_for(self, node: int) -> list[int]:
+        """Its own, and then one for each link."""
+        return [self._inboxes[place] for place in (self.places[node], *self.places_near(node))]
+
+    def bridge_inboxes(self) -> list[int]:
+        """The same for the bridge."""
+        near = [self.places[span.near] for span in self.bounds.leaving]
+        return [self._inboxes[place] for place in (self.bounds.bridge, *near)]
+
+    def _place(self, stopped: Callable[[], bool]) -> list[int]:
+        network, hosts = self.planner.network, self.hosts
+        if len(hosts) == 1:
+            return [0] * len(network.names)
+        listen = partial(self.bind, socket.SOCK_STREAM, hosts[self.config.rank][1])
+        return find_placement(network, self.folder, self.config, hosts, listen, stopped)
+
+    def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
+        """On loopback if all hosts are. Otherwise on every address: a machine may not know which the others use."""
+        private = all(address.startswith("127.") for address, _ in self.hosts)
+        address = self.hosts[self.config.rank][0] if private else "0.0.0.0", number
+        try:
+            if kind == socket.SOCK_STREAM:
+                return socket.create_server(address, backlog=1024)
+            port = socket.socket(type=kind)
+            port.bind(address)
+        except OSError as error:
+            raise RunFailed(f"cannot take port {number}: {os.strerror(error.errno or 0)}") from None
+        return port
+
+    def mirror_servers(self) -> dict[int, Address]:
+        """The other machines', by rank, starting with the next in the list."""
+        ring = [*range(self.config.rank + 1, len(self.hosts)), *range(self.config.rank)]
+        return {rank: (self.hosts[rank][0], self.hosts[rank][1] + 1) for rank in ring}
+
+    def disks(self) -> dict[int, Path]:
+        return {site: self.folder.disk(site) for site in self.clients}
+
+    def slot(self, node: int) -> memoryview:
+        start = counter_layout.SLOT * self.places[node]
+        return self.cells[start : start + counter_layout.SLOT]
+
+    def notes(self, site: int) -> memoryview:
+        """Where a site's built-in clients note their open requests."""
+        size = 8 * max(len(self.clients[site]), 1)
+        file = os.open(self.folder.clients(site), os.O_RDWR | os.O_CREAT, 0o644)
+        try:
+            extend(file, size)
+            return memoryview(mmap.mmap(file, size)).cast("q")
+        finally:
+            os.close(file)
+
+
+def _needs(scenario: Scenario, here: Container[int]) -> dict[int, list[tuple[int, Need]]]:
+    """For each site that is `here`, the peers and needs that the built-in load will ask it to plan for."""
+    needs: dict[int, list[tuple[int, Need]]] = defaultdict(list)
+    asks = (row.ask for rows in (scenario.demand, scenario.arrivals) for row in rows)
+    for ask in dict.fromkeys(ask for ask in asks if ask.src in here or ask.dst in here):
+        need = need_of(ask)
+        needs[ask.src].append((ask.dst, need))
+        needs[ask.dst].append((ask.src, need))
+    return needs

@@ -1,0 +1,77 @@
+"""The hosts file, and a machine's place in it."""
+
+import os
+import shlex
+import socket
+from pathlib import Path
+from typing import Final
+
+from swapchain.cluster.config import Machine
+from swapchain.cluster.net.rpc import Address
+from swapchain.errors import BadInput, RunFailed
+
+DEFAULT_PORT: Final = 7400
+# MPI's come first: what `mpirun` starts inside a Slurm job inherits the job script's SLURM_PROCID.
+_RANKS: Final = ("OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "MV2_COMM_WORLD_RANK", "SLURM_PROCID")
+_FORM: Final = "write ADDRESS[:PORT] [cores=N] [ssh=DESTINATION] [python=PATH]"
+
+
+def read_machines(path: Path) -> tuple[Machine, ...]:
+    try:
+        lines = path.read_text("utf-8-sig").splitlines()
+    except (OSError, UnicodeError) as error:
+        raise BadInput(f"{path}: cannot be read: {error}") from None
+    machines: dict[str, Machine] = {}
+    for number, line in enumerate(lines, 1):
+        try:
+            if words := shlex.split(line, comments=True):
+                machine = _machine(words)
+                if machines.setdefault(str(machine), machine) is not machine:
+                    raise ValueError(
+                        f"{machine} is listed twice; two hosts on a machine need their own ports"
+                    )
+        except ValueError as error:
+            raise BadInput(f"{path}, line {number}: {error}") from None
+    if not machines:
+        raise BadInput(f"{path}: lists no machine; {_FORM}")
+    if len({"cores=" in line.partition("#")[0] for line in lines if line.partition("#")[0].strip()}) > 1:
+        raise BadInput(f"{path}: give cores= for every machine or for none")
+    return tuple(machines.values())
+
+
+def _machine(words: list[str]) -> Machine:
+    address, colon, port = words[0].partition(":")
+    if not address or address.startswith("-") or {"=", "@"} & set(address):
+        raise ValueError(f"{words[0]!r} is not an address; {_FORM}")
+    if colon and not (port.isdecimal() and 0 < int(port) < 65535):
+        raise ValueError(f"{port!r} is not a port")
+    settings = {"cores": "1", "ssh": "", "python": ""}
+    for word in words[1:]:
+        key, _, value = word.partition("=")
+        if key not in settings or not value:
+            raise ValueError(f"{word!r} is not understood; {_FORM}")
+        settings[key] = value
+    cores = settings["cores"]
+    if not cores.replace(".", "", 1).isdecimal() or not float(cores):
+        raise ValueError(f"cores={cores} is not a positive number")
+    return Machine(address, int(port or DEFAULT_PORT), float(cores), settings["ssh"], settings["python"])
+
+
+def find_rank(given: int | None, machines: tuple[Machine, ...]) -> int:
+    variable = next((name for name in _RANKS if name in os.environ), None)
+    if given is not None:
+        source, text = "--rank", str(given)
+    elif variable is not None:
+        source, text = variable, os.environ[variable]
+    else:
+        raise BadInput(f"give --rank, or start this under Slurm or MPI, which set one of {', '.join(_RANKS)}")
+    if not text.isdecimal() or int(text) >= len(machines):
+        raise BadInput(f"{source} is {text}, but the hosts file has the ranks 0 to {len(machines) - 1}")
+    return int(text)
+
+
+def resolve(machine: Machine) -> Address:
+    try:
+        return socket.gethostbyname(machine.address), machine.port
+    except (OSError, UnicodeError) as error:
+        raise RunFailed(f"machine {machine.address} has no IPv4 address: {error}") from None

@@ -1,0 +1,172 @@
+"""Starts a run's hosts, here or through ssh, and follows them. The run goes on if this process dies."""
+
+import os
+import re
+import shlex
+import subprocess
+import sys
+from collections import deque
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from queue import Empty, SimpleQueue
+from threading import Event, Thread
+from time import monotonic
+from typing import Final, NoReturn
+
+from msgspec import DecodeError, json
+from msgspec.structs import replace
+
+from swapchain import __version__
+from swapchain.cluster.config import Failed, Finished, HostConfig, HostEvent, Listening, Running, Starting
+from swapchain.cluster.control.api import HostStatus
+from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.run_dir import ClusterInfo, open_folder, write_cluster_info
+from swapchain.errors import BadInput, RunFailed
+
+_HOST: Final = ("-P", "-m", "swapchain.cluster", __version__)
+_LOOK_EVERY: Final = 0.25  # wall seconds
+
+
+class Launcher:
+    """`config` is the run's; on many machines each host's folder is `host-RANK` under its folder."""
+
+    def __init__(self, config: HostConfig, ssh: str, started: float) -> None:
+        self._config = config
+        self._path = Path(config.folder)
+        self._ssh = [
+            *map(os.path.expanduser, shlex.split(ssh)),
+            "-T",
+            "-o",
+            "BatchMode=yes",
+            "-o",
+            "ServerAliveInterval=10",
+        ]
+        self._started = started
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        self._event: SimpleQueue[tuple[int, HostEvent | str]] = SimpleQueue()  # or its last words
+        self._remote: ControlClient | None = None
+        self._heard: set[int] = set()
+        self._running: set[int] = set()
+        self._ended: dict[int, str] = {}
+        self._interrupted = Event()
+        self._summary: bytes | None = None
+
+    def start(self, ranks: Sequence[int]) -> None:
+        config = self._config
+        if config.machines:
+            open_folder(self._path, config.scenario, config.machines, None)
+            write_cluster_info(self._path, ClusterInfo(config.machines, config.options, None), config.key)
+            (self._path / "summary.json").unlink(missing_ok=True)
+        for rank in ranks:
+            self._start_host(rank)
+
+    def until_running(self, progress: Callable[[list[HostStatus]], None]) -> None:
+        try:
+            self._follow(lambda: self._running == self._processes.keys(), progress)
+        except KeyboardInterrupt:
+            self._interrupted.set()
+            self._wait(2)
+            raise
+
+    def until_finished(self, progress: Callable[[list[HostStatus]], None]) -> bytes:
+        """The summary. Ctrl-C stops the run, which is then audited; a second one leaves the hosts to that."""
+        try:
+            self._follow(lambda: self._summary is not None, progress)
+        except KeyboardInterrupt:
+            self._interrupted.set()
+            self._follow(lambda: self._summary is not None, progress)
+        assert self._summary is not None
+        self._wait(2)
+        return self._summary
+
+    def detach(self) -> None:
+        for process in self._processes.values() if self._config.machines else ():
+            process.terminate()  # only ssh: the host has no terminal to lose
+
+    def _start_host(self, rank: int) -> None:
+        config = replace(self._config, rank=rank, folder=str(self._path.absolute()))
+        command = [sys.executable, *_HOST]
+        if config.machines:
+            machine = config.machines[rank]
+            config.folder += f"/host-{rank}"
+            words = f"{_quote_path(machine.python or sys.executable)} {shlex.join(_HOST)}"
+            command = [*self._ssh, "--", machine.ssh or machine.address, f"exec {words}"]
+        # In its own session, so that Ctrl-C and a closed terminal reach only the launcher.
+        process = self._processes[rank] = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            start_new_session=True,
+        )  # fmt: skip
+        config.elapsed = monotonic() - self._started
+        Thread(target=self._speak, args=(process, config), daemon=True).start()
+        Thread(target=self._listen, args=(process, rank), daemon=True).start()
+
+    def _speak(self, process: subprocess.Popen[bytes], config: HostConfig) -> None:
+        assert process.stdin is not None
+        with suppress(OSError), process.stdin as pipe:
+            pipe.write(json.encode(config) + b"\n")
+            pipe.flush()
+            self._interrupted.wait()
+            pipe.write(b"\n")
+
+    def _listen(self, process: subprocess.Popen[bytes], rank: int) -> None:
+        assert process.stdout is not None
+        others: deque[str] = deque(maxlen=20)  # what ssh, the shell or Python had to say
+        for line in process.stdout:
+            try:
+                self._event.put((rank, json.decode(line, type=HostEvent)))
+            except DecodeError:
+                if line.strip():
+                    others.append(line.decode(errors="replace").rstrip())
+        self._event.put((rank, "\n".join(others) or f"its host ended with status {process.wait()}"))
+
+    def _follow(self, done: Callable[[], bool], progress: Callable[[list[HostStatus]], None]) -> None:
+        while not done():
+            try:
+                self._take(*self._event.get(timeout=_LOOK_EVERY))
+            except Empty:
+                self._check_silence()
+                if self._remote is not None and (statuses := self._remote.cached_status()):
+                    progress(statuses)
+
+    def _take(self, rank: int, event: HostEvent | str) -> None:
+        if isinstance(event, Starting):
+            self._heard.add(rank)
+        elif isinstance(event, Listening):
+            self._remote = self._remote or ControlClient(self._path)
+        elif isinstance(event, Running):
+            self._running.add(rank)
+        elif isinstance(event, Finished):
+            self._summary = bytes(event.summary)
+        elif isinstance(event, Failed):
+            self._fail(rank, event.words, event.bad_input)
+        else:  # a machine that is lost in mid-run costs time, and the others go on
+            self._ended[rank] = event
+            if rank not in self._running or self._ended.keys() == self._processes.keys():
+                self._fail(rank, event, False)
+
+    def _check_silence(self) -> None:
+        silent = self._processes.keys() - self._heard
+        if self._config.machines and silent and monotonic() > self._started + self._config.patience:
+            self._fail(min(silent), f"did not show up within {self._config.patience:g} s", False)
+
+    def _fail(self, rank: int, words: str, bad_input: bool) -> NoReturn:
+        self._interrupted.set()
+        self._wait(2)
+        self.detach()
+        place = f"machine {rank}, {self._config.machines[rank]}: " if self._config.machines else ""
+        raise (BadInput if bad_input else RunFailed)(place + words)
+
+    def _wait(self, seconds: float) -> None:
+        deadline = monotonic() + seconds
+        for process in self._processes.values():
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(max(deadline - monotonic(), 0))
+
+
+def _quote_path(path: str) -> str:
+    """For the other machine's shell, which is left to expand a leading `~`, `~USER` or `$HOME`."""
+    home = re.match(r"~[\w.-]*/|\$HOME/|\$\{HOME\}/", path)
+    if home is None:
+        return shlex.quote(path)
+    return (home[0] if path.startswith("~") else "~/") + shlex.quote(path[home.end() :])

@@ -1,0 +1,1 @@
+"""Keeps a copy of a machine's disks on another machine."""

@@ -1,0 +1,205 @@
+"""Keeps a copy of all of a machine's disks on one other machine. It runs in the write log's appender.
+
+A mirror holds a whole prefix of each disk's writes. A new one is first sent all that it lacks. After that it gets
+the appender's batches while the local disk syncs them.
+"""
+
+import os
+import select
+import sqlite3
+import traceback
+from collections import deque
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from itertools import chain
+from threading import Lock, Thread
+from time import sleep
+from typing import Final
+
+from msgspec import msgpack
+
+from swapchain.cluster.mirror.choice import MirrorChoice
+from swapchain.cluster.mirror.server import Append, Attach, Position
+from swapchain.cluster.mirror.state import MirrorState
+from swapchain.cluster.net.rpc import Address, RpcConnection
+from swapchain.files.space import announced_full
+from swapchain.formats.folder import RunFolder
+from swapchain.protocol.interfaces import NEVER
+from swapchain.storage.store import NumberedWrite, Store
+from swapchain.storage.write_log import LogReader
+
+_TIMEOUT: Final = 1.0  # wall seconds, before the next machine is tried
+_TICK: Final = 0.1  # wall seconds
+_CHUNK: Final = 1 << 18  # bytes
+_MOST_UNDER_WAY: Final = 3  # messages; later batches wait, and go together
+
+_decode: Final = msgpack.Decoder(NumberedWrite).decode
+
+
+class _RolledBack(Exception):
+    """A disk has changed other than by a write, so it must be compared with the mirror again."""
+
+
+class MirrorClient:
+    """`mirror_servers` are the other machines', by rank, in the order in which they are tried.
+
+    The sites wait `patience` wall seconds for a mirror. After that their time goes on, though their writes do not.
+    """
+
+    def __init__(
+        self, folder: RunFolder, slot_of: dict[int, int], state: MirrorState, rank: int,
+        mirror_servers: dict[int, Address], key: bytes, patience: float,
+    ) -> None:  # fmt: skip
+        self._folder = folder
+        self._slot_of = slot_of
+        self._state = state
+        self._rank = rank
+        self._mirror_servers = mirror_servers
+        self._key = key
+        self._choice = MirrorChoice(folder.path, mirror_servers)
+        self._lock = Lock()  # for the next two, and for what the state says that the mirror lacks
+        self._newest: list[NumberedWrite] = []  # the only batch that may not be in the log yet
+        self._unsent: list[NumberedWrite] | None = None  # None while there is no mirror
+        self._news, self._announce = os.pipe2(os.O_NONBLOCK)
+        self._counts: dict[int, int] = {}  # of each site's writes that have been sent
+        self._rollbacks = 0
+        self._stalled_for = 0.0
+        Thread(target=self._work, daemon=True).start()
+        Thread(target=self._watch, args=(patience,), daemon=True).start()
+
+    def offer(self, writes: list[bytes]) -> None:
+        """Before these are appended to the log. It never waits for the mirror."""
+        batch = [_decode(write) for write in writes]
+        with self._lock:
+            for site, _, time, _ in batch:
+                self._state.lacks(self._slot_of[site], time)
+            self._newest, unsent = batch, self._unsent
+            if unsent is None:
+                return
+            unsent += batch
+            first = len(unsent) == len(batch)
+        if first:
+            with suppress(BlockingIOError):
+                os.write(self._announce, b"!")
+
+    def _watch(self, patience: float) -> None:
+        """Only time that this thread was there to see counts. An idle mirror answers once in every `_TIMEOUT / 2`."""
+        while True:
+            sleep(_TICK)
+            self._stalled_for += _TICK
+            self._state.set_late(self._stalled_for > patience)
+
+    def _work(self) -> None:
+        try:
+            for rank in self._candidates():
+                with (
+                    suppress(OSError, sqlite3.OperationalError),
+                    closing(RpcConnection.call(self._mirror_servers[rank], self._key, _TIMEOUT)) as line,
+                ):
+                    self._keep(rank, line)
+                with self._lock:
+                    self._unsent = None
+                sleep(0.01)
+        except Exception:  # a machine whose writes never end would look merely slow
+            traceback.print_exc()
+            os._exit(1)
+
+    def _candidates(self) -> Iterator[int]:
+        while True:
+            for rank in self._mirror_servers:
+                if self._choice.allows(rank) and rank in self._state.present():
+                    yield rank
+            sleep(_TICK)
+
+    def _keep(self, rank: int, line: RpcConnection) -> None:
+        while True:
+            with suppress(_RolledBack):
+                self._catch_up(line)
+                self._follow(rank, line)
+
+    def _catch_up(self, line: RpcConnection) -> None:
+        """Send all that the disks and the log hold now. Whatever comes later is kept for `_follow`."""
+        # On a full disk SQLite can end a process with SIGBUS as it opens a file.
+        while (rollbacks := self._state.rollbacks()) % 2 or announced_full():
+            sleep(0.01)
+        self._rollbacks = rollbacks
+        with self._lock:
+            self._unsent = list(self._newest)
+        logged = LogReader(self._folder.disks).read()
+        with ExitStack() as stack:
+            stores = {
+                site: stack.enter_context(
+                    closing(Store(self._folder.disk(site), logged=logged.get(site, ())))
+                )
+                for site in self._slot_of
+            }
+            counts = {site: store.following(logged.get(site, []))[0] for site, store in stores.items()}
+            for site, (count, time) in line.ask(Attach(self._rank, counts), dict[int, Position]).items():
+                # No time is used twice, so a write with the same number and time has the same writes before it.
+                last = stores[site].writes(count - 1, 1) if count else []
+                self._counts[site] = count if last and last[0][0] == time else 0
+                while self._counts[site] < counts[site]:
+                    sent = self._counts[site]
+                    writes = [
+                        (site, n, *w) for n, w in enumerate(stores[site].writes(sent, _CHUNK), sent + 1)
+                    ]
+                    self._check_rollbacks()
+                    line.ask(Append(writes), int)
+                    self._counts[site] += len(writes)
+
+    def _follow(self, rank: int, line: RpcConnection) -> None:
+        under_way: deque[list[NumberedWrite]] = deque()
+        poll, presence = select.poll(), -1
+        poll.register(self._news, select.POLLIN)
+        poll.register(line.socket, select.POLLIN)
+        while True:
+            if presence != self._state.presence() or self._rollbacks != self._state.rollbacks():
+                while under_way:
+                    self._take_answer(line, under_way)
+                self._check_rollbacks()
+                presence = self._state.presence()
+                successors = [other for other in self._state.present() if other != rank]
+                self._choice.change(rank, successors, lambda word: line.ask(word, None))
+                self._release(list(self._slot_of), under_way)
+            ready = dict(poll.poll(0 if self._unsent else 1000 * _TIMEOUT / 2))
+            if self._news in ready:
+                os.read(self._news, 4096)
+            if self._unsent or not ready:  # a mirror that is lost while all are idle must be replaced too
+                self._send(line, under_way)
+            if line.socket.fileno() in ready or len(under_way) >= _MOST_UNDER_WAY:
+                self._take_answer(line, under_way)
+
+    def _send(self, line: RpcConnection, under_way: deque[list[NumberedWrite]]) -> None:
+        with self._lock:
+            batch = list(self._unsent or ())
+            if self._rollbacks != self._state.rollbacks():
+                return
+            self._unsent = []
+        writes = []
+        for write in batch:
+            site, number, time, _ = write
+            if number > self._counts[site] and not self._state.is_cut(self._slot_of[site], time):
+                if number > self._counts[site] + 1:
+                    raise ConnectionAbortedError  # somebody has replaced the site's file
+                self._counts[site] = number
+                writes.append(write)
+        under_way.append(batch)
+        line.send(Append(writes))
+
+    def _take_answer(self, line: RpcConnection, under_way: deque[list[NumberedWrite]]) -> None:
+        answered = [under_way.popleft() for _ in range(line.receive(int))]
+        self._release([write[0] for batch in answered for write in batch], under_way)
+
+    def _release(self, sites: list[int], under_way: deque[list[NumberedWrite]]) -> None:
+        """The mirror has all of these sites' writes but those that are under way or unsent."""
+        self._stalled_for = 0.0
+        lacking = {self._slot_of[site]: NEVER for site in sites}
+        with self._lock:
+            for site, _, time, _ in chain(*under_way, self._unsent or ()):
+                if time < lacking.get(slot := self._slot_of[site], -1):
+                    lacking[slot] = time
+            self._state.advance(lacking)
+
+    def _check_rollbacks(self) -> None:
+        if self._rollbacks != self._state.rollbacks():
+            raise _RolledBack

@@ -1,0 +1,72 @@
+"""How a host that starts again gets its disks back from their mirrors."""
+
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from typing import Final
+
+from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites, LastWrites, Successors
+from swapchain.cluster.net.rpc import Address, RpcConnection, ask
+from swapchain.storage.store import NumberedWrite, Store
+
+_TIMEOUT: Final = 30.0  # wall seconds
+
+
+def last_times(disks: dict[int, Path]) -> dict[int, int]:
+    """By site, when its last write began, or -1. A disk that is missing is made."""
+
+    def last_time(path: Path) -> int:
+        with closing(Store(path)) as store:
+            return store.last()[1]
+
+    with ThreadPoolExecutor(8) as pool:
+        return dict(zip(disks, pool.map(last_time, disks.values()), strict=True))
+
+
+class Mirrors:
+    """What these machines hold of the disks of the machine of this rank."""
+
+    def __init__(
+        self, rank: int, disks: dict[int, Path], mirror_servers: dict[int, Address], key: bytes
+    ) -> None:
+        self._disks = disks
+        self._mirror_servers = mirror_servers
+        self._key = key
+        request = GetLastWrites(rank, list(disks))
+        self._held: dict[int, LastWrites] = {
+            r: ask(v, key, request, LastWrites, _TIMEOUT) for r, v in mirror_servers.items()
+        }
+
+    def latest(self) -> tuple[int, Successors] | None:
+        """Of these, the last machine to have had a complete mirror, and where the next one may be."""
+        words = [(rank, held.successors) for rank, held in self._held.items() if held.successors]
+        return max(words, key=lambda word: word[1].epoch, default=None)
+
+    def include_the_newest(self) -> bool:
+        """Whether it is certain that no other machine has a newer one."""
+        latest = self.latest()
+        return latest is not None and set(latest[1].ranks) <= self._held.keys()
+
+    def restore(self) -> bool:
+        """Replace each disk of which some mirror is newer. True if there was one."""
+        wanted: dict[int, list[int]] = defaultdict(list)
+        for site, ours in last_times(self._disks).items():
+            time, rank = max(((held.times[site], rank) for rank, held in self._held.items()), default=(-1, 0))
+            if time > ours:
+                wanted[rank].append(site)
+        for rank, sites in wanted.items():
+            with closing(RpcConnection.call(self._mirror_servers[rank], self._key, _TIMEOUT)) as line:
+                row = 0
+                while (answer := line.ask(FetchWrites(sites, row), tuple[list[NumberedWrite], int]))[0]:
+                    self._overwrite(answer[0])
+                    row = answer[1]
+        return bool(wanted)
+
+    def _overwrite(self, writes: list[NumberedWrite]) -> None:
+        by_site: dict[int, list[NumberedWrite]] = defaultdict(list)
+        for write in writes:
+            by_site[write[0]].append(write)
+        for site, rows in by_site.items():
+            with closing(Store(self._disks[site])) as store:
+                store.overwrite(rows[0][1] - 1, [row[2:] for row in rows])

@@ -1,0 +1,162 @@
+"""Where a machine keeps the mirrors of other machines' disks: `DIR/mirrors.db`, served by a process of its own.
+
+Its table has no index, so that a commit only adds to the end of the file, however many sites have written.
+"""
+
+import socket
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+from threading import Lock
+from typing import Final
+
+from msgspec import Struct, json
+
+from swapchain.cluster.net.rpc import RpcConnection, serve
+from swapchain.errors import BadInput
+from swapchain.storage.database import connect
+from swapchain.storage.store import FORMAT, NumberedWrite
+
+_FETCH: Final = 8 << 20  # bytes
+
+Position = tuple[int, int]  # a number of writes, and the time of the last
+_EMPTY: Final = 0, -1
+
+
+class Attach(Struct, tag=True):
+    """This line now speaks for the machine, and no earlier one does.
+
+    `counts` are how many writes each of its sites has. Answered with the mirror's `Position`s, up to those counts.
+    """
+
+    rank: int
+    counts: dict[int, int]
+
+
+class Append(Struct, tag=True):
+    """Each write takes the place of any with its number or a higher one.
+
+    Those that have come together share a sync, and then one answer, which is how many they were.
+    """
+
+    writes: list[NumberedWrite]
+
+
+class Successors(Struct, tag=True):
+    """This mirror is complete, and the machine's next is on one of these. The highest `epoch` is the latest word."""
+
+    epoch: int
+    ranks: list[int]
+
+
+class GetLastWrites(Struct, tag=True):
+    """From a machine that starts again. Answered with `LastWrites`."""
+
+    rank: int
+    sites: list[int]
+
+
+class LastWrites(Struct):
+    times: dict[int, int]  # of each site's last write
+    successors: Successors | None
+
+
+class FetchWrites(Struct, tag=True):
+    """Answered with these sites' next writes after this row, and the row of the last."""
+
+    sites: list[int]
+    row: int
+
+
+Request = Attach | Append | Successors | GetLastWrites | FetchWrites
+
+
+class MirrorServer:
+    def __init__(self, path: Path, listener: socket.socket, key: bytes) -> None:
+        self._db = connect(path)
+        if self._db.execute("PRAGMA user_version").fetchone()[0] > FORMAT:
+            raise BadInput(f"{path}: has a newer format than this swapchain's {FORMAT}; upgrade")
+        self._db.executescript(
+            f"""PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN; PRAGMA user_version = {FORMAT};
+            CREATE TABLE IF NOT EXISTS writes (site, place, time, frames);
+            CREATE TABLE IF NOT EXISTS successors (rank INTEGER PRIMARY KEY, word); COMMIT;"""
+        )
+        self._lock = Lock()
+        self._speakers: dict[RpcConnection, int] = {}
+        self._positions: dict[int, Position] = {}
+        self._known = False  # whether the positions are those of the file
+        serve(listener, key, self._talk)
+
+    def _talk(self, line: RpcConnection) -> None:
+        request = line.receive(Request)
+        appends = [request] if isinstance(request, Append) else []
+        while appends and line.has_message():
+            appends.append(line.receive(Append))
+        with self._lock:
+            try:
+                if not self._known:
+                    query = "SELECT site, max(place) + 1, time FROM writes GROUP BY site"
+                    self._positions = {site: (count, time) for site, count, time in self._db.execute(query)}
+                    self._known = True
+                answer = self._append(line, appends) if appends else self._answer(line, request)
+            except sqlite3.OperationalError as error:  # such as a full disk: the caller tries another machine
+                self._known = False
+                raise ConnectionAbortedError from error
+        line.send(answer)
+
+    def _answer(
+        self, line: RpcConnection, request: Attach | Successors | GetLastWrites | FetchWrites
+    ) -> object:
+        if isinstance(request, FetchWrites):
+            return self._fetch(request)
+        if isinstance(request, Successors):
+            self._db.execute(
+                "REPLACE INTO successors VALUES (?, ?)", (self._rank(line), json.encode(request))
+            )
+            return None
+        self._speakers = {other: rank for other, rank in self._speakers.items() if rank != request.rank}
+        if isinstance(request, Attach):
+            self._speakers[line] = request.rank
+            return {site: self._position(site, count) for site, count in request.counts.items()}
+        word = self._db.execute("SELECT word FROM successors WHERE rank = ?", (request.rank,)).fetchone()
+        times = {site: self._positions.get(site, _EMPTY)[1] for site in request.sites}
+        return LastWrites(times, json.decode(word[0], type=Successors) if word else None)
+
+    def _rank(self, line: RpcConnection) -> int:
+        if line not in self._speakers:  # a delayed write must not undo later ones
+            raise ConnectionAbortedError
+        return self._speakers[line]
+
+    def _append(self, line: RpcConnection, appends: list[Append]) -> int:
+        self._rank(line)
+        with self._db:
+            self._db.execute("BEGIN")
+            for append in appends:
+                for write in append.writes:
+                    site, number, time, _ = write
+                    if number <= self._positions.get(site, _EMPTY)[0]:
+                        self._db.execute(
+                            "DELETE FROM writes WHERE site = ? AND place >= ? - 1", (site, number)
+                        )
+                    self._db.execute("INSERT INTO writes VALUES (?, ? - 1, ?, ?)", write)
+                    self._positions[site] = number, time
+        return len(appends)
+
+    def _position(self, site: int, most: int) -> Position:
+        if (position := self._positions.get(site, _EMPTY))[0] <= most:
+            return position
+        query = "SELECT place + 1, time FROM writes WHERE site = ? AND place = ?"
+        return self._db.execute(query, (site, most - 1)).fetchone() or _EMPTY
+
+    def _fetch(self, request: FetchWrites) -> tuple[list[NumberedWrite], int]:
+        writes: list[NumberedWrite] = []
+        sites, last, size = set(request.sites), request.row, 0
+        query = "SELECT site, place + 1, time, frames, rowid FROM writes WHERE rowid > ? ORDER BY rowid"
+        with closing(self._db.execute(query, (last,))) as rows:
+            for row in rows:
+                if row[0] in sites:
+                    writes.append(row[:4])
+                    last, size = row[4], size + len(row[3])
+                    if size >= _FETCH:
+                        break
+        return writes, last

@@ -1,0 +1,132 @@
+"""Messages over a TLS connection, between two that know the run's key."""
+
+import select
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import cache
+from threading import Lock, Thread
+from typing import Any, Final, Self
+
+from msgspec import DecodeError, msgpack
+
+from swapchain.cluster.net import tls
+
+Address = tuple[str, int]
+
+_LENGTH: Final = struct.Struct("<Q")
+_GREETING_TIME: Final = 10.0  # wall seconds that a stranger may keep a thread
+_DEAD_AFTER: Final = 20  # wall seconds without a sign of the other machine
+
+
+class WrongKey(ConnectionError):
+    """The other side does not belong to this run."""
+
+
+class RpcConnection:
+    """One thread may send while another receives. `timeout` bounds each wait for the other side."""
+
+    def __init__(self, connection: socket.socket, key: bytes, calling: bool) -> None:
+        self.timeout: float | None = None
+        self._lock = Lock()  # OpenSSL takes one call on a connection at a time, so none may block
+        with connection:  # which the TLS socket takes over
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+                connection.setsockopt(socket.IPPROTO_TCP, option, 5)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _DEAD_AFTER // 5)
+            try:
+                self.socket = tls.context(key, not calling).wrap_socket(connection, not calling)
+            except ssl.SSLCertVerificationError:
+                raise WrongKey("it has another key") from None
+        self.socket.setblocking(False)
+
+    @classmethod
+    def call(cls, address: Address, key: bytes, timeout: float | None) -> Self:
+        """Without a timeout, answers may take any time, as long as the other machine is still there."""
+        line = cls(socket.create_connection(address, timeout or _DEAD_AFTER), key, calling=True)
+        line.timeout = timeout
+        return line
+
+    def ask(self, request: object, kind: Any) -> Any:
+        self.send(request)
+        return self.receive(kind)
+
+    def send(self, message: object) -> None:
+        body = msgpack.encode(message)
+        self._transfer(self.socket.send, memoryview(_LENGTH.pack(len(body)) + body))
+
+    def receive(self, kind: Any) -> Any:
+        return _decoder(kind).decode(self._read(_LENGTH.unpack(self._read(_LENGTH.size))[0]))
+
+    def has_message(self) -> bool:
+        """Whether one has begun to come, or the other side has closed."""
+        return bool(self.socket.pending()) or self._ready(select.POLLIN, 0)
+
+    def close(self) -> None:
+        with self._lock:
+            self.socket.close()
+
+    def _read(self, size: int) -> bytearray:
+        data = bytearray(size)
+        self._transfer(self.socket.recv_into, memoryview(data))
+        return data
+
+    def _transfer(self, call: Callable[[memoryview], int], rest: memoryview) -> None:
+        while rest:
+            try:
+                with self._lock:
+                    count = call(rest)
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wish:
+                event = select.POLLIN if isinstance(wish, ssl.SSLWantReadError) else select.POLLOUT
+                if not self._ready(event, self.timeout):
+                    raise TimeoutError("timed out") from None
+            else:
+                if not count:
+                    raise ConnectionResetError("the connection was closed")
+                rest = rest[count:]
+
+    def _ready(self, event: int, timeout: float | None) -> bool:
+        if (file := self.socket.fileno()) < 0:
+            raise ConnectionAbortedError("the connection was closed")
+        poll = select.poll()
+        poll.register(file, event)
+        return bool(poll.poll(None if timeout is None else 1000 * timeout))
+
+
+def ask(address: Address, key: bytes, request: object, kind: Any, timeout: float | None) -> Any:
+    with closing(RpcConnection.call(address, key, timeout)) as line:
+        return line.ask(request, kind)
+
+
+@cache
+def _decoder(kind: Any) -> "msgpack.Decoder[Any]":
+    return msgpack.Decoder(kind)
+
+
+def serve(
+    listener: socket.socket, key: bytes, talk: Callable[[RpcConnection], None],
+    divert: Callable[[socket.socket], bool] | None = None,
+) -> None:  # fmt: skip
+    """From now on, each caller that has the key gets a thread, which calls `talk` until the line closes.
+
+    `divert` sees each connection before the handshake, and returns True if it has taken it.
+    """
+
+    def attend(connection: socket.socket) -> None:
+        with suppress(OSError, DecodeError):
+            connection.settimeout(_GREETING_TIME)
+            if divert is not None and divert(connection):
+                return
+            with closing(RpcConnection(connection, key, calling=False)) as line:
+                while True:
+                    talk(line)
+
+    def accept() -> None:
+        while listener.fileno() >= 0:
+            with suppress(OSError, RuntimeError):  # the latter at the limit of processes
+                Thread(target=attend, args=(listener.accept()[0],), daemon=True).start()
+
+    Thread(target=accept, daemon=True).start()

@@ -1,0 +1,47 @@
+"""An endpoint's disk on one of several machines.
+
+Two sites on one machine have, in effect, one disk, so an entry of their ledger must be on the mirror before it is
+agreed. It is agreed once the second site has stored it. So that site's write waits until the mirror has the first
+site's, which was sent there at least `disk_ms` earlier. No write waits for its own way to the mirror.
+"""
+
+from pathlib import Path
+
+from mypy_extensions import i64
+
+from swapchain.cluster.mirror.state import MirrorState
+from swapchain.cluster.node.disk import RealDisk
+from swapchain.cluster.writes.slots import Slots
+from swapchain.protocol.interfaces import NEVER
+from swapchain.storage.store import peers_in
+
+
+class MirroredDisk(RealDisk):
+    """A write takes at least `duration`, and its entries are sent to no peer before that."""
+
+    def __init__(self, path: Path, site: int, slots: Slots, mirror: MirrorState, duration: int) -> None:
+        super().__init__(path, site, slots)
+        self._mirror = mirror
+        self._duration: i64 = duration
+        self._peers: list[int] = []  # the slots of the last write's peers
+        self._needed: i64 = 0  # their writes that began by then
+        mirror.wait(self._slot, self._slot, NEVER - 1, True)  # this life takes all that it reads as safe
+
+    def write(self, time: int, frames: bytes) -> None:
+        super().write(time, frames)
+        slot_of = self._slots.of
+        self._peers = [slot_of[peer] for peer in peers_in(frames) if peer in slot_of]
+        self._needed = time - self._duration
+
+    def done(self) -> bool:
+        while self._peers and self._mirror.has(self._peers[-1], self._needed):
+            self._peers.pop()
+        return not self._peers and super().done()
+
+    def wait(self) -> None:
+        """A peer that has been seen to be mirrored is not looked at again: it may be behind us, and write since."""
+        super().wait()
+        while self._peers and not self.failing():
+            if not self._mirror.wait(self._slot, self._peers[-1], self._needed, False):
+                return
+            self._peers.pop()

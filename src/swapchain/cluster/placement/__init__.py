@@ -1,0 +1,1 @@
+"""Decides which machine runs each node. Hosts do this together, before they start any."""

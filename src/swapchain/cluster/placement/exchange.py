@@ -1,0 +1,147 @@
+"""How hosts come to have the same placement, before they start any node. From then on their folders keep it.
+
+Nothing here checks that they have: a host with another placement is turned away when they meet.
+"""
+
+import os
+import select
+import signal
+import socket
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from time import monotonic, sleep
+from typing import Final
+
+from msgspec import DecodeError, json, msgpack
+
+from swapchain.cluster.config import HostConfig
+from swapchain.cluster.control.api import GetOffer, HostOffer
+from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey, ask, serve
+from swapchain.cluster.placement.machine_speed import measure_speed
+from swapchain.cluster.run_dir import fingerprint
+from swapchain.cores import usable_cores
+from swapchain.errors import BadInput, RunFailed
+from swapchain.files.durable import write_durably
+from swapchain.formats.folder import RunFolder
+from swapchain.planning.network import Network
+
+_FILE: Final = "placement.json"
+_WORTH_MEASURING: Final = 25  # nodes for each machine; with fewer, it is round trips that set the pace
+# In wall seconds.
+_TIMEOUT: Final = 1.0
+_GRACE: Final = 5.0  # for a host that could do without the others, unless their folders hold nodes
+_STRANGER: Final = HostOffer(b"")  # a host with another scenario
+# No answer yet: the last run's host may still have the port, and make way for this run's.
+_OTHER_KEY: Final = HostOffer(b"another key")
+
+
+def keep_placement(folder: Path, placement: list[int]) -> None:
+    """Once the hosts have met."""
+    if not (folder / _FILE).exists():
+        write_durably(folder / _FILE, json.encode(placement))
+
+
+def find_placement(
+    network: Network, folder: RunFolder, config: HostConfig, hosts: list[Address], listen: Callable[[], socket.socket],
+    stopped: Callable[[], bool],
+) -> list[int]:  # fmt: skip
+    """Each node's rank. Call it with no other thread running."""
+    if (folder.path / _FILE).exists():
+        return json.decode((folder.path / _FILE).read_bytes(), type=list[int])
+    from swapchain.cluster.placement.partition import keep_held, place, shares  # with NumPy
+
+    held = [node for node in range(len(network.names)) if folder.trace(node).exists()]
+    speed = measure_speed() if len(network.names) >= _WORTH_MEASURING * len(hosts) else 0.0
+    mine = HostOffer(fingerprint(config.scenario), usable_cores(), speed, held)
+    with listen() as listener:
+        offers = _in_a_child(partial(_exchange, config, hosts, listener, mine), stopped)
+    if taken := _taken(config, mine, offers):
+        return taken
+    known = [offers.get(rank, _STRANGER) for rank in range(len(hosts))]
+    if _needs_all(offers) and (missing := _missing(offers, len(hosts))):
+        absent = (
+            f"machine {rank}, {config.machines[rank]}, {'has another key' if rank in offers else 'did not show up'}"
+            for rank in missing
+        )
+        raise RunFailed(f"after {config.patience:g} s of waiting, {'; '.join(absent)}")
+    if held and _STRANGER in known:
+        raise BadInput(f"machine {known.index(_STRANGER)} has another scenario")
+    placement = place(network, shares([machine.cores for machine in config.machines], known))
+    return keep_held(placement, [offer.nodes for offer in known])
+
+
+def _taken(config: HostConfig, mine: HostOffer, offers: dict[int, HostOffer]) -> list[int]:
+    """A placement that another host has already, if that can be ours."""
+    for placement in (offer.placement for offer in offers.values() if offer.placement):
+        if max(placement) < len(config.machines) and all(placement[n] == config.rank for n in mine.nodes):
+            return placement
+    return []
+
+
+def _missing(offers: dict[int, HostOffer], count: int) -> list[int]:
+    return [rank for rank in range(count) if offers.get(rank, _OTHER_KEY) == _OTHER_KEY]
+
+
+def _needs_all(offers: dict[int, HostOffer]) -> bool:
+    return any(offer.speed or offer.nodes for offer in offers.values()) and _STRANGER not in offers.values()
+
+
+def _exchange(
+    config: HostConfig, hosts: list[Address], listener: socket.socket, mine: HostOffer
+) -> dict[int, HostOffer]:
+    offers, answered = {config.rank: mine}, {config.rank}
+    parent, started = os.getppid(), monotonic()
+
+    def answer(line: RpcConnection) -> None:
+        rank = line.receive(GetOffer).rank
+        line.send(mine)
+        answered.add(rank)
+
+    def fetch(rank: int) -> None:
+        with suppress(OSError, DecodeError):
+            try:
+                offer = ask(hosts[rank], config.key, GetOffer(config.rank), HostOffer, _TIMEOUT)
+            except WrongKey:
+                offers[rank] = _OTHER_KEY
+            else:
+                offers[rank] = offer if offer.scenario == mine.scenario else _STRANGER
+
+    serve(listener, config.key, answer)
+    with ThreadPoolExecutor(32) as pool:
+        while missing := _missing(offers, len(hosts)):
+            list(pool.map(fetch, missing))
+            patience = config.patience if _needs_all(offers) else min(config.patience, _GRACE)
+            if _taken(config, mine, offers) or monotonic() > started + patience or os.getppid() != parent:
+                return offers
+            sleep(0.02)
+    deadline = monotonic() + _TIMEOUT  # whoever asks later has to wait until this host listens again
+    while len(answered) < len(hosts) and monotonic() < deadline:
+        sleep(0.005)
+    return offers
+
+
+def _in_a_child(
+    work: Callable[[], dict[int, HostOffer]], stopped: Callable[[], bool]
+) -> dict[int, HostOffer]:
+    """The work starts threads, and the host has yet to fork."""
+    reading, writing = os.pipe()
+    if not (pid := os.fork()):
+        try:
+            with open(writing, "wb") as pipe:
+                pipe.write(msgpack.encode(work()))
+        finally:
+            os._exit(0)
+    os.close(writing)
+    with open(reading, "rb") as answer:
+        while not select.select([answer], [], [], 0.05)[0]:
+            if stopped():
+                os.kill(pid, signal.SIGKILL)
+                raise RunFailed("stopped before the run had begun")
+        result = answer.read()
+    os.waitpid(pid, 0)
+    if not result:
+        raise RunFailed("could not ask the other machines for the placement")
+    return msgpack.decode(result, type=dict[int, HostOffer])

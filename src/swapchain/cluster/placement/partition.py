@@ -1,0 +1,130 @@
+"""Shares the nodes out among machines: equal expected load for each core, and as few quick links cut as can be."""
+
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+from statistics import mean, median
+from typing import Final
+
+import pymetis
+
+from swapchain.cluster.control.api import HostOffer
+from swapchain.errors import BadInput
+from swapchain.planning.network import Network
+from swapchain.planning.routes import Router
+
+_UNIT: Final = 100  # METIS takes whole weights
+_DEAR: Final = 10_000
+# Fitted to the CPU time of each node's process. The unit is what the mean traffic costs a relay.
+_ENDPOINT: Final = 3.2
+_GROWTH: Final = 0.35  # the power of its traffic by which a node's work grows
+_TURNS: Final = 0.2
+_MOST_TURNS: Final = 4.0  # times the mean; beyond that, a node has no event for most of them
+_IDLE: Final = 0.05
+# A machine that is slower at the made-up work is slower still at running nodes, by about this power.
+_SPEED_POWER: Final = 1.5
+_NOISE: Final = 1.1  # machines whose measured speeds all lie within this factor count as equal
+_MOST_FACTOR: Final = 3.0  # between a core's share and that of a core of the median speed
+
+
+def shares(given: list[float], offers: list[HostOffer]) -> list[float]:
+    """The machines' shares of the load. `given` are from the hosts file, and all 1 if that names no cores."""
+    if not all(offer.speed for offer in offers):
+        return given
+    cores = given if set(given) != {1.0} else [float(offer.cores) for offer in offers]
+    speeds = [offer.speed for offer in offers]
+    if max(speeds) < _NOISE * min(speeds):
+        return cores
+    usual = median(speeds)
+    factors = [(speed / usual) ** _SPEED_POWER for speed in speeds]
+    return [
+        count * round(min(max(factor, 1 / _MOST_FACTOR), _MOST_FACTOR), 2)
+        for count, factor in zip(cores, factors, strict=True)
+    ]
+
+
+def keep_held(placement: list[int], held: list[list[int]]) -> list[int]:
+    """Nodes stay on the machines that hold their files. The rest go to the machines that hold none."""
+    holders = {node: rank for rank, nodes in enumerate(held) for node in nodes}
+    empty = [rank for rank, nodes in enumerate(held) if not nodes]
+    return [
+        holders.get(node, empty[rank % len(empty)] if empty and held[rank] else rank)
+        for node, rank in enumerate(placement)
+    ]
+
+
+def place(network: Network, cores: list[float]) -> list[int]:
+    """Each node's machine. The same input always gives the same answer, so each host works it out for itself."""
+    if len(cores) == 1:
+        return [0] * len(network.names)
+    if len(cores) > len(network.names):
+        raise BadInput(f"there are more machines, {len(cores)}, than the scenario has nodes")
+    visits, crossings = _traffic(network)
+    usual_crossings = mean(crossings.values()) if crossings else 1
+    # A link's injected delay hides the real network's. The quickest link that is cut sets the pace for all.
+    edges = [
+        (1 + 0.3 * crossings[min(s.near, s.far), max(s.near, s.far)] / usual_crossings)
+        / (s.out + s.back) ** 4
+        for spans in network.spans
+        for s in spans.values()
+    ]
+    dear = (
+        sorted(edges)[len(edges) * 99 // 100] if edges else 1
+    )  # a few far quicker links must not hide the rest
+    starts = list(accumulate(map(len, network.spans), initial=0))
+    parts = pymetis.part_graph(
+        len(cores),
+        pymetis.CSRAdjacency(starts, [far for spans in network.spans for far in spans]),
+        vweights=[1 + round(_UNIT * load) for load in _loads(network, visits)],
+        eweights=[1 + round(_DEAR * min(edge / dear, 10)) for edge in edges],
+        tpwgts=_fractions(cores),
+        recursive=True,
+        options=pymetis.Options(seed=1, ncuts=8, ufactor=30),
+    )
+    return list(parts.vertex_part)
+
+
+def _fractions(cores: list[float]) -> list[float]:
+    """In whole 65,536ths, since they must add up to exactly one."""
+    edges = [round(65536 * total / sum(cores)) for total in accumulate(cores, initial=0.0)]
+    return [(high - low) / 65536 for low, high in pairwise(edges)]
+
+
+def _traffic(network: Network) -> tuple[list[float], dict[tuple[int, int], float]]:
+    """The requests in a second that pass each node and each link, if all took their quickest route."""
+    scenario, router = network.scenario, Router(network)
+    clients: Counter[tuple[int, int]] = Counter()
+    for row in scenario.demand:
+        clients[row.ask.src, row.ask.dst] += row.clients
+    clients.update((row.ask.src, row.ask.dst) for row in scenario.arrivals)
+    visits = [0.0] * len(network.names)
+    crossings: dict[tuple[int, int], float] = defaultdict(float)
+    for (src, dst), count in sorted(clients.items()):
+        path = router.fastest(src, dst)
+        rate = (
+            count * 1e6 / (network.crossing(path) + network.crossing(path[::-1]) + network.base_timeout / 5)
+        )
+        for node in path:
+            visits[node] += rate
+        for link in pairwise(path):
+            crossings[min(link), max(link)] += rate
+    return visits, crossings
+
+
+def _loads(network: Network, visits: list[float]) -> list[float]:
+    """Work grows more slowly than traffic, since a busy node's chains go round it or wait for its memories."""
+    usual = {
+        kind: mean([visits[node] for node, end in enumerate(network.is_endpoint) if end == kind] or [0]) or 1
+        for kind in (False, True)
+    }
+    # A node takes about one turn in the time of its quickest link out and its quickest link in.
+    turns = [
+        1 / (min(s.out for s in spans.values()) + min(s.back for s in spans.values())) if spans else 0.0
+        for spans in network.spans
+    ]
+    usual_turns = mean(turns) or 1
+    return [
+        _IDLE
+        + _TURNS * min(turns[node] / usual_turns, _MOST_TURNS)
+        + (_ENDPOINT if end else 1) * (visits[node] / usual[end]) ** _GROWTH
+        for node, end in enumerate(network.is_endpoint)
+    ]

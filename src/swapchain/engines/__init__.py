@@ -1,1 +1,0 @@
-"""The two engines that drive the protocol, and what they share."""

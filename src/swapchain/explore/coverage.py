@@ -1,0 +1,145 @@
+"""Which rare paths a run took, read from its files. A search that never takes one says nothing about it."""
+
+from collections.abc import Iterator
+from contextlib import closing
+from typing import Final, get_args
+
+import numpy as np
+
+from swapchain.audit.check import Tables
+from swapchain.audit.rows import RECORD, Rows
+from swapchain.client_protocol import messages
+from swapchain.explore.history import DISK_LOSSES, History
+from swapchain.formats import entries, records
+from swapchain.formats.folder import RunFolder
+from swapchain.formats.scenario_model import Action, Moment
+from swapchain.protocol.identities import stamp_of
+from swapchain.storage.store import Store
+
+_REFUSALS: Final = ("too_far", "low_fidelity", "overloaded", "unreachable", "disk_full")
+PATHS: Final = (
+    *(f"fault: {action}" for action in get_args(Action)),
+    *(f"crash: {moment}" for moment in get_args(Moment)),
+    *(f"chain aborted: {cause}" for cause in records.CAUSES[1:] if cause != "mismatch"),  # needs a bug
+    "pair: opened at one end only",
+    "pair: void, though it opened at both ends",
+    "pair: half stranded by a dead relay",
+    *(f"request: refused as {reason}" for reason in _REFUSALS),
+    "request: refused after a wait for admission",
+    "request: expired",
+    "request: expired with some of its pairs",
+    "request: sent again after a crash",
+    "request: delivered after the calm",
+    "client: used a pair",
+    "client: too late to use a pair",
+    "client: cancelled its own request under way",
+    "client: cancelled a peer's request under way",
+    "client: deadline passed under way",
+    "client: sent a key again with other terms",
+    "client: sent a key again after its site lost its disk",
+    "case: no fault and no loss",
+    "case: loss, with link repair",
+    "case: loss, without link repair",
+    "case: several nodes lost at once with their disks",
+    "restart: an end loaded before its old halves had faded",
+    "ledger: both ends lost their disks, in turn",
+    "ledger: entries restored from the other end",
+    "ledger: dead branch cut off",
+    "ledger: lost with both disks",
+)
+
+
+def rare_paths(folder: RunFolder, tables: Tables, history: History) -> frozenset[str]:
+    scenario = history.scenario
+    reached = {*_in_tables(tables, scenario.duration_ms), *_in_faults(history), *_in_answers(history)}
+    for event in folder.faults():
+        reached |= {f"fault: {event.do}", f"crash: {scenario.faults[event.fault].when}"}
+    for number, node in enumerate(scenario.nodes):
+        trace = np.fromfile(folder.trace(number), RECORD)
+        reached.update(_in_trace(trace))
+        if node.endpoint:
+            reached.update(_in_a_sites_trace(trace), _on_disk(folder, number))
+    return frozenset(reached.intersection(PATHS))
+
+
+def _in_tables(tables: Tables, duration_ms: float) -> Iterator[str]:
+    summary, requests, pairs = tables.summary, tables.requests, tables.pairs
+    late = requests["submitted"] > duration_ms * 1000
+    counts = {
+        "pair: opened at one end only": summary.pairs_one_sided,
+        "pair: void, though it opened at both ends": (
+            pairs["void"] & (pairs["opened"] >= 0).all(axis=1)
+        ).sum(),
+        "pair: half stranded by a dead relay": summary.peak_stranded_endpoints,
+        "request: expired": summary.expired,
+        "request: expired with some of its pairs": requests["pairs"][
+            requests["outcome"] == entries.EXPIRED
+        ].sum(),
+        "request: delivered after the calm": (late & (requests["outcome"] == entries.DELIVERED)).sum(),
+        "ledger: lost with both disks": len(summary.unchecked),
+    }
+    yield from (path for path, count in counts.items() if count)
+    yield from (f"request: refused as {reason}" for reason in summary.reasons)
+
+
+def _in_faults(history: History) -> Iterator[str]:
+    if not (history.outages or history.script.full_disks or history.scenario.channel.loss):
+        yield "case: no fault and no loss"
+    if history.scenario.channel.loss:
+        yield f"case: loss, {'with' if history.scenario.protocol.link_repair else 'without'} link repair"
+    if any(outage.do == "wipe" and len(outage.nodes) > 1 for outage in history.outages):
+        yield "case: several nodes lost at once with their disks"
+    for a, b in {pair.ledger for pair in history.pairs.values()} - history.lost:
+        if history.restorations(a, b) and history.restorations(b, a):
+            yield "ledger: both ends lost their disks, in turn"
+
+
+def _in_answers(history: History) -> Iterator[str]:
+    for time, site, message, command in history.lines:
+        if isinstance(message, messages.Measured):
+            yield "client: used a pair"
+        elif isinstance(message, messages.Refused) and message.reason == "lease_over":
+            yield "client: too late to use a pair"
+        elif isinstance(message, messages.Refused) and message.reason == "key_conflict":
+            yield "client: sent a key again with other terms"
+        elif isinstance(message, messages.Ended) and message.outcome == "expired" and message.delivered:
+            yield "client: deadline passed under way"
+        elif isinstance(message, messages.Status):
+            if isinstance(command, messages.Cancel) and message.outcome == "open" and message.delivered:
+                whose = "a peer's" if command.incoming else "its own"
+                yield f"client: cancelled {whose} request under way"
+            submitted = stamp_of(int(message.request))
+            if isinstance(command, messages.Submit) and history.stopped(site, submitted, time, DISK_LOSSES):
+                yield "client: sent a key again after its site lost its disk"
+
+
+def _in_trace(trace: Rows) -> Iterator[str]:
+    for cause in set(trace["c"][trace["kind"] == records.ABORT].tolist()):
+        yield f"chain aborted: {records.CAUSES[cause]}"
+
+
+def _in_a_sites_trace(trace: Rows) -> Iterator[str]:
+    kind, time = trace["kind"], trace["time"]
+    submits = trace[["id", "time"]][kind == records.SUBMIT].tolist()
+    if len(submitted := dict(submits)) < len(submits):
+        yield "request: sent again after a crash"
+    first_life, *later_lives = np.split(trace, np.flatnonzero(kind == records.BOOT)[1:])
+    overloaded = (first_life["kind"] == records.REFUSE) & (first_life["c"] == entries.OVERLOADED)
+    if any(refusal["time"] > submitted[refusal["id"]] for refusal in first_life[overloaded]):
+        yield "request: refused after a wait for admission"
+    for life in later_lives:
+        old_halves = trace["value"][(kind == records.LOAD) & (time < life["time"][0])]
+        if (life["time"][life["kind"] == records.LOAD] < old_halves.max(initial=0)).any():
+            yield "restart: an end loaded before its old halves had faded"
+
+
+def _on_disk(folder: RunFolder, node: int) -> Iterator[str]:
+    lengths: dict[tuple[int, int], int] = {}
+    with closing(Store(folder.disk(node))) as store:
+        for frame in store.frames():
+            if frame.first < lengths.get((frame.peer, frame.stream), 0):
+                yield "ledger: dead branch cut off"
+            lengths[frame.peer, frame.stream] = frame.first + len(frame.entries)
+            own = frame.stream == (node > frame.peer)
+            if own and any(isinstance(entry, entries.Epoch) for entry in frame.entries[1:]):
+                yield "ledger: entries restored from the other end"

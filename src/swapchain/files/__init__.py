@@ -1,0 +1,1 @@
+"""Writes small files durably, and copes with a full disk."""

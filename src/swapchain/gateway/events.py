@@ -1,0 +1,102 @@
+"""Turns what a site is told of outside requests into events: into the history, and out to the readers."""
+
+from typing import Final, cast
+
+from swapchain.client_protocol.messages import (
+    Basis,
+    Delivered,
+    Ended,
+    Event,
+    Grade,
+    Opened,
+    Status,
+    Verdict,
+    Void,
+)
+from swapchain.formats import entries
+from swapchain.formats.entries import BASES, GRADES, ID_NODES, MEASURED, OUTCOMES, REASONS
+from swapchain.gateway.connection import Connection
+from swapchain.gateway.pairs import PAULI_CORRECTIONS
+from swapchain.gateway.request_index import RequestIndex, Topic
+from swapchain.gateway.subscription import Subscription
+from swapchain.protocol.applications import Pair
+from swapchain.protocol.identities import stamp_of
+from swapchain.runtime.applications import result
+
+_BASIS_NAMES: Final = {number: cast(Basis, name) for name, number in BASES.items()}
+
+
+def describe(request: entries.Request, peer: str, me: int) -> tuple[Topic, Status]:
+    app, _, key = request.key.partition("/")
+    return Topic(app, peer), Status(
+        request=str(request.id),
+        peer=peer,
+        key=key,
+        incoming=request.id % ID_NODES != me,
+        kind="measure" if request.measure else "keep",
+        pairs=request.pairs,
+        deadline_ms=(request.deadline - stamp_of(request.id)) / 1000,
+        hold_ms=request.hold / 1000,
+        confirmed=request.confirmed,
+        min_fidelity=request.min_fidelity,
+        bases=request.bases,
+    )
+
+
+class EventPublisher:
+    def __init__(self, history: RequestIndex) -> None:
+        self.history = history
+        self.subscriptions: dict[Connection, Subscription] = {}
+
+    def accepted(self, topic: Topic, status: Status) -> None:
+        self.history.add_request(topic, status)
+        self._publish(topic, status, None)
+
+    def opened(self, now: int, pair: Pair) -> None:
+        topic, status = self.history.unfinished[str(pair.job.id)]
+        event = Opened(
+            status.request, status.peer, str(pair.chain), GRADES[pair.grade], now / 1000,
+            pair.closes / 1000, PAULI_CORRECTIONS[pair.correction], pair.fidelity,
+        )  # fmt: skip
+        self._publish(topic, status, event)
+
+    def delivered(self, pair: entries.Delivered, position: int, follower: bool) -> None:
+        topic, status = self._next_verdict(pair.request)
+        status.delivered += 1
+        grade: Grade = GRADES[pair.grade]
+        event = Delivered(
+            status.request, status.peer, status.cursor, str(pair.chain), position, grade, pair.fidelity
+        )
+        if pair.grade == MEASURED:
+            basis, event.bit = result(pair, follower)
+            event.basis = _BASIS_NAMES[basis]
+        self._settle(topic, status, event)
+
+    def voided(self, request: int, chain: int) -> None:
+        """A request's end has already voided whatever it left undelivered."""
+        if str(request) in self.history.unfinished:
+            topic, status = self._next_verdict(request)
+            self._settle(topic, status, Void(status.request, status.peer, status.cursor, str(chain)))
+
+    def ended(self, request: int, outcome: int, reason: int) -> None:
+        topic, status = self._next_verdict(request)
+        status.outcome, status.reason = OUTCOMES[outcome], REASONS[reason]
+        self.history.finish(status.request)
+        event = Ended(
+            status.request, status.peer, status.cursor, status.outcome, status.reason, status.delivered
+        )
+        self._settle(topic, status, event)
+
+    def _next_verdict(self, request: int) -> tuple[Topic, Status]:
+        topic, status = self.history.unfinished[str(request)]
+        status.cursor = self.history.last_cursor(topic) + 1
+        return topic, status
+
+    def _settle(self, topic: Topic, status: Status, verdict: Verdict) -> None:
+        self.history.add_verdict(topic, verdict)
+        self._publish(topic, status, verdict)
+
+    def _publish(self, topic: Topic, status: Status, event: Event | None) -> None:
+        for connection, subscription in self.subscriptions.items():
+            if connection.app == topic.app and not connection.closed:
+                subscription.hear(status, event)

@@ -1,0 +1,129 @@
+"""What a graph's edges say about the link between two nodes."""
+
+from dataclasses import dataclass
+
+from swapchain.errors import BadInput
+from swapchain.networks.attributes import KM, MS, SHARE, Attributes, Quantity, Reading, fold
+from swapchain.networks.geometry import LENGTH
+from swapchain.scenario.rules import Choice, Number
+from swapchain.scenario.schema import LAYOUTS
+
+FIBRE_MS_PER_KM = 0.005
+_LIGHT_MS_PER_KM = 1 / 300
+_COLUMNS = {name: rule for name, rule in LAYOUTS["links"].rules.items() if isinstance(rule, Number)}
+_ANY_LENGTH = Number(0, 10**12)
+_OF = ("", "link_", "fibre_", "fiber_")
+_LENGTH = Quantity(
+    ["", *(of + stem for of in _OF for stem in ("dist", "distance", "length"))], _ANY_LENGTH, KM
+)
+_DELAY, _DELAY_AB, _DELAY_BA = (
+    Quantity(
+        [of + stem + way for of in (*_OF, "propagation_") for stem in ("delay", "latency")],
+        _COLUMNS["delay_ab_ms"],
+        MS,
+    )
+    for way in ("", "_ab", "_ba")
+)
+_SUCCESS = Quantity(
+    ["link_success", "success", "success_probability", "success_prob", "p_success"],
+    _COLUMNS["link_success"],
+    SHARE,
+)
+_FIDELITY = Quantity(["link_fidelity", "fidelity"], _COLUMNS["link_fidelity"], SHARE)
+
+
+@dataclass
+class EdgeValues:
+    """A link between two names, in their sorted order. What the graph does not give is None."""
+
+    km: float | None = None
+    there_ms: float | None = None
+    back_ms: float | None = None
+    success: float | None = None
+    fidelity: float | None = None
+
+    @property
+    def timed(self) -> bool:
+        return self.there_ms is not None or self.back_ms is not None
+
+    def merged(self, other: "EdgeValues") -> "EdgeValues":
+        """Of two edges between the same nodes, the shorter is kept, with each way's least delay."""
+        first, second = sorted(
+            (self, other), key=lambda s: (s.km is None, s.km, s.success or 0, s.fidelity or 0)
+        )
+        return EdgeValues(
+            first.km,
+            _least(first.there_ms, second.there_ms),
+            _least(first.back_ms, second.back_ms),
+            first.success or second.success,
+            first.fidelity or second.fidelity,
+        )
+
+
+class EdgeReader:
+    """`length` names the attribute with lengths. The units apply where an attribute states none."""
+
+    def __init__(self, length: str | None, unit: str, delay_unit: str | None) -> None:
+        self._unit = Choice(("km", "m", "mi")).at("unit", unit)
+        self._delay_unit = delay_unit and Choice(("ms", "us", "ns", "ps", "s")).at("delay_unit", delay_unit)
+        self._length = _LENGTH if length is None else _named_length(length)
+        self.length_names: set[str] = set()
+        self.assumed_km = False  # whether some length stated no unit, and was taken as km
+
+    def read(
+        self, edge: Attributes, direct_km: float | None, forward: bool, directed: bool, ordered: bool
+    ) -> EdgeValues:
+        """`forward` is whether the edge starts at the span's first name, and `ordered` whether that is known."""
+        km = self._km(edge, direct_km)
+        both, ab, ba = (
+            self._ms(edge, way, direct_km if km is None else km) for way in (_DELAY, _DELAY_AB, _DELAY_BA)
+        )
+        ab, ba = both if ab is None else ab, both if ba is None and not directed else ba
+        if not ordered and ab != ba:
+            raise BadInput(
+                f"{edge.place}: has a delay for each way, but an undirected NetworkX graph does not keep "
+                "which end is a; use a DiGraph"
+            )
+        there, back = (ab, ba) if forward else (ba, ab)
+        return EdgeValues(km, there, back, edge.number(_SUCCESS), edge.number(_FIDELITY))
+
+    def _km(self, edge: Attributes, direct_km: float | None) -> float | None:
+        stated = edge.value("lengthunit", "distanceunit")
+        stated = stated and Choice(KM).at(f"{edge.place}: the unit of its length", stated)
+        if (length := edge.read(self._length, stated or self._unit)) is None:
+            return None
+        self.length_names.add(length.name)
+        self.assumed_km |= not (length.has_unit or stated) and self._unit == "km"
+        if length.value > LENGTH.high or (direct_km and direct_km > 1 and length.value > 500 * direct_km):
+            hint = "" if length.has_unit or stated else "; if lengths are in metres, add --unit m"
+            raise BadInput(f"{edge.place}: cannot be {length.value:,.0f} km long{hint}")
+        return length.value
+
+    def _ms(self, edge: Attributes, way: Quantity, km: float | None) -> float | None:
+        if (delay := edge.read(way, self._delay_unit or "ms")) is None:
+            return None
+        if not (delay.has_unit or self._delay_unit or _may_be_ms(delay, km)):
+            raise BadInput(
+                f"{edge.place}: {delay.name} has no unit, and {delay.value:g} ms is unlikely for this link; "
+                "give the unit with --delay-unit"
+            )
+        return delay.value
+
+
+def _may_be_ms(delay: Reading, km: float | None) -> bool:
+    """No quicker than light, give or take rounding, and not a hundred times as slow as fibre."""
+    if km is None:
+        return 0.1 <= delay.value <= 200
+    return 0.5 * _LIGHT_MS_PER_KM * km <= delay.value <= 50 + 100 * FIBRE_MS_PER_KM * km
+
+
+def _named_length(name: str) -> Quantity:
+    quantity = Quantity([name], _ANY_LENGTH, KM)
+    last_word = fold(name.replace("_", " ").split()[-1]) if name.strip("_ ") else ""
+    unit = _LENGTH.names[fold(name)][1] if fold(name) in _LENGTH.names else last_word * (last_word in KM)
+    quantity.names = {fold(name): (0, unit)}
+    return quantity
+
+
+def _least(*values: float | None) -> float | None:
+    return min((value for value in values if value is not None), default=None)

@@ -1,0 +1,104 @@
+"""The most that the planner's timetables could deliver if they packed perfectly: a linear programme.
+
+There is one variable for each plan of each stream: its requests per second. No node may give more memory time than
+it has. Every chain counts for what it books, so a request takes its pairs' memory time over their chance.
+
+A run plans again as it learns the nodes' prices. So does this, at the shadow prices, until it gains no more.
+"""
+
+from dataclasses import dataclass
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.optimize import linprog
+from scipy.sparse import csr_array, vstack
+
+from swapchain.errors import RunFailed
+from swapchain.planning.capacity.demand import DemandClass
+from swapchain.planning.network import Network
+from swapchain.planning.plan import Plan
+from swapchain.planning.planner import Planner
+from swapchain.planning.prices import Prices
+
+_MOST_ROUNDS: Final = 12
+_SETTLED: Final = 1.002  # a round that raises the rate by less than this factor is the last
+_DEAREST: Final = 30.0  # the surcharge of the worst bottleneck
+_HOPELESS: Final = (
+    1e9  # node-seconds for one request: beyond this a plan delivers nothing, and would upset the solver
+)
+
+
+@dataclass(frozen=True)
+class Ceiling:
+    rate: float  # requests per simulated second
+    unlimited: float  # the rate that the same clients and arrivals would reach if memories were free
+    use: NDArray[np.float64]  # for each node, the share of its memory time that is taken
+    worth: NDArray[np.float64]  # for each node, the requests per second that one more memory would add
+
+
+def ceiling(planner: Planner, streams: list[DemandClass]) -> Ceiling:
+    """`streams` must not be empty, and each must have plans."""
+    plans = [list(stream.offer.plans) for stream in streams]
+    found = _solve(planner, streams, plans)
+    for _ in range(_MOST_ROUNDS):
+        if found.worth.max() <= 0:
+            break
+        prices = _prices(planner.network, found.worth)
+        for known in plans:
+            best = min(known, key=lambda plan: plan.cost_at(prices) / max(plan.chance, 1e-300))
+            wires = {plan.wire for plan in known}
+            known += [plan for plan in planner.replan(best, prices, frozenset()) if plan.wire not in wires]
+        last, found = found, _solve(planner, streams, plans)
+        if found.rate < _SETTLED * last.rate:
+            break
+    return found
+
+
+def _prices(network: Network, worth: NDArray[np.float64]) -> Prices:
+    shadow, prices = worth * network.memories, Prices(network.is_endpoint)
+    shadow *= _DEAREST / shadow.max()
+    prices.surcharges.update({int(node): float(shadow[node]) for node in np.flatnonzero(shadow > 0)})
+    return prices
+
+
+def _solve(planner: Planner, streams: list[DemandClass], plans: list[list[Plan]]) -> Ceiling:
+    memories = np.array(planner.network.memories, float)
+    load, owner = _matrices(planner, streams, plans)
+    most = np.array([_most_asked(planner, *each) for each in zip(streams, plans, strict=True)])
+    limits = np.concatenate([np.ones(len(memories)), most])
+    rows: Any = vstack([load, owner])  # SciPy's type stubs know of no sparse input
+    solved = linprog(-np.ones(load.shape[1]), rows, limits, method="highs")
+    if solved.x is None or solved.fun is None:
+        raise RunFailed(f"the capacity ceiling could not be solved: {solved.message}")
+    prices = -np.asarray(solved["ineqlin"].marginals)[: len(memories)]
+    return Ceiling(abs(solved.fun), float(most.sum()), np.asarray(load @ solved.x), prices / memories)
+
+
+def _matrices(
+    planner: Planner, streams: list[DemandClass], plans: list[list[Plan]]
+) -> tuple["csr_array[np.float64]", "csr_array[np.float64]"]:
+    """For each plan: the share of each node that one request a second takes, and the stream that it serves."""
+    memories = planner.network.memories
+    shares, nodes, columns, owners = [], [], [], list[int]()
+    for number, stream in enumerate(streams):
+        for plan in plans[number]:
+            chains = stream.ask.pairs / max(plan.chance, 1e-300)
+            for node, time in zip(plan.table.nodes, plan.booked_times(), strict=True):
+                shares.append(min(chains * time / 1e6 / memories[node], _HOPELESS))
+                nodes.append(node)
+                columns.append(len(owners))
+            owners.append(number)
+    count = len(owners)
+    return (
+        csr_array((shares, (nodes, columns)), shape=(len(memories), count)),
+        csr_array((np.ones(count), (owners, np.arange(count))), shape=(len(streams), count)),
+    )
+
+
+def _most_asked(planner: Planner, stream: DemandClass, plans: list[Plan]) -> float:
+    """Requests per second. A client waits at least for its request's write, one chain, and the verdict."""
+    network, ask = planner.network, stream.ask
+    chain = min(plan.lead + plan.table.opens for plan in plans)
+    quickest = chain + sum(planner.router.round_trip(ask.src, ask.dst, frozenset())) + 2 * network.disk
+    return stream.clients * 1e6 / quickest + stream.arrivals * 1000 / max(network.scenario.duration_ms, 1)

@@ -1,0 +1,53 @@
+"""What an endpoint tells its site's applications. Times are readings of the node's own clock, in microseconds."""
+
+from mypy_extensions import mypyc_attr
+
+from swapchain.formats.entries import Request
+from swapchain.protocol.packed_entry import PackedEntry
+from swapchain.protocol.scheduling.job import Job
+
+
+@mypyc_attr(acyclic=True)
+class Pair:
+    """An open `keep` pair, as an application sees it. It can be used from `opens` until before `closes`."""
+
+    def __init__(
+        self, chain: int, peer: int, job: Job, grade: int, opens: int, closes: int, correction: int,
+        fidelity: float, memory: int,
+    ) -> None:  # fmt: skip
+        self.chain = chain
+        self.peer = peer
+        self.job = job
+        self.grade = grade
+        self.opens = opens
+        self.closes = closes
+        self.correction = correction
+        self.fidelity = fidelity
+        self.memory = memory
+
+
+class Applications:
+    """What a site is told, of its own requests and of those made to it. A call may submit or use in turn."""
+
+    def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None:
+        """`retry` is how long to wait before asking again, or 0 for never."""
+        raise NotImplementedError
+
+    def accepted(self, now: int, job: Job) -> None:
+        raise NotImplementedError
+
+    def opened(self, now: int, pair: Pair) -> None:
+        raise NotImplementedError
+
+    def delivered(self, now: int, job: Job, pair: PackedEntry, position: int) -> None:
+        raise NotImplementedError
+
+    def voided(self, now: int, peer: int, request: int, chain: int) -> None:
+        raise NotImplementedError
+
+    def ended(self, now: int, job: Job) -> None:
+        raise NotImplementedError
+
+    def caught_up(self, now: int, peer: int) -> None:
+        """After a restart: this ledger is reconciled. What it holds so far is not told again."""
+        raise NotImplementedError

@@ -1,0 +1,164 @@
+"""Making one link pair: this node's side of the tries on one link of a chain."""
+
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.formats import records
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import Timer
+from swapchain.protocol.messages import Herald, Lease
+from swapchain.protocol.node_plan import LinkPlan
+
+
+class LinkListener(Timer):
+    """What a side works for."""
+
+    def __init__(self, context: NodeContext, chain: i64, start: i64) -> None:
+        super().__init__()
+        self.context: Final = context
+        self.chain: Final = chain
+        self.start: Final = start
+
+    def on_linked(self, now: int) -> None:
+        """A side has a heralded half."""
+        raise NotImplementedError
+
+    def lease_tries(self, now: int, batch: i64) -> bool:
+        """An end has loaded a round, as this batch of the bank's. Returns whether its lease rides the herald."""
+        raise NotImplementedError
+
+    def on_round_failed(self) -> None:
+        """None of the tries that an end has just loaded made a link pair."""
+        raise NotImplementedError
+
+    def run_late(self, since: i64, until: i64, link_plan: LinkPlan) -> bool:
+        """Make room for a late round, if the chain has time for one."""
+        raise NotImplementedError
+
+    def fail(self, now: int, cause: int, knows: int = -1) -> None:
+        """Give up, and tell the neighbours, except one that `knows`. After contributing, do nothing."""
+        raise NotImplementedError
+
+
+class LinkSide(Timer):
+    """Both sides of a link pick the first try that both loaded and that worked."""
+
+    def __init__(self, link_plan: LinkPlan) -> None:
+        super().__init__()
+        self.link_plan: Final = link_plan
+        self.memory: i64 = -1  # the heralded half, until it is consumed
+        self.attempt: i64 = -1
+        self.loaded: i64 = 0
+        self.lease: Lease | None = None  # what has come in by this side
+        self._owner: LinkListener | None = None
+        self._round: i64 = 0
+        self._trying: i64 = -1  # the memories being tried, as a batch of the bank's
+        self._heard_round: i64 = -1
+        self._heard_count: i64 = 0
+        self._late_until: i64 = 0  # its late rounds are in the calendar until then
+        self._heard_lease = False
+        self._waiting = False
+
+    def begin(self, owner: LinkListener) -> None:
+        self._owner = owner
+        owner.context.runtime.set_timer(self, owner.start + self.link_plan.load)
+
+    def on_timer(self, now: int) -> None:
+        owner, link_plan = self._owner, self.link_plan
+        assert owner is not None
+        if self._waiting:
+            owner.context.monitors[link_plan.port.neighbour].suspect(now)
+            owner.fail(now, records.NO_HERALD)
+        elif now != owner.start + link_plan.load + self._round * link_plan.period:
+            owner.fail(now, records.TOO_LATE)
+        else:
+            self._load(now, owner)
+
+    def on_herald(self, now: int, herald: Herald) -> None:
+        if herald.round > self._heard_round and self._owner is not None:
+            self._heard_round, self._heard_count = herald.round, herald.count
+            self._heard_lease = herald.leased
+            self._resolve(now, self._owner)
+
+    def on_named(self, now: int, attempt: i64) -> None:
+        """A commit names the try that the other side kept, which says all that its herald would have."""
+        if self._waiting:
+            width = self.link_plan.width
+            self.on_herald(now, Herald(0, attempt // width, attempt % width + 1, False))
+
+    def fresh(self, now: i64) -> bool:
+        """Whether the half cannot have faded yet."""
+        return now < self.loaded + self.link_plan.lifetime
+
+    def take(self) -> i64:
+        """Hand over the half, to be consumed."""
+        memory, self.memory = self.memory, -1
+        return memory
+
+    def drop(self) -> None:
+        owner, self._owner = self._owner, None
+        if owner is not None:
+            owner.context.runtime.cancel(self)
+            self._choose(owner, 0)
+            if self.memory >= 0:
+                owner.context.pool.release(self.take(), owner.chain)
+
+    def _load(self, now: i64, owner: LinkListener) -> None:
+        context, link_plan = owner.context, self.link_plan
+        count: i64 = 0
+        width = link_plan.width if self._round else link_plan.first_width
+        while count < width and context.pool.has_room():
+            if count >= link_plan.firm and not context.calendar.try_book(now, now + link_plan.herald):
+                break
+            self._trying = context.pool.load(
+                owner.chain, link_plan.quantum_link, self._round * link_plan.width + count, self._trying
+            )
+            count += 1
+        self.loaded, self._waiting = now, True
+        leased = link_plan.may_ride and count > 0 and owner.lease_tries(now, self._trying)
+        link_plan.port.send(Herald(owner.chain, self._round, count, leased))
+        context.runtime.set_timer(self, now + link_plan.timeout)
+        self._resolve(now, owner)  # on a very short link, clock error can bring the herald before the load
+
+    def _resolve(self, now: int, owner: LinkListener) -> None:
+        if not self._waiting or self._heard_round != self._round:
+            return
+        link_plan = self.link_plan
+        self._waiting = False
+        owner.context.runtime.cancel(self)
+        self._choose(owner, self._round * link_plan.width + self._heard_count)
+        self._round += 1
+        if self.memory >= 0:
+            if self._heard_lease:
+                self.lease = Lease(owner.chain, self.attempt, 0, owner.start - self.loaded, self.attempt)
+            owner.on_linked(now)
+            return
+        if link_plan.may_ride:
+            owner.on_round_failed()
+        if self._round >= link_plan.rounds + link_plan.late:
+            owner.fail(now, records.LINK_FAILED, link_plan.port.neighbour)
+        elif self._round < link_plan.rounds or self._run_late(now, owner):
+            owner.context.runtime.set_timer(
+                self, owner.start + link_plan.load + self._round * link_plan.period
+            )
+        else:
+            owner.fail(now, records.LINK_FAILED)
+
+    def _run_late(self, now: i64, owner: LinkListener) -> bool:
+        """Rounds can share a slot of the calendar, and must count only once there."""
+        since, slot = max(now, self._late_until), i64(owner.context.slot)
+        until = now + self.link_plan.period
+        self._late_until = until - until % slot + slot
+        return owner.run_late(since, until, self.link_plan)
+
+    def _choose(self, owner: LinkListener, shared: i64) -> None:
+        """Keep the first try that worked among those numbered below `shared`, and release the others."""
+        pool = owner.context.pool
+        while self._trying >= 0:  # from the last try back to the first
+            memory = self._trying
+            self._trying, attempt = pool.loaded_before(memory), pool.device.attempt(memory)
+            if attempt < shared and pool.device.succeeded(memory):
+                memory, self.memory, self.attempt = self.memory, memory, attempt
+            if memory >= 0:
+                pool.release(memory, owner.chain)

@@ -1,0 +1,105 @@
+"""A relay's part in a chain: swap once both halves are heralded, then add the result to each passing lease."""
+
+from mypy_extensions import i64
+
+from swapchain.formats import records
+from swapchain.protocol.chain.link_side import LinkSide
+from swapchain.protocol.chain.role import ChainRole
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.messages import Lease, route_along
+from swapchain.protocol.node_plan import NodePlan
+from swapchain.protocol.peer_messages import Confirm, encode_peer_message
+from swapchain.protocol.routing.failover import report_link_down
+
+
+class RelayRole(ChainRole):
+    def __init__(
+        self,
+        context: NodeContext,
+        node_plan: NodePlan,
+        chain: i64,
+        start: i64,
+        expiry: i64,
+        roles: IdentityMap[ChainRole],
+    ) -> None:
+        super().__init__(context, node_plan, chain, start, expiry, roles)
+        self._outcome: i64 = -1
+        self._stored: i64 = 0
+        self._passed_downstream = False
+        self._passed_upstream = False
+
+    def idle(self) -> bool:
+        return self.over or self._outcome >= 0
+
+    def on_linked(self, now: int) -> None:
+        if self.upstream.memory < 0 or self.downstream.memory < 0:
+            return
+        if now < self.start + self.node_plan.swap:
+            self.context.runtime.set_timer(self, self.start + self.node_plan.swap)
+        else:
+            self.on_timer(now)
+
+    def on_timer(self, now: int) -> None:
+        upstream, downstream = self.upstream, self.downstream
+        self._stored = 2 * now - upstream.loaded - downstream.loaded
+        faded = not (upstream.fresh(now) and downstream.fresh(now))
+        if faded or self._stored > self.node_plan.most_stored or self.too_late(now):
+            self.fail(now, records.TOO_LATE)
+            return
+        self._outcome = self.context.pool.swap(upstream.take(), downstream.take(), self.chain)
+        self.give_back(now)
+        if self._outcome < 0:
+            self.fail(now, records.SWAP_FAILED)
+        else:
+            self._pass_on(now)
+
+    def on_lease(self, now: int, sender: int, lease: Lease) -> None:
+        self.side(sender).lease = lease
+        if self._outcome >= 0:
+            self._pass_on(now)
+
+    def _pass_on(self, now: int) -> None:
+        upstream, downstream = self.upstream, self.downstream
+        if _mismatched(upstream) or _mismatched(downstream):
+            self.fail(now, records.MISMATCH)
+            return
+        if not self.contributed and now + self.node_plan.to_ends >= self.expiry:
+            self.fail(now, records.TOO_LATE)
+            return
+        self._passed_downstream = self._passed_downstream or self._pass(upstream, downstream)
+        self._passed_upstream = self._passed_upstream or self._pass(downstream, upstream)
+        if self._passed_downstream and self._passed_upstream:
+            if upstream.link_plan.commit_point or downstream.link_plan.commit_point:
+                self.context.trace.record(records.DECIDE, self.chain)
+            for path in self.node_plan.second_routes:
+                self._send_second_commit(path)
+            self.finish(now)
+
+    def _pass(self, source: LinkSide, onward: LinkSide) -> bool:
+        lease = source.lease
+        if lease is None or (onward.link_plan.commit_point and onward.lease is None):
+            return False
+        self.contributed = True
+        correction, stored = lease.correction ^ self._outcome, lease.stored + self._stored
+        onward.link_plan.port.send(Lease(self.chain, onward.attempt, correction, stored, lease.origin))
+        return True
+
+    def _send_second_commit(self, path: tuple[int, ...]) -> None:
+        near, far = self.upstream.lease, self.downstream.lease
+        if path[-1] != self.node_plan.nodes[0]:
+            near, far = far, near
+        assert far is not None and near is not None
+        correction = far.correction ^ self._outcome ^ near.correction
+        whole = Confirm(
+            self.chain, correction, far.stored + self._stored + near.stored, near.origin, far.origin, True
+        )
+        place = self.node_plan.place + 1
+        port = self.context.ports[path[place]]
+        if port.down:
+            report_link_down(self.context, path[: place + 1])
+        port.send(route_along(path, encode_peer_message(whole), place=place))
+
+
+def _mismatched(side: LinkSide) -> bool:
+    return side.lease is not None and side.lease.attempt != side.attempt

@@ -1,0 +1,110 @@
+"""A node's part in one chain: what relays and ends have in common, which is making link pairs and aborting."""
+
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.formats import records
+from swapchain.protocol.chain.link_side import LinkListener, LinkSide
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.messages import Abort, Lease
+from swapchain.protocol.node_plan import LinkPlan, NodePlan
+
+
+class ChainRole(LinkListener):
+    """`upstream` is the link towards the planner and `downstream` the other. At an end, both are its one link."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        node_plan: NodePlan,
+        chain: i64,
+        start: i64,
+        expiry: i64,
+        roles: IdentityMap["ChainRole"],
+    ) -> None:
+        super().__init__(context, chain, start)
+        self.node_plan: Final = node_plan
+        self.expiry: Final = expiry
+        # A repeated booking must not start the chain again, and none can once the first load is past.
+        self.filed_until = start + node_plan.first_load
+        self.contributed = False  # its lease or swap result has left, so it may no longer abort
+        self.over = False
+        self.upstream: Final = LinkSide(node_plan.upstream)
+        self.downstream: Final = (
+            self.upstream if node_plan.downstream is node_plan.upstream else LinkSide(node_plan.downstream)
+        )
+        self._booked_until: i64 = 0
+        self._roles: Final = roles
+        roles[chain] = self
+
+    def begin(self) -> None:
+        self.context.calendar.book(self.node_plan.demand, self.start)
+        self._booked_until = self.start + self.node_plan.demand.length
+        self.upstream.begin(self)
+        if self.downstream is not self.upstream:
+            self.downstream.begin(self)
+
+    def side(self, neighbour: i64) -> LinkSide:
+        return self.upstream if self.node_plan.previous == neighbour else self.downstream
+
+    def too_late(self, now: i64) -> bool:
+        """Whether a lease or a swap at this time might reach only one end before a deadline closes the window."""
+        return self.node_plan.notice > 0 and now + self.node_plan.notice > self.expiry
+
+    def may_run_late(self) -> bool:
+        """Whether the window has the time for late rounds that the timetable gave it. A deadline may have cut it."""
+        node_plan = self.node_plan
+        return (
+            self.start + node_plan.opens + node_plan.delay + node_plan.hold + node_plan.closes_early
+            <= self.expiry
+        )
+
+    def run_late(self, since: i64, until: i64, link_plan: LinkPlan) -> bool:
+        waits = self.downstream.memory >= 0 or self.upstream.memory >= 0  # a relay's other half
+        calendar, memories = self.context.calendar, link_plan.firm + i64(waits)
+        unbooked = max(since, self._booked_until + self.context.slot)  # a chain must not be in its own way
+        room = self.downstream is self.upstream or calendar.bears_late(
+            unbooked, until, memories, self.node_plan.demand
+        )
+        if not room or not self.may_run_late():
+            return False
+        calendar.add_late(since, until, memories)
+        return True
+
+    def give_back(self, now: i64) -> None:
+        """The chain needs no memory here any more."""
+        if now < self._booked_until:
+            self._booked_until = 0
+            self.context.calendar.book(self.node_plan.demand, self.start, -1)
+
+    def fail(self, now: int, cause: int, knows: int = -1) -> None:
+        if not self.contributed and not self.over:
+            self.context.trace.record(records.ABORT, self.chain, 0, 0, 0, cause)
+            self.on_abort(now, knows, Abort(self.chain, cause, 0))
+
+    def on_abort(self, now: int, sender: int, abort: Abort) -> None:
+        upstream, downstream = self.node_plan.upstream.port, self.node_plan.downstream.port
+        if upstream.neighbour != sender:
+            upstream.send(abort)
+        if downstream.neighbour != sender and downstream is not upstream:
+            downstream.send(abort)
+        self.finish(now)
+
+    def finish(self, now: int) -> None:
+        """Free whatever is still held. The part stays among the node's until `filed_until`."""
+        self.over = True
+        self.give_back(now)
+        self.context.runtime.cancel(self)
+        self.upstream.drop()
+        self.downstream.drop()
+        if now >= self.filed_until:
+            del self._roles[self.chain]
+
+    def idle(self) -> bool:
+        """Whether it holds no memory, and will do nothing unless a message comes."""
+        return self.over
+
+    def on_lease(self, now: int, sender: int, lease: Lease) -> None:
+        raise NotImplementedError

@@ -1,0 +1,45 @@
+"""What the parts of one node share."""
+
+from typing import Final
+
+from swapchain.hardware.device import Device
+from swapchain.hardware.trace import Trace
+from swapchain.planning.network import Network
+from swapchain.protocol.calendar import Calendar
+from swapchain.protocol.identities import first_stamp
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import LinkPort, Runtime
+from swapchain.protocol.memory_pool import MemoryPool
+from swapchain.protocol.transport.link_monitor import LinkMonitor, RestartNotice
+
+
+class NodeContext:
+    """`boot` is when this life of the node began on the cluster clock: 0 only in a folder never used before."""
+
+    def __init__(
+        self, network: Network, me: int, boot: int, runtime: Runtime, device: Device, trace: Trace
+    ) -> None:
+        self.network: Final = network
+        self.me = me
+        self.boot = boot
+        self.runtime: Final = runtime
+        self.trace: Final = trace
+        self.pool: Final = MemoryPool(device, network.memories[me])
+        self.slot = max(
+            network.slot, network.clock_error // 2
+        )  # finer than the clocks, it would only cost time
+        self.calendar: Final = Calendar(network.memories[me], self.slot, not network.is_endpoint[me])
+        self.ports: Final = IdentityMap[LinkPort]()
+        for other in network.spans[me]:
+            self.ports[other] = runtime.port(other)
+        self.monitors = {other: LinkMonitor(runtime, network, me, other) for other in network.spans[me]}
+        if boot:
+            runtime.set_timer(RestartNotice(self.ports.values()), runtime.clock())
+        # An identity with an earlier stamp may have been known to, or made by, an earlier life of this node.
+        self.first_stamp = first_stamp(boot, network.clock_error)
+        # A relay gives no lease. An end's old leases are over when their halves have faded; see also `RestartWait`.
+        hardware = network.scenario.hardware
+        longest = round((hardware.fade_ms + hardware.fade_spread_ms) * 1000)
+        self.usable_from = (
+            boot + longest + 2 * network.clock_error + 1 if boot and network.is_endpoint[me] else 0
+        )

@@ -1,0 +1,32 @@
+"""Identities that are unique by construction: the node's number, and a clock reading that it uses once."""
+
+from typing import Final
+
+from swapchain.formats.entries import ID_NODES
+
+# A burst of identities borrows readings from the future. A restarted node must not use those again, and
+# cannot know how many there were, so the loan is limited and every life starts beyond it.
+MAX_STAMP_LEAD: Final = 1000
+
+
+def stamp_of(identity: int) -> int:
+    return identity // ID_NODES
+
+
+def first_stamp(boot: int, clock_error: int) -> int:
+    return boot + MAX_STAMP_LEAD + 2 * clock_error + 1 if boot else 1
+
+
+class Identities:
+    def __init__(self, me: int, first: int) -> None:
+        self._me = me
+        self._next = first
+
+    def available_at(self) -> int:
+        return self._next - MAX_STAMP_LEAD
+
+    def take(self, now: int) -> int:
+        """A fresh identity. `now` must have reached `available_at`."""
+        stamp = max(self._next, now)
+        self._next = stamp + 1
+        return stamp * ID_NODES + self._me

@@ -1,0 +1,77 @@
+"""What the protocol needs of an engine: a clock, timers, links and a disk.
+
+All times are readings of the node's own clock, in microseconds.
+"""
+
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.formats.entries import Entry
+from swapchain.protocol.messages import Event, LinkMessage
+
+NEVER: Final = 1 << 61
+
+# By peer and stream: its length, and the place and boot time of each `Epoch`.
+Outlines = dict[tuple[int, int], tuple[int, dict[int, int]]]
+
+
+class Timer(Event):
+    """Something with a next deadline. Only the `Runtime` sets its fields, and has it fall due."""
+
+    def __init__(self) -> None:
+        self.due: i64 = NEVER
+        self.slot: i64 = -1
+
+    def fall_due(self, now: int) -> None:
+        self.due = NEVER
+        self.on_timer(now)
+
+    def on_timer(self, now: int) -> None:
+        raise NotImplementedError
+
+
+class LinkPort:
+    """This node's end of a link."""
+
+    def __init__(self, neighbour: int) -> None:
+        self.neighbour: Final[i64] = neighbour
+        self.down = False  # as far as the protocol can tell
+
+    def send(self, message: LinkMessage) -> None:
+        raise NotImplementedError
+
+
+class Runtime:
+    def clock(self) -> int:
+        raise NotImplementedError
+
+    def port(self, neighbour: int) -> LinkPort:
+        raise NotImplementedError
+
+    def cancel(self, timer: Timer) -> None:
+        raise NotImplementedError
+
+    def set_timer(self, timer: Timer, at: i64) -> None:
+        """Ring the alarm at that time or, after a pause, later. This replaces its earlier deadline."""
+        raise NotImplementedError
+
+    def write(self, frames: bytes) -> None:
+        """Start a durable write of an encoded list of `Frame`.
+
+        The engine calls `Endpoint.stored` when it is done, and until then gets no other.
+        """
+        raise NotImplementedError
+
+    def outlines(self) -> Outlines:
+        """What the disk holds. A stream that is left out is empty."""
+        raise NotImplementedError
+
+    def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
+        """The entries of one stream from `first` until before `end`, which must all be durable."""
+        raise NotImplementedError
+
+    def set_timer_by(self, timer: Timer, at: int) -> None:
+        """Bring an alarm forward, but never put it back."""
+        if at < timer.due:
+            self.set_timer(timer, at)

@@ -1,0 +1,310 @@
+"""The requests between this end and one peer, as their ledger has them.
+
+An entry changes this end's picture as soon as it is appended or arrives. The applications hear of it later,
+from the `Notifier`, once it is on both disks.
+"""
+
+from typing import Final, cast
+
+from librt.vecs import append, pop, vec
+from mypy_extensions import i64
+
+from swapchain.formats.entries import (
+    CANCEL_TAG,
+    DELIVERED,
+    DELIVERED_TAG,
+    ENDED_TAG,
+    EPOCH_TAG,
+    OPEN,
+    OPENED_TAG,
+    REQUEST_TAG,
+    VOID_TAG,
+    Cancel,
+    Delivered,
+    Ended,
+    Entry,
+    Opened,
+    Request,
+    Void,
+)
+from swapchain.protocol.applications import Applications
+from swapchain.protocol.chain.end import EndRole
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import Timer
+from swapchain.protocol.ledger.notifier import Notifier
+from swapchain.protocol.ledger.replay import Replay
+from swapchain.protocol.ledger.replica import READY, LedgerReplica
+from swapchain.protocol.ledger.update import LedgerUpdate
+from swapchain.protocol.packed_entry import PackedEntry, pack
+from swapchain.protocol.scheduling.admission import Admission
+from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.scheduler import ChainScheduler
+
+_KEYS_KEPT: Final = 100_000  # of ended requests, in each ledger
+
+
+class DirtyList:
+    """The accounts that an event has touched, as a linked list."""
+
+    def __init__(self) -> None:
+        self.last: PeerState | None = None
+
+    def pop(self) -> "PeerState | None":
+        peer_state = self.last
+        if peer_state is not None:
+            self.last, peer_state.next_dirty, peer_state.dirty = peer_state.next_dirty, None, False
+        return peer_state
+
+
+class PeerState(Timer):
+    """`Sequencer` and `Follower` add each end's own share in settling."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        ledger: LedgerReplica,
+        scheduler: ChainScheduler,
+        applications: Applications,
+        due: "DirtyList",
+    ) -> None:
+        super().__init__()
+        self.context: Final = context
+        self.ledger: Final = ledger
+        self.peer = ledger.peer
+        self.ready = ledger.stage == READY
+        self.jobs: Final = IdentityMap[Job]()  # until their outcome has been told
+        self.held: dict[tuple[str, int], Request] = {}  # by key and serial, until the ledger is reconciled
+        # After a loss of both disks, verdicts may be left without what they answer. A backup may yet bring that back.
+        self.orphans: dict[int, list[PackedEntry]] = {}  # by request: each `Delivered` and `Ended`
+        self._judged: set[int] = set()  # chains that had a verdict and no report at the restart
+        self.admission: Final = Admission(context.network.base_timeout)
+        self.notifier: Final = Notifier(self.peer, self.jobs, applications)
+        self.dirty = False
+        self.next_dirty: PeerState | None = None
+        self.unwritten = False  # it waits for the writer's next group
+        self.writing = (
+            0,
+            0,
+        )  # the lengths of its stream and its copy, as the write under way will leave them
+        self._scheduler: Final = scheduler
+        self._due: Final = due
+        self._by_key: dict[str, Job] = {}
+        self._unstored = vec[Job]()
+        self._read = 0  # entries of the copy that have been taken in
+
+    def mark_dirty(self) -> None:
+        """Ask the endpoint to look here for writes and letters when this event is done."""
+        if not self.dirty:
+            self.dirty = True
+            self.next_dirty, self._due.last = self._due.last, self
+
+    def on_timer(self, now: int) -> None:
+        self.mark_dirty()
+
+    def next_deadline(self) -> int:
+        return self.ledger.next_deadline()
+
+    def settled(self) -> bool:
+        unanswered = bool(self.held) or self.admission.waiting is not None
+        return self.ready and not self.jobs and not unanswered and self.ledger.settled()
+
+    def backlog(self, now: int) -> int:
+        return max(self._scheduler.backlog(now), self.ledger.peer_backlog)
+
+    def find(self, key: str) -> Job | None:
+        """The latest request that was submitted here under this key."""
+        return self._by_key.get(key)
+
+    def forget(self, key: str) -> None:
+        """A client that has its outcome promises not to send this key again."""
+        self._by_key.pop(key, None)
+
+    def submit(self, now: int, request: Request) -> Job:
+        index = self.ledger.own.length
+        return self._take_request(now, self._enter(request, False), request, True, index)
+
+    def append(
+        self,
+        now: int,
+        entry: Opened | Cancel | Delivered | Void | Ended,
+        urgent: bool = False,
+        job: Job | None = None,
+    ) -> None:
+        """A verdict may come with its `job`, which then need not be looked up."""
+        packed = self._enter(entry, urgent)
+        packed.job = job
+        self._take_in(now, packed)
+
+    def on_update(self, now: int, update: LedgerUpdate) -> None:
+        self.ledger.on_update(now, update)
+        self.mark_dirty()
+        if not self.ready:
+            if self.ledger.stage != READY:
+                return
+            self._replay(now)
+        copy = self.ledger.copy
+        while self._read < copy.length:
+            self._read += 1
+            packed = copy.at(self._read - 1)
+            if packed.tag == REQUEST_TAG:
+                self._take_request(now, packed, cast(Request, packed.entry()), False, self._read - 1)
+            else:
+                self._take_in(now, packed)
+        self._notify(now)
+
+    def on_stored(self, now: int) -> None:
+        self.ledger.on_stored(now, self.writing[0], self.writing[1])
+        self.mark_dirty()
+        if self.ready:
+            self._start_stored(now)
+            self._notify(now)
+
+    def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
+        """A pair has opened here."""
+        raise NotImplementedError
+
+    def on_miss(self, now: int, end_role: EndRole) -> None:
+        """A chain is over and has not opened here, so it can never be delivered."""
+
+    def missed(self) -> dict[int, int]:
+        """At the follower: the open request of each chain that is over, and may have opened at the sequencer only."""
+        return {}
+
+    def on_reconciled(self) -> None:
+        """The replay is done. Its reports and cancels come next."""
+
+    def fail(self, now: int, job: Job, reason: int) -> None:
+        raise NotImplementedError
+
+    def on_request(self, now: int, job: Job) -> None:
+        """A request has entered the ledger."""
+
+    def on_report(self, now: int, report: PackedEntry) -> None:
+        """The follower's `Opened`."""
+
+    def on_cancel(self, now: int, cancel: Cancel) -> None:
+        raise NotImplementedError
+
+    def on_unanswered(self, now: int, report: PackedEntry) -> None:
+        """The ledger is reconciled, and holds this report with no verdict."""
+        raise NotImplementedError
+
+    def _enter(self, entry: Entry, urgent: bool) -> PackedEntry:
+        packed = pack(entry)
+        self.ledger.append(packed, urgent)
+        self.mark_dirty()
+        return packed
+
+    def _take_request(self, now: int, packed: PackedEntry, request: Request, mine: bool, index: int) -> Job:
+        job = self._open_job(now, packed, request, mine, index)
+        self._unstored = append(self._unstored, job)
+        return job
+
+    def _inherit_verdicts(self, now: int, job: Job) -> None:
+        """A request has come after its verdicts. They count as in a replay, and already have their positions."""
+        for verdict in self.orphans.pop(job.id):
+            self._verdict(now, verdict)
+            self.notifier.count(now, verdict, -1, False)
+
+    def _take_in(self, now: int, packed: PackedEntry) -> None:
+        """Any entry but a request."""
+        if packed.tag == OPENED_TAG:
+            if not (self.context.boot and packed.chain in self._judged):
+                self.on_report(now, packed)
+        elif packed.tag == CANCEL_TAG:
+            self.on_cancel(now, cast(Cancel, packed.entry()))
+        elif packed.tag != EPOCH_TAG:
+            self._verdict(now, packed)
+
+    def _open_job(self, now: int, packed: PackedEntry, request: Request, mine: bool, index: int) -> Job:
+        job = packed.job = Job(self.peer, request, packed.data, mine, index)
+        self.jobs[job.id] = job
+        self.admission.on_request(now, job)
+        self.on_request(now, job)
+        if mine:
+            self._remember_key(request.key, job)
+        if self.context.boot and job.id in self.orphans:
+            self._inherit_verdicts(now, job)
+        return job
+
+    def _remember_key(self, key: str, job: Job) -> None:
+        """The table is in order of submission. Now and then, it forgets the oldest of the ended requests."""
+        self._by_key.pop(key, None)
+        self._by_key[key] = job
+        if len(self._by_key) > 2 * _KEYS_KEPT + len(self.jobs):
+            known = list(self._by_key.items())
+            unfinished = [item for item in known[:-_KEYS_KEPT] if not item[1].told_outcome]
+            self._by_key = dict(unfinished + known[-_KEYS_KEPT:])
+
+    def _verdict(self, now: int, packed: PackedEntry) -> None:
+        if packed.job is None:
+            packed.job = self.jobs.get(packed.request)
+        job = packed.job
+        if job is None and packed.tag != VOID_TAG:
+            self.orphans.setdefault(packed.request, []).append(packed)
+        if job is None or job.outcome != OPEN:
+            return
+        booking = job.take_booking(packed.chain)
+        if packed.tag == DELIVERED_TAG:
+            job.delivered += 1
+            self.admission.forecast.on_pair(now)
+            if job.delivered == job.pairs:
+                self._end(now, job, DELIVERED, 0)
+            if booking is not None:
+                self._scheduler.on_delivered(now, booking)
+        elif packed.tag == ENDED_TAG:
+            ended = cast(Ended, packed.entry())
+            self._end(now, job, ended.outcome, ended.reason)
+        elif booking is not None:
+            self._scheduler.enqueue(booking)
+
+    def _end(self, now: int, job: Job, outcome: int, reason: int) -> None:
+        job.outcome, job.reason = outcome, reason
+        job.drop_bookings()
+        self.admission.on_ended(now, job, self.backlog(now))
+
+    def _start_stored(self, now: int) -> None:
+        waiting: i64 = 0
+        for job in self._unstored:
+            job.durable = job.index < (self.ledger.own if job.mine else self.ledger.copy).durable
+            if not job.durable:
+                self._unstored[waiting] = job
+                waiting += 1
+            elif job.planner == self.context.me:
+                self._scheduler.top_up(now, job)
+        while len(self._unstored) > waiting:
+            self._unstored, _ = pop(self._unstored)
+
+    def _notify(self, now: int) -> None:
+        ledger = self.ledger
+        self.notifier.notify(now, ledger.own, ledger.agreed())
+        self.notifier.notify(now, ledger.copy, min(ledger.copy.durable, self._read))
+        ledger.trim()
+
+    def _replay(self, now: int) -> None:
+        """Rebuild the picture, silently, from all that is agreed."""
+        ledger = self.ledger
+        self._read = ledger.copy.durable
+        ledger.own.told, ledger.copy.told = ledger.own.length, self._read
+        replay = Replay(ledger.own, ledger.copy, self.context.me)
+        for stream, index, entry in replay.entries():
+            if isinstance(entry, Request):
+                self._open_job(now, pack(entry), entry, stream is ledger.own, index)
+            elif isinstance(entry, (Delivered, Ended)):
+                packed = pack(entry)
+                self._verdict(now, packed)
+                self.notifier.verdict(now, packed, False)
+        self._unstored = vec[Job](self.jobs.values())
+        for job in self.jobs.values():
+            job.told_accepted = True
+        self.ready, self._judged = True, replay.unreported()
+        self.admission.reset(now)
+        self.on_reconciled()
+        for report in replay.unanswered():
+            if isinstance(report, Cancel):
+                self.on_cancel(now, report)
+            else:
+                self.on_unanswered(now, pack(report))
+        self._start_stored(now)
+        self.notifier.caught_up(now)

@@ -1,0 +1,320 @@
+"""Keeps one ledger on two disks. It moves entries and does not read them.
+
+Each end sends the entries of its own stream once they are on its own disk, and acknowledges the other's once
+those are. So an entry is *agreed*, on both disks, when it is the other's and durable here, or ours and
+acknowledged.
+
+An end that restarts cannot know that its disk is current, so it reconciles:
+
+    ASKING     it does not know what the other end holds of its stream
+    RESTORING  it has cut off any dead branch, and fetches what it lacks of both streams (`restore.py`)
+    MARKING    it has appended an `Epoch`, so that no older disk of its own can pass for this one
+    READY      the `Epoch` is agreed; it may append and answer
+
+Until then the ledger may have one copy only, so neither end lets an answer wait, and a retry waits for just one
+round trip. They keep that up for a short while after, for the requests that had to wait.
+
+Every letter names both ends' start times. One from an earlier life, or to one, is not taken in: otherwise a
+delayed entry could land on a place that a wiped author has filled anew.
+"""
+
+from typing import Final
+
+from librt.strings import BytesWriter
+
+from swapchain.formats.entries import Epoch
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER, Outlines
+from swapchain.protocol.ledger.repair_messages import Chunk, FetchEntries, LedgerRepair, OldLeases, Outline
+from swapchain.protocol.ledger.restore import Download
+from swapchain.protocol.ledger.stream import Stream, outlives
+from swapchain.protocol.ledger.update import LedgerUpdate
+from swapchain.protocol.packed_entry import PackedEntry, pack
+
+ASKING: Final = 0
+RESTORING: Final = 1
+MARKING: Final = 2
+READY: Final = 3
+
+_PER_UPDATE: Final = 12  # entries; a letter then fits one datagram
+_WINDOW: Final = 512  # entries on their way at once
+_QUICK_RETRIES: Final = 4  # while reconciling, before silence is taken for more than a lost letter
+_CATCHING_UP: Final = 8  # beats after reconciling
+_UNKNOWN: Final = -1
+
+
+class LedgerReplica:
+    def __init__(
+        self, context: NodeContext, peer: int, on_disk: Outlines, round_trip: int, downloads: set[Download]
+    ) -> None:
+        network = context.network
+        mine = 0 if context.me < peer else 1
+        fresh = context.boot == 0
+        self.peer = peer
+        self.own: Final = Stream(context.runtime, peer, mine, on_disk)
+        self.copy: Final = Stream(context.runtime, peer, 1 - mine, on_disk)
+        self.stage = READY if fresh else ASKING
+        self.acknowledged = 0 if fresh else _UNKNOWN
+        self.waiting_since = NEVER  # for an answer to what was sent
+        self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
+        self.peer_backlog = 0  # as its latest letter gave it
+        self.old_leases: OldLeases | None = None  # this end's, for a peer that has restarted
+        self.peers_old_leases: OldLeases | None = None
+        self._context: Final = context
+        self._boot = context.boot
+        self.peer_boot = 0
+        self._peer_stage = READY if fresh else ASKING
+        self._all_downloads = downloads  # the endpoint's
+        self._downloads: list[Download] = []  # by stream, once the peer has said what it holds
+        self._to_answer: list[FetchEntries] = []  # the peer's, last first
+        self._updates = 0  # sent
+        self._latest = 0  # the highest number among the peer's letters
+        self._sent = 0
+        self._urgent_until = 0  # the peer should acknowledge our entries before this one at once
+        self._hurry_until = 0  # and we, the peer's
+        self._reported = self.copy.durable
+        self._quick_until = 0  # the end of the catching up
+        self._retries = 0  # since the last answer
+        self._complaint = False
+
+        # An acknowledgement waits a while for a letter to ride on; a retry waits for that and the way there and back.
+        writing = network.disk + network.commit_gap
+        self._linger = round_trip * 3 // 2 + 3 * writing + network.late_after
+        self.patience = self._linger + round_trip + writing + 2 * network.late_after
+        self._least_trip = round_trip
+        self._round_trip = round_trip  # or the latest fetch's, if that took longer
+        self._reply_at = NEVER if fresh else 0
+        self._retry_at = NEVER
+
+    def append(self, entry: PackedEntry, urgent: bool) -> None:
+        self.own.append(entry)
+        if urgent:
+            self._urgent_until = self.own.length
+
+    def agreed(self) -> int:
+        """How much of our own stream is on both disks."""
+        return min(self.acknowledged, self.own.durable)
+
+    def reconciling(self) -> bool:
+        return self.stage != READY or self._peer_stage != READY
+
+    def peer_restoring(self) -> bool:
+        return self._peer_stage != READY
+
+    def settled(self) -> bool:
+        complete = self.acknowledged >= self.own.length and self._reported == self.copy.length
+        return complete and not self.reconciling() and self._reply_at == NEVER
+
+    def next_deadline(self) -> int:
+        return min(self._reply_at, self._retry_at)
+
+    def trim(self) -> None:
+        """Drop from memory what has been told."""
+        self.own.trim(self.own.told)
+        self.copy.trim(self.copy.told)
+
+    def unwritten_frames(self) -> int:
+        return int(self.own.unwritten()) + int(self.copy.unwritten())
+
+    def write_frames(self, out: BytesWriter) -> None:
+        if self.own.unwritten():
+            self.own.write_frame(out)
+        if self.copy.unwritten():
+            self.copy.write_frame(out)
+
+    def on_stored(self, now: int, own: int, copy: int) -> None:
+        self.own.durable, self.copy.durable = own, copy
+        if self.stage == RESTORING:
+            self.own.trim(own)
+            self.copy.trim(copy)
+        if copy > self._reported:
+            self._reply_at = min(
+                self._reply_at, now if self._reported < self._hurry_until else now + self._linger
+            )
+
+    def on_update(self, now: int, update: LedgerUpdate) -> None:
+        boot, self.peer_backlog = update.boot, update.backlog
+        if boot < self.peer_boot:
+            return
+        if boot > self.peer_boot:
+            self._fence(boot)
+        news, self._latest = update.number > self._latest, max(self._latest, update.number)
+        if update.to_boot != self._boot:
+            self._reply_at = now if news else self._reply_at
+            return
+        if self.reconciling():
+            self._quick_until = now + _CATCHING_UP * self._context.network.base_timeout
+        self._peer_stage = max(self._peer_stage, update.stage)
+        if update.entries:
+            self.copy.accept(update.first, update.entries)
+        if update.repair is not None:
+            self._reconcile(now, update.stage, update.repair)
+        if update.stage != ASKING and update.copy > self.acknowledged:
+            self.acknowledged = update.copy
+            self._answered(now)
+            if self.stage == MARKING and self.acknowledged >= self.own.length:
+                self.stage, self._reply_at = READY, now
+        self._plan_reply(now, update, news)
+
+    def retry_now(self, now: int) -> None:
+        """The route has changed, so what is on its way has probably been lost."""
+        if self._retry_at != NEVER:
+            self._retry_at = now
+
+    def complain(self, now: int) -> None:
+        """Something else that the peer sent was lost. It will answer this letter, and check its path as it does."""
+        self._complaint, self._reply_at = True, now
+
+    def next_update(self, now: int, backlog: int, free_ride: bool = False) -> LedgerUpdate | None:
+        """A letter that is due. With a `free_ride`, also an acknowledgement that could have waited."""
+        if now >= self._retry_at:
+            self._sent, self._reply_at, self._retry_at = 0, now, NEVER
+            self._retries += 1
+        first = max(self._sent, self.acknowledged)
+        window = _PER_UPDATE if self._retries and not self._quick(now) else _WINDOW
+        end = min(first + _PER_UPDATE, min(self.acknowledged + window, self.own.durable))
+        due = now >= self._reply_at or (free_ride and self._reply_at != NEVER)
+        repair: LedgerRepair | None = None
+        if self.reconciling():
+            if free_ride:  # a booking may be declined, or take a slower route
+                return None
+            fetching = self._peer_stage < MARKING and self.own.durable - self.acknowledged > _WINDOW
+            if self.acknowledged == _UNKNOWN or fetching:
+                end = first
+            if min(self.stage, self._peer_stage) < MARKING:
+                repair = self._repair(now)
+                due = due or bool(repair.fetches) or repair.chunk is not None
+        if end <= first and not due:
+            return None
+        self._sent = max(first, end)
+        self._reported, self._reply_at = self.copy.durable, NEVER
+        if self._expecting():
+            self._retry_at = min(self._retry_at, now + self._timeout(now))
+            self.waiting_since = min(self.waiting_since, now)
+        urgent = first < self._urgent_until or self._quick(now)
+        again, self._complaint = self._retrying() or self._complaint, False
+        self._updates += 1
+        return LedgerUpdate(
+            self._boot, self.peer_boot, self._updates, self.stage, self.copy.durable, first,
+            self.own.packed(first, end), repair, urgent, again, backlog,
+        )  # fmt: skip
+
+    def _expecting(self) -> bool:
+        return self._sent > self.acknowledged or self.reconciling()
+
+    def _quick(self, now: int) -> bool:
+        return now < self._quick_until or self.reconciling()
+
+    def _timeout(self, now: int) -> int:
+        """How long to wait for an answer. It doubles with each retry, up to a limit."""
+        network = self._context.network
+        if not self._quick(now):
+            return min(self.patience << min(self._retries, 16), max(self.patience, 4 * network.base_timeout))
+        # The peer starts its write after the one that is under way or, once both are ready, with its next group.
+        writing = network.disk + (network.disk if self.reconciling() else network.commit_gap)
+        wait, doublings = self._fetch_timeout() + writing, min(max(self._retries - _QUICK_RETRIES, 0), 16)
+        return min(wait << doublings, max(wait, self.patience, network.base_timeout))
+
+    def _fetch_timeout(self) -> int:
+        return self._round_trip + self._context.network.late_after
+
+    def _answered(self, now: int) -> None:
+        self._retries = 0
+        expecting = self._expecting()
+        self._retry_at = now + self._timeout(now) if expecting else NEVER
+        self.waiting_since = now if expecting else NEVER
+        if self.stage != RESTORING:
+            return
+        for download in self._downloads:
+            if (fetch := download.oldest()) is not None:
+                self._retry_at = min(self._retry_at, max(now, fetch.asked + self._fetch_timeout()))
+
+    def _fence(self, boot: int) -> None:
+        """The peer has restarted: forget all that its last life said of itself."""
+        self.peer_boot, self._peer_stage = boot, ASKING
+        self.acknowledged = _UNKNOWN
+        self._sent = self._latest = self._retries = 0
+        self._to_answer.clear()
+        self._close_downloads()
+        self.copy.forget_early()
+
+    def _close_downloads(self) -> None:
+        for download in self._downloads:
+            download.close()
+        self._downloads = []
+
+    def _reconcile(self, now: int, peer_stage: int, repair: LedgerRepair) -> None:
+        if self.stage == ASKING and repair.outlines is not None:
+            self.peers_old_leases = repair.old_leases
+            self._align(peer_stage != ASKING, repair.outlines[0], repair.outlines[1])
+            self.stage, self._reply_at = RESTORING, now
+            self._answered(now)
+        if self.stage == RESTORING and peer_stage != ASKING:
+            self._restore(now, repair)
+        if repair.fetches:
+            self._to_answer = repair.fetches[::-1] + self._to_answer
+            self._answered(now)
+
+    def _align(self, peer_aligned: bool, peers_own: Outline, peers_copy: Outline) -> None:
+        """Where a stream and its copy have parted, an end that has already aligned is right.
+
+        If neither has, the copy is, unless it is plainly from an old disk.
+        """
+        if peer_aligned or not outlives(self.own.outline(), peers_copy):
+            self.own.align(peers_copy)
+        if peer_aligned or outlives(peers_own, self.copy.outline()):
+            self.copy.align(peers_own)
+
+    def _restore(self, now: int, repair: LedgerRepair) -> None:
+        if not self._downloads:
+            # Any letter to this life covers all that was agreed with an earlier one, so the targets never move.
+            own = Download(self.own, repair.copy, self._all_downloads)
+            copy = Download(self.copy, repair.own, self._all_downloads)
+            self._downloads = [own, copy] if self.own.number == 0 else [copy, own]
+        chunk = repair.chunk
+        if chunk is not None:
+            self._round_trip = max(self._least_trip, now - chunk.fetch.asked)
+            self._downloads[chunk.fetch.stream].on_chunk(chunk)
+            self._answered(now)
+        if all(download.complete() for download in self._downloads):
+            self._close_downloads()
+            self.append(pack(Epoch(self._boot)), True)
+            self.stage, self._retry_at = MARKING, now + self._timeout(now)
+
+    def _plan_reply(self, now: int, update: LedgerUpdate, news: bool) -> None:
+        self.unheard = update.again
+        if self._retry_at != NEVER and not self._expecting():
+            self._answered(now)
+        end = update.first + len(update.entries)
+        if update.entries and end > self.copy.durable:
+            if update.urgent or update.again:
+                self._hurry_until = max(self._hurry_until, end)
+        elif news and (update.entries or update.stage == ASKING or (update.again and not self._retrying())):
+            self._reply_at = now  # if both ends are retrying, each one's retries answer the other's
+
+    def _retrying(self) -> bool:
+        return self._retries > 0 and self._expecting()
+
+    def _repair(self, now: int) -> LedgerRepair:
+        own, copy = self.own, self.copy
+        outlines = (own.outline(), copy.outline()) if self._peer_stage == ASKING else None
+        fetches: list[FetchEntries] = []
+        for download in self._downloads:
+            fetches += download.fetches(now, self._fetch_timeout())
+        chunk: Chunk | None = None
+        if self._to_answer:
+            fetch = self._to_answer.pop()
+            chunk = Chunk(
+                fetch, (own if fetch.stream == own.number else copy).between(fetch.first, fetch.end)
+            )
+        old_leases = self.old_leases if outlines else None
+        return LedgerRepair(self._offered(), copy.length, outlines, fetches, chunk, old_leases)
+
+    def _offered(self) -> int:
+        """How much of our own stream the peer may fetch: all but what this life has appended and not yet stored.
+
+        Restored entries count at once, as the copy's do. Otherwise the peer could get verdicts without their reports.
+        """
+        if self.stage == READY:
+            return self.own.durable
+        return max(self.own.durable, self.own.length - int(self.stage == MARKING))

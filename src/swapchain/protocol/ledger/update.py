@@ -1,0 +1,74 @@
+"""The peer message that keeps the two copies of a ledger equal."""
+
+from typing import Final
+
+from librt.strings import BytesWriter, read_i8, read_i64_le, read_u32_le, write_i64_le, write_u32_le
+from msgspec import msgpack
+from mypy_extensions import i64, mypyc_attr, u32
+
+from swapchain.protocol.ledger.repair_messages import LedgerRepair
+from swapchain.protocol.packed_entry import PackedEntry
+from swapchain.protocol.peer_messages import UPDATE_KIND, PeerMessage, decode_peer_message, number_at
+
+_UPDATE_NUMBERS: Final = 7
+_encode_repair: Final = msgpack.Encoder().encode
+_decode_repair: Final = msgpack.Decoder(LedgerRepair).decode
+
+
+@mypyc_attr(acyclic=True, free_list_len=1)
+class LedgerUpdate(PeerMessage):
+    """Keeps the two copies of a ledger equal."""
+
+    def __init__(
+        self, boot: int, to_boot: int, number: int, stage: int, copy: int, first: int, entries: list[PackedEntry],
+        repair: LedgerRepair | None, urgent: bool, again: bool, backlog: int,
+    ) -> None:  # fmt: skip
+        self.boot = boot  # the sender's start time
+        self.to_boot = to_boot  # the receiver's, as far as the sender knows
+        self.number = number  # counts the sender's letters, so that a duplicate is not answered again
+        self.stage = stage  # how far the sender has reconciled
+        self.copy = copy  # how much of the receiver's stream is on the sender's disk
+        self.first = first
+        self.entries = entries  # of the sender's stream, and on its disk
+        self.repair = repair
+        self.urgent = urgent  # someone is waiting for the answer
+        self.again = again  # the sender has waited in vain
+        self.backlog = backlog  # how long requests wait for a chain at the sender
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(UPDATE_KIND)
+        write_i64_le(out, len(self.entries) << 4 | self.stage << 2 | int(self.urgent) << 1 | int(self.again))
+        write_i64_le(out, self.boot)
+        write_i64_le(out, self.to_boot)
+        write_i64_le(out, self.number)
+        write_i64_le(out, self.copy)
+        write_i64_le(out, self.first)
+        write_i64_le(out, self.backlog)
+        for entry in self.entries:
+            write_i64_le(out, entry.request)
+            write_i64_le(out, entry.chain)
+            write_u32_le(out, u32(len(entry.data)))
+            out.write(entry.data)
+        if self.repair is not None:
+            out.write(_encode_repair(self.repair))
+
+
+def decode_payload(data: bytes) -> PeerMessage:
+    """A peer message of any kind."""
+    return _decode_update(data) if read_i8(data, 0) == UPDATE_KIND else decode_peer_message(data)
+
+
+def _decode_update(data: bytes) -> LedgerUpdate:
+    head = number_at(data, 0)
+    at: i64 = 1 + 8 * _UPDATE_NUMBERS
+    entries: list[PackedEntry] = []
+    for _ in range(head >> 4):
+        end = at + 20 + i64(read_u32_le(data, at + 16))
+        entries.append(PackedEntry(data[at + 20 : end], read_i64_le(data, at), read_i64_le(data, at + 8)))
+        at = end
+    repair = _decode_repair(data[at:]) if at < len(data) else None
+    return LedgerUpdate(
+        number_at(data, 1), number_at(data, 2), number_at(data, 3), head >> 2 & 3, number_at(data, 4),
+        number_at(data, 5),
+        entries, repair, head & 2 != 0, head & 1 != 0, number_at(data, 6),
+    )  # fmt: skip

@@ -1,0 +1,298 @@
+"""Settling: the follower reports what opened at its end, and the sequencer alone writes the verdicts.
+
+Every pair that an application saw gets its verdict before its request ends. No pair opens without the sequencer's
+lease, so the sequencer stops leasing for a request that is cancelled or past its deadline, and ends it when each
+lease that it has sent is accounted for:
+
+    aborted                        no pair, and no verdict
+    opened here and reported       delivered
+    opened at one end only         void
+    opened at neither              no verdict
+
+Silence never shows that a pair did not open at the follower. When a report is overdue, the sequencer polls the
+follower for a watermark, which does.
+"""
+
+from typing import Final, cast
+
+from swapchain.formats.entries import EXPIRED, FAILED, LEASED, OPEN, Cancel, Delivered, Ended, Opened, Void
+from swapchain.protocol.applications import Applications
+from swapchain.protocol.chain.end import EndRole
+from swapchain.protocol.chain.role import ChainRole
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
+from swapchain.protocol.ledger.replica import LedgerReplica
+from swapchain.protocol.packed_entry import PackedEntry
+from swapchain.protocol.peer_messages import Poll, Watermark
+from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.scheduler import ChainScheduler
+
+_MOST_MISSED: Final = 1024  # the sequencer has long since judged any that are older
+
+
+class Follower(PeerState):
+    def __init__(
+        self,
+        context: NodeContext,
+        ledger: LedgerReplica,
+        scheduler: ChainScheduler,
+        applications: Applications,
+        due: DirtyList,
+    ) -> None:
+        super().__init__(context, ledger, scheduler, applications, due)
+        self._missed: dict[int, int] = {}
+
+    def missed(self) -> dict[int, int]:
+        return {chain: request for chain, request in self._missed.items() if request in self.jobs}
+
+    def on_miss(self, now: int, end_role: EndRole) -> None:
+        if end_role.contributed and not end_role.aborted and end_role.may_be_open_at_peer():
+            self._missed[end_role.chain] = end_role.request
+            if len(self._missed) > _MOST_MISSED:
+                del self._missed[next(iter(self._missed))]
+
+    def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
+        self.append(
+            now,
+            Opened(
+                end_role.chain,
+                job.id,
+                end_role.basis,
+                end_role.bit,
+                end_role.grade != end_role.node_plan.grade,
+            ),
+        )
+
+    def fail(self, now: int, job: Job, reason: int) -> None:
+        if not job.closing:
+            self.append(now, Cancel(job.id, reason))
+
+    def on_cancel(self, now: int, cancel: Cancel) -> None:
+        if cancel.request in self.jobs:
+            self.jobs[cancel.request].closing = True
+
+    def on_unanswered(self, now: int, report: PackedEntry) -> None:
+        """A reported pair may yet be delivered, so no other chain may be booked in its place."""
+        job = self.jobs.get(report.request)
+        if job is not None and job.planner == self.context.me:
+            job.add_booking(report.chain, self._scheduler.adopt(now, job))
+
+    def on_poll(self, now: int) -> None:
+        if self.ready:
+            self._scheduler.failover.send(now, self.peer, Watermark(now, self.ledger.own.length))
+
+
+class Sequencer(PeerState):
+    """A pair is delivered when it has opened here and the follower has reported it, in either order."""
+
+    def __init__(
+        self, context: NodeContext, ledger: LedgerReplica, scheduler: ChainScheduler,
+        applications: Applications, due: DirtyList,
+        roles: IdentityMap[ChainRole],
+    ) -> None:  # fmt: skip
+        super().__init__(context, ledger, scheduler, applications, due)
+        self._roles = roles
+        self._unreported: Final = IdentityMap[EndRole]()  # opened or expired here, and not reported yet
+        self._reported: Final = IdentityMap[PackedEntry]()  # by the follower, and still leased here
+        self._watermark: Watermark | None = None  # the latest, until the entries that it counts have come
+        self._complete_until = 0  # every pair that opened at the follower before then has been reported
+        self._review_at = NEVER
+        self._next_poll = 0
+        self._in_doubt: dict[int, int] = {}  # by chain, the request: an earlier life may have opened these
+        self._old_leases_end = 0
+
+    def next_deadline(self) -> int:
+        return min(self.ledger.next_deadline(), self._review_at)
+
+    def settled(self) -> bool:
+        return super().settled() and not self._unreported and not self._reported
+
+    def on_timer(self, now: int) -> None:
+        self.mark_dirty()
+        if now >= self._review_at:
+            self._review(now)
+
+    def on_request(self, now: int, job: Job) -> None:
+        self._review_at = min(self._review_at, job.deadline + self.context.network.clock_error)
+
+    def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
+        self._on_decided(now, end_role)
+
+    def on_miss(self, now: int, end_role: EndRole) -> None:
+        if end_role.job is not None and end_role.aborted:
+            self._release(now, end_role.job)
+        elif end_role.job is not None:
+            self._on_decided(now, end_role)
+
+    def on_cancel(self, now: int, cancel: Cancel) -> None:
+        job = self.jobs.get(cancel.request)
+        if job is not None:
+            self._close(now, job, cancel.reason)
+
+    def on_report(self, now: int, report: PackedEntry) -> None:
+        chain = report.chain
+        end_role = self._unreported.pop(chain)
+        if end_role is not None:
+            self._judge(now, end_role, report)
+            return
+        role = self._roles.get(chain)
+        if isinstance(role, EndRole) and role.contributed and not role.over:
+            self._reported[chain] = report
+        else:  # this end has restarted, and cannot know whether the pair opened here
+            self._judged.add(chain)
+            self.append(now, Void(chain, report.request), True)
+
+    def on_reconciled(self) -> None:
+        old = self.ledger.peers_old_leases
+        if old is not None:
+            latest = (
+                self.context.boot + MAX_STAMP_LEAD + self.context.network.clock_error
+            )  # of a chain that was booked before this life
+            self._in_doubt = {chain: job for chain, job in old.unopened.items() if stamp_of(chain) <= latest}
+            self._old_leases_end = old.end
+            self._review_by(old.end)
+
+    def on_unanswered(self, now: int, report: PackedEntry) -> None:
+        self.on_report(now, report)
+
+    def on_watermark(self, now: int, watermark: Watermark) -> None:
+        self._apply_watermark()
+        self._watermark = watermark
+        self._review(now)
+
+    def fail(self, now: int, job: Job, reason: int) -> None:
+        """If the request cannot end at once, the ledger remembers the cancel and tells the follower of it."""
+        if job.wants_pairs():
+            self._close(now, job, reason)
+            if job.outcome == OPEN:
+                self.append(now, Cancel(job.id, reason))
+
+    def _on_decided(self, now: int, end_role: EndRole) -> None:
+        """A leased half has opened here, or has expired."""
+        report = self._reported.pop(end_role.chain) if len(self._reported) else None
+        if report is not None:
+            self._judge(now, end_role, report)
+        else:
+            self._unreported[end_role.chain] = end_role
+            self._review_by(self._report_due(end_role))
+
+    def _judge(self, now: int, end_role: EndRole, report: PackedEntry | None) -> None:
+        """Without a report, it is certain that none will come."""
+        job = end_role.job
+        assert job is not None
+        if report is not None and end_role.opened and job.outcome == OPEN:
+            self._void_in_doubt(now)
+            if job.leases > 1 and job.delivered + 1 == job.pairs:
+                self._judge_replaced(now, job)
+            there = cast(Opened, report.entry())
+            grade = LEASED if there.fell_back else end_role.grade
+            bases, bits = (end_role.basis, there.basis), (end_role.bit, there.bit)
+            pair = Delivered(
+                end_role.chain, job.id, grade, end_role.correction, end_role.fidelity, bases, bits
+            )
+            self.append(now, pair, job.mine or job.serial == 0, job)
+        elif report is not None or end_role.opened or self._report_may_be_lost(end_role):
+            self.append(now, Void(end_role.chain, end_role.request), True)
+        self._release(now, job)
+
+    def _judge_unreported(self, now: int, end_role: EndRole) -> None:
+        del self._unreported[end_role.chain]
+        self._judge(now, end_role, None)
+
+    def _judge_replaced(self, now: int, job: Job) -> None:
+        """A request's last pair ends it, so its other pairs get their verdicts first.
+
+        It never has more chains than it is owed pairs. Any other chain was therefore over before one of the
+        delivered ones was booked, and a report of it would have come before that one's.
+        """
+        for end_role in [end_role for end_role in self._unreported.values() if end_role.job is job]:
+            self._judge_unreported(now, end_role)
+
+    def _void_in_doubt(self, now: int, only: Job | None = None) -> None:
+        """The pairs' leases are over, so the follower will not open them after their verdicts."""
+        if not self._in_doubt:
+            return
+        for chain, request in list(self._in_doubt.items()):
+            if only is None or only.id == request:
+                del self._in_doubt[chain]
+                job = self.jobs.get(request)
+                if job is not None and job.outcome == OPEN and chain not in self._judged:
+                    self._judged.add(chain)
+                    self.append(now, Void(chain, request), True)
+
+    def _report_may_be_lost(self, end_role: EndRole) -> bool:
+        """Whether the follower may have opened the pair, and crashed before its report was on disk."""
+        restarted: int = max(self.ledger.copy.epochs.values(), default=-NEVER)
+        return (
+            end_role.may_be_open_at_peer() and restarted + self.context.network.clock_error >= end_role.start
+        )
+
+    def _release(self, now: int, job: Job) -> None:
+        job.leases -= 1
+        if job.closing:
+            self._end_if_settled(now, job)
+
+    def _close(self, now: int, job: Job, cancel_reason: int) -> None:
+        if job.wants_pairs():
+            job.closing, job.cancel_reason = True, cancel_reason
+            self._end_if_settled(now, job)
+
+    def _end_if_settled(self, now: int, job: Job) -> None:
+        if job.outcome != OPEN or job.leases:
+            return
+        if self._complete_until < self._old_leases_over(job):
+            self._review_by(max(self._old_leases_over(job), self._next_poll))
+        else:
+            self._void_in_doubt(now, job)
+            self.append(now, Ended(job.id, FAILED if job.cancel_reason else EXPIRED, job.cancel_reason), True)
+
+    def _old_leases_over(self, job: Job) -> int:
+        """When the last lease that an earlier life of this end may have sent for a request is over."""
+        return min(self._old_leases_end, job.deadline) if stamp_of(job.id) < self.context.first_stamp else 0
+
+    def _review(self, now: int) -> None:
+        """Act on the deadlines that have passed and on the latest watermark, and poll if that is not enough."""
+        self._review_at = poll_at = NEVER
+        self._apply_watermark()
+        if self._in_doubt and self._is_due(now, self._old_leases_end):
+            self._void_in_doubt(now)
+        for end_role in self._unreported.values():
+            if end_role.closes <= self._complete_until:
+                self._judge_unreported(now, end_role)
+            else:
+                poll_at = min(poll_at, self._report_due(end_role))
+        for job in self.jobs.values():
+            if job.closing:
+                self._end_if_settled(now, job)
+            elif job.outcome == OPEN and self._is_due(now, job.deadline + self.context.network.clock_error):
+                self._close(now, job, 0)
+            if job.closing and job.outcome == OPEN and self._complete_until < self._old_leases_over(job):
+                poll_at = min(poll_at, self._old_leases_over(job))
+        if self._is_due(now, max(poll_at, self._next_poll)):
+            self._scheduler.failover.send(now, self.peer, Poll())
+            self._next_poll = now + self.ledger.patience
+            self._review_by(self._next_poll)
+
+    def _apply_watermark(self) -> None:
+        watermark = self._watermark
+        if watermark is not None and self.ready and self._read >= watermark.length:
+            self._complete_until, self._watermark = max(self._complete_until, watermark.time), None
+
+    def _report_due(self, end_role: EndRole) -> int:
+        """Time enough for the follower's report to be lost once and sent again, unless its confirm was lost too."""
+        return end_role.expiry + (
+            2 * self.ledger.patience if end_role.grade == end_role.node_plan.grade else 0
+        )
+
+    def _is_due(self, now: int, deadline: int) -> bool:
+        if now < deadline:
+            self._review_by(deadline)
+        return now >= deadline
+
+    def _review_by(self, time: int) -> None:
+        if time < self._review_at:
+            self._review_at = time
+            self.mark_dirty()

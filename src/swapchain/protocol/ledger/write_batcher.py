@@ -1,0 +1,60 @@
+"""Group commit: gathers what all of an endpoint's ledgers have to store into one write at a time."""
+
+from typing import Final
+
+from librt.strings import BytesWriter
+from librt.vecs import append, pop, vec
+
+from swapchain.formats import records
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import Timer
+from swapchain.protocol.ledger.peer_state import PeerState
+from swapchain.protocol.packed_entry import write_array_head
+
+
+class WriteBatcher(Timer):
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__()
+        self._context: Final = context
+        self._waiting = vec[PeerState]()
+        self._in_flight = vec[PeerState]()
+        self._next_write = 0
+
+    def add(self, peer_state: PeerState) -> None:
+        if peer_state.ledger.unwritten_frames():
+            if not peer_state.unwritten:
+                peer_state.unwritten = True
+                self._waiting = append(self._waiting, peer_state)
+            if peer_state.ledger.reconciling():  # it may have one copy only, so it waits for no group
+                self._next_write = 0
+
+    def on_timer(self, now: int) -> None:
+        """The endpoint flushes after every event, and this was one."""
+
+    def flush(self, now: int) -> None:
+        if not len(self._waiting) or len(self._in_flight):
+            return
+        if now < self._next_write:
+            self._context.runtime.set_timer_by(self, self._next_write)
+            return
+        self._in_flight, self._waiting = self._waiting, self._in_flight
+        frames, count = BytesWriter(), 0
+        for peer_state in self._in_flight:
+            count += peer_state.ledger.unwritten_frames()
+        write_array_head(frames, count)
+        for peer_state in self._in_flight:
+            ledger = peer_state.ledger
+            ledger.write_frames(frames)
+            peer_state.unwritten, peer_state.writing = False, (ledger.own.length, ledger.copy.length)
+        self._next_write = now + self._context.network.commit_gap
+        self._context.runtime.write(frames.getvalue())
+
+    def on_stored(self, now: int) -> None:
+        for peer_state in self._in_flight:
+            self._context.trace.record(
+                records.SYNC, peer_state.writing[0], peer_state.writing[1], 0, peer_state.peer
+            )
+        for peer_state in self._in_flight:
+            peer_state.on_stored(now)
+        while len(self._in_flight):
+            self._in_flight, _ = pop(self._in_flight)

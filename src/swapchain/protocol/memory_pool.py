@@ -1,0 +1,54 @@
+"""The one owner of a node's memories: it hands each to one half at a time, and gives every command."""
+
+from typing import Final
+
+from librt.vecs import vec
+from mypy_extensions import i32, i64
+
+from swapchain.hardware.device import Device, QuantumLink
+
+
+class MemoryPool:
+    """Memories are kept in linked lists, which end at -1: the free ones, and each batch of tries."""
+
+    def __init__(self, device: Device, memories: int) -> None:
+        self.device: Final = device
+        self._next: Final = vec[i32]([after if after < memories else -1 for after in range(1, memories + 1)])
+        self._free: i64 = 0
+
+    def in_use(self) -> i64:
+        count, memory = len(self._next), self._free
+        while memory >= 0:
+            count, memory = count - 1, i64(self._next[memory])
+        return count
+
+    def has_room(self) -> bool:
+        return self._free >= 0
+
+    def load(self, chain: i64, quantum_link: QuantumLink, attempt: i64, batch: i64) -> i64:
+        """Load a free memory and put it at the head of a batch. Returns its number, which now names the batch."""
+        memory = self._free
+        self._free = i64(self._next[memory])
+        self._next[memory] = i32(batch)
+        self.device.load(memory, chain, quantum_link, attempt)
+        return memory
+
+    def loaded_before(self, memory: i64) -> i64:
+        return i64(self._next[memory])
+
+    def release(self, memory: i64, chain: i64) -> None:
+        self.device.release(self._give_back(memory), chain)
+
+    def swap(self, left: i64, right: i64, chain: i64) -> i64:
+        return self.device.swap(self._give_back(left), self._give_back(right), chain)
+
+    def measure(self, memory: i64, chain: i64, basis: i64, follower: bool) -> i64:
+        return self.device.measure(self._give_back(memory), chain, basis, follower)
+
+    def teleport(self, memory: i64, chain: i64, basis: i64, bit: i64, follower: bool) -> i64:
+        return self.device.teleport(self._give_back(memory), chain, basis, bit, follower)
+
+    def _give_back(self, memory: i64) -> i64:
+        self._next[memory] = i32(self._free)
+        self._free = memory
+        return memory

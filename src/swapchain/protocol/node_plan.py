@@ -1,0 +1,132 @@
+"""One node's row of a timetable, unpacked once and used for every chain on that route."""
+
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.planning.network import Network
+from swapchain.planning.stays import LinkUse, expected_stays, link_uses
+from swapchain.planning.timetable import Timetable
+from swapchain.protocol.calendar import MemoryDemand
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.routing.second_routes import leases_meet
+
+
+class LinkPlan:
+    """The row's part in one link."""
+
+    def __init__(self, context: NodeContext, table: Timetable, place: int, use: LinkUse) -> None:
+        network, link, tries = context.network, use.link, table.tries[use.link]
+        neighbour = use.span.far
+        self.port: Final = context.ports[neighbour]
+        self.quantum_link: Final = context.pool.device.quantum_links[neighbour]
+        self.load: i64 = table.loads[link]
+        self.rounds: i64 = tries.rounds
+        self.period: i64 = tries.period
+        self.width: i64 = tries.width
+        self.first_width: i64 = tries.first_width()
+        self.firm: i64 = use.firm
+        self.late: i64 = tries.late
+        self.herald: i64 = use.herald
+        self.timeout = self.herald + network.late_after
+        self.lifetime: i64 = network.lifetime
+        # A `measure` pair's end leases the bit that it has measured, so it waits for the herald.
+        self.may_ride: bool = place in (0, len(table.tries)) and table.grade != MEASURED
+        self.commit_point: bool = place == table.commit_points[0 if link < place else 1]
+
+
+class NodePlan:
+    """`upstream` is the leg towards the planner and `downstream` the other. At an end, both are its one leg."""
+
+    # Declared here, these lie next to the other fields that a relay reads for each chain.
+    demand: MemoryDemand
+    most_stored: i64
+    notice: i64
+    to_ends: i64
+
+    def __init__(self, context: NodeContext, table: Timetable) -> None:
+        place, hops = table.nodes.index(context.me), len(table.tries)
+        uses = link_uses(context.network, table, place)
+        link_plans = [LinkPlan(context, table, place, use) for use in uses]
+        self.upstream: Final = link_plans[0]
+        self.downstream: Final = link_plans[-1]
+        self.previous: i64 = table.nodes[place - 1] if place else -1
+        self.planner: i64 = table.nodes[0]
+        self.last: bool = place == hops
+        self.first_load: i64 = min([link_plan.load for link_plan in link_plans])
+        self.swap: i64 = table.ready[place] if table.wait_to_swap else 0
+        self.place: int = place
+        self.nodes: tuple[int, ...] = table.nodes
+        # At an end: the route as it leads to the other end, and a message's delay along it.
+        self.onward: tuple[int, ...] = table.nodes[::-1] if self.last else table.nodes
+        self.crossing = context.network.crossing(self.onward) if len(link_plans) == 1 else 0
+        self.second_route_loop = second_route_loop(table, self.last) if len(link_plans) == 1 else ()
+        # The route of a second commit is written from the planner on, so that the planner hears of a dead link on it.
+        self.second_routes = [
+            table.nodes[:place] + second_route
+            for second_route in table.second_routes
+            if second_route[0] == context.me
+        ]
+        # How soon a booking that is declined here can be back, and how soon its chain can then start.
+        back = context.network.crossing(table.nodes[place::-1]) + 2 * context.network.clock_error
+        self.rebooking: int = (
+            back + context.network.crossing(table.nodes[: place + 1]) + context.network.margin
+        )
+        self.restart: int = back + table.lead + 2
+        self.ready: int = table.ready[place]
+        self.grade: int = table.grade
+        self.strict: bool = table.strict
+        self.may_fall_back: bool = table.grade == CONFIRMED and not table.strict  # to `leased`
+        self.opens: int = table.opens
+        self.eager: bool = table.grade == MEASURED or context.network.greedy  # it opens as soon as it can
+        # A greedy timetable allows for tries until the memories fade, but most chains are done far sooner.
+        self.takes: int = 0 if context.network.greedy else table.opens
+        self.delay: int = table.delay
+        # An end queries when late rounds can no longer explain the silence, but leaves half the time for queries.
+        querying = table.expires - table.opens - table.hold - 2 * self.crossing
+        self.patience: int = context.network.margin + min(table.delay, max(querying // 2, 0))
+        self.hold: int = table.hold
+        self.expires: int = table.expires
+        self.werner: float = table.werner
+        # Halves that were stored for longer, added up, could leave the pair below the fidelity that was asked for.
+        self.most_stored = table.planned_storage(place) + table.leeway
+        # How long before the expiry the window closes. A measured half has no memory to outlast.
+        self.closes_early: int = 0 if table.grade == MEASURED else context.network.clock_error
+        # A deadline can end a greedy lease before the timetable does. The node must act `notice` before the expiry.
+        self.to_open = _time_to_open(context.network, table, place) if context.network.greedy else 0
+        self.notice = self.to_open + max(self.hold, 1) + self.closes_early if context.network.greedy else 0
+        # How long before the expiry a lease must pass a relay, to reach the further end while the window is open.
+        # A lease that is on time may seem two clock errors late here, which uses up what the timetable allows for them.
+        further = max(
+            context.network.crossing(table.nodes[place:]), context.network.crossing(table.nodes[place::-1])
+        )
+        self.to_ends = further + self.closes_early
+        self.demand = MemoryDemand(
+            context.slot,
+            [] if context.network.greedy else expected_stays(context.network, table, place, uses),
+        )
+
+
+def second_route_loop(table: Timetable, last: bool) -> tuple[int, ...]:
+    """From an end along the chain, and back by the second route of its commit. Empty if there is none."""
+    nodes = table.nodes[::-1] if last else table.nodes
+    loops = [
+        nodes[: nodes.index(second_route[0])] + second_route
+        for second_route in table.second_routes
+        if second_route[-1] == nodes[0]
+    ]
+    return loops[0] if loops else ()
+
+
+def _time_to_open(network: Network, table: Timetable, place: int) -> int:
+    """How long after a node's lease or swap the pair can open at both ends, if no other node is later."""
+    nodes, longest = table.nodes, 0
+    for commit_point in table.commit_points:
+        delay = network.crossing(
+            nodes[place : commit_point + 1]
+            if place <= commit_point
+            else nodes[commit_point : place + 1][::-1]
+        )
+        longest = max(longest, delay + table.opens - leases_meet(network, table, commit_point))
+    return longest

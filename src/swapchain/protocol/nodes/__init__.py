@@ -1,0 +1,1 @@
+"""Whole nodes: a relay and an endpoint, made of the other packages."""

@@ -1,0 +1,186 @@
+"""Looks after an endpoint's chains: starts those that it plans, and passes on what becomes of every half."""
+
+from collections.abc import Callable
+from typing import Final
+
+from librt.vecs import append, vec
+
+from swapchain.formats import records
+from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.protocol.applications import Applications, Pair
+from swapchain.protocol.chain.end import EndListener, EndRole
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import Identities
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.ledger.peer_state import PeerState
+from swapchain.protocol.ledger.verdicts import Follower, Sequencer
+from swapchain.protocol.messages import Book, route_along
+from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.peer_messages import Confirm, PeerMessage, Query, Watermark, encode_peer_message
+from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.scheduler import ChainScheduler
+
+# How far a window may run past its hold. A lost lease or abort keeps a half until then, and memories may last seconds.
+_LONGEST_TAIL: Final = 100_000
+
+
+class ChainManager(EndListener):
+    def __init__(
+        self, node: RelayNode, context: NodeContext, identities: Identities, scheduler: ChainScheduler,
+        applications: Applications, peer_states: IdentityMap[PeerState], new_peer_state: Callable[[int], PeerState],
+    ) -> None:  # fmt: skip
+        super().__init__(node.roles)
+        self._node: Final = node
+        self._context: Final = context
+        self._identities: Final = identities
+        self._scheduler: Final = scheduler
+        self._failover: Final = scheduler.failover
+        self._applications: Final = applications
+        self._peer_states: Final = peer_states
+        self._new_peer_state: Final = new_peer_state
+        self._awaiting = vec[EndRole]()  # heralded before their request was on the disk
+
+    def book(self, now: int, booking: Booking) -> None:
+        """Start a chain. A letter that is waiting for the peer rides on its booking."""
+        context, job, route_state = self._context, booking.job, booking.route_state
+        assert route_state is not None
+        peer_state, node_plan = self._peer_states[job.peer], route_state.node_plan
+        tail = max(_LONGEST_TAIL, context.network.base_timeout) + node_plan.closes_early
+        lasts = min(node_plan.expires, node_plan.opens + node_plan.hold + tail)
+        expiry = min(booking.start + lasts, job.deadline - 2 * context.network.clock_error)
+        end_role = EndRole(
+            context, node_plan, self._identities.take(now), booking.start, expiry, job.id, self
+        )
+        self._node.prune(now)
+        end_role.begin()
+        end_role.planned = job
+        job.add_booking(end_role.chain, booking)
+        if self._scheduler.window is not None:
+            self._scheduler.window.enter(end_role.chain, route_state.plan)
+        update = peer_state.ledger.next_update(now, self._scheduler.backlog(now), True)
+        payload = b"" if update is None else encode_peer_message(update)
+        peer_state.mark_dirty()
+        table = route_state.wire(self._failover.avoid)
+        route_state.table_id = route_state.table_id or end_role.chain
+        node_plan.downstream.port.send(
+            Book(
+                end_role.chain,
+                route_state.table_id,
+                table,
+                end_role.start,
+                expiry,
+                job.id,
+                booking.urgent,
+                payload,
+            )
+        )
+        if node_plan.downstream.port.down:
+            self._node.report_link_down(now, node_plan.nodes[:2])
+
+    def on_stored(self, now: int) -> None:
+        if len(self._awaiting):
+            awaiting, self._awaiting = self._awaiting, vec[EndRole]()
+            for end_role in awaiting:
+                end_role.on_linked(now)
+
+    def on_peer_message(self, now: int, sender: int, payload: PeerMessage) -> None:
+        if isinstance(payload, Confirm):
+            end_role = self.roles.get(payload.chain)
+            if isinstance(end_role, EndRole):
+                end_role.on_confirm(now, payload)
+        elif isinstance(payload, Query):
+            end_role = self.roles.get(payload.chain)
+            if isinstance(end_role, EndRole):
+                end_role.on_query(now)
+        else:
+            peer_state = self._peer_state(sender)
+            if isinstance(peer_state, Follower):
+                peer_state.on_poll(now)
+            elif isinstance(peer_state, Sequencer) and isinstance(payload, Watermark):
+                peer_state.on_watermark(now, payload)
+
+    # What a half asks
+
+    def job(self, end_role: EndRole) -> Job | None:
+        job = end_role.planned
+        if job is None or job.told_outcome:
+            job = self._peer_state(end_role.peer).jobs.get(end_role.request)
+        return job if job is not None and job.durable else None
+
+    def await_job(self, end_role: EndRole) -> None:
+        self._awaiting = append(self._awaiting, end_role)
+
+    def confirm(self, now: int, end_role: EndRole, confirm: Confirm, copied: bool) -> bool:
+        # A timetable leaves the hold to spare even where the two clocks differ most.
+        return self._send(
+            now,
+            end_role,
+            confirm,
+            min(2 * end_role.context.network.clock_error + 1, end_role.node_plan.hold),
+            copied,
+        )
+
+    def query(self, now: int, end_role: EndRole) -> bool:
+        return self._send(now, end_role, Query(end_role.chain), self._failover.way_back(end_role.peer), True)
+
+    def probe(self, now: int, path: tuple[int, ...]) -> None:
+        self._node.forward(now, route_along(path, b"", suspect=True))
+
+    def _send(self, now: int, end_role: EndRole, payload: PeerMessage, spare: int, copied: bool) -> bool:
+        """Send mail to the other end by the paths that bring it there `spare` before the window closes."""
+        time_left = end_role.closes - spare - now
+        first, second = self._failover.confirm_routes(end_role.peer, end_role.node_plan, time_left, copied)
+        if first is not None:
+            self._node.forward(now, first.routed(payload))
+        if second is not None:
+            self._node.forward(now, second.routed(payload))
+        return first is not None
+
+    def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
+        peer_state, node_plan = self._peer_states[end_role.peer], end_role.node_plan
+        self._leave_window(end_role, 0)
+        peer_state.notifier.accepted(now, job)
+        if node_plan.grade != MEASURED:
+            pair = Pair(
+                end_role.chain, end_role.peer, job, end_role.grade, min(now,
+                end_role.start + node_plan.opens), end_role.closes,
+                end_role.correction, end_role.fidelity, end_role.downstream.memory,
+            )  # fmt: skip
+            self._applications.opened(now, pair)
+        if end_role.grade != node_plan.grade:
+            self._doubt_confirms(now, peer_state)
+        peer_state.on_open(now, end_role, job)
+
+    def on_miss(self, now: int, end_role: EndRole, cause: int, hint: int) -> None:
+        peer_state = self._peer_state(end_role.peer)
+        booking = None if end_role.planned is None else end_role.planned.take_booking(end_role.chain)
+        if booking is not None and cause != records.DECLINED:
+            booking.declines = 0
+        if booking is not None and cause in (records.DECLINED, records.NO_HERALD):
+            self._scheduler.on_declined(now, booking, hint)
+            booking = None
+        elif booking is not None and booking.route_state is not None and cause == records.UNWANTED:
+            booking.route_state.usable_from = max(booking.route_state.usable_from, hint)
+        elif booking is not None and cause == records.LINK_FAILED and end_role.context.network.greedy:
+            booking.delay = booking.jitter(end_role.chain, end_role.node_plan.opens + end_role.node_plan.hold)
+        if end_role.correction >= 0 and end_role.node_plan.grade == CONFIRMED:
+            self._doubt_confirms(now, peer_state)
+        self._leave_window(end_role, cause)
+        if booking is not None:
+            self._scheduler.enqueue(booking)
+        peer_state.on_miss(now, end_role)
+
+    def _doubt_confirms(self, now: int, peer_state: PeerState) -> None:
+        """The commit came, and the peer's confirm did not."""
+        self._failover.suspect_way_back(now, peer_state.peer)
+        peer_state.ledger.complain(now)
+        peer_state.mark_dirty()
+
+    def _peer_state(self, peer: int) -> PeerState:
+        peer_state = self._peer_states.get(peer)
+        return self._new_peer_state(peer) if peer_state is None else peer_state
+
+    def _leave_window(self, end_role: EndRole, cause: int) -> None:
+        window = self._scheduler.window
+        if window is not None:
+            window.leave(end_role.chain, cause)

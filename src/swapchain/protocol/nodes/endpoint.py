@@ -1,0 +1,361 @@
+"""An endpoint: takes its applications' requests, and joins up its accounts, booker, chains and disk."""
+
+from typing import Final
+
+from swapchain.formats import records
+from swapchain.formats.entries import (
+    CANCELLED,
+    DISK_FULL,
+    NO_ROUTE,
+    OPEN,
+    OVERLOADED,
+    UNREACHABLE,
+    Request,
+)
+from swapchain.planning.planner import Planner
+from swapchain.planning.routes import touches
+from swapchain.protocol.applications import Applications
+from swapchain.protocol.chain.end import EndRole
+from swapchain.protocol.chain.role import ChainRole
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import Identities, first_stamp, stamp_of
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import NEVER, Outlines
+from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
+from swapchain.protocol.ledger.repair_messages import OldLeases
+from swapchain.protocol.ledger.replica import LedgerReplica
+from swapchain.protocol.ledger.restore import Download
+from swapchain.protocol.ledger.update import LedgerUpdate, decode_payload
+from swapchain.protocol.ledger.verdicts import Follower, Sequencer
+from swapchain.protocol.ledger.write_batcher import WriteBatcher
+from swapchain.protocol.messages import Book
+from swapchain.protocol.node_plan import NodePlan
+from swapchain.protocol.nodes.chain_manager import ChainManager
+from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.nodes.restart_wait import RestartWait
+from swapchain.protocol.peer_messages import LinkDown, Surcharge
+from swapchain.protocol.routing.failover import Failover
+from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.refused_clients import RefusedClients
+from swapchain.protocol.scheduling.route_set import RouteSet
+from swapchain.protocol.scheduling.scheduler import ChainScheduler
+from swapchain.protocol.scheduling.waiting_list import Applicant
+
+_MOST_HELD: Final = 20_000  # for one unreconciled ledger, which would take no more open requests either
+_SILENT: Final = "the other site does not answer"
+_TOO_BUSY: Final = "the request would not be served before its deadline"
+
+
+class Endpoint(RelayNode):
+    def __init__(self, context: NodeContext, planner: Planner, applications: Applications) -> None:
+        super().__init__(context)
+        self.identities: Final = Identities(context.me, self.first_stamp)
+        self.peer_states: Final = IdentityMap[PeerState]()
+        self.applications: Final = applications
+        self.disk_full = False
+        self.failover: Final = Failover(context, planner.router, self.forward)
+        self.scheduler: Final = ChainScheduler(context, planner, self.failover, self.identities)
+        self._planner = planner
+        self._writer: Final = WriteBatcher(context)
+        self._chain_manager: Final = ChainManager(
+            self, context, self.identities, self.scheduler, applications, self.peer_states, self.peer_state
+        )
+        self._dirty: Final = DirtyList()
+        self._refused: Final = RefusedClients()
+        self._downloads: set[Download] = set()
+        peers = list(planner.router.reachable(context.me)) if context.boot else []
+        self._restart_wait: Final = RestartWait(context, peers)
+        if context.boot:  # an empty disk names no peers, so every site is asked
+            on_disk = context.runtime.outlines()
+            for peer in peers:
+                self._open_peer_state(peer, on_disk).mark_dirty()
+
+    # What applications do
+
+    def submit(self, now: int, peer: int, request: Request) -> None:
+        """The applications are told `refused` or `accepted`. A key that is known gets its first request's answers."""
+        route_set = self.scheduler.route_set(peer, request)
+        # One that an earlier life took may be in the ledger, even if this life's planner would not serve it.
+        if route_set.reason and (route_set.reason == NO_ROUTE or not self._resent(request)):
+            self.applications.refused(now, peer, request, route_set.reason, 0, route_set.offer.note)
+            return
+        peer_state = self.peer_state(peer)
+        known = peer_state.find(request.key)
+        if not peer_state.ready:
+            self._hold(now, peer_state, request)
+        elif known is not None and known.serial == request.serial:
+            peer_state.notifier.repeat(now, known)
+        elif not self._refuse(now, peer_state, route_set, request):
+            self._apply(now, peer_state, route_set, request)
+
+    def cancel(self, now: int, job: Job) -> None:
+        """The request fails as `cancelled`, unless it ends otherwise first. Its leases are kept."""
+        if job.outcome == OPEN:
+            self.peer_states[job.peer].fail(now, job, CANCELLED)
+
+    def cancel_waiting(self, now: int, peer: int, request: int) -> None:
+        """A request that waits for admission is entered and cancelled at once, so that its key cannot revive it."""
+        peer_state = self.peer_state(peer)
+        applicant = peer_state.admission.withdraw(request)
+        if applicant is not None:
+            peer_state.mark_dirty()
+            if not self._refuse(
+                now, peer_state, self.scheduler.route_set(peer, applicant.request), applicant.request
+            ):
+                applicant.request.planner = self.context.me
+                self.cancel(now, peer_state.submit(now, applicant.request))
+
+    def usable(self, now: int, chain: int) -> bool:
+        return self._usable_end(now, chain) is not None
+
+    def measure(self, now: int, chain: int, basis: int) -> int:
+        """Use a pair. Returns the bit before any correction, or -1 if the pair is not `usable`."""
+        end_role = self._usable_end(now, chain)
+        if end_role is None:
+            return -1
+        return self.context.pool.measure(end_role.consume(now), chain, basis, self.context.me > end_role.peer)
+
+    def teleport(self, now: int, chain: int, basis: int, bit: int) -> int:
+        """Use a pair to send an eigenstate. Returns the Pauli outcome, or -1 if the pair is not `usable`."""
+        end_role = self._usable_end(now, chain)
+        if end_role is None:
+            return -1
+        return self.context.pool.teleport(
+            end_role.consume(now), chain, basis, bit, self.context.me > end_role.peer
+        )
+
+    def _usable_end(self, now: int, chain: int) -> EndRole | None:
+        end_role = self.roles.get(chain)
+        return end_role if isinstance(end_role, EndRole) and end_role.usable(now) else None
+
+    # What the engine does
+
+    def stored(self, now: int) -> None:
+        """The oldest write is durable."""
+        self._writer.on_stored(now)
+        self._chain_manager.on_stored(now)
+
+    def refuse_waiting(self, now: int, retry: int, note: str) -> None:
+        """Outside clients' requests that wait for admission are refused as `unreachable`."""
+        for peer_state in self.peer_states.values():
+            for applicant in peer_state.admission.dismiss_outside_clients():
+                self.applications.refused(now, peer_state.peer, applicant.request, UNREACHABLE, retry, note)
+
+    def flush(self, now: int) -> None:
+        while (booking := self.scheduler.next(now)) is not None:
+            self._chain_manager.book(now, booking)
+        while (peer_state := self._dirty.pop()) is not None:
+            if peer_state.admission.waiting is not None:
+                self._answer_waiting(now, peer_state)
+            while (update := peer_state.ledger.next_update(now, self.scheduler.backlog(now))) is not None:
+                suspect = update.again or peer_state.ledger.unheard
+                self.forward(now, self.failover.quickest(peer_state.peer).routed(update, suspect))
+            self._writer.add(peer_state)
+            self.context.runtime.set_timer_by(peer_state, peer_state.next_deadline())
+        self._writer.flush(now)
+
+    def settled(self) -> bool:
+        return super().settled() and all(peer_state.settled() for peer_state in self.peer_states.values())
+
+    # What the network does
+
+    def planner_restarted(self, planner: int, chain: int) -> bool:
+        peer_state = self.peer_states.get(planner)
+        return peer_state is not None and stamp_of(chain) < first_stamp(
+            peer_state.ledger.peer_boot, self.context.network.clock_error
+        )
+
+    def on_put_off(self, now: int, planner: int, delay: int) -> None:
+        self.scheduler.booking_end.on_put_off(now, planner, delay)
+
+    def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
+        return EndRole(
+            self.context, node_plan, book.chain, book.start, book.expiry, book.request, self._chain_manager
+        )
+
+    def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
+        content = decode_payload(payload)
+        if isinstance(content, LedgerUpdate):
+            peer_state = self.peer_state(sender)
+            was_ready, reconciling = peer_state.ready, peer_state.ledger.reconciling()
+            if content.boot > peer_state.ledger.peer_boot:
+                reconciling = True
+                self._on_peer_restarted(now, peer_state)
+            peer_state.on_update(now, content)
+            if reconciling:
+                self._on_reconciling(now, peer_state.ledger)
+            if peer_state.ready and not was_ready:
+                held, peer_state.held = peer_state.held, {}
+                for request in held.values():
+                    self.submit(now, sender, request)
+        elif isinstance(content, LinkDown) and content.over:
+            self.report_link_up(now, content.path)
+        elif isinstance(content, Surcharge):
+            self.scheduler.prices.hear(now, sender, content.thousandths / 1000)
+        elif isinstance(content, LinkDown):
+            self.report_link_down(now, content.path)
+        else:
+            self._chain_manager.on_peer_message(now, sender, content)
+
+    def review_prices(self, now: int) -> None:
+        self.price.review(now, self.scheduler.backlog(now))
+        self.scheduler.prices.hear(now, self.context.me, self.price.surcharge)
+        self.scheduler.prices.forget_old(now)
+
+    def report_link_down(self, now: int, path: tuple[int, ...]) -> None:
+        if len(path) == 2:
+            self.context.monitors[path[1]].waiting[path[0]] = path
+        if (path[-2], path[-1]) not in self.failover.avoid:
+            self._retry_across(now, path)
+        if self.failover.on_link_down(now, path):
+            for role in list(self.roles.values()):
+                if role.node_plan.place == 0 and touches(role.node_plan.nodes, self.failover.avoid):
+                    self._retry(
+                        now, self.peer_state(role.node_plan.nodes[-1])
+                    )  # a letter may have ridden on it
+                    role.fail(now, records.UNWANTED)
+
+    def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
+        if self.failover.on_link_up(now, path):
+            self._retry_across(now, path)
+            self.scheduler.retry_stranded(now)
+
+    def _retry_across(self, now: int, path: tuple[int, ...]) -> None:
+        """Send again the unanswered letters whose way is by the last link of a path."""
+        far, link = path[-1], frozenset([(path[-2], path[-1])])
+        for peer_state in [self.peer_state(far)] if self.failover.is_peer(far) else self.peer_states.values():
+            if peer_state.ledger.waiting_since != NEVER and touches(
+                self.failover.quickest(peer_state.peer).path, link
+            ):
+                self._retry(now, peer_state)
+
+    def _retry(self, now: int, peer_state: PeerState) -> None:
+        peer_state.ledger.retry_now(now)
+        peer_state.mark_dirty()
+
+    def peer_state(self, peer: int) -> PeerState:
+        peer_state = self.peer_states.get(peer)
+        return self._open_peer_state(peer, {}) if peer_state is None else peer_state
+
+    def _open_peer_state(self, peer: int, on_disk: Outlines) -> PeerState:
+        context = self.context
+        path = self._planner.router.fastest(context.me, peer)
+        round_trip = context.network.crossing(path) + context.network.crossing(path[::-1])
+        ledger = LedgerReplica(context, peer, on_disk, round_trip, self._downloads)
+        if context.boot:
+            context.trace.record(records.SYNC, ledger.own.length, ledger.copy.length, 0, peer)
+        peer_state: PeerState
+        if context.me < peer:
+            peer_state = Sequencer(
+                context, ledger, self.scheduler, self.applications, self._dirty, self.roles
+            )
+        else:
+            peer_state = Follower(context, ledger, self.scheduler, self.applications, self._dirty)
+        self.peer_states[peer] = peer_state
+        return peer_state
+
+    def _on_peer_restarted(self, now: int, peer_state: PeerState) -> None:
+        """Give up the chains with the peer that are not leased, and note the rest for it."""
+        end, unopened = now + 1, peer_state.missed()
+        for end_role in self.roles.values():
+            if isinstance(end_role, EndRole) and end_role.peer == peer_state.peer:
+                end_role.fail(now, records.UNWANTED)
+                if not end_role.over:
+                    end = max(end, end_role.expiry)
+                    if not end_role.opened and end_role.may_be_open_at_peer():
+                        unopened[end_role.chain] = end_role.request
+        peer_state.ledger.old_leases = OldLeases(end, unopened)
+
+    def _on_reconciling(self, now: int, ledger: LedgerReplica) -> None:
+        self.scheduler.on_peer_stage(now, ledger.peer, ledger.peer_restoring())
+        if ledger.peers_old_leases is not None:
+            self._restart_wait.on_answer(ledger.peer, ledger.peers_old_leases.end)
+
+    def _resent(self, request: Request) -> bool:
+        return request.serial != 0 and stamp_of(request.id) < self.first_stamp
+
+    def _hold(self, now: int, peer_state: PeerState, request: Request) -> None:
+        """Wait for the ledger to be reconciled. A request that it may already have can never be refused."""
+        key = request.key, request.serial
+        new = request.serial != 0 and not self._resent(request) and key not in peer_state.held
+        if new and len(peer_state.held) >= _MOST_HELD:
+            retry = 2 * self.context.network.base_timeout
+            self.applications.refused(now, peer_state.peer, request, UNREACHABLE, retry, _SILENT)
+        else:
+            peer_state.held.setdefault(key, request)
+
+    def _refuse(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> bool:
+        if route_set.reason:
+            self.applications.refused(
+                now, peer_state.peer, request, route_set.reason, 0, route_set.offer.note
+            )
+            return True
+        base_timeout, route_states = (
+            self.context.network.base_timeout,
+            route_set.route_states(self.failover.avoid),
+        )
+        if self.disk_full:
+            reason, retry, note = DISK_FULL, 20 * base_timeout, "this site's disk takes no more writes"
+        elif (
+            self.context.boot and request.id in peer_state.orphans
+        ):  # entered again, it would inherit those verdicts
+            reason, retry, note = UNREACHABLE, base_timeout, "the request was lost with both sites' disks"
+        elif not route_states and self.failover.may_be_pause(
+            now, route_set.offer.plans[0].table.nodes, request.deadline
+        ):
+            return False
+        elif not route_states:
+            reason, retry, note = UNREACHABLE, 2 * base_timeout, "every route that would fit is broken"
+        elif now - peer_state.ledger.waiting_since > 4 * peer_state.ledger.patience + 8 * base_timeout:
+            reason, retry, note = UNREACHABLE, 2 * base_timeout, _SILENT
+        else:
+            return False
+        peer_state.admission.reset(now)
+        self.applications.refused(now, peer_state.peer, request, reason, retry, note)
+        return True
+
+    def _apply(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> None:
+        since = self._refused.take(now, peer_state.peer, request)
+        route_state = (route_set.route_states(self.failover.avoid) or route_set.usual)[0]
+        applicant = Applicant(now, request, route_state, since)
+        peer_state.admission.backlog = peer_state.backlog(now)
+        if peer_state.admission.admits_new(now, applicant):
+            self._enter(now, peer_state, route_set, applicant)
+        elif peer_state.admission.keep_waiting(now, applicant):
+            peer_state.mark_dirty()
+        else:
+            self._refuse_as_overloaded(now, peer_state, applicant)
+
+    def _answer_waiting(self, now: int, peer_state: PeerState) -> None:
+        admission = peer_state.admission
+        admission.backlog = peer_state.backlog(now)
+        while (
+            applicant := (admitted := admission.next_admitted(now)) or admission.next_refused(now)
+        ) is not None:
+            route_set = self.scheduler.route_set(peer_state.peer, applicant.request)
+            if self._refuse(now, peer_state, route_set, applicant.request):
+                continue
+            if admitted is None:
+                self._refuse_as_overloaded(now, peer_state, applicant)
+            else:
+                self._enter(now, peer_state, route_set, applicant)
+        self.context.runtime.set_timer_by(peer_state, admission.next_deadline())
+
+    def _refuse_as_overloaded(self, now: int, peer_state: PeerState, applicant: Applicant) -> None:
+        retry = peer_state.admission.retry_hint(now, applicant)
+        self._refused.add(peer_state.peer, applicant.request, applicant.since, now + retry)
+        self.applications.refused(now, peer_state.peer, applicant.request, OVERLOADED, retry, _TOO_BUSY)
+
+    def _enter(self, now: int, peer_state: PeerState, route_set: RouteSet, applicant: Applicant) -> None:
+        peer_state.admission.on_admitted(now, applicant)
+        request = applicant.request
+        request.planner = self._choose_planner(now, peer_state, route_set)
+        peer_state.submit(now, request).route_set = route_set
+
+    def _choose_planner(self, now: int, peer_state: PeerState, route_set: RouteSet) -> int:
+        """The busier end plans: it alone knows when its memories are free, and whose turn it is."""
+        me, peer = self.context.me, peer_state.peer
+        busier = self.scheduler.booking_end.gives_way(
+            now, peer, self.scheduler.backlog(now), peer_state.ledger.peer_backlog
+        )
+        return peer if busier and self._planner.offer(peer, me, route_set.need).plans else me

@@ -1,0 +1,212 @@
+"""A relay, and all that an endpoint has in common with one: taking bookings and passing messages on."""
+
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.formats import records
+from swapchain.planning import timetable
+from swapchain.protocol.chain.relay import RelayRole
+from swapchain.protocol.chain.role import ChainRole
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import stamp_of
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.messages import (
+    Abort,
+    Book,
+    Event,
+    Herald,
+    Lease,
+    Ping,
+    Routed,
+    route_along,
+)
+from swapchain.protocol.node_plan import NodePlan
+from swapchain.protocol.routing.failover import report_link_down
+from swapchain.protocol.routing.pricing import OwnPrice
+from swapchain.protocol.scheduling.held_starts import HeldStarts
+
+_MOST_NODE_PLANS: Final = 4096
+_LOOKS: Final = 256  # parts for each `prune`, on average: a lease may last thousands of beats
+
+
+class RelayNode:
+    def __init__(self, context: NodeContext) -> None:
+        self.context: Final = context
+        self.roles: Final = IdentityMap[ChainRole]()
+        self.price: Final = OwnPrice(context)
+        self._held: Final = HeldStarts(context.calendar)
+        self._prune_at = 0
+        self._may_look = 0
+        self._node_plans = IdentityMap[NodePlan]()
+        self.first_stamp = context.first_stamp
+        for monitor in context.monitors.values():
+            monitor.on_down, monitor.on_up = self._on_down, self.report_link_up
+
+    def receive(self, now: int, sender: int, message: Event) -> None:
+        if isinstance(message, Routed):
+            if message.place < message.last:
+                self.forward(now, message)
+            elif payload := message.payload:
+                self.on_peer_message(now, message.node(0), payload)
+        elif isinstance(message, Herald):
+            if (role := self._live_role(message.chain)) is not None:
+                role.side(sender).on_herald(now, message)
+        elif isinstance(message, Lease):
+            if (role := self._live_role(message.chain)) is not None:
+                role.on_lease(now, sender, message)
+        elif isinstance(message, Book):
+            self._on_book(now, message)
+        elif isinstance(message, Abort):
+            if (role := self._live_role(message.chain)) is not None:
+                role.on_abort(now, sender, message)
+        elif isinstance(message, Ping):
+            self.context.monitors[sender].on_ping(now, message)
+
+    def flush(self, now: int) -> None:
+        """Called after each event, to send together what it left to send."""
+
+    def settled(self) -> bool:
+        """Whether the node has nothing left to do."""
+        return all(role.idle() for role in self.roles.unordered())
+
+    def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
+        """Mail has reached the end of its path, which only a relay's never does."""
+
+    def planner_restarted(self, planner: int, chain: int) -> bool:
+        """At the last node of a chain: whether it has heard of a restart of the end that booked the chain."""
+        return False
+
+    def on_put_off(self, now: int, planner: int, delay: int) -> None:
+        """The last node of a chain has declined its booking, and named a start so much later."""
+
+    def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
+        return RelayRole(self.context, node_plan, book.chain, book.start, book.expiry, self.roles)
+
+    def review_prices(self, now: int) -> None:
+        self.price.review(now, 0)
+
+    def prune(self, now: int) -> None:
+        """Now and then, drop the parts that were kept on file, or whose last message never came."""
+        if now >= self._prune_at:
+            self._prune_at = now + 4 * self.context.network.base_timeout
+            self.review_prices(now)
+            self._may_look += _LOOKS
+            if self._may_look >= len(self.roles):
+                self._may_look = 0
+                for role in self.roles.unordered():
+                    if role.idle() and now > max(role.expiry, role.filed_until):
+                        role.finish(now)
+
+    def forward(self, now: int, routed: Routed) -> None:
+        """Send a post one hop on. A link that seems down is still tried."""
+        port = self.context.ports[routed.node(routed.place + 1)]
+        if routed.suspect:
+            monitor = self.context.monitors[port.neighbour]
+            monitor.askers[routed.node(0)] = routed.path_to_next()
+            if (
+                routed.place + 1 == routed.last and not routed.payload
+            ):  # a scout, at the link that it was sent to
+                monitor.waiting[routed.node(0)] = routed.path_to_next()
+            monitor.suspect(now)
+        if port.down:
+            self.report_link_down(now, routed.path_to_next())
+        port.send(routed.passed_on())
+
+    def report_link_down(self, now: int, path: tuple[int, ...]) -> None:
+        """The last link of a path, which is this node's, is down."""
+        report_link_down(self.context, path)
+
+    def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
+        report_link_down(self.context, path, over=True)
+
+    def _live_role(self, chain: i64) -> ChainRole | None:
+        role = self.roles.get(chain)
+        return None if role is None or role.over else role
+
+    def _node_plan(self, book: Book) -> NodePlan:
+        node_plan = self._node_plans.get(book.table_id)
+        if node_plan is None:
+            if len(self._node_plans) >= _MOST_NODE_PLANS:
+                self._node_plans = IdentityMap[NodePlan]()
+            node_plan = self._node_plans[book.table_id] = NodePlan(self.context, timetable.decode(book.table))
+        return node_plan
+
+    def _on_down(self, now: int, neighbour: int) -> None:
+        """Give up the chains that are booked over a dead link, and tell the ends on this side of it at once."""
+        paths = self.context.monitors[neighbour].askers.copy()
+        for role in [role for role in self.roles.values() if not role.over]:
+            nodes, place = role.node_plan.nodes, role.node_plan.place
+            if neighbour == role.node_plan.previous:
+                paths[nodes[-1]] = nodes[place - 1 :][::-1]
+            elif neighbour == role.node_plan.downstream.port.neighbour:
+                paths[nodes[0]] = nodes[: place + 2]
+        for path in paths.values():
+            self.report_link_down(now, path)
+        for role in self.roles.values():  # the aborts go second, so that no retry takes the same route
+            if neighbour in (role.node_plan.previous, role.node_plan.downstream.port.neighbour):
+                role.fail(now, records.UNWANTED)
+
+    def _on_book(self, now: int, book: Book) -> None:
+        """A booking that may be a repeat gets no answer: this life or the last may have contributed to its chain."""
+        node_plan = self._node_plan(book)
+        chain = book.chain
+        new = (
+            now < book.start + node_plan.first_load
+            and stamp_of(chain) >= self.first_stamp
+            and chain not in self.roles
+            and not (node_plan.last and self.planner_restarted(node_plan.nodes[0], chain))
+        )
+        booked = new and self._answer(now, node_plan, book)
+        if new:
+            self.price.on_booking(node_plan)
+        if node_plan.last:
+            if book.payload:
+                self.on_peer_message(now, node_plan.nodes[0], book.payload)
+        elif booked:
+            node_plan.downstream.port.send(book)
+        elif book.payload:
+            node_plan.downstream.port.send(
+                route_along(node_plan.nodes, book.payload, place=node_plan.place + 1)
+            )
+
+    def _answer(self, now: int, node_plan: NodePlan, book: Book) -> bool:
+        """Take the booking, or decline it with the first start that would do."""
+        self.prune(now)
+        context, role = self.context, self.make_role(node_plan, book)
+        self._held.release(now, book.request, book.start)
+        start = context.calendar.earliest(
+            now, node_plan.demand, max(role.start, context.usable_from), book.urgent
+        )
+        blocked = node_plan.downstream.port.down and not node_plan.last
+        if blocked:
+            self.report_link_down(now, node_plan.nodes[: node_plan.place + 2])
+        elif start == role.start and start < now + context.calendar.reach:
+            role.begin()
+            return True
+        role.finish(now)
+        context.trace.record(records.ABORT, role.chain, 0, 0, 0, records.DECLINED)
+        if (
+            blocked or role.start < context.usable_from
+        ):  # no sign of a crowd, so it must not be remembered as one
+            retry = min(
+                context.usable_from, role.start + 2 * context.network.base_timeout
+            )  # the wait may yet be cut short
+            node_plan.upstream.port.send(Abort(role.chain, records.UNWANTED, retry))
+        else:
+            # A relay names its first gap, even one before the start. An urgent booking must get past other nodes too.
+            soonest = (
+                max(start, now + node_plan.restart)
+                if node_plan.last or book.urgent
+                else now + node_plan.restart
+            )
+            start = context.calendar.earliest(now, node_plan.demand, soonest, book.urgent)
+            if (
+                node_plan.last
+            ):  # an end holds no start: it has a queue of its own, which the booking would jump
+                self.on_put_off(now, node_plan.planner, start - role.start)
+            else:
+                self._held.hold(book.request, node_plan.demand, start, now + node_plan.rebooking)
+            node_plan.upstream.port.send(Abort(role.chain, records.DECLINED, start))
+            self.price.on_no_room()
+        return False

@@ -1,0 +1,147 @@
+"""What endpoints are sent from afar, as bytes that the relays on the way do not read.
+
+Mail is a byte for its kind, then its numbers in eight bytes each, then any parts that vary in length.
+"""
+
+from typing import Final
+
+from librt.strings import BytesWriter, read_i8, read_i64_le, write_i64_le
+from mypy_extensions import i64, mypyc_attr
+
+from swapchain.protocol.messages import Routed
+
+UPDATE_KIND: Final = 0
+_CONFIRM: Final = 1
+_LINK_DOWN: Final = 2
+_QUERY: Final = 3
+_POLL: Final = 4
+_WATERMARK: Final = 5
+_LINK_UP: Final = 6
+_SURCHARGE: Final = 7
+
+
+@mypyc_attr(acyclic=True)
+class PeerMessage:
+    def write(self, out: BytesWriter) -> None:
+        raise NotImplementedError
+
+
+@mypyc_attr(acyclic=True, free_list_len=1)
+class Confirm(PeerMessage):
+    """The sender has the commit, and here it is. One that is `from_relay` is only a second commit."""
+
+    def __init__(
+        self,
+        chain: int,
+        correction: int,
+        stored: int,
+        attempt: int,
+        far_attempt: int,
+        from_relay: bool = False,
+    ) -> None:
+        self.chain = chain
+        self.correction = correction
+        self.stored = stored
+        self.attempt = attempt  # the try that holds the receiver's half
+        self.far_attempt = far_attempt  # and the other end's
+        self.from_relay = from_relay
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_CONFIRM)
+        write_i64_le(out, self.chain)
+        write_i64_le(out, self.stored << 2 | self.correction)
+        write_i64_le(out, self.attempt << 17 | self.far_attempt << 1 | int(self.from_relay))
+
+
+@mypyc_attr(acyclic=True)
+class LinkDown(PeerMessage):
+    """The last link of this path, which leads from the receiver, is down or, if it is `over`, works again."""
+
+    def __init__(self, path: tuple[int, ...], over: bool = False) -> None:
+        self.path = path
+        self.over = over
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_LINK_UP if self.over else _LINK_DOWN)
+        for node in self.path:
+            write_i64_le(out, node)
+
+
+@mypyc_attr(acyclic=True)
+class Query(PeerMessage):
+    """The sender has leased its half and has not heard enough. An end that has the commit answers with a confirm."""
+
+    def __init__(self, chain: int) -> None:
+        self.chain = chain
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_QUERY)
+        write_i64_le(out, self.chain)
+
+
+@mypyc_attr(acyclic=True)
+class Poll(PeerMessage):
+    """The sequencer asks the follower for a `Watermark`."""
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_POLL)
+
+
+@mypyc_attr(acyclic=True)
+class Watermark(PeerMessage):
+    """The follower's stream reports, in its first `length` entries, every pair that opened there before `time`."""
+
+    def __init__(self, time: int, length: int) -> None:
+        self.time = time
+        self.length = length
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_WATERMARK)
+        write_i64_le(out, self.time)
+        write_i64_le(out, self.length)
+
+
+@mypyc_attr(acyclic=True)
+class Surcharge(PeerMessage):
+    """How much dearer the sender's memory time is than an idle node's."""
+
+    def __init__(self, thousandths: int) -> None:
+        self.thousandths = thousandths
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_SURCHARGE)
+        write_i64_le(out, self.thousandths)
+
+
+def encode_peer_message(payload: PeerMessage) -> bytes:
+    out = BytesWriter()
+    payload.write(out)
+    return out.getvalue()
+
+
+def is_confirm(routed: Routed) -> bool:
+    """The one thing that a relay reads of the mail that it carries."""
+    at = 2 * routed.last + 2
+    return at < len(routed.body) and read_i8(routed.body, at) == _CONFIRM
+
+
+def decode_peer_message(data: bytes) -> PeerMessage:
+    """Any kind but a `LedgerUpdate`."""
+    kind = read_i8(data, 0)
+    if kind == _CONFIRM:
+        result, tries = number_at(data, 1), number_at(data, 2)
+        return Confirm(
+            number_at(data, 0), result & 3, result >> 2, tries >> 17, tries >> 1 & 0xFFFF, tries & 1 != 0
+        )
+    if kind in (_LINK_DOWN, _LINK_UP):
+        path = tuple([int(number_at(data, place)) for place in range(len(data) // 8)])
+        return LinkDown(path, kind == _LINK_UP)
+    if kind == _QUERY:
+        return Query(number_at(data, 0))
+    if kind == _SURCHARGE:
+        return Surcharge(number_at(data, 0))
+    return Poll() if kind == _POLL else Watermark(number_at(data, 0), number_at(data, 1))
+
+
+def number_at(data: bytes, place: i64) -> i64:
+    return read_i64_le(data, 1 + 8 * place)

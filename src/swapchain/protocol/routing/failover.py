@@ -1,0 +1,172 @@
+"""What an endpoint knows of broken links, and the paths that its mail takes round them.
+
+Nothing is flooded. A node that cannot reach a neighbour tells the endpoints whose messages it is handed, and
+tells them again when the link works. In case that word is lost, each of them sends a scout the same way from time to
+time, which is answered either way. A block that nobody confirms lapses.
+"""
+
+from collections.abc import Callable
+from typing import Final
+
+from librt.strings import BytesWriter
+from mypy_extensions import mypyc_attr
+
+from swapchain.planning.backup_routes import disjoint_route
+from swapchain.planning.routes import Avoid, Path, Router, touches
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import Timer
+from swapchain.protocol.messages import Routed, route_along
+from swapchain.protocol.node_plan import NodePlan
+from swapchain.protocol.peer_messages import LinkDown, PeerMessage, encode_peer_message
+
+
+def report_link_down(context: NodeContext, path: Path, over: bool = False) -> None:
+    """Tell the endpoint at the head of a path that its last link, which is this relay's, is down, or is no longer."""
+    if context.network.is_endpoint[path[0]]:
+        if not over:
+            context.monitors[path[-1]].waiting[path[0]] = path
+        back = path[-2::-1]
+        context.ports[back[1]].send(route_along(back, encode_peer_message(LinkDown(path, over)), place=1))
+
+
+@mypyc_attr(acyclic=True)
+class PeerPath:
+    """A path from this end to a peer, encoded once for all the mail that takes it."""
+
+    def __init__(self, path: Path, delay: int) -> None:
+        self.path: Final = path
+        self.delay: Final = delay
+        self._last: Final = len(path) - 1
+        self._encoded: Final = route_along(path, b"").body
+        self.second: PeerPath | None = None  # of the quickest route: one that shares no relay with it
+        self.second_sought = False
+
+    def routed(self, payload: PeerMessage, suspect: bool = False) -> Routed:
+        body = BytesWriter()
+        body.write(self._encoded)
+        payload.write(body)
+        return Routed(body.getvalue(), 0, self._last, suspect)
+
+
+class Failover(Timer):
+    def __init__(self, context: NodeContext, router: Router, send: Callable[[int, Routed], None]) -> None:
+        super().__init__()
+        self.avoid: Avoid = frozenset()
+        self._context = context
+        self._router = router
+        self._send = send
+        self._blocks: dict[tuple[int, int], tuple[int, Path]] = {}  # when each lapses, and the way to it
+        self._since: dict[tuple[int, int], int] = {}  # when each began
+        self._quickest = IdentityMap[PeerPath]()
+        self._ways_back: dict[int, int] = {}
+        self._twice: bool = context.network.scenario.protocol.second_route == "always"
+        self._interval = 2 * context.network.base_timeout
+
+    def quickest(self, peer: int) -> PeerPath:
+        """If every path seems blocked, the usual one is still the best guess."""
+        route = self._quickest.get(peer)
+        if route is None:
+            me, router = self._context.me, self._router
+            path = router.fastest(me, peer, self.avoid) or router.fastest(me, peer)
+            route = self._quickest[peer] = PeerPath(path, self._context.network.crossing(path))
+        return route
+
+    def send(self, now: int, peer: int, payload: PeerMessage) -> None:
+        """Send mail that only a loss or a fault calls for, so each node on the way also checks its next link."""
+        self._send(now, self.quickest(peer).routed(payload, suspect=True))
+
+    def way_back(self, peer: int) -> int:
+        """The delay of the quickest message from a peer."""
+        delay = self._ways_back.get(peer)
+        if delay is None:
+            delay = self._ways_back[peer] = self._router.round_trip(self._context.me, peer, self.avoid)[1]
+        return delay
+
+    def confirm_routes(
+        self, peer: int, node_plan: NodePlan, time_left: int, copied: bool
+    ) -> tuple[PeerPath | None, PeerPath | None]:
+        """The quickest route, and a second if the mail is `copied`: a disjoint one or else the chain's own.
+
+        That has just worked. Only routes that are quick enough count, so there may be just the first, or neither.
+        """
+        quickest = self.quickest(peer)
+        first = quickest if quickest.delay <= time_left else None
+        if not self._twice or (first is not None and not copied):
+            return first, None
+        second = self._disjoint(quickest)
+        if second is not None and second.delay <= time_left:
+            if first is not None:
+                return first, second
+            first = second
+        if node_plan.crossing > time_left or (first is not None and first.path == node_plan.onward):
+            return first, None
+        own = PeerPath(node_plan.onward, node_plan.crossing)
+        return (own, None) if first is None else (first, own)
+
+    def _disjoint(self, quickest: PeerPath) -> PeerPath | None:
+        if not quickest.second_sought:
+            path = disjoint_route(self._router, quickest.path, self.avoid)
+            quickest.second = PeerPath(path, self._context.network.crossing(path)) if path else None
+            quickest.second_sought = True
+        return quickest.second
+
+    def suspect_way_back(self, now: int, peer: int) -> None:
+        """The peer's confirm has not come. Our own mail may take another path, and never meet the damage."""
+        way_back = self._router.fastest(peer, self._context.me, self.avoid)
+        if way_back:
+            self._send(now, route_along(way_back[::-1], b"", suspect=True))
+
+    def is_peer(self, node: int) -> bool:
+        """No route passes through a site, so a link to one matters for no other peer."""
+        return self._context.network.is_endpoint[node] and node != self._context.me
+
+    def on_link_down(self, now: int, path: Path) -> bool:
+        """Note that the last link of a path from here is down. Returns whether that is news."""
+        link, network = (path[-2], path[-1]), self._context.network
+        news = link not in self._blocks
+        round_trip = network.crossing(path) + network.crossing(path[::-1])
+        self._blocks[link] = (now + 3 * self._interval + round_trip, path)
+        if news:
+            self._since[link] = now
+            self._changed(link)
+            self._context.runtime.set_timer_by(self, now + self._interval)
+        return news
+
+    def on_link_up(self, now: int, path: Path) -> bool:
+        """Note that the last link of a path from here works. Returns whether that is news."""
+        link = path[-2], path[-1]
+        if link not in self._blocks:
+            return False
+        self._forget(link)
+        for _, further in list(self._blocks.values()):  # word of these could not get past it
+            if touches(further, frozenset([link])):
+                self._send(now, route_along(further, b"", suspect=True))
+        return True
+
+    def may_be_pause(self, now: int, path: Path, deadline: int) -> bool:
+        """Whether a path has only just broken, and a request with this deadline could sit out a short outage."""
+        since = [time for link, time in self._since.items() if touches(path, frozenset([link]))]
+        return bool(since) and now < min(since) + 2 * self._interval < deadline
+
+    def on_timer(self, now: int) -> None:
+        for link, (lapses, path) in list(self._blocks.items()):
+            if now < lapses:
+                self._send(now, route_along(path, b"", suspect=True))
+            else:
+                self._forget(link)
+        if self._blocks:
+            self._context.runtime.set_timer(self, now + self._interval)
+
+    def _forget(self, link: tuple[int, int]) -> None:
+        del self._blocks[link], self._since[link]
+        self._changed(link)
+
+    def _changed(self, link: tuple[int, int]) -> None:
+        self.avoid = frozenset(self._blocks)
+        if self.is_peer(link[1]):
+            self._quickest.pop(link[1])
+            self._ways_back.pop(link[1], None)
+        else:
+            self._quickest = IdentityMap[PeerPath]()
+            self._ways_back.clear()

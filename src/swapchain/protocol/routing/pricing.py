@@ -1,0 +1,105 @@
+"""How a node prices its memory time by its load, and how the ends that book it learn of that.
+
+A node tells an end of a new surcharge when that end next books it, so an idle network sends nothing. Prices only
+steer routes and tries: one that is lost or stale costs time at worst.
+"""
+
+from math import exp
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.planning.prices import Prices
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.messages import route_along
+from swapchain.protocol.node_plan import NodePlan
+from swapchain.protocol.peer_messages import Surcharge, encode_peer_message
+
+# The parts of a surcharge. The first grows steeply with the share of the calendar that was used.
+_FULL_RELAY: Final = 16.0
+_FULL_SITE: Final = 4.0
+_STEEPNESS: Final = 4.0
+_ALL_DECLINED: Final = 150.0
+_DECLINE_STEEPNESS: Final = 3.0  # a node with room declines a few too, when bookings happen to bunch
+_TIMEOUT_OF_BACKLOG: Final = 1.5
+_FULL: Final = 0.7  # a node that is so busy may keep an end waiting, even though it declines nothing
+_FEW: Final = 20  # bookings: a decline among fewer may be bad luck
+
+_MEMORY: Final = 8.0  # beats over which a node averages its load
+_NEWS: Final = 1.4  # a price is announced again once it has moved by this factor
+_CHEAP: Final = 0.5  # added to both sides of that comparison, so that a small surcharge is no news
+_REPEAT: Final = 64  # beats after which a surcharge is announced again. An end forgets it after twice as many
+
+
+class OwnPrice:
+    def __init__(self, context: NodeContext) -> None:
+        self._bookings: i64 = 0  # since the last review
+        self._declines: i64 = 0
+        self._told: IdentityMap[bool] | None = None  # the ends that know the surcharge; None if all do
+        self.surcharge = 0.0  # as announced
+        self._context: Final = context
+        self._estimate = 0.0
+        self._used = 0
+        self._contended_until = 0  # memory time that nobody has had to wait for is free
+        self._reviewed = self._announced = context.boot
+
+    def on_no_room(self) -> None:
+        """A booking was declined for a full calendar. A restart or a dead link says nothing of the load."""
+        self._declines += 1
+
+    def on_booking(self, node_plan: NodePlan) -> None:
+        self._bookings += 1
+        told = self._told
+        if told is not None and node_plan.planner not in told:
+            told[node_plan.planner] = True
+            payload = encode_peer_message(Surcharge(round(1000 * self.surcharge)))
+            node_plan.upstream.port.send(
+                route_along(node_plan.nodes[node_plan.place :: -1], payload, place=1)
+            )
+
+    def review(self, now: int, backlog: int) -> None:
+        """`backlog` is how long requests wait in this node's own queue."""
+        context = self._context
+        network, elapsed = context.network, now - self._reviewed
+        if elapsed < network.base_timeout or network.greedy:
+            return
+        used = context.calendar.used()
+        share = min((used - self._used) / elapsed / network.memories[context.me], 1.0)
+        seen: float = (_FULL_SITE if network.is_endpoint[context.me] else _FULL_RELAY) * share**_STEEPNESS
+        seen += _ALL_DECLINED * (int(self._declines) / (int(self._bookings) + _FEW)) ** _DECLINE_STEEPNESS
+        seen += _TIMEOUT_OF_BACKLOG * backlog / network.base_timeout
+        if self._declines or backlog or share > _FULL:
+            self._contended_until = now + _REPEAT * network.base_timeout
+        self._estimate += (1 - exp(-elapsed / network.base_timeout / _MEMORY)) * (
+            (seen if now < self._contended_until else 0.0) - self._estimate
+        )
+        self._used, self._reviewed, self._bookings, self._declines = used, now, 0, 0
+        moved = not 1 / _NEWS < (self._estimate + _CHEAP) / (self.surcharge + _CHEAP) < _NEWS
+        if moved or now > self._announced + _REPEAT * network.base_timeout:
+            self.surcharge = self._estimate if self._estimate + _CHEAP >= _CHEAP * _NEWS else 0.0
+            self._told = IdentityMap[bool]() if moved or self.surcharge else None
+            self._announced = now
+
+
+class HeardPrices(Prices):
+    """What one end knows: the surcharges of the nodes that it has lately booked."""
+
+    def __init__(self, context: NodeContext) -> None:
+        super().__init__(context.network.is_endpoint)
+        self.any_heard = False  # until then, the first plans stand
+        self._heard: dict[int, int] = {}
+        self._lasts = 2 * _REPEAT * context.network.base_timeout
+
+    def hear(self, now: int, node: int, surcharge: float) -> None:
+        if surcharge:
+            self.surcharges[node], self._heard[node], self.any_heard = surcharge, now, True
+        elif node in self._heard:
+            self._forget(node)
+
+    def forget_old(self, now: int) -> None:
+        for node in [node for node, heard in self._heard.items() if heard + self._lasts < now]:
+            self._forget(node)
+
+    def _forget(self, node: int) -> None:
+        del self._heard[node], self.surcharges[node]

@@ -1,0 +1,1 @@
+"""Which requests an endpoint accepts, and when and by which route it books their chains."""

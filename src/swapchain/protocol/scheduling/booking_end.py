@@ -1,0 +1,43 @@
+"""Which of two ends books a request: the one with the longer queue or, if they are in each other's way, the first.
+
+Two ends that are both short of memories each fill their own calendar, and decline the other's bookings. Their
+requests then wait in the calendars, so neither queue grows and neither end would give way.
+"""
+
+from typing import Final
+
+_MUTUAL: Final = 4  # beats within which the two ends must have put each other off
+_GIVES_WAY: Final = 16  # beats for which the end with the higher number then leaves the booking to the other
+
+
+class BookingEnd:
+    def __init__(self, me: int, base_timeout: int) -> None:
+        self._me: Final = me
+        self._base_timeout: Final = base_timeout
+        self._long: Final = base_timeout // 2  # a shorter wait, or difference between two, may be chance
+        self._put_off: Final[dict[int, int]] = {}  # by peer: when this end last did that to its booking
+        self._giving_way: Final[dict[int, int]] = {}  # by peer: until when
+
+    def on_put_off(self, now: int, peer: int, delay: int) -> None:
+        """This end has declined the peer's booking, and named a start so much later."""
+        if peer < self._me and delay > self._long:
+            self._put_off[peer] = now
+
+    def on_declined(self, now: int, peer: int, delay: int) -> None:
+        """The same has happened to this end's booking, on its way to the peer."""
+        if (
+            delay > self._long
+            and peer in self._put_off
+            and now < self._put_off[peer] + _MUTUAL * self._base_timeout
+        ):
+            self._giving_way[peer] = now + _GIVES_WAY * self._base_timeout
+
+    def gives_way(self, now: int, peer: int, backlog: int, peer_backlog: int) -> bool:
+        """Whether the peer should book a new request. A backlog is how long requests wait in an end's queue."""
+        if self._giving_way and peer in self._giving_way:
+            if peer_backlog:
+                self._giving_way[peer] = now + _GIVES_WAY * self._base_timeout
+            if now < self._giving_way[peer]:
+                return peer_backlog > backlog - self._long
+            del self._giving_way[peer]
+        return peer_backlog > backlog + self._long

@@ -1,0 +1,65 @@
+"""Forecasts how long a new request would take, from how fast its ledger's pairs have lately come."""
+
+from typing import Final
+
+FREE_PAIRS: Final = 8.0  # about so many can be under way before they slow each other
+_AT_ONCE: Final = 16  # pairs of a large request that a small one has to wait for
+_SHORTEST_MEMORY: Final = 16  # pairs; between these two, it is as many as are open
+_LONGEST_MEMORY: Final = 256
+_STALE_AFTER: Final = 20  # beats with no open request
+
+
+class Forecast:
+    """By Little's law: the pairs of the open requests, times the gap between delivered pairs."""
+
+    def __init__(self, base_timeout: int) -> None:
+        self.requests = 0  # open, from either end
+        self._pairs = 0  # that they asked for. They share the route, so each counts whole until it ends
+        self._stale_after = _STALE_AFTER * base_timeout
+        self._noted = 0
+        self.last_pair = 0
+        # Sums over the recent past:
+        self._delivered = 0.0
+        self._busy = 0.0  # time with an open request
+        self._load = 0.0  # open pairs times time
+
+    def on_request(self, now: int, pairs: int) -> None:
+        self._note(now)
+        self.requests += 1
+        self._pairs += pairs
+
+    def on_pair(self, now: int) -> None:
+        self._note(now)
+        kept = 1.0 - 1.0 / min(max(self._pairs, _SHORTEST_MEMORY), _LONGEST_MEMORY)
+        self._delivered = (self._delivered + 1.0) * kept
+        self._busy *= kept
+        self._load *= kept
+        self.last_pair = now
+
+    def on_ended(self, now: int, pairs: int) -> None:
+        self._note(now)
+        self.requests -= 1
+        self._pairs -= pairs
+
+    def reset(self) -> None:
+        self._delivered = self._busy = self._load = 0.0
+
+    def gap(self) -> float:
+        return self._busy / max(self._delivered, 1.0)
+
+    def duration(self, now: int, pairs: int, pair_time: float) -> float:
+        """Until a pair has come, it is taken that only one chain at a time gets through."""
+        self._note(now)
+        load = float(min(self._pairs, self.requests * max(pairs, _AT_ONCE)) + pairs)
+        if self._delivered == 0.0 or self._busy == 0.0:
+            return max(pair_time, self._busy / FREE_PAIRS) * load
+        usual = self._load / self._busy
+        return self.gap() * usual * (load + FREE_PAIRS) / (usual + FREE_PAIRS)
+
+    def _note(self, now: int) -> None:
+        passed, self._noted = now - self._noted, now
+        if self.requests:
+            self._busy += passed
+            self._load += float(passed) * self._pairs
+        elif passed > self._stale_after:
+            self.reset()

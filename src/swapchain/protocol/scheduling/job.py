@@ -1,0 +1,111 @@
+"""A request as one end knows it, and the chains that this end books for it."""
+
+from typing import Final
+
+from msgspec import msgpack
+from mypy_extensions import mypyc_attr
+
+from swapchain.formats.entries import OPEN, Request
+from swapchain.hardware.rng import hash_wide
+from swapchain.protocol.identities import stamp_of
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.scheduling.route_set import RouteSet, RouteState
+
+_STUBBORN: Final = 6  # failures of one booking under `greedy`
+
+
+_decode: Final = msgpack.Decoder(Request).decode
+
+
+@mypyc_attr(acyclic=True)
+class Job:
+    """`data` is the request, encoded. What every request's handling reads of it is copied into fields."""
+
+    def __init__(self, peer: int, request: Request, data: bytes, mine: bool, index: int) -> None:
+        self.peer = peer
+        self.id: int = request.id
+        self.serial: int = request.serial
+        self.pairs: int = request.pairs
+        self.deadline: int = request.deadline
+        self.planner: int = request.planner
+        self.bases: str | None = request.bases if request.measure else None
+        self.index = index  # its place in its stream
+        self._data = data
+        # As far as this end's copy of the ledger goes:
+        self.delivered = 0
+        self.outcome = OPEN
+        self.reason = 0
+        self.cancel_reason = 0
+        # At the end that plans: its routes, and its chains that are queued, or booked and not yet settled.
+        self.route_set: RouteSet | None = None
+        self.chains = 0
+        self._booked: Booking | None = None  # the first of a linked list
+        # At the sequencer: leases sent whose pairs may yet need a verdict.
+        self.leases = 0
+        # As far as the applications have been told:
+        self.told_pairs = 0
+        self.told_accepted = False
+        self.told_outcome = False
+        self.mine = mine  # it was submitted here, so it is in this end's stream
+        self.durable = False  # on this end's disk
+        # It was cancelled, for `cancel_reason`, or is past its deadline. It ends once its pairs have their verdicts.
+        self.closing = False
+
+    @property
+    def request(self) -> Request:
+        request: Request = _decode(self._data)
+        return request
+
+    def wants_pairs(self) -> bool:
+        """Whether this end may still book a chain, or lease a half, for the request."""
+        return self.outcome == OPEN and not self.closing
+
+    def add_booking(self, chain: int, booking: "Booking") -> None:
+        """Keep a chain's booking until the chain is settled."""
+        booking.chain, booking.next = chain, self._booked
+        self._booked = booking
+
+    def take_booking(self, chain: int) -> "Booking | None":
+        before: Booking | None = None
+        booking = self._booked
+        while booking is not None and booking.chain != chain:
+            before, booking = booking, booking.next
+        if booking is None:
+            return None
+        if before is None:
+            self._booked = booking.next
+        else:
+            before.next = booking.next
+        booking.next = None
+        return booking
+
+    def drop_bookings(self) -> None:
+        """They refer to the job, so they would never be freed."""
+        self._booked = None
+
+
+@mypyc_attr(acyclic=True)
+class Booking:
+    """One wanted chain: first in the queue, then on its way."""
+
+    def __init__(self, job: Job, route_set: RouteSet, queued: int) -> None:
+        self.job: Final = job
+        self.route_set: Final = route_set
+        self.queued = queued
+        # The time that a request has waited for admission counts for its first chains.
+        self.turn = (queued if job.delivered else stamp_of(job.id)) - route_set.service
+        self.first_booked = NEVER
+        self.urgent = False
+        self.delay = 0  # what the last decline asked for
+        self.route_state: RouteState | None = None
+        self.soonest = 0  # the start that it would have had in an empty network
+        self.start = 0
+        self.chain = 0
+        self.next: Booking | None = None  # among its job's
+        self.declines = 0  # in a row
+        self._failures = 0
+
+    def jitter(self, chain: int, length: int) -> int:
+        """How much later than usual to try again, so that two chains that block each other fall out of step."""
+        self._failures += 1
+        return hash_wide(0, chain) % (2 * length + 1) if self._failures % _STUBBORN == 0 else 0

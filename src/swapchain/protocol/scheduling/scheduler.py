@@ -1,0 +1,242 @@
+"""Decides which request gets the next chain from this end, by which route, and when it starts.
+
+Requests wait here and not in the calendar, which is filled only a little way ahead. So a failed chain can be
+retried at the head of the queue, and time that an abort gives back can be used again. The queue is first come,
+first served, with a head start for routes that take long, so that all of a busy site's clients wait alike.
+"""
+
+from typing import Final
+
+from librt.vecs import append, pop, vec
+
+from swapchain.formats.entries import Request
+from swapchain.hardware.rng import hash_wide
+from swapchain.planning.heap import Heap
+from swapchain.planning.planner import Need, Planner
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import Identities
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.routing.failover import Failover
+from swapchain.protocol.routing.pricing import HeardPrices
+from swapchain.protocol.scheduling.booking_end import BookingEnd
+from swapchain.protocol.scheduling.congestion import CongestionWindow
+from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.route_set import RouteSet, RouteState
+
+_MOST_ROUTE_SETS: Final = 20_000
+_HORIZON: Final = 2  # beats for which an end fills its own calendar
+_URGENT_AFTER: Final = 6  # beats since a request's first booking
+_OLDEST: Final = 60  # beats; a request's age counts up to this
+_TRUSTING: Final = 2  # declines in a row after which a booking still takes the very start that was named
+
+
+class ChainScheduler(Timer):
+    def __init__(
+        self, context: NodeContext, planner: Planner, failover: Failover, identities: Identities
+    ) -> None:
+        super().__init__()
+        self.window = (
+            CongestionWindow(context.network.memories[context.me]) if context.network.greedy else None
+        )
+        self.failover: Final = failover
+        self.prices: Final = HeardPrices(context)
+        self.booking_end: Final = BookingEnd(context.me, context.network.base_timeout)
+        self._context: Final = context
+        self._planner = planner
+        self._identities: Final = identities
+        self._route_sets: dict[tuple[int, bool, int, bool, float], RouteSet] = {}
+        self._turns: Final = Heap()  # the queue, as the numbers that `_queued` has its bookings under
+        self._queued: Final = IdentityMap[Booking]()
+        self._head: Booking | None = None
+        self._stranded = vec[Booking]()  # no route is left for these
+        self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
+        self._waited = 0  # by recent first bookings
+        self._count = 0
+        self._resume = 0
+        self._stranded_until = 0
+        self._restoring: set[int] = set()
+
+    def on_peer_stage(self, now: int, peer: int, restoring: bool) -> None:
+        """A peer that is restoring its ledger cannot lease, so nothing is booked with it."""
+        if restoring:
+            self._restoring.add(peer)
+        elif peer in self._restoring:
+            self._restoring.remove(peer)
+            self._stranded_until = now
+
+    def backlog(self, now: int) -> int:
+        """About how long a new request would wait in the queue."""
+        return 0 if self._head is None else max(self._waited, now - self._head.queued)
+
+    def route_set(self, peer: int, request: Request) -> RouteSet:
+        key = (peer, request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity)
+        route_set = self._route_sets.get(key)
+        if route_set is None:
+            if len(self._route_sets) >= _MOST_ROUTE_SETS:
+                self._route_sets.clear()
+            route_set = self._route_sets[key] = RouteSet(
+                self._context, self._planner, self.prices, peer, Need(*key[1:])
+            )
+        return route_set
+
+    def top_up(self, now: int, job: Job) -> None:
+        """Queue as many chains as the request may have: never more than the pairs still owed."""
+        while job.wants_pairs() and job.chains < job.pairs - job.delivered:
+            route_set = self._route_set_of(job)
+            if route_set.reason or (job.chains and job.chains >= route_set.most_chains()):
+                return
+            job.chains += 1
+            self.enqueue(Booking(job, route_set, now))
+
+    def adopt(self, now: int, job: Job) -> Booking:
+        """A booking for a chain that an earlier life of this end booked, and that still awaits its verdict."""
+        booking = Booking(job, self._route_set_of(job), now)
+        booking.first_booked = now
+        job.chains += 1
+        return booking
+
+    def enqueue(self, booking: Booking) -> None:
+        self._count += 1
+        self._turns.push(float(booking.turn), self._count)
+        self._queued[self._count] = booking
+        self._head = self._queued[self._turns.first()]
+
+    def on_delivered(self, now: int, booking: Booking) -> None:
+        booking.route_set.service += (now - booking.first_booked - booking.route_set.service) // 4
+        booking.job.chains -= 1
+        self.top_up(now, booking.job)
+
+    def on_declined(self, now: int, booking: Booking, hint: int) -> None:
+        """Book again. A node named a start that would do. Without one, the booking may have come too late."""
+        route_state, network = booking.route_state, self._context.network
+        assert route_state is not None
+        had = min(route_state.backoff(now), booking.start - booking.soonest)  # so one outage counts once
+        booking.delay = hint - booking.soonest if hint else had + network.late_after
+        route_state.on_declined(now, booking.delay)
+        if hint:
+            booking.declines += 1
+            self.booking_end.on_declined(now, booking.job.peer, hint - booking.start)
+            if booking.declines <= _TRUSTING and self._place_at(now, booking, route_state, hint):
+                self._again = append(self._again, booking)
+                return
+            route_state.on_booked(now, -1)
+            # Several nodes are crowded, so look beyond them all. The oldest look furthest, but without a limit each
+            # failure would make a wait a tenth longer. Chance parts two ends that decline each other in step.
+            booking.delay = max(booking.delay, booking.start - booking.soonest)
+            beyond = max(booking.declines - _TRUSTING, 0) * int(
+                route_state.node_plan.demand.length + self._context.slot
+            )
+            booking.delay += hash_wide(0, booking.chain) % (beyond + 1)
+            booking.delay += min(now - booking.first_booked, _OLDEST * network.base_timeout) // 10
+        self.enqueue(booking)
+
+    def retry_stranded(self, now: int) -> None:
+        self._stranded_until = now
+        self._context.runtime.set_timer_by(self, now)
+
+    def on_timer(self, now: int) -> None:
+        """The endpoint asks for the `next` booking after every event, and this was one."""
+
+    def next(self, now: int) -> Booking | None:
+        """The next booking to send, with its lane and start filled in."""
+        if len(self._again):
+            self._again, again = pop(self._again)
+            return again
+        if len(self._stranded) and now >= self._stranded_until:
+            for stranded in self._stranded:
+                self.enqueue(stranded)
+            self._stranded = vec[Booking]()
+        while (booking := self._head) is not None and now >= self._resume:
+            wanted = booking.job.wants_pairs() and not (
+                self._restoring and booking.job.peer in self._restoring
+            )
+            route_state = booking.route_set.choose(now, self.failover.avoid) if wanted else None
+            if route_state is not None and not self._place(now, booking, route_state):
+                break
+            del self._queued[self._turns.pop()]
+            self._head = self._queued[self._turns.first()] if self._turns.size else None
+            if booking.first_booked == NEVER:
+                booking.first_booked = now
+                self._waited += (now - booking.queued - self._waited) // 8
+            if (
+                route_state is not None
+                and booking.start + route_state.node_plan.takes + route_state.node_plan.hold
+                < self._last_call(booking)
+            ):
+                route_state.on_booked(now, 1)
+                return booking
+            if booking.job.wants_pairs():
+                self._strand(now, booking)
+        if self._head is not None:
+            self._context.runtime.set_timer_by(self, self._resume)
+        if len(self._stranded):
+            self._context.runtime.set_timer_by(self, self._stranded_until)
+        return None
+
+    def _route_set_of(self, job: Job) -> RouteSet:
+        if job.route_set is None:
+            job.route_set = self.route_set(job.peer, job.request)
+        return job.route_set
+
+    def _last_call(self, booking: Booking) -> int:
+        """A pair that opens later than this would be at risk of opening at one end only, as its lease ends."""
+        network = self._context.network
+        return booking.job.deadline - 3 * network.clock_error - network.margin
+
+    def _usable_from(self, route_state: RouteState) -> int:
+        """No chain may start sooner: a restarted end's memories may hold halves that its last life leased."""
+        return max(self._context.usable_from, route_state.usable_from)
+
+    def _place(self, now: int, booking: Booking, route_state: RouteState) -> bool:
+        """Find the booking a start. If our own calendar is full that far, say when to look again."""
+        context = self._context
+        slot, base_timeout = context.slot, context.network.base_timeout
+        if now < self._identities.available_at():
+            self._resume = self._identities.available_at()
+            return False
+        if self.window is not None and self.window.full():
+            self._resume = now + 2 * slot
+            return False
+        soonest = now + route_state.lead
+        if (
+            context.usable_from > soonest + _HORIZON * base_timeout
+        ):  # the wait after a restart may yet be cut short
+            self._resume = now + base_timeout // 4
+            return False
+        booking.urgent = now - booking.first_booked > _URGENT_AFTER * base_timeout
+        crowded = route_state is booking.route_state or booking.declines > _TRUSTING
+        delay = max(route_state.wait(now), booking.delay if crowded else 0)
+        wanted = max(soonest + delay, self._usable_from(route_state))
+        start: int = context.calendar.earliest(now, route_state.node_plan.demand, wanted + 1, booking.urgent)
+        too_far_ahead = start - max(wanted + base_timeout // 4 + slot, now + _HORIZON * base_timeout)
+        if too_far_ahead > 0:
+            self._resume = now + min(too_far_ahead, base_timeout // 4)
+            return False
+        booking.route_state, booking.soonest, booking.start, booking.delay = route_state, soonest, start, 0
+        return True
+
+    def _place_at(self, now: int, booking: Booking, route_state: RouteState, start: int) -> bool:
+        """Give the booking this very start, if it suits this end and no other lane promises a pair sooner."""
+        node_plan, soonest = route_state.node_plan, now + route_state.lead
+        possible = (
+            max(soonest, self._usable_from(route_state))
+            < start
+            < self._last_call(booking) - node_plan.takes - node_plan.hold
+        )
+        if not possible or not booking.job.wants_pairs() or now < self._identities.available_at():
+            return False
+        best = booking.route_set.choose(now, self.failover.avoid)
+        if best is None or route_state not in booking.route_set.route_states(self.failover.avoid):
+            return False
+        if best is not route_state and best.wait(now) + best.price <= start - soonest + route_state.price:
+            return False
+        if self._context.calendar.earliest(now, node_plan.demand, start, True) != start:
+            return False
+        booking.soonest, booking.start, booking.delay = soonest, start, 0
+        return True
+
+    def _strand(self, now: int, booking: Booking) -> None:
+        if not len(self._stranded):
+            self._stranded_until = now + self._context.network.base_timeout
+        self._stranded = append(self._stranded, booking)

@@ -1,0 +1,57 @@
+"""The requests that wait to enter one ledger. They are neither accepted nor refused yet."""
+
+from typing import Final
+
+from mypy_extensions import mypyc_attr
+
+from swapchain.formats.entries import Request
+from swapchain.planning.heap import Heap
+from swapchain.protocol.scheduling.route_set import RouteState
+
+
+@mypyc_attr(acyclic=True)
+class Applicant:
+    """A request that has not entered the ledger. `since` is when its client was first kept out."""
+
+    def __init__(self, now: int, request: Request, route_state: RouteState, since: int) -> None:
+        self.request: Final = request
+        self.id: int = request.id
+        self.pairs: int = request.pairs
+        self.deadline: int = request.deadline
+        self.allowed = self.deadline - now
+        self.chain_time = route_state.quickest
+        self.pair_time = route_state.quickest / max(route_state.plan.chance, 1e-9)  # with one chain at a time
+        self.least_gap = route_state.least_gap
+        self.since = since
+        self.returned = since < now  # after a refusal
+        self.gives_up = now
+
+
+class WaitingList:
+    def __init__(self) -> None:
+        self.applicants: Final[dict[int, Applicant]] = {}
+        self.pairs = 0
+        self._by_seniority: Final = Heap()  # these two may still name requests that have left
+        self._by_patience: Final = Heap()
+
+    def add(self, applicant: Applicant) -> None:
+        self.applicants[applicant.id] = applicant
+        self.pairs += applicant.pairs
+        self._by_seniority.push(float(applicant.since), applicant.id)
+        self._by_patience.push(float(applicant.gives_up), applicant.id)
+
+    def remove(self, applicant: Applicant) -> Applicant:
+        del self.applicants[applicant.id]
+        self.pairs -= applicant.pairs
+        return applicant
+
+    def longest_kept_out(self) -> Applicant:
+        return self._first(self._by_seniority)
+
+    def first_to_give_up(self) -> Applicant:
+        return self._first(self._by_patience)
+
+    def _first(self, heap: Heap) -> Applicant:
+        while heap.first() not in self.applicants:
+            heap.pop()
+        return self.applicants[heap.first()]

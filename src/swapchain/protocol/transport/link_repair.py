@@ -1,0 +1,219 @@
+"""Repairs loss link by link, below everything else that a node does. A clean link only numbers its messages.
+
+A receiver that finds numbers missing reports them. The sender sends those messages again, and learns from the
+reports how lossy the link is. From then on it repeats each message unasked, since most cannot wait for a round trip.
+The receiver drops the repeats that it does not need. Nothing above depends on any of this for safety.
+
+A message travels with a *tag*: twice its number, plus one if it is a repeat.
+"""
+
+from collections import deque
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.hardware.rng import hash_wide
+from swapchain.planning.network import Network
+from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
+from swapchain.protocol.messages import Event, Herald, Lease, LinkMessage, LossReport, Routed
+from swapchain.protocol.peer_messages import is_confirm
+from swapchain.protocol.transport.loss_rate import BURST, LossRate
+
+TAG_BITS: Final = 22
+_TAGS: Final = (1 << TAG_BITS) - 1
+_NUMBERS: Final = _TAGS >> 1
+_WINDOW: Final = 1024  # a number further than this from the expected one starts a new sequence
+_KEPT: Final = 256  # messages that can be asked for again
+_WARNING_HOPS: Final = 4
+
+
+class LinkRepair(Timer):
+    """What a node's links share: the queue of repeats, and the warning that there is loss nearby."""
+
+    def __init__(self, runtime: Runtime, network: Network, boot: int) -> None:
+        super().__init__()
+        self.runtime: Final = runtime
+        self.network: Final = network
+        self.boot: Final = boot
+        self.repairs: Final[bool] = network.scenario.protocol.link_repair
+        self.ports: Final[list[NumberedPort]] = []
+        self._spacing = network.margin // 4  # so that three repeats fit in a timetable's margin
+        self._repeats: Final = deque[tuple[int, NumberedPort, LinkMessage, int, int]]()
+        self._warned = -1  # for how many hops a warning has gone on from here
+
+    def repeat(self, port: "NumberedPort", message: LinkMessage, tag: int, times: int) -> None:
+        due = self.runtime.clock() + self._spacing
+        self._repeats.append((due, port, message, tag | 1, times))
+        self.runtime.set_timer_by(self, due)
+
+    def on_timer(self, now: int) -> None:
+        repeats = self._repeats
+        while repeats and repeats[0][0] <= now:
+            _, port, message, tag, times = repeats.popleft()
+            port.transmit(message, tag)
+            if times > 1:
+                repeats.append((now + self._spacing, port, message, tag, times - 1))
+        if repeats:
+            self.runtime.set_timer(self, repeats[0][0])
+
+    def warn(self, hops: int) -> None:
+        """There is loss so many hops inside the range of a warning. Links need not each lose a pair to learn of it."""
+        if hops > self._warned:
+            self._warned = hops
+            for port in self.ports:
+                port.expect_loss().rate.warned = True
+                if hops:
+                    port.send(LossReport(0, 0, hops - 1))
+
+
+class NumberedPort(LinkPort):
+    """An engine adds `transmit`, and passes on only the messages that `accept` lets through."""
+
+    def __init__(self, layer: LinkRepair, neighbour: int) -> None:
+        super().__init__(neighbour)
+        # A new life starts far from its last, and from its neighbours' present numbers, all but surely.
+        self.sent: i64 = hash_wide(0, layer.boot) & _NUMBERS if layer.boot else i64(0)
+        self.expected: i64 = _NUMBERS >> 1 if layer.boot else i64(0)
+        self.history: _SentMessages | None = None  # only while loss is expected
+        self.layer: Final = layer
+        self._first: i64 = self.sent
+        self._gaps: _Gaps | None = None
+        layer.ports.append(self)
+
+    def transmit(self, message: LinkMessage, tag: i64) -> None:
+        raise NotImplementedError
+
+    def send(self, message: LinkMessage) -> None:
+        number = self.sent
+        self.sent = number + 1
+        self.transmit(message, number << 1 & _TAGS)
+        history = self.history
+        if history is not None:
+            history.keep(self.layer.runtime.clock(), number, message)
+            self._repeat(history.rate, number, message)
+            if history.rate.clean(number - self._first):
+                self.history = None
+
+    def accept(self, now: i64, message: Event, tag: i64) -> bool:
+        """Whether a message that has arrived is for the node."""
+        if tag == self.expected << 1 & _TAGS:
+            self.expected += 1
+        elif not self._accept_out_of_turn(now, tag):
+            return False
+        if isinstance(message, LossReport):
+            self._on_report(now, message)
+            return False
+        return True
+
+    def expect_loss(self) -> "_SentMessages":
+        if self.history is None:
+            self.history = _SentMessages(LossRate(self.sent - self._first))
+        return self.history
+
+    def _repeat(self, rate: LossRate, number: i64, message: LinkMessage) -> None:
+        times = rate.repeats(self.sent - self._first, _decisive(message))
+        if times:
+            self.layer.repeat(self, message, number << 1 & _TAGS, times)
+
+    def _accept_out_of_turn(self, now: i64, tag: i64) -> bool:
+        repeat, ahead = tag & 1 == 1, _distance(self.expected, tag >> 1)
+        if ahead > _WINDOW or ahead < -_WINDOW or not self.layer.repairs:
+            if not repeat:
+                self.expected += ahead + 1
+                self._gaps = None
+            return not repeat
+        gaps, number = self._gaps, self.expected + ahead
+        if ahead >= 0:
+            if gaps is None:
+                gaps = self._gaps = _Gaps(self)
+            gaps.add(now, self.expected, number + 1)
+            self.expected = number + 1
+        return not repeat if gaps is None else gaps.fill(number, repeat)
+
+    def _on_report(self, now: i64, report: LossReport) -> None:
+        if not report.count:
+            self.layer.warn(report.hops)
+            return
+        history = self.expect_loss()
+        history.rate.on_gap(self.sent - self._first, report.count)
+        first = self.sent + _distance(self.sent, report.first)
+        for number in range(max(first, self.sent - _KEPT), min(first + report.count, self.sent)):
+            message = history.since(now - self.layer.network.base_timeout, number)
+            if message is not None:
+                self.transmit(message, number << 1 & _TAGS | 1)
+
+
+class _SentMessages:
+    """What a sender keeps of a link that may lose messages."""
+
+    def __init__(self, rate: LossRate) -> None:
+        self.rate: Final = rate
+        self._messages: Final[list[LinkMessage | None]] = [None] * _KEPT
+        self._times: Final = [0] * _KEPT
+
+    def keep(self, now: int, number: i64, message: LinkMessage) -> None:
+        self._messages[number % _KEPT], self._times[number % _KEPT] = message, now
+
+    def since(self, time: int, number: i64) -> LinkMessage | None:
+        """One of the latest messages, unless it was sent before that time."""
+        return self._messages[number % _KEPT] if self._times[number % _KEPT] >= time else None
+
+
+class _Gaps(Timer):
+    """The numbers whose first sending has not arrived. Each is reported once jitter can no longer explain it."""
+
+    def __init__(self, port: NumberedPort) -> None:
+        super().__init__()
+        self._port: Final = port
+        self._missing: Final[dict[int, bool]] = {}  # whether a repeat has made up for it
+        self._unreported: Final = deque[tuple[int, int, int]]()  # when, and the range of numbers
+
+    def add(self, now: int, first: int, end: int) -> None:
+        if len(self._missing) > 2 * _WINDOW:
+            for number in [number for number in self._missing if number < first - _WINDOW]:
+                del self._missing[number]
+        for number in range(first, end):
+            self._missing[number] = False
+        layer = self._port.layer
+        self._unreported.append((now + layer.network.jitter + 1, first, end))
+        if self.due == NEVER:
+            layer.runtime.set_timer(self, self._unreported[0][0])
+
+    def fill(self, number: int, repeat: bool) -> bool:
+        """Whether to pass on a message. A first sending that the channel has doubled is passed on twice."""
+        if not repeat:
+            return not self._missing.pop(number, False)
+        if self._missing.get(number, True):
+            return False
+        self._missing[number] = True
+        return True
+
+    def on_timer(self, now: int) -> None:
+        port, unreported = self._port, self._unreported
+        while unreported and unreported[0][0] <= now:
+            _, first, end = unreported.popleft()
+            lost = [number for number in range(first, end) if number in self._missing]
+            if lost:
+                if len(lost) < BURST:  # a burst is a fault of this link alone
+                    port.layer.warn(_WARNING_HOPS)
+                port.send(LossReport(lost[0] & _NUMBERS, lost[-1] + 1 - lost[0], 0))
+        if unreported:
+            port.layer.runtime.set_timer(self, unreported[0][0])
+
+
+def _distance(start: i64, number: i64) -> i64:
+    """How far a number lies ahead of another, on the circle of those that a tag can hold. Negative if behind."""
+    end_role = _NUMBERS >> 1
+    return (number - start + end_role & _NUMBERS) - end_role
+
+
+def _decisive(message: LinkMessage) -> bool:
+    """Whether its loss could leave a pair open at one end only, or a lossy link unnoticed.
+
+    A herald counts because, if it has to be asked for, its chain may commit too late for one end.
+    """
+    return (
+        is_confirm(message)
+        if isinstance(message, Routed)
+        else isinstance(message, (Herald, Lease, LossReport))
+    )

@@ -1,0 +1,58 @@
+"""The fault log as spells: each fault from when it took hold until it let go."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from math import inf
+
+from swapchain.formats.folder import FaultEvent
+
+
+@dataclass
+class FaultInterval:
+    event: FaultEvent
+    stop_ms: float = inf
+
+    @property
+    def start_ms(self) -> float:
+        return self.event.time / 1000
+
+    @property
+    def one_way(self) -> bool:
+        links = set(self.event.links)
+        return any((b, a) not in links for a, b in links)
+
+    @property
+    def kind(self) -> str:
+        """A negative number marks what nobody injected: a process that died or was stopped from outside."""
+        if self.event.fault < 0:
+            return "real stop" if self.event.do == "pause" else "real crash"
+        return "one-way " * self.one_way + self.event.do
+
+    def targets(self, names: Sequence[str]) -> str:
+        event, one_way = self.event, self.one_way
+        if event.nodes:
+            return "messages from " * one_way + _few([names[node] for node in event.nodes])
+        if one_way:
+            return "messages " + _few([f"from {names[a]} to {names[b]}" for a, b in event.links])
+        links = dict.fromkeys(tuple(sorted(link)) for link in event.links)
+        return _few([f"the link between {names[a]} and {names[b]}" for a, b in links])
+
+    def describe(self, names: Sequence[str]) -> str:
+        until = "on" if self.stop_ms == inf else f"to {self.stop_ms:,.1f} ms"
+        return f"{self.kind} of {self.targets(names)}, from {self.start_ms:,.1f} ms {until}"
+
+
+def _few(words: Sequence[str]) -> str:
+    return ", ".join(words[:4]) + (f" and {len(words) - 4:,} more" if len(words) > 4 else "")
+
+
+def spells(events: Sequence[FaultEvent]) -> list[FaultInterval]:
+    found: list[FaultInterval] = []
+    holding: dict[tuple[object, ...], FaultInterval] = {}
+    for event in events:
+        key = event.fault, event.nodes, event.links
+        if not event.undone:
+            found.append(holding.setdefault(key, FaultInterval(event)))
+        elif key in holding:
+            holding.pop(key).stop_ms = event.time / 1000
+    return found

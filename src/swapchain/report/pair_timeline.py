@@ -1,0 +1,198 @@
+"""The life of one pair, gathered from the traces of the nodes on its route."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import pairwise
+from math import inf
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from swapchain.audit.context import RunContext
+from swapchain.audit.rows import one_of, pick
+from swapchain.audit.traces import read_chunks
+from swapchain.errors import BadInput
+from swapchain.formats import records as r
+from swapchain.formats.entries import GRADES, ID_NODES
+from swapchain.formats.folder import RunFolder
+from swapchain.report.fault_intervals import FaultInterval, spells
+
+USES: Final = (r.MEASURE, r.TELEPORT)
+_EMPTIES: Final = (*USES, r.SWAP, r.RELEASE)
+_NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID)
+
+
+class Record(NamedTuple):
+    """A trace record; `formats.records` says what its fields mean."""
+
+    ms: float
+    node: int
+    kind: int
+    value: int
+    a: int
+    b: int
+    c: int
+    flags: int
+
+
+class HeldHalf(NamedTuple):
+    """One half, from its load until something emptied its memory."""
+
+    load: Record
+    end: Record | None
+
+    @property
+    def fades_ms(self) -> float:
+        return self.load.value / 1000
+
+    @property
+    def until_ms(self) -> float:
+        return min(self.end.ms if self.end else inf, self.fades_ms)
+
+
+@dataclass
+class PairTimeline:
+    context: RunContext
+    pair: int
+    acts: list[Record]  # in order of time
+    verdict: str | None = None  # the audit's, which also knows what the ledgers say and nobody was told
+
+    @classmethod
+    def read(cls, folder: RunFolder, pair: int, verdict: str | None = None) -> "PairTimeline":
+        if life := cls.find(RunContext(folder), pair, verdict):
+            return life
+        dropped = " (the earlier ones were dropped during the run)" * (folder.path / "audit").exists()
+        if verdict:
+            raise BadInput(
+                f"{folder.path}: pair {pair} is {verdict}, but no trace holds it{dropped}, so it cannot be drawn"
+            )
+        raise BadInput(
+            f"{folder.path}: its traces hold no pair {pair}{dropped}; leave PAIR out to list its pairs"
+        )
+
+    @classmethod
+    def find(cls, context: RunContext, pair: int, verdict: str | None = None) -> "PairTimeline | None":
+        """Follows the route from the end that planned it, so that the other nodes' traces stay unread."""
+        everyone = range(len(context.names))
+        if pair % ID_NODES not in everyone or not 0 <= pair < 1 << 63:
+            return None
+        acts: dict[int, list[Record]] = {}
+        ahead = [pair % ID_NODES]
+        while ahead:
+            node = ahead.pop()
+            acts[node] = list(_acts(context.folder, node, pair))
+            ahead = list({*ahead, *(act.b for act in acts[node] if act.kind == r.LOAD)} - acts.keys())
+        if not all(acts.values()):  # the trail ends at a node that took no part, and may go on beyond it
+            acts |= {node: list(_acts(context.folder, node, pair)) for node in everyone if node not in acts}
+        found = sorted((act for each in acts.values() for act in each), key=lambda act: act.ms)
+        return cls(context, pair, found, verdict) if any(act.kind == r.LOAD for act in found) else None
+
+    def all(self, *kinds: int) -> list[Record]:
+        return [act for act in self.acts if act.kind in kinds]
+
+    def first(self, node: int, *kinds: int) -> Record | None:
+        return next((act for act in self.all(*kinds) if act.node == node), None)
+
+    def lease(self, end: int) -> Record | None:
+        """A lease that rides the herald covers a round's tries. This is the one that worked, or else the last."""
+        worked = {load.c for load in self.all(r.LOAD) if load.node == end and load.flags & 1}
+        leases = [act for act in self.all(r.LEASE) if act.node == end]
+        return max(leases, key=lambda act: (act.ms, act.c in worked, -act.c), default=None)
+
+    @cached_property
+    def route(self) -> list[int]:
+        """The nodes in order, from the end that planned it. An aborted chain may leave gaps."""
+        links: dict[int, set[int]] = {}
+        for load in self.all(r.LOAD):
+            links.setdefault(load.node, set()).add(load.b)
+            links.setdefault(load.b, set()).add(load.node)
+        planner, route = self.pair % ID_NODES, list[int]()
+        starts = sorted(links, key=lambda n: (n != planner, len(links[n]), self.context.endpoint[n]))
+        for start in starts:
+            onward = {start}
+            while onward := onward.difference(route):
+                route.append(min(onward))
+                onward = links[route[-1]]
+        return route
+
+    @property
+    def ends(self) -> list[int]:
+        return [node for node in self.route if self.context.endpoint[node]]
+
+    @cached_property
+    def halves(self) -> list[HeldHalf]:
+        halves: list[HeldHalf] = []
+        held: dict[tuple[int, int], Record] = {}
+        for act in self.acts:
+            if act.kind == r.LOAD:
+                held[act.node, act.a] = act
+            elif act.kind in _EMPTIES:
+                for memory in (act.a, act.b) if act.kind == r.SWAP else (act.a,):
+                    if load := held.pop((act.node, memory), None):
+                        halves.append(HeldHalf(load, act))
+        return halves + [HeldHalf(load, None) for load in held.values()]
+
+    @property
+    def span_ms(self) -> tuple[float, float]:
+        """From the first load until the last act on the pair itself, or the fade of a half that was kept."""
+        acts = [act.ms for act in self.acts if act.kind not in (r.DELIVER, r.VOID)]
+        return min(acts), max(acts + [half.fades_ms for half in self.kept])
+
+    @cached_property
+    def kept(self) -> list[HeldHalf]:
+        """The halves that an end leased for `keep`, and those that nothing ever emptied."""
+        leases = {(a.node, a.c) for end in self.ends if (a := self.lease(end)) and self.grade != "measured"}
+        return [half for half in self.halves if not half.end or (half.load.node, half.load.c) in leases]
+
+    @property
+    def grade(self) -> str | None:
+        """As planned. An end whose confirm is lost may open a `confirmed` pair as `leased`."""
+        return next((GRADES[lease.flags] for lease in self.all(r.LEASE)), None)
+
+    @property
+    def final_grade(self) -> str | None:
+        fell_back = any(GRADES[opened.flags >> 2] == "leased" for opened in self.all(r.OPEN))
+        return "leased" if fell_back else self.grade
+
+    @property
+    def status(self) -> str:
+        if self.verdict:
+            return self.verdict
+        opened = len(self.all(r.OPEN))
+        if self.all(r.DELIVER):
+            return "delivered"
+        if self.all(r.VOID) or opened == 1:
+            return "void"
+        return "unsettled" if opened else "never opened"
+
+    def delay_ms(self, sender: int, receiver: int) -> float | None:
+        """None if the two are no neighbours."""
+        side = self.context.sides(np.array([receiver]), np.array([sender]))[0]
+        return float(self.context.delay_in[side]) / 1000 if side >= 0 else None
+
+    @cached_property
+    def spells(self) -> list[FaultInterval]:
+        """The faults that held anything at some time in the pair's life."""
+        start, stop = self.span_ms
+        stop = max(stop, self.acts[-1].ms)
+        return [s for s in spells(self.context.faults) if s.start_ms <= stop and s.stop_ms >= start]
+
+    @property
+    def faults(self) -> list[FaultInterval]:
+        """Those that held a node or a link of its route."""
+        return [spell for spell in self.spells if self.hit(spell)]
+
+    def hit(self, spell: FaultInterval) -> list[tuple[int, int]]:
+        """What a fault held of the route, by place on it: (i, i) for a node, and (i, i + 1) for a link."""
+        if spell.event.links:
+            links = {frozenset(link) for link in spell.event.links}
+            return [(i, i + 1) for i, link in enumerate(pairwise(self.route)) if frozenset(link) in links]
+        return [(i, i) for i, node in enumerate(self.route) if node in spell.event.nodes]
+
+
+def _acts(folder: RunFolder, node: int, pair: int) -> Iterator[Record]:
+    for _, chunk in read_chunks(folder.trace(node)):
+        named = pick(chunk, chunk["id"] == pair)
+        for time, _, value, a, b, c, flags, kind in pick(named, _NAMES_A_CHAIN[named["kind"]]).tolist():
+            yield Record(time / 1000, node, kind, value, a, b, c, flags)

@@ -1,0 +1,99 @@
+"""A site's applications, as the endpoint sees them: the built-in load, and any outside clients.
+
+All that they send and are told goes into the trace first, for the auditor.
+"""
+
+from typing import Final, Protocol, cast
+
+from swapchain.formats import records
+from swapchain.formats.entries import DELIVERED, REASONS, Delivered, Request
+from swapchain.hardware.device import parity
+from swapchain.hardware.trace import Trace
+from swapchain.protocol.applications import Applications, Pair
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.packed_entry import PackedEntry
+from swapchain.protocol.scheduling.job import Job
+from swapchain.runtime.workload import Workload
+
+
+class Listener(Protocol):
+    """Outside clients' stand-in. It hears what `Applications` are told of requests with serial 0."""
+
+    def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None: ...
+    def accepted(self, now: int, peer: int, request: Request) -> None: ...
+    def opened(self, now: int, pair: Pair) -> None: ...
+    def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None: ...
+    def voided(self, now: int, peer: int, request: int, chain: int) -> None: ...
+    def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None: ...
+    def caught_up(self, now: int, peer: int) -> None: ...
+
+
+def result(pair: Delivered, follower: bool) -> tuple[int, int]:
+    """The basis and the bit that one end's application gets of a `measure` pair."""
+    if not follower:
+        return pair.bases[0], pair.bits[0]
+    return pair.bases[1], pair.bits[1] ^ parity(pair.correction & pair.bases[1])
+
+
+class SiteApplications(Applications):
+    def __init__(self, me: int, trace: Trace, load: Workload) -> None:
+        self.listener: Listener | None = None
+        self.refusal_notes: dict[str, str] = {}
+        self.delivered_requests = 0  # submitted here, in this life
+        self._me = me
+        self._trace: Final = trace
+        self.load: Final = load
+
+    def attach(self, now: int, endpoint: Endpoint) -> None:
+        self.load.start(now, endpoint)
+
+    def settled(self) -> bool:
+        return self.load.settled()
+
+    def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None:
+        self._trace.record(records.REFUSE, request.id, retry, 0, peer, reason)
+        self.refusal_notes[REASONS[reason]] = note
+        if request.serial:
+            self.load.on_answer(now, request.id, retry if retry else -1)
+        elif self.listener is not None:
+            self.listener.refused(now, peer, request, reason, retry, note)
+
+    def accepted(self, now: int, job: Job) -> None:
+        self._trace.record(records.ACCEPT, job.id, 0, 0, job.peer)
+        if not job.serial and self.listener is not None:
+            self.listener.accepted(now, job.peer, job.request)
+
+    def opened(self, now: int, pair: Pair) -> None:
+        claim, flags = int(pair.fidelity * records.FIDELITY_UNIT), pair.correction + 4 * pair.grade
+        self._trace.record(records.OPEN, pair.chain, pair.job.id, pair.memory, pair.peer, claim, flags)
+        if pair.job.serial:
+            self.load.use(now, pair)
+        elif self.listener is not None:
+            self.listener.opened(now, pair)
+
+    def delivered(self, now: int, job: Job, pair: PackedEntry, position: int) -> None:
+        peer = job.peer
+        basis, bit = (0, 0) if job.bases is None else result(cast(Delivered, pair.entry()), self._me > peer)
+        self._trace.record(
+            records.DELIVER, pair.chain, job.id, position & 0xFFFF, peer, position >> 16, bit + 2 * basis
+        )
+        if not job.serial and self.listener is not None:
+            self.listener.delivered(now, peer, job.request, cast(Delivered, pair.entry()), position)
+
+    def voided(self, now: int, peer: int, request: int, chain: int) -> None:
+        self._trace.record(records.VOID, chain, request, 0, peer)
+        if self.listener is not None:
+            self.listener.voided(now, peer, request, chain)
+
+    def ended(self, now: int, job: Job) -> None:
+        self._trace.record(records.OUTCOME, job.id, 0, 0, job.peer, job.reason, job.outcome)
+        if job.outcome == DELIVERED and job.mine:
+            self.delivered_requests += 1
+        if job.serial and job.mine:
+            self.load.on_answer(now, job.id, 0)
+        elif not job.serial and self.listener is not None:
+            self.listener.ended(now, job.peer, job.request, job.outcome, job.reason)
+
+    def caught_up(self, now: int, peer: int) -> None:
+        if self.listener is not None:
+            self.listener.caught_up(now, peer)

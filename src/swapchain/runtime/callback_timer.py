@@ -1,0 +1,14 @@
+"""An alarm for interpreted code, which cannot subclass the compiled `Timer`."""
+
+from collections.abc import Callable
+
+from swapchain.protocol.interfaces import Timer
+
+
+class CallbackTimer(Timer):
+    def __init__(self, callback: Callable[[int], None]) -> None:
+        super().__init__()
+        self._callback = callback
+
+    def on_timer(self, now: int) -> None:
+        self._callback(now)

@@ -1,0 +1,138 @@
+"""Faults with a `when`: they wait inside a node for a bad moment, and raise `InjectedCrash` there.
+
+An *effect* is anything that the rest of the world can notice: a message, a disk write or a trace record. A trap
+sees each effect before it happens, so a crash can fall between any two of one step.
+"""
+
+from swapchain.formats import records
+from swapchain.formats.scenario_model import Fault
+from swapchain.hardware.device import Device
+from swapchain.hardware.trace import Observer
+from swapchain.protocol.messages import Abort, Lease, LinkMessage
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.relay import RelayNode
+
+
+class InjectedCrash(Exception):
+    """The node has reached the moment that its fault was waiting for. The engine must now kill it."""
+
+
+class CrashPoint(Observer):
+    """Springs at the nth of the moments that a subclass counts."""
+
+    def __init__(self, nth: int) -> None:
+        self._left = nth
+
+    def before_effect(self) -> None:
+        pass
+
+    def lets_out(self, message: LinkMessage) -> bool:
+        self.before_effect()
+        return True
+
+    def before_sync(self) -> None:
+        """A write is about to be reported durable."""
+
+    def after_step(self) -> None:
+        pass
+
+    def _count(self) -> None:
+        self._left -= 1
+        if self._left <= 0:
+            raise InjectedCrash
+
+
+class CrashPoints(CrashPoint):
+    """All that wait in one life of a node, by their faults' numbers. Each sees every moment."""
+
+    def __init__(self, waiting: dict[int, CrashPoint]) -> None:
+        super().__init__(0)
+        self.waiting = waiting
+        self.asked = -1  # after `InjectedCrash`, the fault that fired
+
+    def before_effect(self) -> None:
+        for number, crash_point in self.waiting.items():
+            self.asked = number
+            crash_point.before_effect()
+
+    def lets_out(self, message: LinkMessage) -> bool:
+        out = True
+        for number, crash_point in self.waiting.items():
+            self.asked = number
+            out = crash_point.lets_out(message) and out
+        return out
+
+    def before_sync(self) -> None:
+        for number, crash_point in self.waiting.items():
+            self.asked = number
+            crash_point.before_sync()
+
+    def after_step(self) -> None:
+        for number, crash_point in self.waiting.items():
+            self.asked = number
+            crash_point.after_step()
+
+
+class AfterSwap(CrashPoint):
+    """Holds back every swap result until enough swaps are done."""
+
+    def __init__(self, device: Device, swaps: int) -> None:
+        super().__init__(1)
+        self._device = device
+        self._enough = device.swaps + swaps
+
+    def lets_out(self, message: LinkMessage) -> bool:
+        failed_swap = isinstance(message, Abort) and message.cause == records.SWAP_FAILED
+        return not (failed_swap or isinstance(message, Lease))
+
+    def after_step(self) -> None:
+        if self._device.swaps >= self._enough:
+            self._count()
+
+
+class BetweenCommits(CrashPoint):
+    """A chain's result has gone one way, and is about to go the other."""
+
+    def __init__(self, nth: int) -> None:
+        super().__init__(nth)
+        self._half_told: set[int] = set()
+
+    def lets_out(self, message: LinkMessage) -> bool:
+        if isinstance(message, Lease):
+            if message.chain in self._half_told:
+                self._count()
+            self._half_told.add(message.chain)
+        return True
+
+
+class MidStep(CrashPoint):
+    def before_effect(self) -> None:
+        self._count()
+
+
+class MidSync(CrashPoint):
+    def before_sync(self) -> None:
+        self._count()
+
+
+class MidReconcile(CrashPoint):
+    def __init__(self, nth: int, endpoint: Endpoint) -> None:
+        super().__init__(nth)
+        self._endpoint = endpoint
+
+    def before_effect(self) -> None:
+        if any(peer_state.ledger.reconciling() for peer_state in self._endpoint.peer_states.values()):
+            self._count()
+
+
+def make_crash_point(fault: Fault, node: RelayNode, device: Device) -> CrashPoint:
+    if fault.when == "after_swap":
+        return AfterSwap(device, fault.in_flight)
+    if fault.when == "between_commits":
+        return BetweenCommits(fault.nth)
+    if fault.when == "mid_sync":
+        return MidSync(fault.nth)
+    if fault.when == "mid_reconcile":
+        assert isinstance(node, Endpoint)
+        return MidReconcile(fault.nth, node)
+    return MidStep(fault.nth)

@@ -1,0 +1,151 @@
+"""Which faults hold which nodes and links. Faults may overlap: a thing works when none holds it."""
+
+from collections import Counter
+from collections.abc import Sequence
+from heapq import heappop, heappush
+
+from swapchain.formats.folder import FaultEvent
+from swapchain.formats.scenario_model import Fault, Scenario, micros
+from swapchain.planning.network import Network
+from swapchain.protocol.interfaces import NEVER
+from swapchain.runtime.crash_points import CrashPoint, CrashPoints
+from swapchain.runtime.node_runtime import NodeRuntime
+
+KILLS = ("kill", "wipe", "rollback")
+
+
+class ActiveFaults:
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._dead: Counter[int] = Counter()
+        self._paused: Counter[int] = Counter()
+        self._cut: Counter[tuple[int, int]] = Counter()
+        self._slowed: Counter[tuple[int, int]] = Counter()
+
+    def change(
+        self, time: int, number: int, fault: Fault, undo: bool, nodes: tuple[int, ...] | None = None
+    ) -> FaultEvent:
+        """Take hold or let go, of all the fault's nodes unless some are named. The event lists what that touched."""
+        sign = -1 if undo else 1
+        if not on_links(fault):
+            nodes = fault.nodes if nodes is None else nodes
+            for node in nodes:
+                (self._paused if fault.do == "pause" else self._dead)[node] += sign
+            return FaultEvent(time, number, fault.do, undo, nodes)
+        links = self.links_of(fault)
+        for link in links:
+            if fault.do == "slow":
+                self._slowed[link] += sign * micros(fault.by_ms)
+            else:
+                self._cut[link] += sign
+        return FaultEvent(time, number, fault.do, undo, fault.nodes, links)
+
+    def dead(self, node: int) -> bool:
+        return self._dead[node] > 0
+
+    def paused(self, node: int) -> bool:
+        return self._paused[node] > 0
+
+    def link(self, node: int, neighbour: int) -> tuple[bool, bool, int]:
+        """The arguments of `NodeRuntime.set_link`: mute, deaf and slowed."""
+        return self._cut[node, neighbour] > 0, self._cut[neighbour, node] > 0, self._slowed[node, neighbour]
+
+    def links_of(self, fault: Fault) -> tuple[tuple[int, int], ...]:
+        inside = set(fault.nodes)
+        spans = self._network.spans
+        links = [(a, b) for a in fault.nodes for b in spans[a] if b not in inside] + list(fault.links)
+        return tuple(dict.fromkeys(links if fault.one_way else links + [(b, a) for a, b in links]))
+
+
+class FaultSchedule:
+    """When each fault fires or is undone next."""
+
+    def __init__(self, faults: Sequence[Fault]) -> None:
+        self._heap = sorted((micros(f.at_ms), number, False, f.nodes) for number, f in enumerate(faults))
+
+    def next_time(self) -> int:
+        return self._heap[0][0] if self._heap else NEVER
+
+    def pop(self) -> tuple[int, int, bool, tuple[int, ...]]:
+        """The time, the fault's number, whether to undo it, and the nodes concerned."""
+        return heappop(self._heap)
+
+    def add(self, time: int, number: int, undo: bool, nodes: tuple[int, ...]) -> None:
+        heappush(self._heap, (time, number, undo, nodes))
+
+    def fired(self, time: int, number: int, fault: Fault, nodes: tuple[int, ...]) -> None:
+        if fault.for_ms is not None:
+            self.add(time + micros(fault.for_ms), number, True, nodes)
+
+    def forget(self, numbers: set[int]) -> None:
+        self._heap = sorted(entry for entry in self._heap if entry[1] not in numbers)
+
+    def healing(self) -> bool:
+        return any(undo for _, _, undo, _ in self._heap)
+
+
+class Drain:
+    """When a run whose clients have stopped asking may end: all is healed and settled, or never will be."""
+
+    def __init__(self, network: Network, last_change: int) -> None:
+        self._allowance = drain_allowance(network)
+        self._last_change = last_change
+
+    def over(self, now: int, healing: bool, settled: bool) -> bool:
+        if healing:
+            self._last_change = now
+        return not healing and (settled or now > self.deadline())
+
+    def deadline(self) -> int:
+        return self._last_change + self._allowance
+
+
+def arm(runtime: NodeRuntime, faults: dict[int, Fault]) -> None:
+    """From now on these `when` faults wait in the station. Those that already did keep their counts."""
+    before = runtime.crash_point.waiting if isinstance(runtime.crash_point, CrashPoints) else {}
+    waiting: dict[int, CrashPoint] = {}
+    for number, fault in sorted(faults.items()):
+        if number not in before:
+            runtime.arm(fault)
+        assert runtime.crash_point is not None
+        waiting[number] = before.get(number, runtime.crash_point)
+    runtime.crash_point = runtime.trace.observer = CrashPoints(waiting) if waiting else None
+
+
+def fired_in(runtime: NodeRuntime) -> int:
+    """The fault for which the station has raised `InjectedCrash`."""
+    assert isinstance(runtime.crash_point, CrashPoints)
+    return runtime.crash_point.asked
+
+
+def on_links(fault: Fault) -> bool:
+    return fault.do not in KILLS and fault.do != "pause"
+
+
+def span_of(fault: Fault) -> tuple[int, int]:
+    """When a fault that fires on time starts and ends."""
+    start = micros(fault.at_ms)
+    return start, NEVER if fault.for_ms is None else start + micros(fault.for_ms)
+
+
+def disk_kept_until(fault: Fault) -> int | None:
+    """The time of the last write that the fault leaves on a disk, or None if it leaves them all."""
+    return {"wipe": -1, "rollback": micros(fault.to_ms)}.get(fault.do)
+
+
+def asking_ends(scenario: Scenario) -> int:
+    """When the built-in load has made its last request."""
+    return micros(max([scenario.duration_ms, *(arrival.at_ms for arrival in scenario.arrivals)]))
+
+
+def drain_allowance(network: Network) -> int:
+    """How long after the last request and the last healing a run may still have something to settle."""
+    scenario = network.scenario
+    deadlines = [row.ask.deadline_ms for row in scenario.demand] + [
+        row.ask.deadline_ms for row in scenario.arrivals
+    ]
+    longest = max([span.out for spans in network.spans for span in spans.values()], default=0)
+    # The chance that a letter gets there and back.
+    answered = max((1 - scenario.channel.loss) ** (2 * min(len(network.spans), 16)), 0.001)
+    one_try = network.base_timeout + network.disk + longest + network.jitter + network.clock_error
+    return micros(max(deadlines, default=0)) + round(100 * one_try / answered)

@@ -1,0 +1,249 @@
+"""One life of one node, as both engines drive it: its event queue, its clock error and its ends of the links.
+
+Events are handled in the order of their stamps, and what an event causes is stamped from that event, not from
+the host's clock. Stamps are true simulated time in microseconds; the protocol is told its own clock's reading.
+"""
+
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.formats import records
+from swapchain.formats.entries import Entry
+from swapchain.formats.scenario_model import Fault
+from swapchain.hardware.device import Device
+from swapchain.hardware.rng import hash32, hash_wide, offset, seed_hash, threshold
+from swapchain.hardware.trace import Trace
+from swapchain.planning.planner import Planner
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import NEVER, LinkPort, Outlines, Runtime, Timer
+from swapchain.protocol.messages import LinkMessage
+from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.transport.link_repair import LinkRepair, NumberedPort
+from swapchain.runtime.applications import SiteApplications
+from swapchain.runtime.crash_points import CrashPoint, make_crash_point
+from swapchain.runtime.event_queue import OWN, EventQueue
+
+_CLOCK: Final = 101  # salts for chance
+_CHANNEL: Final = 102
+
+
+class ClassicalChannel(NumberedPort):
+    def __init__(
+        self, runtime: "NodeRuntime", layer: LinkRepair, number: int, neighbour: int, delay: int
+    ) -> None:
+        super().__init__(layer, neighbour)
+        self.runtime: Final = runtime
+        self.number: i64 = number  # among the node's links
+        self.delay: i64 = delay
+        self.slowed: i64 = 0
+        self.loss: i64 = threshold(layer.network.scenario.channel.loss)
+        self.drop_outgoing = False  # what we send is lost
+        self.drop_incoming = False  # what the neighbour sends is lost
+
+    def send(self, message: LinkMessage) -> None:
+        crash_point = self.runtime.crash_point
+        if crash_point is None or crash_point.lets_out(message):
+            super().send(message)
+
+    def transmit(self, message: LinkMessage, tag: i64) -> None:
+        if not self.drop_outgoing:
+            self.runtime.send(self, message, tag)
+
+
+class Disk:
+    """An endpoint's disk, as an engine provides it."""
+
+    def write(self, time: int, frames: bytes) -> None:
+        raise NotImplementedError
+
+    def done(self) -> bool:
+        """Whether the last write is durable. It is asked no sooner than `disk_ms` after that began."""
+        raise NotImplementedError
+
+    def failing(self) -> bool:
+        """Whether the last write has met an error, such as a full disk, and is being tried again."""
+        return False
+
+    def outlines(self) -> Outlines:
+        raise NotImplementedError
+
+    def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
+        """Entries of writes that are `done`."""
+        raise NotImplementedError
+
+
+class NodeRuntime(Runtime):
+    """An engine adds `transmit`. `boot` is 0 for a folder's first start, and otherwise the time of this one."""
+
+    # Declared here, these lie next to the other fields that every event reads.
+    node: RelayNode
+    _noisy: bool
+
+    def __init__(self, planner: Planner, me: int, boot: int, trace: Trace) -> None:
+        network = planner.network
+        scenario = network.scenario
+        seed = hash32(seed_hash(scenario.seed), me)
+        self.me: Final[i64] = me
+        self.now: i64 = boot
+        self.skew = offset(hash32(seed, _CLOCK), network.clock_error)
+        self.messages: i64 = 0
+        self.late_messages: i64 = 0
+        self.trace: Final = trace
+        self.crash_point: CrashPoint | None = None
+        self._events: Final = EventQueue()
+        self.channels: Final = IdentityMap[ClassicalChannel]()
+        layer = LinkRepair(self, network, boot)
+        for number, span in enumerate(network.spans[me].values()):
+            self.channels[span.far] = ClassicalChannel(self, layer, number, span.far, span.out)
+        self.site: SiteApplications | None = None
+        self._planner = planner
+        self._count: i64 = 0
+        self._chance = hash_wide(hash32(seed, _CHANNEL), boot)
+        self._duplicate: i64 = threshold(scenario.channel.duplicate)
+        self._jitter: i64 = network.jitter
+        self._noisy = scenario.channel.loss > 0 or self._duplicate + self._jitter > 0
+        self._write: _Write | None = None
+
+        trace.now, trace.observer = boot, None
+        trace.record(records.BOOT, 0)
+        self._device = Device(scenario, me, [span.link for span in network.spans[me].values()], trace)
+        self.node = RelayNode(NodeContext(network, me, boot, self, self._device, trace))
+
+    def make_endpoint(self, disk: Disk, site: SiteApplications) -> None:
+        """An endpoint's station is given its disk and its clients before the first event."""
+        self._write = _Write(self, disk, self._planner.network.disk, self._planner.network.margin // 2)
+        self.site = site
+        self.node = self._write.endpoint = Endpoint(self.node.context, self._planner, site)
+        site.attach(self.clock(), self._write.endpoint)
+        self.node.flush(self.clock())
+
+    def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
+        """Get a message to the neighbour's `deliver`."""
+        raise NotImplementedError
+
+    def await_write(self) -> None:
+        """The last write is due to be durable. An engine with a real disk lets time stand still until it is."""
+
+    def clock(self) -> int:
+        return self.now + self.skew
+
+    def next_due(self) -> i64:
+        self._events.skip_cancelled()
+        return self._events.next_due
+
+    def deliver(self, sender: i64, due: i64, message: LinkMessage, tag: i64) -> None:
+        self._events.add_tagged(due, sender, message, tag)
+
+    def advance(self, until: i64) -> None:
+        """Handle every event that is due by then. One whose stamp has been passed is handled at the present."""
+        events, node = self._events, self.node
+        while (due := events.next_due) <= until:
+            event, sender = events.take(), events.sender
+            if event is None:
+                continue
+            if sender == OWN:
+                self.move_to(due)
+                event.fall_due(self.now + self.skew)
+            else:
+                channel = self.channels[sender]
+                if channel.drop_incoming:
+                    continue
+                self.messages += 1
+                self.late_messages += i64(due < self.now)
+                self.move_to(due)
+                if not channel.accept(self.now + self.skew, event, events.tag):
+                    continue
+                node.receive(self.now + self.skew, sender, event)
+            node.flush(self.now + self.skew)
+            if self.crash_point is not None:
+                self.crash_point.after_step()
+
+    def move_to(self, time: i64) -> None:
+        """Make this the present. What was due before it and is not done yet will be late."""
+        if time > self.now:
+            self.now = self.trace.now = time
+
+    def settled(self) -> bool:
+        return self.node.settled() and (self.site is None or self.site.settled())
+
+    # Faults
+
+    def set_link(self, neighbour: int, drop_outgoing: bool, drop_incoming: bool, slowed: int) -> None:
+        channel = self.channels[neighbour]
+        if drop_incoming and not channel.drop_incoming:  # what is in flight is lost, however short the cut
+            self._events.cancel_from(neighbour)
+        channel.drop_outgoing, channel.drop_incoming, channel.slowed = drop_outgoing, drop_incoming, slowed
+
+    def arm(self, fault: Fault) -> None:
+        """Arm a fault with a `when`. From now on, any call into the node may raise `InjectedCrash`."""
+        self.crash_point = self.trace.observer = make_crash_point(fault, self.node, self._device)
+
+    # The protocol's world
+
+    def port(self, neighbour: int) -> LinkPort:
+        return self.channels[neighbour]
+
+    def send(self, channel: ClassicalChannel, message: LinkMessage, tag: i64) -> None:
+        due = self.now + channel.delay + channel.slowed
+        if not self._noisy:
+            self.transmit(channel, due, message, tag)
+        elif self._draw() >= channel.loss:
+            for _ in range(2 if self._draw() < self._duplicate else 1):
+                self.transmit(channel, due + self._draw() % (self._jitter + 1), message, tag)
+
+    def set_timer(self, timer: Timer, at: i64) -> None:
+        self.cancel(timer)
+        timer.due, timer.slot = at, self._events.add(at - self.skew, OWN, timer)
+
+    def cancel(self, timer: Timer) -> None:
+        if timer.due != NEVER:
+            timer.due = NEVER
+            self._events.cancel(timer.slot)
+
+    def write(self, frames: bytes) -> None:
+        assert self._write is not None
+        if self.crash_point is not None:
+            self.crash_point.before_effect()
+        self._write.begin(frames)
+
+    def outlines(self) -> Outlines:
+        assert self._write is not None
+        return self._write.disk.outlines()
+
+    def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
+        assert self._write is not None
+        return self._write.disk.read(peer, stream, first, end)
+
+    def _draw(self) -> i64:
+        self._count += 1
+        return hash_wide(self._chance, self._count)
+
+
+class _Write(Timer):
+    """Tells the endpoint when its write is durable: after `disk_ms` or, if the disk is failing, later."""
+
+    def __init__(self, runtime: NodeRuntime, disk: Disk, duration: int, poll: int) -> None:
+        super().__init__()
+        self.disk = disk
+        self.endpoint: Endpoint | None = None
+        self._runtime = runtime
+        self._duration = duration
+        self._poll = poll
+
+    def begin(self, frames: bytes) -> None:
+        self.disk.write(self._runtime.now, frames)
+        self._runtime.set_timer(self, self._runtime.clock() + self._duration)
+
+    def on_timer(self, now: int) -> None:
+        assert self.endpoint is not None
+        if self._runtime.crash_point is not None:
+            self._runtime.crash_point.before_sync()
+        self._runtime.await_write()
+        self.endpoint.disk_full = self.disk.failing()
+        if self.disk.done():
+            self.endpoint.stored(now)
+        else:
+            self._runtime.set_timer(self, now + self._poll)

@@ -1,0 +1,99 @@
+"""Trace files: buffered for `sim`, and memory-mapped for `run`, where a record must survive SIGKILL."""
+
+import os
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from swapchain.files.space import allocate, extend, when_there_is_room, with_reserve
+from swapchain.formats.records import RECORD, SEAL, SIZE
+from swapchain.hardware.trace import Trace
+from swapchain.storage.mapped_cells import MappedCells
+
+_BUFFER: Final = 1 << 14
+_WINDOW: Final = 1 << 16
+_SPARE: Final = 1 << 18
+
+
+class BufferedTrace(Trace):
+    def __init__(self, path: Path) -> None:
+        super().__init__(vec[i64]([0] * (_BUFFER // 8)))
+        self._path = path
+
+    def rotate(self) -> None:
+        with open(self._path, "ab") as file:
+            file.write(memoryview(self.page)[: self.used])
+        self.used = 0
+
+
+def trace_window() -> MappedCells:
+    """Where one `MappedTrace` maps its file. Nodes that inherit it each have their own, at less cost."""
+    return MappedCells(_WINDOW // 8)
+
+
+class MappedTrace(Trace):
+    """Continues the file after its last whole record.
+
+    No node may act without a record, so on a full disk it waits for room, and calls `while_waiting` now and then.
+    A trace `with_spare_room` first has some thousands of records to go.
+    """
+
+    def __init__(self, path: Path, window: MappedCells, with_spare_room: bool = False) -> None:
+        super().__init__(window.cells)
+        self._window = window
+        self.while_waiting: Callable[[], None] = lambda: None
+        self._with_spare_room = with_spare_room
+        self._file: int = when_there_is_room(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
+        length = _length(self._file)
+        self._offset = length - length % _WINDOW - _WINDOW
+        self.rotate()
+        self.used += length % _WINDOW // 8
+
+    def rotate(self) -> None:
+        self._offset += _WINDOW
+        if self._with_spare_room:
+            allocate(self._file, self._offset + _SPARE)
+        # With its blocks allocated, a full disk shows here and never as a SIGBUS at a later record.
+        # One record more leaves room for the seal.
+        when_there_is_room(partial(extend, self._file, self._offset + _WINDOW + SIZE), self.while_waiting)
+        self._window.map(self._file, self._offset)
+        self.used, self.end = self._window.first, self._window.first + _WINDOW // 8
+
+
+def seal(path: Path, time: int, lost: bool = False) -> None:
+    """Mark the trace of a stopped node as complete or, with `lost`, as perhaps lacking its last records."""
+    file = with_reserve(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
+    try:
+        length = _length(file)
+        with_reserve(partial(extend, file, length + SIZE))
+        with_reserve(partial(os.pwrite, file, RECORD.pack(time, 0, 0, 0, 0, 0, int(lost), SEAL), length))
+        os.ftruncate(file, length + SIZE)
+    finally:
+        os.close(file)
+
+
+def is_sealed(path: Path, since: int) -> bool:
+    """Whether the trace ends with a seal of this time or later."""
+    if not path.exists():
+        return False
+    with path.open("rb") as file:
+        if not (length := _length(file.fileno())):
+            return False
+        time, *_, kind = RECORD.unpack(os.pread(file.fileno(), SIZE, length - SIZE))
+    return bool(kind == SEAL and time >= since)
+
+
+def _length(file: int) -> int:
+    """Bytes up to the end of the last whole record; a mapped trace has unused room after that."""
+    end = os.fstat(file).st_size // SIZE * SIZE
+    while end:
+        start = max(0, end - _WINDOW)
+        kinds = os.pread(file, end - start, start)[SIZE - 1 :: SIZE].rstrip(b"\0")
+        if kinds:
+            return start + len(kinds) * SIZE
+        end = start
+    return 0

@@ -1,0 +1,158 @@
+"""The built-in clients of one site. They run inside its process, but use it only as any application does.
+
+They are not part of the node, so they must outlive its crashes: each notes its open request in `notes`, which
+the engine keeps, and sends it again under the same key when the site is back.
+"""
+
+from typing import Final
+
+from swapchain.formats import records
+from swapchain.formats.entries import Request
+from swapchain.formats.scenario_model import Ask, Scenario, micros
+from swapchain.protocol.applications import Pair
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.nodes.endpoint import Endpoint
+
+_IDLE: Final = 0  # a note holds one of these, or the identity of the open request
+_DONE: Final = -1
+
+
+class BuiltInClient:
+    """A closed-loop client, or one open-loop row. `number` names it in the trace."""
+
+    def __init__(self, number: int, ask: Ask, start: int, stop: int) -> None:
+        self.number = number
+        self.peer: int = ask.dst
+        self.measure: bool = ask.kind == "measure"
+        self.pairs: int = ask.pairs
+        self.patience = micros(ask.deadline_ms)
+        self.hold = micros(ask.hold_ms)
+        self.min_fidelity: float = ask.min_fidelity
+        self.start = start
+        self.stop = stop
+        self.index = 0  # among its site's, once it has asked
+        self.key = f"#{number}"
+
+
+def clients_by_site(scenario: Scenario) -> dict[int, list[BuiltInClient]]:
+    """Each site's clients, in the order in which they first ask."""
+    sites: dict[int, list[BuiltInClient]] = {n: [] for n, node in enumerate(scenario.nodes) if node.endpoint}
+    number = 0
+    for row in scenario.demand:
+        stop = micros(scenario.duration_ms if row.stop_ms is None else min(row.stop_ms, scenario.duration_ms))
+        sites[row.ask.src] += [
+            BuiltInClient(number + n, row.ask, micros(row.start_ms), stop) for n in range(row.clients)
+        ]
+        number += row.clients
+    for index, arrival in enumerate(scenario.arrivals):
+        sites[arrival.ask.src].append(
+            BuiltInClient(records.FIRST_ARRIVAL - index, arrival.ask, micros(arrival.at_ms), NEVER)
+        )
+    for clients in sites.values():
+        clients.sort(key=lambda client: client.start)
+    return sites
+
+
+def forget_requests(clients: list[BuiltInClient], notes: memoryview, now: int) -> None:
+    """For notes that may be out of date: no request is sent again, and no row whose time has passed is sent."""
+    for index, client in enumerate(clients):
+        notes[index] = _DONE if client.number < 0 and client.start < now else _IDLE
+
+
+class Workload(Timer):
+    """`notes` has a 64-bit cell for each client, all zero at first. Client times are true, so `skew` is needed."""
+
+    def __init__(self, clients: list[BuiltInClient], notes: memoryview, skew: int) -> None:
+        super().__init__()
+        self._clients = clients
+        self._notes = notes
+        self._skew = skew
+        self._endpoint: Endpoint | None = None
+        self._begun = 0  # clients before this one have had their first turn in this life
+        self._open: Final = IdentityMap[BuiltInClient]()  # by the identity of the request
+        self._resting = 0
+        self._last_turn = 0  # identities come one a microsecond, so those who wait for one take turns
+        self._stopped = False
+
+    def start(self, now: int, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
+        endpoint.context.runtime.set_timer(self, now)
+
+    def stop(self) -> None:
+        """Make no new requests."""
+        self._stopped = True
+
+    def settled(self) -> bool:
+        return not self._open and (self._stopped or (self._begun == len(self._clients) and not self._resting))
+
+    def on_timer(self, now: int) -> None:
+        clients = self._clients
+        while self._begun < len(clients) and clients[self._begun].start + self._skew <= now:
+            self._begun += 1
+            self.ask(now, self._begun - 1)
+        if self._begun < len(clients):
+            self._attached().context.runtime.set_timer(self, clients[self._begun].start + self._skew)
+
+    def ask(self, now: int, index: int) -> None:
+        endpoint, client = self._attached(), self._clients[index]
+        identity: int = self._notes[index]
+        if identity == _IDLE and (self._stopped or now - self._skew >= client.stop):
+            return
+        if identity == _IDLE:
+            if now < endpoint.identities.available_at():
+                self._last_turn = max(self._last_turn + 1, endpoint.identities.available_at())
+                self._rest(index, self._last_turn)
+                return
+            identity = self._notes[index] = endpoint.identities.take(now)
+        if identity != _DONE:
+            self._open[identity], client.index = client, index
+            endpoint.context.trace.record(
+                records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
+            )
+            request = Request(
+                identity, client.key, identity, client.measure, client.pairs, now + client.patience,
+                client.hold, False, client.min_fidelity,
+            )  # fmt: skip
+            endpoint.submit(now, client.peer, request)
+
+    def on_answer(self, now: int, identity: int, pause: int) -> None:
+        """A request has ended or was refused. Its client asks again after the pause or, if that is negative, never."""
+        client = self._open.pop(identity)
+        if client is None:
+            return
+        index = client.index
+        once = pause < 0 or client.number < 0
+        self._notes[index] = _DONE if once else _IDLE
+        if pause > 0 and not once:
+            self._rest(index, min(now + pause, max(now, client.stop + self._skew)))
+        elif not once:
+            self.ask(now, index)
+        elif pause == 0:
+            self._attached().peer_state(client.peer).forget(client.key)
+
+    def use(self, now: int, pair: Pair) -> None:
+        """Measure at once, in a basis that both ends derive from the identity, so that errors can be counted."""
+        self._attached().measure(now, pair.chain, 1 + (pair.chain >> 16) % 3)
+
+    def wake_client(self, now: int, index: int) -> None:
+        self._resting -= 1
+        self.ask(now, index)
+
+    def _rest(self, index: int, until: int) -> None:
+        self._resting += 1
+        self._attached().context.runtime.set_timer(_Rest(self, index), until)
+
+    def _attached(self) -> Endpoint:
+        assert self._endpoint is not None
+        return self._endpoint
+
+
+class _Rest(Timer):
+    def __init__(self, load: Workload, index: int) -> None:
+        super().__init__()
+        self._load = load
+        self._index = index
+
+    def on_timer(self, now: int) -> None:
+        self._load.wake_client(now, self._index)

@@ -1,0 +1,1 @@
+"""The `sim` engine: the whole network in one process."""

@@ -1,0 +1,110 @@
+"""All the stations of a network in one process, in exact virtual time."""
+
+from statistics import median_low
+from typing import Final
+
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from swapchain.hardware.trace import Trace
+from swapchain.planning.planner import Planner
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.messages import LinkMessage
+from swapchain.runtime.crash_points import InjectedCrash
+from swapchain.runtime.event_queue import EventQueue
+from swapchain.runtime.node_runtime import ClassicalChannel, NodeRuntime
+
+# A horizon is so many typical delays, but at most so many of the shortest, which bounds the steps that it takes.
+_TYPICAL_DELAYS: Final = 8
+_SHORTEST_DELAYS: Final = 32
+_MANY_LINKS: Final = 16  # with more, it costs too much to look for the slowest neighbour again after each
+
+
+class SimScheduler:
+    """Takes the station with the earliest event, and brings it a horizon further.
+
+    A station may run until a message could come from a neighbour, so that neighbour is brought forward first.
+    The stations of one district then take many turns in a row, while the processor's caches still hold them.
+    """
+
+    def __init__(self, planner: Planner) -> None:
+        spans = planner.network.spans
+        self.runtimes: list[SimRuntime | None] = [None] * len(spans)  # None while a node is dead
+        self.paused = [False] * len(spans)
+        self._lookahead: Final = vec[i64](
+            [min([span.back for span in near.values()], default=1) for near in spans]
+        )
+        delays = [span.back for near in spans for span in near.values()] or [0]
+        self._horizon: i64 = min(_TYPICAL_DELAYS * median_low(delays), _SHORTEST_DELAYS * min(delays))
+        # For each node, a neighbour and the delay from it, then the next neighbour, and so on.
+        self._incoming: Final = vec[vec[i64]](
+            [vec[i64]([word for span in near.values() for word in (span.far, span.back)]) for near in spans]
+        )
+        self._done: Final = vec[i64]([0] * len(spans))  # for each node: it has no event left before this time
+        self._next_turn: Final = vec[i64]([NEVER] * len(spans))
+        self._turns: Final = EventQueue()
+        self._earliest: i64 = 0  # no node has an event before this
+        self._latest: i64 = 0  # and for now none may reach this
+        self._running: i64 = 0
+
+    def wake(self, node: i64, due: i64) -> None:
+        if due < self._next_turn[node]:
+            self._next_turn[node] = due
+            self._turns.add(due, node, None)
+
+    def run(self, until: i64, may_die: bool = False) -> int:
+        """Handle every event before this time. Returns early with the number of a node that `InjectedCrash`, else -1.
+
+        While one `may_die` there is no horizon, since the others must not pass the time of its restart. Nor is there
+        one while most are idle, because bringing those forward would then be most of the work.
+        """
+        turns = self._turns
+        while (due := turns.next_due) < until:
+            turns.take()
+            node = turns.sender
+            if due == self._next_turn[node]:
+                horizon = i64(0) if may_die or 4 * turns.count() < len(self._done) else self._horizon
+                self._earliest, self._latest = due, min(due + self._lookahead[node] + horizon, until)
+                try:
+                    self._bring(node, self._latest)
+                except InjectedCrash:
+                    return self._running
+        return -1
+
+    def _bring(self, node: i64, goal: i64) -> None:
+        """Have a node handle all its events before the goal, and any later ones that are safe."""
+        incoming = self._incoming[node]
+        safe = self._latest
+        while self._earliest + self._lookahead[node] < self._latest:
+            safe, slowest = self._latest, i64(0)
+            for at in range(0, len(incoming), 2):
+                soonest = max(self._done[incoming[at]], self._earliest) + incoming[at + 1]
+                if soonest < safe:
+                    safe, slowest = soonest, at
+            if safe >= goal:
+                break
+            self._bring(incoming[slowest], goal - incoming[slowest + 1])
+            if len(incoming) > 2 * _MANY_LINKS:
+                for at in range(0, len(incoming), 2):
+                    if max(self._done[incoming[at]], self._earliest) + incoming[at + 1] < goal:
+                        self._bring(incoming[at], goal - incoming[at + 1])
+        if self._next_turn[node] < safe:
+            self._next_turn[node] = NEVER
+            runtime = self.runtimes[node]
+            if runtime is not None and not self.paused[node]:
+                self._running = node
+                runtime.advance(safe - 1)
+                self.wake(node, runtime.next_due())
+        self._done[node] = max(self._done[node], safe)
+
+
+class SimRuntime(NodeRuntime):
+    def __init__(self, scheduler: SimScheduler, planner: Planner, me: int, boot: int, trace: Trace) -> None:
+        self._scheduler: Final = scheduler
+        super().__init__(planner, me, boot, trace)
+
+    def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
+        far = self._scheduler.runtimes[channel.neighbour]
+        if far is not None:
+            far.deliver(self.me, due, message, tag)
+            self._scheduler.wake(channel.neighbour, due)

@@ -1,0 +1,219 @@
+"""The `sim` engine: one process, exact time, and the same traces for the same seed."""
+
+import fcntl
+import gc
+import resource
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from pathlib import Path
+
+from swapchain.compiled import is_compiled
+from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
+from swapchain.formats.scenario_model import Fault, Scenario, micros
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
+from swapchain.protocol.interfaces import NEVER
+from swapchain.runtime._allocator import keep_together
+from swapchain.runtime.applications import SiteApplications
+from swapchain.runtime.faults import (
+    KILLS,
+    ActiveFaults,
+    Drain,
+    FaultSchedule,
+    arm,
+    asking_ends,
+    disk_kept_until,
+    fired_in,
+)
+from swapchain.runtime.trace_files import BufferedTrace, seal
+from swapchain.runtime.workload import Workload, clients_by_site
+from swapchain.sim.disk import SimDisk
+from swapchain.sim.scheduler import SimRuntime, SimScheduler
+
+Progress = Callable[[int, int], None]  # the time in microseconds, and requests delivered so far
+
+
+def simulate(scenario: Scenario, out: Path, progress: Progress | None = None) -> RunFolder:
+    """Run a scenario until all is settled, into a new run folder."""
+    planner = Planner(Network(scenario))
+    folder = RunFolder.create(out, scenario, "sim")
+    keep_together(True)
+    gc.disable()  # the protocol breaks its own cycles, and the collector would walk every node's tables
+    try:
+        Simulation(planner, folder).run(progress)
+    finally:
+        gc.enable()
+        keep_together(False)
+    return folder
+
+
+class Simulation:
+    def __init__(self, planner: Planner, folder: RunFolder) -> None:
+        self._began = time.monotonic()
+        self._planner = planner
+        self._network = network = planner.network
+        self._scenario = scenario = network.scenario
+        self._folder = folder
+        self._now = 0
+        self._facts = EngineFacts(processes=1, speed=0.0, end=0, compiled=is_compiled())
+        self._delivered = 0  # by lives that are over
+        self._scheduler = SimScheduler(planner)
+        self._holds = ActiveFaults(network)
+        self._clients = clients_by_site(scenario)
+        self._notes = {site: memoryview(bytearray(8 * len(c))).cast("q") for site, c in self._clients.items()}
+        self._disks = {site: SimDisk(folder.disk(site)) for site in network.endpoints}
+        self._traces = [BufferedTrace(folder.trace(node)) for node in range(len(scenario.nodes))]
+        # For each node, the faults that wait for their moments, in any of its lives.
+        self._armed: dict[int, dict[int, Fault]] = defaultdict(dict)
+        self._events: list[FaultEvent] = []
+        self._schedule = FaultSchedule(scenario.faults)
+        for node in range(len(scenario.nodes)):
+            self._boot(node, 0)
+
+    def run(self, progress: Progress | None) -> None:
+        with (self._folder.path / "scenario.json").open("rb+") as lock:  # which tells `check` that it is live
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            self._run(progress)
+
+    def _run(self, progress: Progress | None) -> None:
+        scenario, facts = self._scenario, self._facts
+        facts.startup_wall_s = time.monotonic() - self._began
+        try:
+            self._run_until(micros(scenario.warmup_ms), progress)
+            opened = time.monotonic()
+            self._run_until(micros(scenario.duration_ms), progress)
+            facts.speed = (scenario.duration_ms - scenario.warmup_ms) / 1000 / (time.monotonic() - opened)
+            self._drain(progress)
+        except KeyboardInterrupt:
+            facts.interrupted = True
+        self._close()
+
+    def _drain(self, progress: Progress | None) -> None:
+        self._run_until(asking_ends(self._scenario), progress)
+        drain = Drain(self._network, self._now)
+        while True:
+            settled = all(runtime.settled() for runtime in self._scheduler.runtimes if runtime is not None)
+            healing = self._schedule.healing()
+            if drain.over(self._now, healing, settled):
+                return
+            self._run_until(
+                self._step(self._network.base_timeout, NEVER if healing else drain.deadline()), progress
+            )
+
+    def _run_until(self, end: int, progress: Progress | None) -> None:
+        while self._now < end:
+            while self._schedule.next_time() <= self._now:
+                self._apply(*self._schedule.pop()[1:])
+            until = self._before_next_fault(min(end, self._step(2 * self._network.base_timeout, end)))
+            while (died := self._scheduler.run(until, any(self._armed.values()))) >= 0:
+                number = fired_in(self._runtime(died))
+                del self._armed[died][number]
+                self._fire(number, (died,), self._runtime(died).now)
+                until = self._before_next_fault(until)  # which may be this node's restart
+            self._now = until
+            if progress:
+                sites = [self._scheduler.runtimes[site] for site in self._network.endpoints]
+                progress(
+                    until, self._delivered + sum(s.site.delivered_requests for s in sites if s and s.site)
+                )
+
+    def _step(self, length: int, limit: int) -> int:
+        """The end of the next step of this length or, if nothing is due in it, of all such steps in a row."""
+        due, scheduler = self._before_next_fault(limit), self._scheduler
+        for node, runtime in enumerate(scheduler.runtimes):
+            if runtime is not None and not scheduler.paused[node]:
+                due = min(due, runtime.next_due())
+                if due < self._now + 2 * length:
+                    break
+        return self._now + max((due - self._now) // length, 1) * length
+
+    def _before_next_fault(self, time: int) -> int:
+        return min(time, self._schedule.next_time())
+
+    def _apply(self, number: int, undo: bool, nodes: tuple[int, ...]) -> None:
+        fault = self._scenario.faults[number]
+        if undo:
+            self._enforce(self._holds.change(self._now, number, fault, True, nodes))
+        elif fault.when is None:
+            self._fire(number, nodes, self._now)
+        else:
+            for node in nodes:
+                self._armed[node][number] = fault
+                if self._scheduler.runtimes[node] is not None:
+                    arm(self._runtime(node), self._armed[node])
+
+    def _fire(self, number: int, nodes: tuple[int, ...], at: int) -> None:
+        fault = self._scenario.faults[number]
+        self._enforce(self._holds.change(at, number, fault, False, nodes))
+        kept = disk_kept_until(fault)
+        for node in nodes if fault.do in KILLS else ():
+            if node in self._disks:
+                self._disks[node].crash(fault.write_survives)
+                if kept is not None:
+                    self._disks[node].roll_back(kept, at)
+        self._schedule.fired(at, number, fault, nodes)
+
+    def _enforce(self, event: FaultEvent) -> None:
+        """Bring the nodes and links that an event touched into line with the faults that now hold them."""
+        self._events.append(event)
+        scheduler, holds = self._scheduler, self._holds
+        for node in event.nodes:
+            scheduler.paused[node] = holds.paused(node)
+            if holds.dead(node):
+                self._kill(node)
+            elif scheduler.paused[node]:
+                continue
+            elif scheduler.runtimes[node] is None:
+                self._boot(node, max(self._now, 1))
+            elif event.do == "pause":
+                self._runtime(node).move_to(self._now)
+                scheduler.wake(node, self._now)
+        for a, b in event.links:
+            for node, neighbour in ((a, b), (b, a)):
+                if scheduler.runtimes[node] is not None:
+                    self._runtime(node).set_link(neighbour, *holds.link(node, neighbour))
+
+    def _runtime(self, node: int) -> SimRuntime:
+        runtime = self._scheduler.runtimes[node]
+        assert runtime is not None
+        return runtime
+
+    def _boot(self, node: int, boot: int) -> None:
+        trace = self._traces[node]
+        runtime = self._scheduler.runtimes[node] = SimRuntime(
+            self._scheduler, self._planner, node, boot, trace
+        )
+        for neighbour in self._network.spans[node]:
+            runtime.set_link(neighbour, *self._holds.link(node, neighbour))
+        if node in self._disks:
+            load = Workload(self._clients[node], self._notes[node], runtime.skew)
+            runtime.make_endpoint(self._disks[node], SiteApplications(node, trace, load))
+        arm(runtime, self._armed[node])
+        self._scheduler.wake(node, runtime.next_due())
+
+    def _kill(self, node: int) -> None:
+        runtime = self._scheduler.runtimes[node]
+        if runtime is None:
+            return
+        self._scheduler.runtimes[node] = None
+        self._facts.messages += runtime.messages
+        self._facts.late_messages += runtime.late_messages
+        if runtime.site is not None:
+            self._delivered += runtime.site.delivered_requests
+            self._facts.refusal_notes |= runtime.site.refusal_notes
+
+    def _close(self) -> None:
+        facts, usage = self._facts, resource.getrusage(resource.RUSAGE_SELF)
+        facts.end = max([self._now, *(trace.now for trace in self._traces)])
+        for node, trace in enumerate(self._traces):
+            self._kill(node)
+            trace.rotate()
+            seal(self._folder.trace(node), facts.end)
+        for disk in self._disks.values():
+            disk.save()
+        facts.wall_s = time.monotonic() - self._began
+        facts.cpu_s = usage.ru_utime + usage.ru_stime
+        facts.peak_memory_mb = usage.ru_maxrss / 1024
+        self._folder.log_faults(self._events)
+        self._folder.write_facts(facts)
