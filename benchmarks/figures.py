@@ -1,7 +1,7 @@
 """The figures of docs/performance.md, from audited runs of the installed `swapchain` command.
 
     python benchmarks/figures.py run sim --repeats 3
-    python benchmarks/figures.py run peer --peer "python run_simqn.py ..."
+    python benchmarks/figures.py run peer --peer "python benchmarks/simqn.py continental"
 
 Prints one line for each run, and takes the parts in turn. Exits 1 if a run broke a promise, left a request
 unsettled or timed out; that run's folder is kept. Needs a quiet machine and the compiled package with `[dev]`.
