@@ -166,7 +166,7 @@ class Script:
 
     def suspect(self, name, neighbour):
         runtime = self._wake(name)
-        runtime.node.context.monitors[self._names.index(neighbour)].suspect(runtime.clock())
+        runtime.node._context.monitors[self._names.index(neighbour)].suspect(runtime.clock())
         self._collect(name)
 
     def restart(self, name):

@@ -425,7 +425,7 @@ GUARDS = {
     "a restarted sequencer waits out its leases": seen(
         "a_restarted_sequencer_waits_out_its_old_leases",
         Sequencer._old_leases_over,
-        "stamp_of(job.id) < self.context.first_stamp",
+        "stamp_of(job.id) < self._context.first_stamp",
         "False",
     ),
     "a sequencer's cancel is durable": seen(

@@ -60,7 +60,7 @@ class End:
         runtime.make_endpoint(self.disk, SiteApplications(self.me, trace, Workload([], memoryview(b""), 0)))
         self.endpoint = runtime.node  # its own ledgers hear nothing, so they stay unreconciled
         self.ledger = LedgerReplica(
-            runtime.node.context, A + B - self.me, self.disk.outlines(), 2 * CROSSING, set()
+            runtime.node._context, A + B - self.me, self.disk.outlines(), 2 * CROSSING, set()
         )
 
     @property

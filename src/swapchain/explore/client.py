@@ -117,7 +117,7 @@ class ScriptedClient:
         for action in again:
             if isinstance(action, ClientStep) and action.command and action.command.key != _UNUSED_KEY:
                 self._send(connection, action)
-        network = connection.runtime.node.context.network
+        network = connection.runtime.node.network
         for peer in network.endpoints:  # the answer shows when that ledger is reconciled
             if peer != connection.runtime.me:
                 self._send(

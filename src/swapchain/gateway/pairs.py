@@ -33,7 +33,7 @@ class OpenPairs:
         self._offered: OrderedDict[str, _Offered] = OrderedDict()
 
     def offer(self, pair: Pair, app: str) -> None:
-        follower = self._endpoint.context.me > pair.peer
+        follower = self._endpoint.me > pair.peer
         self._offered[str(pair.chain)] = _Offered(pair, app, pair.correction if follower else 0)
         if len(self._offered) > _REMEMBERED:
             self._offered.popitem(last=False)

@@ -39,7 +39,7 @@ def replay_ledger(
     now: int, peer_state: PeerState, site: SiteApplications, publisher: EventPublisher, bookmark: int
 ) -> None:
     """Call this when the account has just `caught_up`. It reads the ledger from the disk, a part at a time."""
-    peer, ledger, me = peer_state.peer, peer_state.ledger, peer_state.context.me
+    peer, ledger, me = peer_state.peer, peer_state.ledger, peer_state.me
     told = _pairs_told(ledger.own if me < peer else ledger.copy, bookmark)
     jobs: dict[int, Job] = {}  # the open ones, and the pairs that each is owed
     owed: dict[int, int] = {}

@@ -35,9 +35,8 @@ _CLOSING_RETRY_MS: Final = 1000.0
 
 class RequestHandler:
     def __init__(self, endpoint: Endpoint, history: RequestIndex) -> None:
-        context = endpoint.context
         self.peers = {
-            context.network.names[node]: node for node in context.network.endpoints if node != context.me
+            endpoint.network.names[node]: node for node in endpoint.network.endpoints if node != endpoint.me
         }
         self.stalled = False  # time stands still for lack of room, so the endpoint must be left alone
         self._closing = False  # the run could never end if new requests kept coming
@@ -49,7 +48,7 @@ class RequestHandler:
         self._open: dict[str, set[int]] = {}  # by application: the unfinished requests that it submitted here
         self._cancelled: set[int] = set()
         self._unrecalled = set(
-            self.peers.values() if context.boot else ()
+            self.peers.values() if endpoint.boot else ()
         )  # whose ledgers the history still lacks
 
     def close(self, now: int) -> None:
@@ -67,7 +66,7 @@ class RequestHandler:
         return Refusal(
             "disk_full",
             "the run folder's disk is full",
-            20 * self._endpoint.context.network.base_timeout / 1000,
+            20 * self._endpoint.network.base_timeout / 1000,
         )
 
     def number(self, peer: str) -> int:
@@ -128,7 +127,7 @@ class RequestHandler:
             raise Refusal("unreachable", _CLOSING, _CLOSING_RETRY_MS)
         if len(self._open.get(app, ())) >= MOST_OPEN:
             message = f"an application may have {MOST_OPEN} unfinished requests at a site"
-            raise Refusal("too_many_requests", message, endpoint.context.network.base_timeout / 1000)
+            raise Refusal("too_many_requests", message, endpoint.network.base_timeout / 1000)
         if now < endpoint.identities.available_at():
             subscription.errands.appendleft(command)
             return
@@ -136,7 +135,7 @@ class RequestHandler:
         identity, measure = endpoint.identities.take(now), command.kind == "measure"
         least = command.min_fidelity
         if least is None:
-            least = endpoint.context.network.scenario.load.min_fidelity
+            least = endpoint.network.scenario.load.min_fidelity
         request = Request(
             identity, key, 0, measure, command.pairs, stamp_of(identity) + micros(command.deadline_ms),
             micros(command.hold_ms or 0), command.confirmed, least, command.bases,
@@ -145,7 +144,7 @@ class RequestHandler:
             request.hold = self._longest_hold(peer, request)
         self._open.setdefault(app, set()).add(identity)
         self._unanswered[peer, key] = identity
-        endpoint.context.trace.record(records.SUBMIT, identity, records.OUTSIDE, 0, peer, 0, int(measure))
+        endpoint.trace.record(records.SUBMIT, identity, records.OUTSIDE, 0, peer, 0, int(measure))
         endpoint.submit(now, peer, request)
 
     def _longest_hold(self, peer: int, request: Request) -> int:
@@ -169,7 +168,7 @@ class RequestHandler:
     def _wait(self, peer: int, key: str, subscription: Subscription, command: Submit | Ask) -> None:
         if subscription.waiting >= MOST_WAITING:
             message = f"a connection may have {MOST_WAITING} commands that wait for an answer"
-            raise Refusal("too_many_requests", message, self._endpoint.context.network.base_timeout / 1000)
+            raise Refusal("too_many_requests", message, self._endpoint.network.base_timeout / 1000)
         subscription.waiting += 1
         self._waiting.setdefault((peer, key), []).append((subscription, command))
 

@@ -53,8 +53,8 @@ class Gateway:
         self.on_offer: Callable[[Pair], None] = lambda pair: None  # a pair has opened for an attached client
         self._endpoint = endpoint
         self._site = site
-        self._me = endpoint.context.me
-        self._names = endpoint.context.network.names
+        self._me = endpoint.me
+        self._names = endpoint.network.names
         trace = RunFolder(folder).trace(self._me)
         self._publisher = EventPublisher(
             when_there_is_room(lambda: RequestIndex(trace.with_suffix(".history")))
@@ -96,7 +96,7 @@ class Gateway:
     def serve_stalled(self) -> None:
         """While time stands still for lack of room, even in mid-event: answer what needs nothing of the endpoint."""
         self._handler.stalled = True
-        self.serve(self._endpoint.context.trace.now)
+        self.serve(self._endpoint.trace.now)
         self._handler.stalled = False
 
     def refuse_new_requests(self, now: int) -> None:

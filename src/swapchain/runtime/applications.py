@@ -10,6 +10,7 @@ from swapchain.formats.entries import DELIVERED, REASONS, Delivered, Request
 from swapchain.hardware.device import parity
 from swapchain.hardware.trace import Trace
 from swapchain.protocol.applications import Applications, Pair
+from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.protocol.scheduling.job import Job
@@ -44,8 +45,8 @@ class SiteApplications(Applications):
         self._trace: Final = trace
         self.load: Final = load
 
-    def attach(self, now: int, endpoint: Endpoint) -> None:
-        self.load.start(now, endpoint)
+    def attach(self, runtime: Runtime, endpoint: Endpoint) -> None:
+        self.load.start(runtime, endpoint)
 
     def settled(self) -> bool:
         return self.load.settled()

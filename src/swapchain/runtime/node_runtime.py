@@ -110,14 +110,15 @@ class NodeRuntime(Runtime):
         trace.now, trace.observer = boot, None
         trace.record(records.BOOT, 0)
         self._device = Device(scenario, me, [span.link for span in network.spans[me].values()], trace)
-        self.node = RelayNode(NodeContext(network, me, boot, self, self._device, trace))
+        self._context: Final = NodeContext(network, me, boot, self, self._device, trace)
+        self.node = RelayNode(self._context)
 
     def make_endpoint(self, disk: Disk, site: SiteApplications) -> None:
         """An endpoint's station is given its disk and its clients before the first event."""
         self._write = _Write(self, disk, self._planner.network.disk, self._planner.network.margin // 2)
         self.site = site
-        self.node = self._write.endpoint = Endpoint(self.node.context, self._planner, site)
-        site.attach(self.clock(), self._write.endpoint)
+        self.node = self._write.endpoint = Endpoint(self._context, self._planner, site)
+        site.attach(self, self._write.endpoint)
         self.node.flush(self.clock())
 
     def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:

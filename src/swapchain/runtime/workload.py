@@ -11,7 +11,7 @@ from swapchain.formats.entries import Request
 from swapchain.formats.scenario_model import Ask, Scenario, micros
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.identity_map import IdentityMap
-from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.interfaces import NEVER, Runtime, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 _IDLE: Final = 0  # a note holds one of these, or the identity of the open request
@@ -68,6 +68,7 @@ class Workload(Timer):
         self._clients = clients
         self._notes = notes
         self._skew = skew
+        self._runtime: Runtime | None = None
         self._endpoint: Endpoint | None = None
         self._begun = 0  # clients before this one have had their first turn in this life
         self._open: Final = IdentityMap[BuiltInClient]()  # by the identity of the request
@@ -75,9 +76,9 @@ class Workload(Timer):
         self._last_turn = 0  # identities come one a microsecond, so those who wait for one take turns
         self._stopped = False
 
-    def start(self, now: int, endpoint: Endpoint) -> None:
-        self._endpoint = endpoint
-        endpoint.context.runtime.set_timer(self, now)
+    def start(self, runtime: Runtime, endpoint: Endpoint) -> None:
+        self._runtime, self._endpoint = runtime, endpoint
+        runtime.set_timer(self, runtime.clock())
 
     def stop(self) -> None:
         """Make no new requests."""
@@ -92,7 +93,7 @@ class Workload(Timer):
             self._begun += 1
             self.ask(now, self._begun - 1)
         if self._begun < len(clients):
-            self._attached().context.runtime.set_timer(self, clients[self._begun].start + self._skew)
+            self._set_timer(self, clients[self._begun].start + self._skew)
 
     def ask(self, now: int, index: int) -> None:
         endpoint, client = self._attached(), self._clients[index]
@@ -107,7 +108,7 @@ class Workload(Timer):
             identity = self._notes[index] = endpoint.identities.take(now)
         if identity != _DONE:
             self._open[identity], client.index = client, index
-            endpoint.context.trace.record(
+            endpoint.trace.record(
                 records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
             )
             request = Request(
@@ -141,7 +142,11 @@ class Workload(Timer):
 
     def _rest(self, index: int, until: int) -> None:
         self._resting += 1
-        self._attached().context.runtime.set_timer(_Rest(self, index), until)
+        self._set_timer(_Rest(self, index), until)
+
+    def _set_timer(self, timer: Timer, at: int) -> None:
+        assert self._runtime is not None
+        self._runtime.set_timer(timer, at)
 
     def _attached(self) -> Endpoint:
         assert self._endpoint is not None

@@ -43,7 +43,7 @@ class HostLink:
             runtime.messages,
             runtime.late_messages,
         )
-        in_use: i64 = runtime.node.context.pool.in_use()
+        in_use: i64 = runtime.node.memories_in_use()
         counters[slot + counter_layout.MEMORIES] += (
             1000 * in_use - counters[slot + counter_layout.MEMORIES] >> 4
         )

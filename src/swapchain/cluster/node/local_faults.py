@@ -23,7 +23,7 @@ class LocalFaults(Timer):
 
     def on_timer(self, now: int) -> None:
         runtime, time = self._runtime, self._runtime.now
-        holds, upcoming = ActiveFaults(runtime.node.context.network), NEVER
+        holds, upcoming = ActiveFaults(runtime.node.network), NEVER
         waiting: dict[int, Fault] = {}
         for number, fault in self._faults.items():
             start, end = span_of(fault)
@@ -35,7 +35,7 @@ class LocalFaults(Timer):
             elif not on_links(fault):
                 waiting[number] = fault
         arm(runtime, waiting)
-        for neighbour in runtime.node.context.network.spans[runtime.me]:
+        for neighbour in runtime.node.network.spans[runtime.me]:
             drop_outgoing, drop_incoming, slowed = holds.link(runtime.me, neighbour)
             runtime.set_link(neighbour, drop_outgoing, drop_incoming, slowed)
         runtime.cancel(self)

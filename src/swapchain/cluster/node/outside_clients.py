@@ -84,7 +84,7 @@ class OutsideClients(Timer):
 
     def cancel_soon(self) -> None:
         runtime = self._runtime
-        grace = _GRACE * self._endpoint.context.network.base_timeout
+        grace = _GRACE * self._endpoint.network.base_timeout
         runtime.set_timer(
             _Cancel(runtime, self._endpoint, self._gateway), int(runtime.bounds.highest()) + grace
         )
@@ -140,4 +140,4 @@ class _Cancel(Timer):
                 if not job.serial and job.id not in self._cancelled:
                     self._cancelled.add(job.id)
                     self._endpoint.cancel(now, job)
-        self._runtime.set_timer(self, now + self._endpoint.context.network.base_timeout)
+        self._runtime.set_timer(self, now + self._endpoint.network.base_timeout)

@@ -69,8 +69,9 @@ class PeerState(Timer):
         due: "DirtyList",
     ) -> None:
         super().__init__()
-        self.context: Final = context
+        self._context: Final = context
         self.ledger: Final = ledger
+        self.me: Final = context.me
         self.peer = ledger.peer
         self.ready = ledger.stage == READY
         self.jobs: Final = IdentityMap[Job]()  # until their outcome has been told
@@ -210,7 +211,7 @@ class PeerState(Timer):
     def _take_in(self, now: int, packed: PackedEntry) -> None:
         """Any entry but a request."""
         if packed.tag == OPENED_TAG:
-            if not (self.context.boot and packed.chain in self._judged):
+            if not (self._context.boot and packed.chain in self._judged):
                 self.on_report(now, packed)
         elif packed.tag == CANCEL_TAG:
             self.on_cancel(now, cast(Cancel, packed.entry()))
@@ -224,7 +225,7 @@ class PeerState(Timer):
         self.on_request(now, job)
         if mine:
             self._remember_key(request.key, job)
-        if self.context.boot and job.id in self.orphans:
+        if self._context.boot and job.id in self.orphans:
             self._inherit_verdicts(now, job)
         return job
 
@@ -271,7 +272,7 @@ class PeerState(Timer):
             if not job.durable:
                 self._unstored[waiting] = job
                 waiting += 1
-            elif job.planner == self.context.me:
+            elif job.planner == self._context.me:
                 self._scheduler.top_up(now, job)
         while len(self._unstored) > waiting:
             self._unstored, _ = pop(self._unstored)
@@ -287,7 +288,7 @@ class PeerState(Timer):
         ledger = self.ledger
         self._read = ledger.copy.durable
         ledger.own.told, ledger.copy.told = ledger.own.length, self._read
-        replay = Replay(ledger.own, ledger.copy, self.context.me)
+        replay = Replay(ledger.own, ledger.copy, self._context.me)
         for stream, index, entry in replay.entries():
             if isinstance(entry, Request):
                 self._open_job(now, pack(entry), entry, stream is ledger.own, index)

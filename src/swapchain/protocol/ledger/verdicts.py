@@ -77,7 +77,7 @@ class Follower(PeerState):
     def on_unanswered(self, now: int, report: PackedEntry) -> None:
         """A reported pair may yet be delivered, so no other chain may be booked in its place."""
         job = self.jobs.get(report.request)
-        if job is not None and job.planner == self.context.me:
+        if job is not None and job.planner == self._context.me:
             job.add_booking(report.chain, self._scheduler.adopt(now, job))
 
     def on_poll(self, now: int) -> None:
@@ -116,7 +116,7 @@ class Sequencer(PeerState):
             self._review(now)
 
     def on_request(self, now: int, job: Job) -> None:
-        self._review_at = min(self._review_at, job.deadline + self.context.network.clock_error)
+        self._review_at = min(self._review_at, job.deadline + self._context.network.clock_error)
 
     def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
         self._on_decided(now, end_role)
@@ -149,7 +149,7 @@ class Sequencer(PeerState):
         old = self.ledger.peers_old_leases
         if old is not None:
             latest = (
-                self.context.boot + MAX_STAMP_LEAD + self.context.network.clock_error
+                self._context.boot + MAX_STAMP_LEAD + self._context.network.clock_error
             )  # of a chain that was booked before this life
             self._in_doubt = {chain: job for chain, job in old.unopened.items() if stamp_of(chain) <= latest}
             self._old_leases_end = old.end
@@ -227,7 +227,7 @@ class Sequencer(PeerState):
         """Whether the follower may have opened the pair, and crashed before its report was on disk."""
         restarted: int = max(self.ledger.copy.epochs.values(), default=-NEVER)
         return (
-            end_role.may_be_open_at_peer() and restarted + self.context.network.clock_error >= end_role.start
+            end_role.may_be_open_at_peer() and restarted + self._context.network.clock_error >= end_role.start
         )
 
     def _release(self, now: int, job: Job) -> None:
@@ -251,7 +251,7 @@ class Sequencer(PeerState):
 
     def _old_leases_over(self, job: Job) -> int:
         """When the last lease that an earlier life of this end may have sent for a request is over."""
-        return min(self._old_leases_end, job.deadline) if stamp_of(job.id) < self.context.first_stamp else 0
+        return min(self._old_leases_end, job.deadline) if stamp_of(job.id) < self._context.first_stamp else 0
 
     def _review(self, now: int) -> None:
         """Act on the deadlines that have passed and on the latest watermark, and poll if that is not enough."""
@@ -267,7 +267,7 @@ class Sequencer(PeerState):
         for job in self.jobs.values():
             if job.closing:
                 self._end_if_settled(now, job)
-            elif job.outcome == OPEN and self._is_due(now, job.deadline + self.context.network.clock_error):
+            elif job.outcome == OPEN and self._is_due(now, job.deadline + self._context.network.clock_error):
                 self._close(now, job, 0)
             if job.closing and job.outcome == OPEN and self._complete_until < self._old_leases_over(job):
                 poll_at = min(poll_at, self._old_leases_over(job))

@@ -102,7 +102,7 @@ class Endpoint(RelayNode):
             if not self._refuse(
                 now, peer_state, self.scheduler.route_set(peer, applicant.request), applicant.request
             ):
-                applicant.request.planner = self.context.me
+                applicant.request.planner = self._context.me
                 self.cancel(now, peer_state.submit(now, applicant.request))
 
     def usable(self, now: int, chain: int) -> bool:
@@ -113,15 +113,17 @@ class Endpoint(RelayNode):
         end_role = self._usable_end(now, chain)
         if end_role is None:
             return -1
-        return self.context.pool.measure(end_role.consume(now), chain, basis, self.context.me > end_role.peer)
+        return self._context.pool.measure(
+            end_role.consume(now), chain, basis, self._context.me > end_role.peer
+        )
 
     def teleport(self, now: int, chain: int, basis: int, bit: int) -> int:
         """Use a pair to send an eigenstate. Returns the Pauli outcome, or -1 if the pair is not `usable`."""
         end_role = self._usable_end(now, chain)
         if end_role is None:
             return -1
-        return self.context.pool.teleport(
-            end_role.consume(now), chain, basis, bit, self.context.me > end_role.peer
+        return self._context.pool.teleport(
+            end_role.consume(now), chain, basis, bit, self._context.me > end_role.peer
         )
 
     def _usable_end(self, now: int, chain: int) -> EndRole | None:
@@ -151,7 +153,7 @@ class Endpoint(RelayNode):
                 suspect = update.again or peer_state.ledger.unheard
                 self.forward(now, self.failover.quickest(peer_state.peer).routed(update, suspect))
             self._writer.add(peer_state)
-            self.context.runtime.set_timer_by(peer_state, peer_state.next_deadline())
+            self._context.runtime.set_timer_by(peer_state, peer_state.next_deadline())
         self._writer.flush(now)
 
     def settled(self) -> bool:
@@ -162,7 +164,7 @@ class Endpoint(RelayNode):
     def planner_restarted(self, planner: int, chain: int) -> bool:
         peer_state = self.peer_states.get(planner)
         return peer_state is not None and stamp_of(chain) < first_stamp(
-            peer_state.ledger.peer_boot, self.context.network.clock_error
+            peer_state.ledger.peer_boot, self._context.network.clock_error
         )
 
     def on_put_off(self, now: int, planner: int, delay: int) -> None:
@@ -170,7 +172,7 @@ class Endpoint(RelayNode):
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
         return EndRole(
-            self.context, node_plan, book.chain, book.start, book.expiry, book.request, self._chain_manager
+            self._context, node_plan, book.chain, book.start, book.expiry, book.request, self._chain_manager
         )
 
     def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
@@ -199,12 +201,12 @@ class Endpoint(RelayNode):
 
     def review_prices(self, now: int) -> None:
         self.price.review(now, self.scheduler.backlog(now))
-        self.scheduler.prices.hear(now, self.context.me, self.price.surcharge)
+        self.scheduler.prices.hear(now, self._context.me, self.price.surcharge)
         self.scheduler.prices.forget_old(now)
 
     def report_link_down(self, now: int, path: tuple[int, ...]) -> None:
         if len(path) == 2:
-            self.context.monitors[path[1]].waiting[path[0]] = path
+            self._context.monitors[path[1]].waiting[path[0]] = path
         if (path[-2], path[-1]) not in self.failover.avoid:
             self._retry_across(now, path)
         if self.failover.on_link_down(now, path):
@@ -238,7 +240,7 @@ class Endpoint(RelayNode):
         return self._open_peer_state(peer, {}) if peer_state is None else peer_state
 
     def _open_peer_state(self, peer: int, on_disk: Outlines) -> PeerState:
-        context = self.context
+        context = self._context
         path = self._planner.router.fastest(context.me, peer)
         round_trip = context.network.crossing(path) + context.network.crossing(path[::-1])
         ledger = LedgerReplica(context, peer, on_disk, round_trip, self._downloads)
@@ -279,7 +281,7 @@ class Endpoint(RelayNode):
         key = request.key, request.serial
         new = request.serial != 0 and not self._resent(request) and key not in peer_state.held
         if new and len(peer_state.held) >= _MOST_HELD:
-            retry = 2 * self.context.network.base_timeout
+            retry = 2 * self._context.network.base_timeout
             self.applications.refused(now, peer_state.peer, request, UNREACHABLE, retry, _SILENT)
         else:
             peer_state.held.setdefault(key, request)
@@ -291,13 +293,13 @@ class Endpoint(RelayNode):
             )
             return True
         base_timeout, route_states = (
-            self.context.network.base_timeout,
+            self._context.network.base_timeout,
             route_set.route_states(self.failover.avoid),
         )
         if self.disk_full:
             reason, retry, note = DISK_FULL, 20 * base_timeout, "this site's disk takes no more writes"
         elif (
-            self.context.boot and request.id in peer_state.orphans
+            self._context.boot and request.id in peer_state.orphans
         ):  # entered again, it would inherit those verdicts
             reason, retry, note = UNREACHABLE, base_timeout, "the request was lost with both sites' disks"
         elif not route_states and self.failover.may_be_pause(
@@ -339,7 +341,7 @@ class Endpoint(RelayNode):
                 self._refuse_as_overloaded(now, peer_state, applicant)
             else:
                 self._enter(now, peer_state, route_set, applicant)
-        self.context.runtime.set_timer_by(peer_state, admission.next_deadline())
+        self._context.runtime.set_timer_by(peer_state, admission.next_deadline())
 
     def _refuse_as_overloaded(self, now: int, peer_state: PeerState, applicant: Applicant) -> None:
         retry = peer_state.admission.retry_hint(now, applicant)
@@ -354,7 +356,7 @@ class Endpoint(RelayNode):
 
     def _choose_planner(self, now: int, peer_state: PeerState, route_set: RouteSet) -> int:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is."""
-        me, peer = self.context.me, peer_state.peer
+        me, peer = self._context.me, peer_state.peer
         busier = self.scheduler.booking_end.gives_way(
             now, peer, self.scheduler.backlog(now), peer_state.ledger.peer_backlog
         )

@@ -32,7 +32,7 @@ _LOOKS: Final = 256  # parts for each `prune`, on average: a lease may last thou
 
 class RelayNode:
     def __init__(self, context: NodeContext) -> None:
-        self.context: Final = context
+        self._context: Final = context
         self.roles: Final = IdentityMap[ChainRole]()
         self.price: Final = OwnPrice(context)
         self._held: Final = HeldStarts(context.calendar)
@@ -40,6 +40,10 @@ class RelayNode:
         self._may_look = 0
         self._node_plans = IdentityMap[NodePlan]()
         self.first_stamp = context.first_stamp
+        self.network: Final = context.network
+        self.me: Final = context.me
+        self.boot: Final = context.boot
+        self.trace: Final = context.trace
         for monitor in context.monitors.values():
             monitor.on_down, monitor.on_up = self._on_down, self.report_link_up
 
@@ -61,7 +65,7 @@ class RelayNode:
             if (role := self._live_role(message.chain)) is not None:
                 role.on_abort(now, sender, message)
         elif isinstance(message, Ping):
-            self.context.monitors[sender].on_ping(now, message)
+            self._context.monitors[sender].on_ping(now, message)
 
     def flush(self, now: int) -> None:
         """Called after each event, to send together what it left to send."""
@@ -69,6 +73,9 @@ class RelayNode:
     def settled(self) -> bool:
         """Whether the node has nothing left to do."""
         return all(role.idle() for role in self.roles.unordered())
+
+    def memories_in_use(self) -> i64:
+        return self._context.pool.in_use()
 
     def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
         """Mail has reached the end of its path, which only a relay's never does."""
@@ -81,7 +88,7 @@ class RelayNode:
         """The last node of a chain has declined its booking, and named a start so much later."""
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
-        return RelayRole(self.context, node_plan, book.chain, book.start, book.expiry, self.roles)
+        return RelayRole(self._context, node_plan, book.chain, book.start, book.expiry, self.roles)
 
     def review_prices(self, now: int) -> None:
         self.price.review(now, 0)
@@ -89,7 +96,7 @@ class RelayNode:
     def prune(self, now: int) -> None:
         """Now and then, drop the parts that were kept on file, or whose last message never came."""
         if now >= self._prune_at:
-            self._prune_at = now + 4 * self.context.network.base_timeout
+            self._prune_at = now + 4 * self._context.network.base_timeout
             self.review_prices(now)
             self._may_look += _LOOKS
             if self._may_look >= len(self.roles):
@@ -100,9 +107,9 @@ class RelayNode:
 
     def forward(self, now: int, routed: Routed) -> None:
         """Send a post one hop on. A link that seems down is still tried."""
-        port = self.context.ports[routed.node(routed.place + 1)]
+        port = self._context.ports[routed.node(routed.place + 1)]
         if routed.suspect:
-            monitor = self.context.monitors[port.neighbour]
+            monitor = self._context.monitors[port.neighbour]
             monitor.askers[routed.node(0)] = routed.path_to_next()
             if (
                 routed.place + 1 == routed.last and not routed.payload
@@ -115,10 +122,10 @@ class RelayNode:
 
     def report_link_down(self, now: int, path: tuple[int, ...]) -> None:
         """The last link of a path, which is this node's, is down."""
-        report_link_down(self.context, path)
+        report_link_down(self._context, path)
 
     def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
-        report_link_down(self.context, path, over=True)
+        report_link_down(self._context, path, over=True)
 
     def _live_role(self, chain: i64) -> ChainRole | None:
         role = self.roles.get(chain)
@@ -129,12 +136,14 @@ class RelayNode:
         if node_plan is None:
             if len(self._node_plans) >= _MOST_NODE_PLANS:
                 self._node_plans = IdentityMap[NodePlan]()
-            node_plan = self._node_plans[book.table_id] = NodePlan(self.context, timetable.decode(book.table))
+            node_plan = self._node_plans[book.table_id] = NodePlan(
+                self._context, timetable.decode(book.table)
+            )
         return node_plan
 
     def _on_down(self, now: int, neighbour: int) -> None:
         """Give up the chains that are booked over a dead link, and tell the ends on this side of it at once."""
-        paths = self.context.monitors[neighbour].askers.copy()
+        paths = self._context.monitors[neighbour].askers.copy()
         for role in [role for role in self.roles.values() if not role.over]:
             nodes, place = role.node_plan.nodes, role.node_plan.place
             if neighbour == role.node_plan.previous:
@@ -173,7 +182,7 @@ class RelayNode:
     def _answer(self, now: int, node_plan: NodePlan, book: Book) -> bool:
         """Take the booking, or decline it with the first start that would do."""
         self.prune(now)
-        context, role = self.context, self.make_role(node_plan, book)
+        context, role = self._context, self.make_role(node_plan, book)
         self._held.release(now, book.request, book.start)
         start = context.calendar.earliest(
             now, node_plan.demand, max(role.start, context.usable_from), book.urgent

@@ -80,8 +80,8 @@ class RouteState:
 
     def succeed(self, old: "RouteState") -> None:
         """Take over from a lane on the same route."""
-        self._backoff, self._noted = old._backoff, old._noted
-        self.usable_from, self._busy_until = old.usable_from, old._busy_until
+        self._backoff, self._noted = old._backoff, old._noted  # noqa: SLF001
+        self.usable_from, self._busy_until = old.usable_from, old._busy_until  # noqa: SLF001
 
     def backoff(self, now: int) -> int:
         """How much further ahead than the soonest possible a booking should start, to judge by recent declines."""
