@@ -2,8 +2,8 @@
 
     python benchmarks/simqn.py continental --in-flight 2
 
-SimQN gets the scenario's nodes, memories, classical delays and clients. Its links always work, in 1 ms, and nothing fades.
-A pair counts when its source has heard that the far end has it.
+SimQN gets the scenario's nodes, memories, classical delays and clients. Its links always work, in 1 ms,
+and nothing fades. A pair counts when its source has heard that the far end has it.
 """
 
 import argparse
