@@ -20,11 +20,12 @@ looked at lie on no route, and had recorded nothing.
 |---|---|---|
 | One machine paused for 19 s | Just before fb27f0c | Nothing unchecked or unsettled. 23 requests were refused as `unreachable`. |
 | One machine cut off for 19 s | 9711e01 | The same, with 35 refused. The untouched requests' p99 wait was 552 ms, and 558 ms under `sim`. |
+| One destroyed, and an empty one started in its place 43 s later. 50 simulated seconds. | As in the manual | The run took 131 s, with nothing unsettled. 1,008 requests expired. All 892,791 untouched ones were delivered, with a p99 of 768 ms, and 792 ms under `sim`. The lost machine's traces until then are unchecked. |
 | One lost for good. Later a second has a power cut, and later still comes back empty. 50 simulated seconds. | 9711e01 | The second joined both times, with nothing in the first one's place. All 576,062 requests that touch neither were delivered, with a p99 of 660 ms, and 810 ms under `sim`. 788 others stayed unsettled. |
-| Under `--up --speed auto`, a power cut, and then another after which the folder is deleted | 85d50ca | Ten outside clients asked between two sites of that machine. All 1,019 pairs that they had been told of were there afterwards, in order. |
+| Under `--up --speed auto`, a power cut, and then another after which the folder is deleted | As in the manual | Ten outside clients asked between two sites of that machine. All 1,019 pairs that they had been told of were there afterwards, in order. |
 | `--drop-traces` for 40 simulated seconds, with no fault | Just before fb27f0c | It was audited clean, 28 s of it while it ran. See [the rounds' priority](dropping-traces-on-many-machines.md#rounds-at-the-nodes-own-priority). |
 
-**A host that joined slowed all the others** (4ede481). The first run of the third row took 460 s for 30 simulated seconds. While a machine is
+**A host that joined slowed all the others** (4ede481). The first run with a machine lost for good took 460 s for 30 simulated seconds. While a machine is
 away, the others keep the speed that they had, so that an outage does not last for ages of simulated time. The host that joined
 had never measured one, and used the first guess of 0.1, against the 0.8 that the machines held. Tests under `--up` run at 0.1
 anyway, so none saw it. Letting such a host set no pace would do only while a neighbour still sets one. So heartbeats now
