@@ -89,7 +89,7 @@ def main():
                 jobs.append(pool.submit(client, args.folder, site, peer, app, args.pairs))
             delays, missed = np.array([row for job in jobs for row in job.result()]).T
         p50, p99 = np.percentile(delays, [50, 99])
-        status = ControlClient(args.folder).look()[0]
+        status = ControlClient(args.folder).fetch_statuses()[0]
         print(
             f"{label}: {len(delays)} uses on {len(routes)} routes, {missed.sum():.0f} too late; wall ms: p50 "
             f"{p50:.2f}, p99 {p99:.2f}, max {delays.max():.2f}; speed {status.speed:.3g}, "

@@ -65,7 +65,7 @@ class Run:
         while not (home / "cluster.json").exists():
             time.sleep(0.1)
         warm = 1000 * RunFolder(home).scenario().warmup_ms
-        while not any(status.now > 1.1 * warm for status in ControlClient(home).look().values()):
+        while not any(status.now > 1.1 * warm for status in ControlClient(home).fetch_statuses().values()):
             time.sleep(0.1)
 
     def strike(self, fault):

@@ -57,22 +57,24 @@ class Watched:
         while (elapsed := monotonic() - self._began) < timeout:
             with suppress(psutil.TimeoutExpired):
                 return self._process.wait(LOOK_EVERY)
-            running = self._folder is not None and self._look()
+            running = self._folder is not None and self._fetch_statuses()
             if elapsed >= self._next_weighing:
                 self._next_weighing = elapsed + WEIGH_EVERY
                 sim_s = self.progress[-1].sim_s if self.progress else 0
                 self.weights.append(Weight(sim_s, running, self._memory_mb(), disk_mb(self._folder)))
         return None
 
-    def _look(self):
+    def _fetch_statuses(self):
         """Whether the cluster is running. If so, note how far it is."""
         if not all((self._folder / name).exists() for name in ("cluster.json", "key")):
             return False
-        status = ControlClient(self._folder).look().get(0)
+        status = ControlClient(self._folder).fetch_statuses().get(0)
         if status is None or status.phase != "running":
             return False
         self.progress.append(Progress(monotonic() - self._began, status.now / 1e6, status.delivered))
-        self._interfere(self.progress[-1], lambda: ControlClient(self._folder).look(in_detail=True)[0].pids)
+        self._interfere(
+            self.progress[-1], lambda: ControlClient(self._folder).fetch_statuses(in_detail=True)[0].pids
+        )
         return True
 
     def _family(self):

@@ -83,7 +83,9 @@ class Rig:
         """Wait for it, and return that machine's pids by node. A short run could end before `status` had started."""
         until(lambda: (self.out / "cluster.json").exists() and (self.out / "key").exists(), "a host is there")
         remote, nodes = ControlClient(self.out), RunFolder(self.out).scenario().nodes
-        status, *_ = until(lambda: [s for s in remote.look(True).values() if s.delivered], "one is delivered")
+        status, *_ = until(
+            lambda: [s for s in remote.fetch_statuses(True).values() if s.delivered], "one is delivered"
+        )
         return {nodes[node].name: pid for node, pid in status.pids.items()}
 
     def expect_speed(self, speed):

@@ -93,7 +93,7 @@ def test_a_launcher_can_stop_a_host_that_waits_for_the_others_offers(rig):
     rig.write_hosts(2)
     machines = read_machines(rig.path / "hosts")
     config = HostConfig(
-        str(rig.out), load_scenario("continental"), RunOptions(), bytes(32), machines, patience=1e6
+        str(rig.out), load_scenario("continental"), RunOptions(), bytes(32), machines, join_timeout=1e6
     )
     command = [sys.executable, "-m", "swapchain.cluster", __version__]
     with subprocess.Popen(
@@ -121,7 +121,7 @@ def test_a_host_of_the_last_run_that_still_has_the_port_is_waited_out():
 
     with socket.create_server(("127.0.0.1", 0)) as here, socket.create_server(("127.0.0.1", 0)) as there:
         Thread(target=answer, args=(there,), daemon=True).start()
-        config = HostConfig("", load_scenario(None), RunOptions(), key, patience=PATIENCE)
+        config = HostConfig("", load_scenario(None), RunOptions(), key, join_timeout=PATIENCE)
         assert _exchange(config, [here.getsockname(), there.getsockname()], here, mine) == {
             0: mine,
             1: theirs,

@@ -23,7 +23,7 @@ def status(
 
     remote = ControlClient(folder)
     statuses = remote.answering(in_detail=True)
-    view = overview(RunFolder(folder).scenario(), remote.directory.machines, statuses)
+    view = overview(RunFolder(folder).scenario(), remote.info.machines, statuses)
     typer.echo(json.encode(view) if as_json else "\n".join(describe(view)))
 
 

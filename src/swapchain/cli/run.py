@@ -59,7 +59,7 @@ def run(
     if is_used(path):
         raise BadInput(f"{path}: holds another run, and is never overwritten; choose another --out")
     launcher = Launcher(
-        HostConfig(str(path), scenario, options, new_key(), machines, patience=wait), ssh, started
+        HostConfig(str(path), scenario, options, new_key(), machines, join_timeout=wait), ssh, started
     )
     launcher.start(range(len(machines) or 1))
     with ProgressLine(scenario.duration_ms) as line:
@@ -90,7 +90,7 @@ def up(
     from swapchain.cli.progress import ProgressLine
     from swapchain.cluster.config import HostConfig
     from swapchain.cluster.control.client import ControlClient
-    from swapchain.cluster.control.tunnel import leave_behind
+    from swapchain.cluster.control.tunnel import start_tunnel
     from swapchain.cluster.launcher import Launcher
     from swapchain.cluster.run_dir import is_used, new_key
     from swapchain.scenario.load import load_scenario
@@ -98,14 +98,14 @@ def up(
     before = ControlClient(out) if out is not None and is_used(out) else None
     scenario = load_scenario(out if before and source is None else source, overrides or ())
     path, machines = out_folder(out, scenario.name), _machines(hosts)
-    if before and not machines and not before.directory.alone:
-        machines = before.directory.machines
+    if before and not machines and not before.info.alone:
+        machines = before.info.machines
     config = HostConfig(str(path), scenario, _options(speed, True, drop_traces), new_key(), machines, 0, wait)
     ranks = set(range(len(machines) or 1))
     if before and (
-        answering := before.look()
+        answering := before.fetch_statuses()
     ):  # only the machines that are missing start, and join the others
-        ranks, config.key, config.options = ranks - answering.keys(), before.key, before.directory.options
+        ranks, config.key, config.options = ranks - answering.keys(), before.key, before.info.options
         if not ranks:
             raise BadInput(f"{path}: its cluster is up already")
     launcher = Launcher(config, ssh, started)
@@ -114,7 +114,7 @@ def up(
         launcher.until_running(line.show_hosts)
     launcher.detach()
     if machines:
-        leave_behind(path)
+        start_tunnel(path)
     typer.echo(
         f"{scenario.name} is up{' again' if before else ''}, with {len(scenario.nodes):,} nodes, in {path}"
     )
@@ -179,7 +179,7 @@ def conclude(path: Path, text: bytes, started: float | None, quietly: bool = Fal
     from swapchain.formats.folder import RunFolder
 
     with suppress(ValidationError):
-        raise RunFailed(json.decode(text, type=Failed).words)
+        raise RunFailed(json.decode(text, type=Failed).message)
     folder, summary, unsaved = RunFolder(path), json.decode(text, type=Summary), None
     try:
         write_summary(folder, summary, monotonic() - summary.wall_s if started is None else started)
@@ -189,8 +189,8 @@ def conclude(path: Path, text: bytes, started: float | None, quietly: bool = Fal
         console = Console(highlight=False, markup=False)
         show(summary, console)
         if summary.interrupted and (facts := folder.facts()) and facts.disk_full:
-            words = f"The disk is full, so they could not end. Make room, and `swapchain up --out {path}` ends them."
-            console.print(words, style="bold yellow", soft_wrap=True)
+            message = f"The disk is full, so they could not end. Make room, and `swapchain up --out {path}` ends them."
+            console.print(message, style="bold yellow", soft_wrap=True)
         if unsaved is None:
             console.print(f"Every figure is in {path / 'summary.json'}", style="dim", soft_wrap=True)
     if unsaved is not None:

@@ -56,7 +56,7 @@ class _LaunchedHost:
                 os.dup2(os.open(file, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644), 2)
                 self._logging = True
             elif isinstance(event, Failed) and self._logging:
-                log(event.words)
+                log(event.message)
         with suppress(OSError), open(1, "wb", closefd=False) as out:
             # A login's greeting may have left its last line unfinished.
             out.write(b"\n" + json.format(json.encode(event), indent=-1) + b"\n")

@@ -27,7 +27,7 @@ class RunOptions(Struct, frozen=True):
     drop_traces: bool = False
 
     @property
-    def patience(self) -> float:
+    def join_timeout(self) -> float:
         """Wall seconds that time stands still for another machine. Going on changes figures, but serves clients."""
         return 1.0 if self.stay_up else 15.0
 
@@ -39,7 +39,7 @@ class HostConfig(Struct):
     key: bytes
     machines: tuple[Machine, ...] = ()  # none: this machine alone, on ports that the system picks
     rank: int = 0
-    patience: float = 60.0  # wall seconds to wait for the other machines
+    join_timeout: float = 60.0  # wall seconds to wait for the other machines
     elapsed: float = 0.0  # wall seconds that the command has taken so far
 
 
@@ -60,7 +60,7 @@ class Finished(Struct, tag=True):
 
 
 class Failed(Struct, tag=True):
-    words: str
+    message: str
     bad_input: bool
 
 

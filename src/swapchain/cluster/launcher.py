@@ -90,8 +90,8 @@ class Launcher:
         if config.machines:
             machine = config.machines[rank]
             config.folder += f"/host-{rank}"
-            words = f"{_quote_path(machine.python or sys.executable)} {shlex.join(_HOST)}"
-            command = [*self._ssh, "--", machine.ssh or machine.address, f"exec {words}"]
+            message = f"{_quote_path(machine.python or sys.executable)} {shlex.join(_HOST)}"
+            command = [*self._ssh, "--", machine.ssh or machine.address, f"exec {message}"]
         # In its own session, so that Ctrl-C and a closed terminal reach only the launcher.
         process = self._processes[rank] = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
@@ -139,7 +139,7 @@ class Launcher:
         elif isinstance(event, Finished):
             self._summary = bytes(event.summary)
         elif isinstance(event, Failed):
-            self._fail(rank, event.words, event.bad_input)
+            self._fail(rank, event.message, event.bad_input)
         else:  # a machine that is lost in mid-run costs time, and the others go on
             self._ended[rank] = event
             if rank not in self._running or self._ended.keys() == self._processes.keys():
@@ -147,15 +147,15 @@ class Launcher:
 
     def _check_silence(self) -> None:
         silent = self._processes.keys() - self._heard
-        if self._config.machines and silent and monotonic() > self._started + self._config.patience:
-            self._fail(min(silent), f"did not show up within {self._config.patience:g} s", False)
+        if self._config.machines and silent and monotonic() > self._started + self._config.join_timeout:
+            self._fail(min(silent), f"did not show up within {self._config.join_timeout:g} s", False)
 
-    def _fail(self, rank: int, words: str, bad_input: bool) -> NoReturn:
+    def _fail(self, rank: int, message: str, bad_input: bool) -> NoReturn:
         self._interrupted.set()
         self._wait(2)
         self.detach()
         place = f"machine {rank}, {self._config.machines[rank]}: " if self._config.machines else ""
-        raise (BadInput if bad_input else RunFailed)(place + words)
+        raise (BadInput if bad_input else RunFailed)(place + message)
 
     def _wait(self, seconds: float) -> None:
         deadline = monotonic() + seconds

@@ -18,7 +18,7 @@ _PATIENCE: Final = 5.0  # wall seconds
 class ControlClient:
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.directory = read_cluster_info(path)
+        self.info = read_cluster_info(path)
         self.key = read_key(path / "key")
         self._wrong_key = False
         self._glanced: list[HostStatus] = []
@@ -28,7 +28,7 @@ class ControlClient:
         self._glancing: Thread | None = None
 
     def ask(self, rank: int, request: object, kind: Any, timeout: float | None = _PATIENCE) -> Any:
-        machine = self.directory.machines[rank]
+        machine = self.info.machines[rank]
         return ask((machine.address, machine.port), self.key, request, kind, timeout)
 
     def ask_any(self, request: object, kind: Any, timeout: float | None = _PATIENCE) -> Any:
@@ -41,17 +41,17 @@ class ControlClient:
         )
 
     def answering(self, in_detail: bool = False) -> dict[int, HostStatus]:
-        if statuses := self.look(in_detail):
+        if statuses := self.fetch_statuses(in_detail):
             return statuses
         raise RunFailed(f"{self.path}: {self._why_silent()}")
 
-    def look(self, in_detail: bool = False) -> dict[int, HostStatus]:
+    def fetch_statuses(self, in_detail: bool = False) -> dict[int, HostStatus]:
         """By rank, each host that answers."""
 
         return self._from_all(lambda rank: self.ask(rank, GetStatus(in_detail), HostStatus))
 
     def _look_again(self, rank: int) -> HostStatus:
-        machine = self.directory.machines[rank]
+        machine = self.info.machines[rank]
         with ExitStack() as on_failure:
             line = self._lines.pop(rank, None) or RpcConnection.call(
                 (machine.address, machine.port), self.key, _PATIENCE
@@ -62,15 +62,15 @@ class ControlClient:
         self._lines[rank] = line
         return status
 
-    def _from_all(self, look: Callable[[int], HostStatus]) -> dict[int, HostStatus]:
+    def _from_all(self, fetch_statuses: Callable[[int], HostStatus]) -> dict[int, HostStatus]:
         def status(rank: int) -> HostStatus | None:
             try:
-                return look(rank)
+                return fetch_statuses(rank)
             except OSError as error:
                 self._wrong_key |= isinstance(error, WrongKey)
                 return None
 
-        count = len(self.directory.machines)
+        count = len(self.info.machines)
         with ThreadPoolExecutor(count) as pool:
             return {rank: s for rank, s in enumerate(pool.map(status, range(count))) if s is not None}
 

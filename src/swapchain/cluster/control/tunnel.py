@@ -54,7 +54,7 @@ def _carry(plain: socket.socket, line: RpcConnection) -> None:
 def _attend(path: Path, rank: int, site: int, token: str, client: socket.socket) -> None:
     with client, suppress(OSError):
         remote = ControlClient(path)  # the cluster may have been brought up again, with a new key
-        machine = remote.directory.machines[rank]
+        machine = remote.info.machines[rank]
         client.settimeout(10)
         hello = b""
         while b"\n" not in hello and len(hello) < _LONGEST_HELLO and (more := client.recv(_LONGEST_HELLO)):
@@ -72,7 +72,7 @@ def _admit(path: Path, rank: int, site: int, server: socket.socket, token: str) 
             Thread(target=_attend, args=(path, rank, site, token, server.accept()[0]), daemon=True).start()
 
 
-def leave_behind(path: Path) -> None:
+def start_tunnel(path: Path) -> None:
     command = [sys.executable, "-P", "-m", __name__, str(path.absolute())]
     process = subprocess.Popen(command, stdin=DEVNULL, stdout=PIPE, stderr=DEVNULL, start_new_session=True)
     assert process.stdout is not None
@@ -88,13 +88,13 @@ def main(path: Path) -> None:
 
 def _forward(path: Path) -> None:
     remote, nodes = ControlClient(path), RunFolder(path).scenario().nodes
-    for rank, status in remote.look(in_detail=True).items():
+    for rank, status in remote.fetch_statuses(in_detail=True).items():
         for site in (node for node in status.pids if nodes[node].endpoint):
             Thread(
                 target=_admit, args=(path, rank, site, *listen(path, nodes[site].name)), daemon=True
             ).start()
     print(flush=True)
-    while ControlClient(path).look():
+    while ControlClient(path).fetch_statuses():
         sleep(2)
 
 

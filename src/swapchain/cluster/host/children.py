@@ -57,7 +57,7 @@ def _carry_links(context: HostContext, channel: ChildPipe, inboxes: list[int]) -
     config, bounds, state = context.config, context.bounds, context.bridge_state
     connector = Connector(config.rank, context.hosts, config.key, lambda: bounds.wake(bounds.bridge))
     loop = BridgeLoop(
-        bounds, inboxes, state, context.placement, context.places, connector, config.options.patience
+        bounds, inboxes, state, context.placement, context.places, connector, config.options.join_timeout
     )
     connector.listen(state.taking)
     channel.send(Done())
@@ -75,5 +75,5 @@ def _mirror(context: HostContext) -> Callable[[list[bytes]], None] | None:
         config.rank,
         mirror_servers,
         config.key,
-        config.options.patience,
+        config.options.join_timeout,
     ).offer

@@ -37,7 +37,7 @@ def identity(config: HostConfig, placement: list[int]) -> dict[str, str]:
 
 def await_peers(config: HostConfig, membership: Membership) -> None:
     """Wait until every host has been heard, or some that are running without the rest."""
-    deadline = monotonic() + config.patience
+    deadline = monotonic() + config.join_timeout
     while missing := sorted(membership.peers.keys() - membership.present().keys()):
         if membership.hears_a_run():
             break
@@ -54,7 +54,7 @@ def await_peers(config: HostConfig, membership: Membership) -> None:
         _check_interrupt(membership)
         if monotonic() > deadline:
             absences = (f"{name} {peer.objection or 'did not show up'}" for name, peer in peers.items())
-            raise RunFailed(f"after {config.patience:g} s of waiting, {'; '.join(absences)}")
+            raise RunFailed(f"after {config.join_timeout:g} s of waiting, {'; '.join(absences)}")
         sleep(0.02)
     if any(state.phase == "auditing" for state in membership.present().values()):
         raise RunIsOver
@@ -79,7 +79,7 @@ def restore(context: HostContext, membership: Membership, written: int | None) -
     machine that is missing is waited for, unless it cannot hold the newest mirror.
     """
     config, mirror_servers = context.config, context.mirror_servers()
-    deadline = monotonic() + config.patience
+    deadline = monotonic() + config.join_timeout
     while True:
         present = {rank: mirror_servers[rank] for rank in membership.present().keys() & mirror_servers.keys()}
         missing = [
@@ -100,7 +100,7 @@ def restore(context: HostContext, membership: Membership, written: int | None) -
             why = f"could not ask the other machines for their mirrors: {error}"
         _check_interrupt(membership)
         if monotonic() > deadline:
-            raise RunFailed(f"after {config.patience:g} s of waiting, {why}")
+            raise RunFailed(f"after {config.join_timeout:g} s of waiting, {why}")
         sleep(0.5)
         await_peers(config, membership)
 

@@ -66,7 +66,7 @@ def find_placement(
             f"machine {rank}, {config.machines[rank]}, {'has another key' if rank in offers else 'did not show up'}"
             for rank in missing
         )
-        raise RunFailed(f"after {config.patience:g} s of waiting, {'; '.join(absent)}")
+        raise RunFailed(f"after {config.join_timeout:g} s of waiting, {'; '.join(absent)}")
     if held and _STRANGER in known:
         raise BadInput(f"machine {known.index(_STRANGER)} has another scenario")
     placement = place(network, shares([machine.cores for machine in config.machines], known))
@@ -113,8 +113,8 @@ def _exchange(
     with ThreadPoolExecutor(32) as pool:
         while missing := _missing(offers, len(hosts)):
             list(pool.map(fetch, missing))
-            patience = config.patience if _needs_all(offers) else min(config.patience, _GRACE)
-            if _taken(config, mine, offers) or monotonic() > started + patience or os.getppid() != parent:
+            join_timeout = config.join_timeout if _needs_all(offers) else min(config.join_timeout, _GRACE)
+            if _taken(config, mine, offers) or monotonic() > started + join_timeout or os.getppid() != parent:
                 return offers
             sleep(0.02)
     deadline = monotonic() + _TIMEOUT  # whoever asks later has to wait until this host listens again
