@@ -62,3 +62,19 @@ delivers 24 requests a second. `run` gave the same counts as `sim` with 100 pair
   With one pair in 300 ms, about 70 of 3,000 clients get nothing in 20 s, and with 100 pairs in 10 s, 26 of 300 get nothing in 30 s. Turns are
   even within a ledger. Between ledgers, seniority can only raise a limit up to the deadline, and it cannot slow a rival. That would need
   the relays to favour chains by their clients' seniority.
+
+## The thresholds, as documented at 93af058
+
+- **A request is accepted at once** if its forecast is within a limit: what it would take in a quiet network, plus 4%
+  of its deadline, plus the sites' own queue up to another 10%. The limit is at most 55% of the deadline.
+- **Otherwise it waits**, neither accepted nor refused, for up to 75% of its deadline. So large requests enter a few at a
+  time, and a burst is judged by how its first requests fare. If the wait is known to be too long, it is refused at once.
+  A request that has waited keeps its place in the booking queue, which counts from its submission.
+- **The limit grows with the time that a client has been kept out**, across refusals too, but never beyond 65% of the time that
+  is left. The site knows a returning client by its key, or by its application if that makes up a new key each time.
+- **A site accepts a request as a trial**, whatever the forecast, if it would be its only one in that ledger, or if all come
+  to eight pairs at most.
+- **If requests expire while pairs are coming**, both sites raise their forecasts, and the one that was asked pauses between
+  trials. Requests that expire in an outage do not count.
+- **A request for more pairs than its route could ever give in time** is taken to want whatever comes until its deadline. A
+  site accepts it while it has fewer than eight requests in that ledger.

@@ -78,3 +78,28 @@ The ceiling from the linear programme is 35,600, and we deliver about 21,300. Ha
 150 ms are crossings, disk writes and retries. A quarter of all chains fail, mostly where a crowded relay had no spare
 try. Under overload, requests that wait on a *relay* wait in its calendar, at 8 declines each; a window per lane would
 stop that.
+
+## In detail, as documented at 93af058
+
+1. **One end books each request**: the site that was asked or, if its peer's queue is longer, the peer. So a site that is
+   short of memories has one queue for all that use it. If two sites keep declining each other's bookings, the one that
+   comes first in the network's list of nodes books for both.
+2. **The queue** is first come, first served, with a head start for routes that have lately been slow. A retry keeps its
+   place. A request for many pairs has as many chains under way as keep its routes busy, and a fifth more.
+3. **The end picks a route and a start.** It fills its own calendar two base timeouts ahead, and starts chains on a route no faster than
+   its fullest relay could take them. Of up to six routes it takes the one that promises a pair soonest, counting the
+   price of its memory time and the fidelity that it gives.
+4. **The booking travels the route once**, and carries the request with it. A node with no room declines, and names a start
+   that would do. A relay holds that start until the booking can be back. The route then books further ahead for a while, so
+   traffic moves to other routes. From the third decline in a row, a booking backs off beyond the start that was named.
+5. **A chain books what it is likely to hold.** A relay books only the tries that a link needs most, and loads spare tries where there
+   is room. If it has eight memories or more, it keeps about a sixteenth of them unbooked. Later rounds, and an end's wait
+   for the commit, are discounted by the chance that they will not be needed.
+6. **An abort, an early swap or an early use gives back** what is left of the booking.
+
+A request that was first booked over six base timeouts ago may overbook a node by a sixteenth, so long routes do not starve.
+
+`python benchmarks/scheduling.py`, with seed 1, gave 39,451 and 41,789 requests per simulated second, with p99 waits of 636 and 366 ms, on two new networks.
+They came from `swapchain generate continental --set duration_ms=12000 --set warmup_ms=2000`, with `--seed 4101` and `--seed 4102`.
+A request took 75 message-hops on `continental`, 39 on `crowd300` and 85 on `skew12`.
+On an idle `continental`, the median request takes 5.5 crossings of its route, disk writes and heralds included.

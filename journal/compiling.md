@@ -38,3 +38,8 @@ ended every wake-up with an exception, whose message text alone was 1% of the pr
 - A starred expression in a `vec` crashed the compiler, and main did not build for two minutes. CI now tests the compiled
   package.
 - A stale `.so` beside an edited `.py` wins silently. `./test` builds in a copy.
+
+## Small traps
+
+- `x if c else 0` allocates if `x` is an `i64`, so write `i64(0)`.
+- `min` of three arguments, and reading a msgspec attribute, are slow calls.

@@ -44,3 +44,14 @@ that would take a disk write before each opening, which the tightest routes have
 `models/lease.pml` with `-DSETTLE` has these rules for one chain: 2.6 million states, and a counterexample for each of eight
 switches. In 1,728 random schedules, half of them with faults and loss taken out, 97,325 pairs gave no void pair in the clean
 half, no verdict after its request's end, and no void pair that had opened at both ends unless an end had restarted.
+
+## In detail, as documented at 93af058
+
+The sequencer never takes silence for an answer. When the follower's report is overdue, the sequencer polls it, and the
+follower answers with a *watermark*: a time, and how many of its entries report all that opened before then. So a
+partition delays a verdict but does not change it. A sequencer that has restarted does not know which leases it sent, so
+the follower tells it when the last of them ends, and which chains may have opened at the sequencer only. Those are `void`.
+It ends an older request as `expired` or `failed` only with a watermark from after that time, or from after the request's deadline.
+
+With no loss and no fault, nobody queries or polls under the calendar. Under `greedy`, a chain has no fixed time, so an end
+also queries when its chain is merely slow.

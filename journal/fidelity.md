@@ -94,3 +94,13 @@ already hold keep the 0 that they were stored with. That opened a trap: a built-
 a crash, and the site refused it before looking in the ledger, where it was accepted. A request from an earlier life now
 goes to the ledger first. We killed a 2da377c cluster of fidelity 0.43 in mid-flight and resumed it, with and without naming
 its scenario: the old requests ended, 64 new ones were refused as `low_fidelity`, and the audit held.
+
+## Who gets the spare storage time
+
+| Who | Gets | And past that |
+|---|---|---|
+| Each end of a `keep` pair | Up to a quarter, as a longer lease | The lease expires. |
+| Each relay, and each end of a `measure` pair | An equal share of the rest | It aborts the chain and does not swap or measure. |
+
+So no pause or slow link can take a pair below its minimum, and no end has to withhold a pair after it has sent its
+lease. A pair that is planned close to its minimum has a window little longer than `hold_ms`.

@@ -50,3 +50,13 @@ calendar drew clear on `crowd300` and on a busy mesh. On `continental` the gap i
 
 Greedy still wins on one long line, and on one with middling links. It tries again only when a try has failed, while the calendar pays
 for a second try in advance.
+
+## In detail, as documented at 93af058
+
+- Links start as the booking passes. If that leaves no time for a pair, they start when `auto` would start them. Any other
+  `order` sets each link's first load, and nothing else.
+- A link tries round after round on whatever memory is free, for as long as a pair could still come of it.
+- A relay holds a half until it can swap, or until the chain aborts near the fade bound.
+- A pair opens at each end as soon as that end has heard enough, and not at an agreed time.
+- Each end limits its chains under way. The limit grows while links succeed nearly as often as planned, and shrinks when
+  they do not. Without it, `crowd300` stalls.

@@ -79,3 +79,12 @@ An eighth cost `continental` 1%.
 
 The ceiling rose too, from 35,600 to 39,000, since it counts what chains book. We reach two thirds of it. It has 21 full sites
 and only 5 full relays, so the next gain lies in how long a site keeps its half.
+
+## In detail, as documented at 93af058
+
+A link whose planned rounds have failed tries again for as long as its chain can wait: until a lease reaches that link, and then
+for the time that the pair's window has to spare. The pair may then open late, but it keeps its hold and its `min_fidelity`.
+A link that has time to repeat all its planned rounds loads no spare tries in the first.
+
+An end books late rounds by the chance that they will be needed. A relay does not book them, and aborts the chain if one would
+overbook it by more than an eighth of its memories. That limit is wider for a chain that loads several memories on a link.

@@ -117,3 +117,27 @@ an even share is 0.65. Only shorter chains or more memories could raise that.
 At `7c6f8a7`, the last three rows had 0.7, 0.8 and 0.4, with or without prices where I tried both. Some requests of the opening burst waited
 seconds for admission. Ordering the booker's queue by the time of submission did not help the slowest. The cause was in
 admission, and `44427c0` removed it.
+
+## In detail, as documented at 93af058
+
+A node that has lately been crowded puts a surcharge on its memory time. The surcharge grows with the booked share of
+its calendar, with the share of bookings that it declines for lack of room and, at a site, with the wait in its queue.
+When it has moved by about 40%, the node tells each end that next books it. An end forgets a surcharge that it has not
+heard for 128 base timeouts. An idle network sends no such message, and `scheduler = "greedy"` has no prices.
+
+An end chooses among its routes at the prices that it has heard. As they move, it plans again, ever less often:
+
+- It looks for a route round dear relays. A dear site gets one that is quick away from it, because that is how long it keeps its half.
+- It gives links more tries where memory is cheap, and moves waiting from a dear site to a relay.
+
+Traffic between two sites that fills a relay by itself is the cause of that relay's price. The heavier it is, the less it
+heeds prices, and the more it takes whichever of its routes has the shortest wait.
+
+## The ceiling of `swapchain plan`
+
+The ceiling is a linear programme, solved by HiGHS through SciPy. It spreads each row of the demand over that row's
+routes, to deliver the most requests, and adds routes at its shadow prices until they gain under 0.2%. No node may give more memory time than it has. No client may ask faster than one
+request for each chain, round trip and two disk writes, and a trace asks at its mean rate over `duration_ms`. The
+last column is the programme's shadow price, so it holds for small changes only.
+
+For `continental` it is 39,022 requests per simulated second.

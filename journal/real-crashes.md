@@ -40,3 +40,9 @@ for all crashes would have made a node's last, unrepaired crash look undone.
 
 **Back-off is in wall time**, since a node can crash before the clock starts. The host never gives up on a node, because
 the cause may pass. A drain stops waiting for it once the delay is over a second.
+
+## In detail, as documented at 93af058
+
+A real fault lasts in wall time, so while it lasts the other nodes keep the speed that they had, and a drain waits for it.
+A crash or a stop is logged at the simulated time that its node had reached. The restart delay is 10 ms again once a process
+has lived for 10 s. If no node of a machine can start, the run fails at once.

@@ -54,3 +54,27 @@ It was wrong for short ones: a relay that paused for 60 ms in every 211 was bloc
 
 What is left on `skew12` is the route's own length: about 90 ms to fill the line again. A site's crash costs about 280 ms there beyond its length, against
 80 for a pause; we take the difference to be the round trips of reconciling.
+
+## Figures, as documented at 93af058
+
+On a line of four 1 ms hops, a relay's pause of 60 ms costs 90 ms of service, and a crash
+of 60 ms costs 86 ms. `python benchmarks/outages.py` prints these and others.
+
+These figures are from `python benchmarks/recovery.py`: `continental` in `sim`, seed 1, one run each, compared with a
+run without the fault. They are in simulated time, so the machine does not matter.
+
+The busiest relay dies for good at 2 s. All 36 pairs of sites that were using it have another route that fits. For those:
+
+| | No fault | Relay dead |
+|---|---|---|
+| Pairs delivered 0 to 100, 100 to 200 and 200 to 300 ms later, against their usual rate | | 62%, 51%, 77% |
+| Time until a pair begun after 2 s is delivered: median, worst | 151 ms, 525 ms | 219 ms, 813 ms |
+| Those that have such a pair within 300 ms; the others are queueing | 35 | 29 |
+| p99 wait of all the network's requests submitted from 1.7 to 3 s | 792 ms | 798 ms |
+
+| Outage of 1 s | Throughput at its end | 0 to 200 ms after healing | 200 to 400 | 400 to 600 | 600 to 800 | 800 to 1,000 |
+|---|---|---|---|---|---|---|
+| A partition across the middle | 94% | 99% | 96% | 98% | 99% | 101% |
+| One relay in five killed | 73% | 85% | 96% | 96% | 97% | 100% |
+| One site in five killed | 76% | 87% | 95% | 98% | 99% | 101% |
+| Every node killed | 0% | 23% | 81% | 94% | 97% | 97% |

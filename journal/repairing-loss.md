@@ -82,3 +82,26 @@ lease. `protocol.link_repair = false` gives those tests the channel that they ha
 
 It also exposed a difference between the engines. `run` worked out when a message was sent from its link's usual delay, so with jitter it let through one
 that was sent just before its receiver's restart. Frequent pings made that likely, and a datagram now carries each message's delay.
+
+## In detail, as documented at 93af058
+
+- The sender sends those messages again, if they are less than a base timeout old. This repairs a burst, unless it
+  is the link's first: only a link that expects loss keeps what it has sent.
+- The reports tell the sender its link's loss rate. It then repeats each message unasked, as often as that rate calls for,
+  because most cannot wait for a round trip. Repeats are 1/200 of a base timeout apart, which is 0.25 ms by default.
+  At 1% loss a herald, a lease or a confirm is sent three times, and anything else twice. The receiver passes on only one.
+- The first scattered loss that a node sees is a warning to the nodes within four hops. Their links repeat too, until they have
+  sent enough to know their own rate.
+- After 4,096 messages without a loss, a link counts as clean again.
+
+From `python benchmarks/loss.py continental clean,0.1%,1%,5%,few-1%,cuts 1 duration_ms=4000 warmup_ms=1500`, in `sim`. Each run
+delivers over 90,000 pairs. No client starves, except that under the cuts 4 of the 5,000 get nothing in the 2.5 s that count.
+
+| Channel | Requests, against a clean channel | One-sided pairs | Message-hops per request |
+|---|---|---|---|
+| Clean | 100% | 0 | 76 |
+| 0.1% loss | 99.8% | 0 | 167 |
+| 1% loss | 99.3% | 0 | 206 |
+| 5% loss | 98% | 0 | 329 |
+| 1% loss on one link in twenty | 100% | 0 | 138 |
+| Every link cut for 2 ms, once a second | 94% | 166 | 158 |

@@ -115,3 +115,40 @@ step, which keeps it small. These complete searches replace those in [model chec
 | 3 | 1 | 0 | 2 | progress, with both disks lost | 294,824 | yes |
 | 4 | 1 | 0 | 2 | progress, with both disks lost | 3,985,893 | |
 | 4 | 2 | 0 | 1 | `new_ledger_stays`, with `AFTER_BOTH` | 949,940 | yes |
+
+## In detail, as documented at 93af058
+
+- The restoring end asks for chunks of 256 entries, up to 64 of each stream at once. The other end only answers.
+- It asks again for a chunk that has not come after a round trip and a tenth of a base timeout. Later chunks are kept.
+- If more than a third of the chunks are lost, as when a socket's buffer overflows, it asks for fewer at once.
+- Neither end holds back an acknowledgement or a write in order to group it with others.
+- Any other lost ledger update is sent again after a round trip and two writes. After four such retries the wait doubles, up
+  to the usual retry time or one base timeout. Quick retries go on for eight base timeouts after `READY`, for the requests that waited.
+
+### After both disks were lost
+
+Each end offers the other all that it has of both streams, including restored entries that are not on its disk yet.
+The two streams may still end at different times, so a verdict may be left without its request or its report. The
+sequencer remembers such verdicts, because a backup may bring the missing entries later. It then ignores a report whose
+pair already has a verdict, and counts a request's earlier verdicts towards it. So no pair or request gets two verdicts.
+A follower that holds such a verdict refuses the request if its client sends it again.
+
+### Memory
+
+An end holds only the recent entries of a stream in memory. It reads older ones from its disk, through an index that
+`storage/index.py` builds at the first read. A restoring site has at most about 65,000 entries that are fetched and
+not yet written, or 1,000 for each stream if it restores more than 64 streams. On becoming `READY`, an end goes through
+the ledger once, and keeps only open requests and the keys that it must remember (`replay.py`).
+
+### Figures
+
+These are from `sim`, on a line of four 2 ms hops. Times are simulated, and loss is per hop.
+
+| Case | No loss | 1% loss |
+|---|---|---|
+| Wipe after 20 s of 40 clients, until a new request is delivered: median and worst | 157 and 173 ms, of 10 runs | 190 and 325 ms, of 100 runs |
+| Wipe of a ledger of a million entries, until a new request is delivered | 624 ms | 956 ms |
+| Memory that this takes, for both ends together | 30 MB | 28 MB |
+
+`./test tests/ledger/test_restore.py` runs each case. Going through a million entries also takes each restarted end
+a few seconds of real time, in which it does nothing else.

@@ -72,3 +72,34 @@ planner's own row is made before its second routes are found. The test with a de
 
 Most pairs have since stopped needing a second confirm: see [falling back](falling-back.md). A confirm's second path is chosen again whenever a link is blocked or mended, as before. A dead relay that only second confirms cross is
 still not noticed, because the receiver cannot know whether a second copy was due.
+
+## In detail, as documented at 93af058
+
+A second confirm or query takes a route that shares no relay with the first, or else the chain's own. A second commit takes the
+safest route that is in time. If none can avoid all the relays of the first, it goes round those nearest the
+receiver, which have the longest in which to lose the message. For a `confirmed` pair the other end's confirm is a copy of the
+commit already, so a second commit is sent only to go round the relays that both would pass.
+
+Second routes are found again when a link on them is reported down, or a link that they avoided works again. An end that misses
+a second commit has its route probed.
+
+From `python benchmarks/second_route.py`: 3 s of `continental` in `sim`, seed 1, one run each. The crashes are 200
+relays, one every 10 ms, each down for 200 ms.
+
+| `second_route` | One-sided pairs per relay crash | One-sided pairs at 0.1% loss, with no link repair | Without faults: requests per simulated second | Message-hops per request |
+|---|---|---|---|---|
+| `never` | 1.46 | 198 | 25,795 | 67.4 |
+| `leased` | 0.49 | 47 | 25,852 | 76.2 |
+| `always` | 0.51 | 38 | 25,852 | 76.6 |
+
+`python benchmarks/relay_crashes.py` sorts those pairs by cause. Nine in ten are on routes that use up a memory's life, and so leave
+a copy little time.
+
+A query needs a round trip between the ends, so it helps where the window is long for the route. These are the one-sided pairs
+for 30,000 delivered over four hops of 1 ms at 1% loss with no link repair, in `sim`. `python benchmarks/one_sided.py` prints them.
+
+| `fade_ms` | Scheduler | `leased` | Strict | `measure` |
+|---|---|---|---|---|
+| 1,000 | `calendar` or `greedy` | 0 | 0 | 0 |
+| 50 | `calendar` | 0 | 0 | 0 |
+| 50 | `greedy`, whose chains may finish just before the window closes | 23 | 60 | 0 |

@@ -64,3 +64,31 @@ included the quickest round trip as well as the quickest crossing.
 
 We had expected skew to hurt every order. It hurts `parallel` and helps `sequential`, which in the slow direction comes close to
 being `auto`. The runs are in [the study](../docs/orders.md).
+
+## The study's method
+
+| Term | Means |
+|---|---|
+| Variant | An order, with the calendar and `leased` pairs, unless its name says `greedy` or `confirmed`. Those `confirmed` pairs are strict. |
+| Line | Two sites with 128 `keep` clients each, and default hardware. It has 5 hops, link success 0.9 and no skew, except for the one that is varied. Each link's round trip is uniform on 4 to 8 ms. |
+| Skew | How many times slower every link is eastward than westward, at the same round trip. |
+| Memory time | All the time for which any node held a half, failed chains included, over the pairs delivered. |
+| Fidelity | The auditor's mean. |
+| Share of paths | The planner's verdict on 400 random lines for each seed and length. |
+| Reach | The longest line on which a chain fits and has a chance of at least 0.1. |
+| `mesh` | `swapchain generate continental --scale 0.1`: 80 relays, 12 sites and 500 clients. With poor links, link success is 0.2. |
+
+A point is left out if its line does not fit for every seed.
+
+A seed also draws the delays, and all variants share them, so a difference can be real even where bars overlap. The study's `confirmed` pairs are strict.
+
+| Choice | Wins | Loses |
+|---|---|---|
+| `auto` order | On lopsided links and shared relays. No order reaches further. | Up to a sixth of the rate on one crowded line of even links, where more of its chains find a relay full. A little fidelity on poor links. |
+| `parallel` | On one line of even links. Ties with `auto` on poor ones. | Rate, memory time and fidelity as skew grows. |
+| `nested` | Nowhere clearly. It reaches nearly as far as `auto`. | Half the rate on long lines, and the most fidelity. |
+| `sequential` | Beats `parallel` under skew. The best fidelity on very poor links. | Half the reach, and nearly half the rate on very poor links. |
+| `leased` pairs | Twice the reach on even links, and more rate where the ends' memories are the limit. | A pair can be used before the other end has the result. |
+| `confirmed` pairs | Cost no rate where relays are the limit, as in `crowd300`. | Need a round trip within the fade time. |
+| `calendar` | In rate on every network here, and above all in the longest waits. | A little fidelity on very poor links. |
+| `greedy` | That fidelity. It comes near in rate on one long line. | Half the rate or more on a busy mesh, and its waits are uneven. |

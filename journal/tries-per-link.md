@@ -67,3 +67,22 @@ memories, that small network delivers 2 to 3 requests a second under every setti
 
 The best forced tries are still up to a quarter better on a single line, always with more rounds. The calendar books all of a link's rounds, and gives nothing back when the first one works. [Greedy](greedy.md) shows
 what that costs on long lines. [Late rounds](late-rounds.md) takes this up.
+
+## In detail, as documented at 93af058
+
+The planner minimises the cost
+of a chain over its chance of success and its pair's utility. The cost has three parts:
+
+| Part | Counts as |
+|---|---|
+| Memory time | At each node, a share of all that node's memories, so scarce memories are dear. |
+| Gaps that a wide booking leaves in a calendar | A surcharge on links wider than two, which grows with their share of a node. |
+| The client's time | One of the end's memories, for three round trips. |
+
+A link may use half of a relay's memories, and make 65,535 tries. A relay books the width that gives 85% of the link's
+chance, and loads the rest only if its calendar has room. Time that the finished timetable has to spare goes to
+late rounds, which a relay does not book either. So on a full relay a chain does worse than its plan says.
+
+A timetable keeps some slack for a host that runs late: 2% of `fade_ms`, or the median link delay if that is
+less. If none fits, the planner looks for the route whose slower direction is quickest, the one with the quickest round trip, and the cleanest one if
+a route was too noisy. Then it gives up the slack. Only then does it refuse.

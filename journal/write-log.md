@@ -118,3 +118,39 @@ was resumed and taken down once for that attempt, and those audits found no viol
 Two of the four controls lost nothing, so those two cuts say nothing about the log itself. A lap is short, and the cut may have
 come just after the client's last write had been moved. The other two show that the log held the only copy of something that a
 client had been told.
+
+## In detail, as documented at 93af058
+
+1. The site copies its write into a slot in shared memory, and goes on.
+2. The *appender* process takes all pending writes, adds them to the log as one batch with a checksum, and calls
+   `fdatasync`. Only then does it mark them as durable. If the write is not durable after `disk_ms`, simulated time
+   stands still at that site until it is. While the nodes have work for every core, the appender lets most of `disk_ms`
+   pass between two batches, since fewer syncs leave more time for them.
+3. The log is two files, which are overwritten in turn; each pass is a *lap*. The *mover* process commits each finished
+   lap to the sites' own files. The appender overwrites a lap only after that.
+
+| File in `disks/` | Holds |
+|---|---|
+| `log-0`, `log-1` | The last two laps. Each file has 256 KiB for each site, and at most 64 MiB, unless one batch is longer. |
+| `log-cuts` | For each site that was wiped or rolled back, the time up to which its writes in the log no longer count. |
+
+| Event | What happens |
+|---|---|
+| A site dies | A write that it has handed over becomes durable. One that it was still copying is never read. |
+| The appender dies, or a write or a sync fails | The pending writes are still in their slots, and are written again in a new lap. A failed sync is never repeated. |
+| The mover dies | It moves the lap again. Writes are numbered, so none is added twice. |
+| The power fails | A torn batch fails its checksum and is left out. No site had been told that it was durable. |
+| The log cannot be written, or is full and cannot be moved | Each site of the machine that has a write waiting refuses new requests as `disk_full`, until that write succeeds. A site that restarts waits for its last write first. |
+
+Four virtual machines had their power cut under `up`, one of them under `continental`, which dropped their unsynced
+writes. Of the 8,169 requests that clients had been told of, the newest 7,691 were asked for again, and all had the same
+pairs in the same order. With the log deleted, two of the four lost requests.
+
+These figures are from `python benchmarks/writes.py FOLDER RATE`, with 120 sites on 4 cores of a busy virtual machine
+whose disk syncs in about 170 µs. Each is one run of the compiled package.
+
+| Writes a second | Median latency | p99 latency | CPU time of the appender and the mover for a write |
+|---|---|---|---|
+| 5,000 | 0.32 ms | 0.9 ms | 84 µs |
+| 20,000 | 0.50 ms | 2.7 ms | 30 µs |
+| 50,000 | 0.93 ms | 3.5 ms | 13 µs |

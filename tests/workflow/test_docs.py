@@ -1,4 +1,4 @@
-"""Every command in the README and the docs works. pages.py says how a page marks a block that is too big to run."""
+"""Every command, link and path in the README and the docs works. pages.py says how a page marks a block as too big."""
 
 import os
 import re
@@ -77,3 +77,57 @@ def test_a_stale_block_is_caught(text):
     Path("good.md").write_text("<!-- test: exit 2 -->\n```sh\nswapchain sim nowhere\n```\n")
     Path("stale.md").write_text(f"{text}\n")
     assert (run_page("good.md")[0], run_page("stale.md")[0]) == (0, 1)
+
+
+def prose(page):
+    return re.sub(r"^ *```.*?^ *```", "", page.read_text(), flags=re.MULTILINE | re.DOTALL)
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", prose(page), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def broken_links(page):
+    broken = []
+    for link in re.findall(r"\]\((?!\w+:)([^)\s]+)\)", prose(page)):
+        name, _, anchor = link.partition("#")
+        target = page.parent / name if name else page
+        if not target.exists() or (anchor and anchor not in anchors(target)):
+            broken.append(link)
+    return broken
+
+
+def missing_paths(page):
+    """A source path starts at the repository, the package or src/, or is just the name of a source file."""
+    roots = (pages.ROOT, pages.ROOT / "src/swapchain", pages.ROOT / "src")
+    folders = ("src", "tests", "benchmarks", "examples", "models", "journal", "docs")
+    known = {*folders, *(package.parent.name for package in roots[1].glob("*/__init__.py"))}
+    names = {file.name for folder in folders for file in (pages.ROOT / folder).rglob("*")}
+    names |= set(re.findall(r"<!-- test: file (\S+) -->", page.read_text()))
+    words = [word for code in re.findall(r"`([^`]+)`", prose(page)) for word in code.split()]
+    return [
+        word
+        for word in words
+        if re.fullmatch(r"[\w./-]+", word)
+        and (word.endswith((".py", ".c", ".h", ".pml")) or ("/" in word and word.split("/")[0] in known))
+        and word not in names
+        and not any((root / word).exists() for root in roots)
+    ]
+
+
+@pytest.mark.parametrize(
+    "page", [*PAGES, pages.ROOT / "models/README.md"], ids=lambda page: str(page.relative_to(pages.ROOT))
+)
+def test_its_links_and_source_paths_exist(page):
+    assert broken_links(page) + missing_paths(page) == []
+
+
+def test_a_stale_link_or_path_is_caught():
+    page = Path("page.md")
+    page.write_text(
+        "# A `sim` run\n[a](#a-sim-run) [b](page.md#gone) [c](gone.md) [d](https://example.org)\n"
+        "`protocol/chain/` `protocol/gone/` `api.py` `gone.py` `python benchmarks/gone.py` `disks/log-0`\n"
+    )
+    assert broken_links(page) == ["page.md#gone", "gone.md"]
+    assert missing_paths(page) == ["protocol/gone/", "gone.py", "benchmarks/gone.py"]
