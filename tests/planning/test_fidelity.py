@@ -89,7 +89,7 @@ def utility_per_cost(scenario, need):
     plans = planner.offer(0, len(scenario.links), need).plans
     if not plans:
         return 0.0
-    timing = planner.draft(plans[0].table.nodes, plans[0].requirements).best()
+    timing = planner.search_for(plans[0].table.nodes, plans[0].requirements).best()
     return (1.6 if plans[0].table.grade == CONFIRMED else 1.0) / timing.price
 
 

@@ -93,13 +93,13 @@ def test_tries_come_near_the_best_of_all_choices(order):
         chances = [rng.choice([0.05, 0.05, 0.3, 0.9]) for _ in delays]
         planner = Planner(Network(line(delays, chances, 4, protocol={"order": order, "commit": "leased"})))
         plan = planner.offer(0, 3, rng.choice([KEEP, MEASURE])).plans[0]
-        draft = planner.draft(plan.table.nodes, plan.requirements)
+        search_for = planner.search_for(plan.table.nodes, plan.requirements)
         choices = [
             [Hop(planner.network, span, rounds, width) for rounds in range(1, 11) for width in (1, 2)]
-            for span in draft.spans
+            for span in search_for.spans
         ]
-        timings = (draft.time(list(hops)) for hops in product(*choices))
-        excess.append(draft.best().price / min(timing.price for timing in timings if timing.fits))
+        timings = (search_for.time(list(hops)) for hops in product(*choices))
+        excess.append(search_for.best().price / min(timing.price for timing in timings if timing.fits))
     assert max(excess) < 1.15
     assert sum(excess) / len(excess) < 1.02
 

@@ -36,7 +36,7 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     console.print(_why(planner, src, dst, need, offer))
     if plan is None:
         return
-    timing = planner.draft(plan.table.nodes, plan.requirements).best()
+    timing = planner.search_for(plan.table.nodes, plan.requirements).best()
     for part in (_facts(network, offer, plan), _timetable(network, plan, timing)):
         console.print()
         console.print(part)

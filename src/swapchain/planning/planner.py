@@ -128,7 +128,7 @@ class Planner:
                 plans.append(Plan(network, Timing(network, plan.requirements, hops, priced.schedule)))
         return plans
 
-    def draft(self, path: Path, requirements: Requirements) -> TimetableSearch:
+    def search_for(self, path: Path, requirements: Requirements) -> TimetableSearch:
         if self.network.greedy:
             return GreedySearch(self.network, self._order, self._aligned, path, requirements)
         return TimetableSearch(self.network, self._order, self._aligned, path, requirements)
@@ -143,7 +143,7 @@ class Planner:
         return [LEASED] if self._commit == "leased" or hopeless else [CONFIRMED, LEASED]
 
     def _timings(self, paths: list[Path], requirements: Requirements) -> list[Timing]:
-        return [self.draft(path, requirements).best() for path in paths]
+        return [self.search_for(path, requirements).best() for path in paths]
 
     def _cheapest(self, timings: list[Timing]) -> list[Plan]:
         fitting = [timing for timing in timings if timing.fits]

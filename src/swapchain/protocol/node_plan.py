@@ -6,11 +6,11 @@ from mypy_extensions import i64
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.planning.network import Network
+from swapchain.planning.second_routes import leases_meet
 from swapchain.planning.stays import LinkUse, expected_stays, link_uses
 from swapchain.planning.timetable import Timetable
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.routing.second_routes import leases_meet
 
 
 class LinkPlan:

@@ -10,11 +10,11 @@ from swapchain.planning import timetable
 from swapchain.planning.plan import Plan
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.routes import Avoid, Path, Router, touches
+from swapchain.planning.second_routes import with_second_routes
 from swapchain.planning.stays import chains_to_fill, least_spacing
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.routing.pricing import HeardPrices
-from swapchain.protocol.routing.second_routes import with_second_routes
 
 _LEARNING: Final = 0.3  # one decline may be bad luck, so a lane believes only this much of its hint
 _REPRICE: Final = 4  # beats between two looks at the nodes' prices
