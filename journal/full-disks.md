@@ -71,3 +71,16 @@ happened in 3 or 4 of about 35 runs. A `kill -9` can hit the same gap. `117124c`
 A long `--out` was thought to break a socket's path. No socket has one; the limit is SQLite's 512 bytes. A relative path
 and `/proc/self/fd/N/` both fail, because SQLite expands them. Raising `mxPathname` looked unsafe, as its Unix code
 has buffers of a fixed size. `storage/database.py` registers a copy of its file interface that leaves the short path alone.
+
+## What each part does now
+
+A disk counts as full when the host cannot allocate 512 KB besides its reserve. `run`, `sim` and a starting `up` then end
+with a message and exit status 3. A cluster that is up stays up and loses nothing:
+
+- Sites refuse new requests as `disk_full`, and still answer about old ones. `status` and `host.log` say why.
+- Accepted requests wait until their ledgers can be written. A `wipe` or `rollback` waits too, with its site dead.
+- No node may act without its trace. Each has room for 6,000 records or more, and after that simulated time stands still,
+  so a fault that is given then takes hold only once there is room.
+- With `--drop-traces`, traces are kept until the live audit finds room again.
+- `down` stops at once, since no request can end. Open requests count as unchecked, and end when the folder is resumed. If
+  the audit finds no room either, `down` exits 3, and `swapchain check` does the audit later.

@@ -38,3 +38,11 @@ mark, the cache was lost.
 **A bug that the tests found.** The first run on several hosts hung at start. The host had dropped its handle on the process
 that keeps mirrors, which closed that process's channel, which is its signal to end; the endpoints then waited for a mirror
 for ever. One machine could never have shown it.
+
+## Draining and resuming
+
+The host holds all nodes at one time, once every base timeout, and asks each whether it has anything left to do. The run ends
+when no node has had anything to do at two such times in a row.
+
+Traces are memory-mapped, so a kill loses none of them and a power cut loses what was not synced. The host tells the two apart
+by the machine's boot identity and by `clock`, a copy of the high-water mark that it never syncs.

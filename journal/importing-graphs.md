@@ -76,3 +76,13 @@ makes a new node of a misspelled end.
 
 Each Zoo network gives the same nodes, delays and demand from its GML and from its GraphML. Of the networks that imported before,
 only the 12 drawings and two Zoo files with no coordinates (`Internet2`, `IntNetworkmap`) changed in any of those.
+
+## Smaller rules
+
+- In the Topology Zoo's files, a `hyperedge` node is a fork in a cable. It becomes a relay named `junction`, and gets a site
+  only if it is named. A node with `Internal 0` belongs to another network, and is chosen last.
+- Repeated names get `-1`, `-2`. A name that starts like a formula gets `_` in front.
+- GraphML's defaults apply. In JSON, a link may name its ends by the nodes' ids or names or, if the nodes have no ids, by their
+  places in the list. Attributes may be one level down, under `attributes`, `properties`, `metadata` or `data`.
+- For generated demand, each site gets a log-normal weight, and a client picks a partner in proportion to its weight over its
+  distance in hops.

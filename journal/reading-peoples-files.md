@@ -88,3 +88,26 @@ search found two more silent drops: a heading of symbols only, such as `%`, and 
 
 A delay of 0.0004 ms was simulated as 0.001 without a word. Refusing it would break scenarios that the docs allowed, and
 would leave 0.0015, which is a third off and is 300 m of fibre. Any time that rounding changes by more than 1% now gets a note.
+
+## All that is read, and all that is refused
+
+Files are UTF-8. These all read the same as a clean file:
+
+- a byte-order mark, and any kind of line end;
+- commas, semicolons, tabs or `|` between cells, with or without quotes and spaces;
+- decimal commas, `1 234`, `1.234,5`, `90%` for a probability, and a cell that repeats its column's unit, as `1.5 ms` does;
+- headings in any letter case, such as `Delay AB (ms)`; composed or decomposed accents;
+- a title above the header, empty rows, comment rows that start with `# `, and a repeated header;
+- a first column of row numbers with no heading, and columns headed `#`, `notes`, `comments`, `remarks` or `description`.
+
+These are refused, with the line: another encoding, any other unknown column, a value under no heading, data
+above the header, and `1,234` or `1.234` where the rest of the file does not show that its mark is the decimal one.
+
+A `#` in front of a heading can mean several things:
+
+| Heading | Is |
+|---|---|
+| `# memories`, `# clients`, `# of pairs` | Read. The `#` means "number of". |
+| A required column, as in NumPy's `# name,role` | Read. |
+| Another column or a near miss of one, such as `# link_success` | Refused, since it may be switched off on purpose. Remove the `#` to use it, or head it `notes`. |
+| Anything else, or a column that also stands there without the `#` | Skipped, with a note on standard error. |

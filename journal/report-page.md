@@ -56,3 +56,16 @@ Spring layouts take every pair of nodes in each step, which is 85 million pairs 
 tried there. Pivot MDS needs 50 breadth-first searches: 0.05 s for 920 nodes and 0.14 s for 9,200, and from hops alone it
 gave back the generated continent's rectangle. It puts nodes with the same neighbours on the same spot, such as all the
 sites of `crash8`'s hub, so networks of up to 300 nodes are then refined by stress majorisation.
+
+## The cache, and the cost of a large report
+
+The first `report`, `explain` or `Run` on a folder audits it and keeps the result in `tables.npz`, about 175 bytes
+for each request with one pair. That file is used only while no trace, disk or log has changed its size or time,
+and may be deleted. `swapchain check` never uses it.
+
+| Run | Requests | Page | Memory of the first report's largest process |
+|---|---|---|---|
+| `continental` | 257,000 | 0.6 MB | 540 MB |
+| `swapchain generate continental --scale 10`, for 300 ms | 115,000 | 3.5 MB | 390 MB |
+
+These were measured with `/usr/bin/time swapchain report` on `sim` runs, on 8 cores.

@@ -1,0 +1,75 @@
+# What the explorer draws and checks
+
+A search finds only what its cases can reach. This file lists what is drawn and what is excused.
+[exploring-faults.md](exploring-faults.md) and [exploring-with-clients.md](exploring-with-clients.md) give the reasons, and
+[the manual](../docs/explore.md) the command.
+
+## Cases
+
+A *case* is drawn from one seed. It has 2 to 16 nodes, with hardware, channel, protocol settings and
+built-in load. Most values are ordinary. Some are poor or odd, such as microsecond links, one memory, 20% loss, or a clock
+error longer than a link. Half of the cases have [link repair](../docs/faults.md#lossy-links).
+
+Each site also has an [outside client](../docs/clients.md), which speaks the line protocol to the site's real gateway. It asks for
+up to 40 `keep` or `measure` pairs, often with a deadline that passes while they are under way. It uses its halves at once,
+late or never. Either end cancels, at a random time or just as a pair arrives. Keys come again, with the same or other
+terms, also after restarts and wipes. After a crash the client resumes from its cursors, or reads its whole history again.
+
+| Share | Faults |
+|---|---|
+| 15% | None, and no loss. |
+| 10% | Leases are long, and a site is cut off just as its pairs are being committed. |
+| 8% | Leases are long, and a site restarts at once while its peers hold its pairs. One of them may not answer. |
+| 67% | Up to 20 [faults](../docs/scenarios.md#faults) of any kind, of which some wait for [a bad moment](../docs/faults.md#crashing-at-a-bad-moment) or strike just as the last one ends. Disks may be full for a while. |
+
+The last kind may also have these sequences, which chance alone would hardly ever make.
+
+| Sequence | What happens |
+|---|---|
+| Divergent suffix | A site writes what no peer hears, and is wiped. Later its old disk comes back. |
+| Late ledger updates | A peer's answer to a restarted site is held up, and reaches a later incarnation that has an older disk. |
+| Replaced host | Two sites are wiped in turn. Then several nodes are lost at once, each with its disk. `sim` has no mirrors, so a ledger may be gone if both its sites are among them. |
+| Second loss | A site has a ledger back, but cannot store it yet, when the other site loses its disk too. The ledger may be gone, but must not contradict itself. |
+| Quick restarts | Nodes are back so soon that bookings from before their deaths are still on their way. |
+
+Every fault is undone. After a calm, *probes* ask for one more pair between the sites that had built-in clients.
+
+## Failures
+
+| Failure | Means |
+|---|---|
+| `use`, `memory`, `outcome`, `order`, `dropped`, `physics` | The [audit](../docs/audit.md) found a violation. |
+| `unchecked` | The audit had a gap, other than a lost ledger. |
+| `keys` | A key named two requests, or was refused after it had been accepted, or passed with other terms. |
+| `events` | A cursor meant two different events, or one site never told an event that the other did. |
+| `unended`, `unanswered` | An accepted request did not end at both sites, or a command got no answer. |
+| `one-sided` | A pair opened at one end only, with no fault and no loss. Or the other end had the commit in time. Or, with no loss, it had a quarter of the window and two round trips in which to ask. |
+| `verdict` | A pair that a client saw got no verdict before its request ended. Or it was void, although it opened at both ends and neither crashed, or although there was no fault and no loss. |
+| `restoring` | With no loss, a site that had lost its disk did not have a ledger back after twelve round trips of calm, each with a write at both ends. |
+| `repeated fault` | A fault struck a node twice. |
+| `old chain` | A restarted node loaded a memory for a chain that was planned before it started, or declined one. |
+| `recovery` | A probe was not delivered. It is excused if no route fits, or if a chain's chance is under 3%. It may also be refused as `overloaded` behind such a probe. Loss can look like a cut, so on a lossy channel a probe that is refused as `unreachable` is sent again until its deadline. |
+| `exception` | The protocol, the gateway, the engine or the auditor raised one. |
+| `endless` | The simulation took more than 60 s of CPU time. |
+
+A ledger counts as *lost* only if one site lost its disk before the other, having lost its own, had answered its client
+about that ledger again. Only then are its keys, events and verdicts not judged. Its probes still are.
+
+## Shrinking and replaying
+
+The search stops at the first failure and exits with status 1. `--keep-going` lists them all. It then spends up to three
+minutes of CPU time dropping clients' steps, faults, requests, nodes and odd settings for as long as the failure stays. It
+writes the result to `--out`: a scenario folder, with the outside clients' steps and the full disks in `script.json`.
+
+`--replay DIR` judges such a folder again. With `--out` it keeps the run folder, for `check`, `explain` and `report`, and
+all that the clients were told in `clients.jsonl`. `swapchain sim DIR` runs the scenario without the script.
+`--seed N --schedules 1` repeats one whole case, on the same version of swapchain.
+
+## Coverage
+
+The output counts the cases that took each rare path, such as a divergent suffix being cut off a ledger. A search says
+nothing about a path that it never took. It does not cover faults that are never undone, or anything that needs real
+processes, such as signals and mirrors. The [outside check](../docs/witness.md) covers the latter.
+
+The tests run 400 fixed cases. They check that those find every bug in `tests/planted.py`, and a planted breach of each
+Rule above. `tests/faults/test_found_by_the_explorer.py` has the bugs that the search has found.
