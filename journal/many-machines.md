@@ -152,3 +152,56 @@ unsettled. Three clients submitted again each time that they were cancelled, 263
 they cancel. The reason is `unreachable`, since a new one would change the client protocol. A small idle network outruns such a
 client, so two tests that we wrote first passed without the fix; the one that we kept holds the drain open with a stopped node. This
 fix was tested on one machine only.
+
+## What each failure does now
+
+| Event | What happens |
+|---|---|
+| The launcher dies | Nothing. The hosts finish, and the summary is in each `DIR/host-RANK`. |
+| A wall clock is stepped | Nothing. Only monotonic clocks are used. |
+| A machine is paused or cut off | Simulated time stands still while the others wait for it: 15 wall seconds, or one second in a cluster that stays up. If it is back by then, no message is late or lost. |
+| It is silent for longer | The others log a `cut` of the links to it, and go on delivering at the speed that they had. When it is back, whichever side is behind skips to the other's time, and logs that as a `pause`. |
+| It loses power, or is replaced by an empty one | Start its host again, with the same `swapchain host` command or with `swapchain up --out DIR`. It restores its ledgers and joins, at a time that the others reach in about two wall seconds. The audit lists the lost spans of its traces as unchecked. |
+| It stays away | The others drain and audit without it, and the summary names it. Requests to its sites count as `unsettled`. |
+| It fails during the audit | The others wait 15 wall seconds for it, and then audit again without it. If it is back before they have finished, even from a power cut, they begin again with it. If it is too late, audit the merged folders. |
+
+Limits:
+
+- A run starts only with all its machines, but a host can join a running one while others are away. If its disks are
+  empty, or older than the others remember, it first waits for any machine that may hold their newest mirror, and names it.
+- A host that joins while another machine is away waits for that one as the others did, so time stands still once more.
+- A machine that has no mirror holds back its ledgers between two of its own sites. That is so if it is the only one left.
+  If its mirror fails while all the others are away, it waits for that machine, or for an empty one in its place.
+- A ledger is lost if the machines that hold all its copies lose their disks together.
+
+## How the parts work now
+
+**Placement.** METIS cuts the map into one part for each machine. A node weighs by the requests that are expected to pass
+it, and by how quick its links are. A link is dearer to cut the more it is used and the shorter its delay, since the injected
+delay hides the real network's. With 25 nodes or more for each machine, the hosts first measure their speed for 0.3 s, and a
+slower one gets less. Every host's folder keeps the result in `placement.json`, and an empty machine takes it from the others.
+
+**Links.** A process on each machine, the *bridge*, has one connection to each machine that it shares links with. It sends
+the nodes' messages together with a time for each link: nothing more will come over that link that is due earlier.
+Machines that have nothing to do tell each other when their next event is due, and jump there together.
+
+**Time.** No clock follows the wall, and none is compared with another machine's. A node handles an event once all its
+links, to this machine or another, have a bound that rules out an earlier message, just as [on one machine](../docs/running.md). So
+a slow network or a slow machine costs wall time and makes no message late. Hosts also send each other a UDP datagram ten
+times a second, which says whether they are starting, running or draining. None of them is in charge.
+
+**Mirrors.** Two sites on one machine share a disk. So each machine sends its [write log](../docs/ledger.md#on-a-real-disk) to the
+next in the file, which syncs it in `DIR/host-RANK/mirrors.db`. An entry counts once both its sites have stored it, so
+the second site's write waits until the mirror has the first site's. Simulated time stands still for that as it does
+for a paused machine. If the mirror does not answer within a second, the next machine gets all the disks. Each mirror is
+told which machines may follow it, so a host that starts again can tell whether it has found the newest.
+
+**The audit.** Each host reads its own traces and disks, and then checks its share of all chains and ledgers, for which it
+fetches rows from the others.
+
+**Security.** Hosts listen on all their addresses. Every TCP connection is mutual TLS 1.3, with a certificate that each
+host derives from the run's key, and every heartbeat is a [Fernet](https://cryptography.io/en/latest/fernet/) token. The
+key travels only through ssh, and is kept in `DIR/key` for its owner alone. A host answers a fixed set of requests, none
+of which names a program or a path.
+
+More machines help less with a network of a fixed size: 16 of them ran `continental` at a speed of 0.8.
