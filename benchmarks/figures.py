@@ -43,11 +43,11 @@ HEADLINE = {
 }
 
 
-def measure(args, words, cores=None, **watching):
-    """Run `swapchain WORDS`, and give its figures and the watch on it."""
+def measure(args, arguments, cores=None, **watching):
+    """Run `swapchain ARGUMENTS`, and give its figures and the watch on it."""
     folder = args.scratch / "run"
     pinning = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:cores]))] if cores else []
-    command = [*pinning, args.swapchain, *map(str, words), "--out", str(folder)]
+    command = [*pinning, args.swapchain, *map(str, arguments), "--out", str(folder)]
     watch = Watched(command, args.timeout, folder if watching.pop("follow", False) else None, **watching)
     figures = {"status": watch.status, "wall_s": watch.wall_s}
     if not (folder / "summary.json").exists():
@@ -137,8 +137,8 @@ def disturb(args, signals):
             os.kill(pids()[node], signals[len(times)])
             times.append(progress.wall_s)
 
-    words = ["run", args.scenario, "--set=duration_ms=16000"]
-    figures, watch = measure(args, words, follow=True, interfere=interfere)
+    arguments = ["run", args.scenario, "--set=duration_ms=16000"]
+    figures, watch = measure(args, arguments, follow=True, interfere=interfere)
     wall, _, delivered = np.array(watch.progress).T
     before, at, after = np.interp([times[0] - 1.5, times[0], times[0] + 2], wall, delivered)
     return {"relay": relay, "share_of_rate": (after - at) / 2 / ((at - before) / 1.5)} | figures
@@ -158,8 +158,8 @@ def busiest_relay(args):
 def storm(args):
     """5% of the relays and 5 endpoints are killed, paused or wiped, the map is cut in two, and 1% is lost."""
     faults = storm_faults(load_scenario(args.scenario), Random(args.seed))
-    words = ["run", args.scenario, "--set=channel.loss=0.01", fault_option(faults)]
-    return {"seed": args.seed} | measure(args, words)[0]
+    arguments = ["run", args.scenario, "--set=channel.loss=0.01", fault_option(faults)]
+    return {"seed": args.seed} | measure(args, arguments)[0]
 
 
 def storm_faults(scenario, random):
@@ -185,22 +185,28 @@ def fault_option(faults):
 
 def soak(args):
     """A long run in real time with --drop-traces: memory, disk and rate for each fifth of it."""
-    words = ["run", args.scenario, f"--set=duration_ms={args.soak_s * 1000}", "--drop-traces", "--speed=1"]
-    figures, watch = measure(args, words, follow=True, weigh=True)
+    arguments = [
+        "run",
+        args.scenario,
+        f"--set=duration_ms={args.soak_s * 1000}",
+        "--drop-traces",
+        "--speed=1",
+    ]
+    figures, watch = measure(args, arguments, follow=True, sample=True)
     fifth = args.soak_s / 5
     for n in range(5):
-        weights = [w for w in watch.weights if w.running and n * fifth <= w.sim_s < (n + 1) * fifth]
-        if weights:
+        samples = [w for w in watch.samples if w.running and n * fifth <= w.sim_s < (n + 1) * fifth]
+        if samples:
             speed, rate = watch.between(n * fifth, (n + 1) * fifth)
             figures[f"until_{(n + 1) * fifth:g}_s"] = {
                 "speed": speed,
                 "per_sim_s": rate,
-                "median_memory_mb": np.median([w.memory_mb for w in weights]),
-                "most_memory_mb": max(w.memory_mb for w in weights),
-                "disk_mb": weights[-1].disk_mb,
+                "median_memory_mb": np.median([w.memory_mb for w in samples]),
+                "most_memory_mb": max(w.memory_mb for w in samples),
+                "disk_mb": samples[-1].disk_mb,
             }
-    figures["peak_memory_mb"] = max(w.memory_mb for w in watch.weights)
-    figures["peak_disk_mb"] = max(w.disk_mb for w in watch.weights)
+    figures["peak_memory_mb"] = max(w.memory_mb for w in watch.samples)
+    figures["peak_disk_mb"] = max(w.disk_mb for w in watch.samples)
     figures["final_disk_mb"] = disk_mb(args.scratch / "run")
     if figures.get("delivered"):
         figures["disk_bytes_per_request"] = figures["final_disk_mb"] * 1e6 / figures["delivered"]

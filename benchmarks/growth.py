@@ -56,7 +56,7 @@ def window(args):
 
 def run(args, scale):
     """Real processes, on so many times the size of `continental`."""
-    words = ["run", continental(args, scale), *window(args)]
+    arguments = ["run", continental(args, scale), *window(args)]
     available, over = [psutil.virtual_memory().available], Event()
 
     def sample():
@@ -64,7 +64,7 @@ def run(args, scale):
             available.append(psutil.virtual_memory().available)
 
     Thread(target=sample, daemon=True).start()
-    figures = measure(args, words)[0]
+    figures = measure(args, arguments)[0]
     over.set()
     return {"machine_gb": (available[0] - min(available)) / 1e9} | figures
 

@@ -36,22 +36,24 @@ def closed_loop(seed, pairs, deadline_ms, times):
     return replace(scenario, demand=tuple(rows))
 
 
-def arrivals(scenario, count, terms, time, reverse=0.0):
+def arrivals(scenario, count, requests, time, reverse=0.0):
     draw = random.Random(scenario.seed)
     rows = draw.choices(scenario.demand, [row.clients for row in scenario.demand], k=count)
     made = []
     for row in rows:
-        (pairs, deadline_ms), ask = draw.choice(terms), row.ask
+        (pairs, deadline_ms), ask = draw.choice(requests), row.ask
         if draw.random() < reverse:
             ask = replace(ask, src=ask.dst, dst=ask.src)
         made.append(Arrival(replace(ask, pairs=pairs, deadline_ms=deadline_ms), time(draw)))
     return replace(scenario, demand=(), arrivals=tuple(sorted(made, key=lambda arrival: arrival.at_ms)))
 
 
-def open_loop(seed, terms, times, reverse=0.0):
-    scenario = crowd(seed, max(deadline for _, deadline in terms))
-    count = times * CAPACITY * scenario.duration_ms / 1000 / np.mean([pairs for pairs, _ in terms])
-    return arrivals(scenario, int(count), terms, lambda draw: draw.uniform(0, scenario.duration_ms), reverse)
+def open_loop(seed, requests, times, reverse=0.0):
+    scenario = crowd(seed, max(deadline for _, deadline in requests))
+    count = times * CAPACITY * scenario.duration_ms / 1000 / np.mean([pairs for pairs, _ in requests])
+    return arrivals(
+        scenario, int(count), requests, lambda draw: draw.uniform(0, scenario.duration_ms), reverse
+    )
 
 
 def burst(seed, pairs, share):
@@ -78,21 +80,21 @@ def hot_site(seed, side, peers=None, memories=32):
 def cases():
     for pairs, deadlines in DEADLINES_MS.items():
         for deadline, times in product(deadlines, TIMES):
-            terms = f"pairs={pairs} deadline={deadline} x{times}"
-            yield f"closed {terms}", partial(closed_loop, pairs=pairs, deadline_ms=deadline, times=times)
-            yield f"open {terms}", partial(open_loop, terms=[(pairs, deadline)], times=times)
+            label = f"pairs={pairs} deadline={deadline} x{times}"
+            yield f"closed {label}", partial(closed_loop, pairs=pairs, deadline_ms=deadline, times=times)
+            yield f"open {label}", partial(open_loop, requests=[(pairs, deadline)], times=times)
     for pairs, deadline in TIGHT_MS.items():
-        terms = f"pairs={pairs} deadline={deadline} x10"
-        yield f"tight closed {terms}", partial(closed_loop, pairs=pairs, deadline_ms=deadline, times=10)
-        yield f"tight open {terms}", partial(open_loop, terms=[(pairs, deadline)], times=10)
+        label = f"pairs={pairs} deadline={deadline} x10"
+        yield f"tight closed {label}", partial(closed_loop, pairs=pairs, deadline_ms=deadline, times=10)
+        yield f"tight open {label}", partial(open_loop, requests=[(pairs, deadline)], times=10)
     for pairs, share in product(DEADLINES_MS, (0.3, 10)):
         yield f"burst pairs={pairs} x{share}", partial(burst, pairs=pairs, share=share)
     sizes = [(1, 3000)] * 100 + [(10, 3000)] * 10 + [(100, 3000)]
     deadlines = [(pairs, deadline) for pairs in (1, 10) for deadline in DEADLINES_MS[pairs]]
     for times in TIMES:
-        yield f"mixed sizes x{times}", partial(open_loop, terms=sizes, times=times)
-        yield f"mixed deadlines x{times}", partial(open_loop, terms=deadlines, times=times)
-        yield f"both ends x{times}", partial(open_loop, terms=[(100, 5000)], times=times, reverse=0.5)
+        yield f"mixed sizes x{times}", partial(open_loop, requests=sizes, times=times)
+        yield f"mixed deadlines x{times}", partial(open_loop, requests=deadlines, times=times)
+        yield f"both ends x{times}", partial(open_loop, requests=[(100, 5000)], times=times, reverse=0.5)
     for side in ("from", "to", "both"):
         yield f"hot site {side}", partial(hot_site, side=side)
     yield "hot site from, 6 peers", partial(hot_site, side="from", peers=6)

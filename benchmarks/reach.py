@@ -2,7 +2,7 @@
 
 python benchmarks/reach.py SCENARIO [SEED,...] [KEY=VALUE ...]
 
-An end can use a `keep` pair only after news of the other end's load has reached it, and before that half fades. So
+An end can use a `keep` pair only after it has learned of the other end's load, and before that half fades. So
 whatever the protocol, the quickest message in each direction must take less than a memory lasts. The delays here come
 from SciPy and not from the planner. Only the last count uses its search.
 """

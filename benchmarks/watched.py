@@ -12,7 +12,7 @@ import psutil
 
 from swapchain.cluster.control.client import ControlClient
 
-LOOK_EVERY, WEIGH_EVERY = 0.1, 15  # wall seconds
+POLL_EVERY, SAMPLE_EVERY = 0.1, 15  # wall seconds
 
 
 class Progress(NamedTuple):
@@ -21,7 +21,7 @@ class Progress(NamedTuple):
     delivered: int
 
 
-class Weight(NamedTuple):
+class Sample(NamedTuple):
     sim_s: float  # of the last progress
     running: bool  # False while the cluster starts, and during the final audit
     memory_mb: float  # proportional set sizes of the command and everything under it
@@ -29,13 +29,13 @@ class Weight(NamedTuple):
 
 
 class Watched:
-    """`status` is None if the command was ended for taking too long. `interfere` is called after each look."""
+    """`status` is None if the command was ended for taking too long. `interfere` is called after each poll."""
 
-    def __init__(self, command, timeout, folder=None, weigh=False, interfere=lambda progress, pids: None):
-        self.progress, self.weights = [], []
+    def __init__(self, command, timeout, folder=None, sample=False, interfere=lambda progress, pids: None):
+        self.progress, self.samples = [], []
         self._interfere = interfere
         self._folder, self._began = folder, monotonic()
-        self._next_weighing = 0 if weigh else np.inf
+        self._next_sample = 0 if sample else np.inf
         with TemporaryFile("w+") as output:
             self._process = psutil.Popen(command, stdout=output, stderr=subprocess.STDOUT)
             try:
@@ -56,15 +56,15 @@ class Watched:
     def _follow(self, timeout):
         while (elapsed := monotonic() - self._began) < timeout:
             with suppress(psutil.TimeoutExpired):
-                return self._process.wait(LOOK_EVERY)
-            running = self._folder is not None and self._fetch_statuses()
-            if elapsed >= self._next_weighing:
-                self._next_weighing = elapsed + WEIGH_EVERY
+                return self._process.wait(POLL_EVERY)
+            running = self._folder is not None and self._poll()
+            if elapsed >= self._next_sample:
+                self._next_sample = elapsed + SAMPLE_EVERY
                 sim_s = self.progress[-1].sim_s if self.progress else 0
-                self.weights.append(Weight(sim_s, running, self._memory_mb(), disk_mb(self._folder)))
+                self.samples.append(Sample(sim_s, running, self._memory_mb(), disk_mb(self._folder)))
         return None
 
-    def _fetch_statuses(self):
+    def _poll(self):
         """Whether the cluster is running. If so, note how far it is."""
         if not all((self._folder / name).exists() for name in ("cluster.json", "key")):
             return False

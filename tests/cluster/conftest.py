@@ -1,3 +1,5 @@
+"""The fixtures of the tests that run real processes."""
+
 import pytest
 from cluster.rig import Rig
 

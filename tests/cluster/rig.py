@@ -18,11 +18,11 @@ SWAPCHAIN = [sys.executable, "-c", "from swapchain.cli.main import main; main()"
 FOREVER = ["--set", "duration_ms=1e7", "--set", "fault=[]"]  # the demo, asking until it is taken down
 # Under `run`, a killed site's last write always reaches the disk. This makes `sim amnesia` do the same.
 AMNESIA = ["amnesia", "--set", "fault.0.write_survives=true", "--set", "fault.8.write_survives=true"]
-PATIENCE = 240  # wall seconds: only a hang gets there, however busy the machine
+HANG_TIMEOUT = 240  # wall seconds: only a hang gets there, however busy the machine
 
 
 def until(condition, what):
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + HANG_TIMEOUT
     while not (result := condition()):
         assert time.monotonic() < deadline, f"waited in vain until {what}"
         time.sleep(0.1)
@@ -49,9 +49,9 @@ class Rig:
         return process
 
     def finish(self, process, status=0):
-        words = process.communicate(timeout=PATIENCE)[0]
-        assert status is None or process.returncode == status, words
-        return words
+        text = process.communicate(timeout=HANG_TIMEOUT)[0]
+        assert status is None or process.returncode == status, text
+        return text
 
     def do(self, *arguments, status=0):
         return self.finish(self.start(*arguments), status)
@@ -66,8 +66,8 @@ class Rig:
 
     def status(self, folder=None):
         process = self.start("status", folder or self.out, "--json")
-        words = self.finish(process, None)
-        return None if process.returncode else json.loads(words)
+        text = self.finish(process, None)
+        return None if process.returncode else json.loads(text)
 
     def wait_for(self, condition, what, folder=None):
         return until(lambda: (status := self.status(folder)) and condition(status) and status, what)
@@ -82,9 +82,9 @@ class Rig:
     def first_delivery(self):
         """Wait for it, and return that machine's pids by node. A short run could end before `status` had started."""
         until(lambda: (self.out / "cluster.json").exists() and (self.out / "key").exists(), "a host is there")
-        remote, nodes = ControlClient(self.out), RunFolder(self.out).scenario().nodes
+        control, nodes = ControlClient(self.out), RunFolder(self.out).scenario().nodes
         status, *_ = until(
-            lambda: [s for s in remote.fetch_statuses(True).values() if s.delivered], "one is delivered"
+            lambda: [s for s in control.fetch_statuses(True).values() if s.delivered], "one is delivered"
         )
         return {nodes[node].name: pid for node, pid in status.pids.items()}
 
@@ -150,7 +150,7 @@ def open_files(pid):
 
 
 def is_worker(pid):
-    """A child that is no fork server has its channel to the host as its standard input."""
+    """A child that is no fork server has its pipe to the host as its standard input."""
     with suppress(OSError):
         return os.readlink(f"/proc/{pid}/fd/0").startswith("socket:")
 

@@ -30,9 +30,9 @@ class SmallDiskRig(Rig):
             ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, self.disk],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
         )  # fmt: skip
-        if (words := self._holder.stdout.readline()) != "mounted\n":
+        if (text := self._holder.stdout.readline()) != "mounted\n":
             self._holder.communicate()
-            pytest.skip(f"this machine allows no tmpfs of a test's own: {words}")
+            pytest.skip(f"this machine allows no tmpfs of a test's own: {text}")
         self._enter = [
             "nsenter",
             f"--target={self._holder.pid}",

@@ -104,5 +104,5 @@ def lose_last_records(folder):
 
 def assert_cut_short(summary, count):
     assert not any(summary["violations"].values()), summary["findings"]
-    assert sum(": its trace is " in words for words in summary["unchecked"]) == count
-    assert not any("no part" in words for words in summary["unchecked"])
+    assert sum(": its trace is " in text for text in summary["unchecked"]) == count
+    assert not any("no part" in text for text in summary["unchecked"])

@@ -23,7 +23,7 @@ def reports_of(*machines):
     for rank, machine in enumerate(machines[1:], 1):
         theirs = IdleReports(rank)
         theirs.make((0, 1), *machine)
-        ours.take(1, *theirs.news_for(0, 0))
+        ours.take(1, *theirs.new_reports_for(0, 0))
     return ours
 
 

@@ -37,8 +37,8 @@ def pairs_of(site, request):
     return [event.pair for event in site.follow(request) if isinstance(event, Delivered)]
 
 
-def assert_plain(words):
-    assert "the disk is full" in words.lower() and "Traceback" not in words, words
+def assert_plain(text):
+    assert "the disk is full" in text.lower() and "Traceback" not in text, text
 
 
 def test_a_cluster_waits_out_a_full_disk_and_loses_nothing(small):
@@ -120,9 +120,9 @@ def test_an_audit_with_no_room_for_its_rows_leaves_the_folder_for_check(small):
     down = small.start("down", small.out, "--now")
     while down.poll() is None:  # as another program would take whatever the host frees
         small.fill()
-    words = small.finish(down, 3)
-    assert_plain(words)
-    assert "swapchain check" in words
+    text = small.finish(down, 3)
+    assert_plain(text)
+    assert "swapchain check" in text
     small.make_room()
     assert "no violation found" in small.do("check", small.out, status=1)
     assert small.summary()["delivered"] > 0

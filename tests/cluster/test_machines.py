@@ -10,7 +10,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from cluster.rig import AMNESIA, FOREVER, PATIENCE, assert_clean, open_files, until
+from cluster.rig import AMNESIA, FOREVER, HANG_TIMEOUT, assert_clean, open_files, until
 from msgspec import msgpack
 
 from swapchain.client import Delivered, Refusal, connect
@@ -99,7 +99,7 @@ def test_without_outside_clients_a_machine_that_stalls_is_waited_for(rig, fleet)
         fleet.start(rank, *FOREVER)
     rig.deliver(20, fleet.folder(1))
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID="0")
-    rig.wait_for(lambda s: "silent" in s["machines"].values(), "its beats are missed", fleet.folder(1))
+    rig.wait_for(lambda s: "silent" in s["machines"].values(), "its heartbeats are missed", fleet.folder(1))
     rig.signal_all(signal.SIGCONT, SLURM_PROCID="0")
     rig.deliver(50, fleet.folder(1))
     rig.do("down", fleet.folder(1))
@@ -116,7 +116,7 @@ def test_a_ledger_with_both_ends_on_one_machine_outlives_it(rig, fleet, comes_ba
     rig.do("down", fleet.folder(0), status=1)
     summary = rig.summary(fleet.folder(0))
     assert not any(summary["violations"].values()), summary["findings"]
-    assert summary["unsettled"] == 0 and any(a in words for words in summary["unchecked"])
+    assert summary["unsettled"] == 0 and any(a in text for text in summary["unchecked"])
 
 
 def precious_ledger(fleet):
@@ -139,7 +139,7 @@ def lose(fleet, rank, comes_back, old):
 
 
 def pairs_of(fleet, rank, site, peer):
-    with connect(fleet.folder(rank), site, timeout_s=PATIENCE) as client:
+    with connect(fleet.folder(rank), site, timeout_s=HANG_TIMEOUT) as client:
         request = client.accept(peer, "precious")
         return [event.pair for event in client.follow(request) if isinstance(event, Delivered)]
 
@@ -170,8 +170,8 @@ def test_a_machine_without_its_disks_waits_for_one_that_may_have_their_mirror(ri
     missing = next(other for other in range(3) if other != rank and has_mirror(fleet.folder(other), rank))
     rig.kill_all(SLURM_PROCID=str(missing))
     lose(fleet, rank, comes_back, old)
-    words = rig.finish(fleet.start(rank, "--up", "--wait", "8", *FOREVER), 3)
-    assert f"machine {missing}, {fleet.addresses[missing]}:7400, may hold their newest mirror" in words
+    text = rig.finish(fleet.start(rank, "--up", "--wait", "8", *FOREVER), 3)
+    assert f"machine {missing}, {fleet.addresses[missing]}:7400, may hold their newest mirror" in text
     fleet.up(rank, missing)
     assert pairs_of(fleet, rank, b, a) == told
 
@@ -194,8 +194,8 @@ def test_a_machine_that_is_lost_for_good_is_named_by_the_audit(rig, fleet):
 
 
 def test_a_machine_that_never_shows_up_is_named(rig, fleet):
-    words = rig.finish(fleet.start(0, "--wait", "1"), 3)
-    assert f"machine 2, {fleet.addresses[2]}:7400, did not show up" in words
+    text = rig.finish(fleet.start(0, "--wait", "1"), 3)
+    assert f"machine 2, {fleet.addresses[2]}:7400, did not show up" in text
 
 
 def test_a_host_that_dies_while_it_waits_for_the_others_can_be_started_again(rig):
@@ -210,8 +210,8 @@ def test_a_host_that_dies_while_it_waits_for_the_others_can_be_started_again(rig
 
 def test_a_host_with_another_scenario_is_turned_away(rig, fleet):
     fleet.start(0, "--wait", "240")
-    words = rig.finish(fleet.start(1, "--wait", "240", "--set", "seed=2"), 2)
-    assert "turned away" in words and "another scenario" in words
+    text = rig.finish(fleet.start(1, "--wait", "240", "--set", "seed=2"), 2)
+    assert "turned away" in text and "another scenario" in text
 
 
 def test_a_host_with_another_key_is_not_listened_to(rig, fleet):
@@ -244,9 +244,9 @@ def deliver_five(folder, site, peer, key):
         except Refusal as refusal:
             assert (
                 refusal.reason == "unreachable"
-            )  # until the scouts have found that a restarted node is back
+            )  # until the probes have found that a restarted node is back
 
-    with connect(folder, site, timeout_s=PATIENCE) as client:
+    with connect(folder, site, timeout_s=HANG_TIMEOUT) as client:
         request = until(submit, "the request is accepted")
         return [event.pair for event in client.follow(request) if isinstance(event, Delivered)]
 
@@ -270,7 +270,7 @@ def test_a_machine_that_has_lost_its_fault_log_wipes_nothing_again(rig, fleet, c
         rig.do("fault", folder, *fault, "--for-ms", "5")
         until(lambda count=count: len(disk_faults()) == 2 * count, "the fault is over")
         assert len(deliver_five(folder, a, b, f"after {count}")) == 5
-        with connect(folder, fault[1], timeout_s=PATIENCE) as site:  # it has the whole ledger again
+        with connect(folder, fault[1], timeout_s=HANG_TIMEOUT) as site:  # it has the whole ledger again
             request = site.ask(b if fault[1] == a else a, "precious", incoming=fault[1] == b)
             assert [event.pair for event in site.follow(request) if isinstance(event, Delivered)] == told
     rig.do("fault", folder, "wipe", b)
@@ -282,7 +282,7 @@ def test_a_machine_that_has_lost_its_fault_log_wipes_nothing_again(rig, fleet, c
         old.rename(folder)
     assert fleet.up(rank)["nodes"][b]["state"] == "down"
     rig.do("fault", folder, "heal")
-    with connect(folder, b, timeout_s=PATIENCE) as site:
+    with connect(folder, b, timeout_s=HANG_TIMEOUT) as site:
         request = site.accept(a, "precious")
         assert [event.pair for event in site.follow(request) if isinstance(event, Delivered)] == told
     rig.do("down", fleet.folder(0), status=1)
@@ -292,17 +292,17 @@ def test_a_machine_that_has_lost_its_fault_log_wipes_nothing_again(rig, fleet, c
 
 def test_two_faults_given_at_once_to_two_hosts_both_fire(rig, fleet):
     nodes = fleet.up()["nodes"]
-    names, remote = (
+    names, control = (
         [node.name for node in RunFolder(fleet.folder(0)).scenario().nodes],
         ControlClient(fleet.folder(0)),
     )
     victims = [next(name for name in nodes if nodes[name]["machine"] == rank) for rank in (1, 0)]
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID="1")  # so that neither hears of the other's first
-    remote.ask(0, Inject(Fault(0, "kill", (names.index(victims[0]),))), int)
+    control.ask(0, Inject(Fault(0, "kill", (names.index(victims[0]),))), int)
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID="0")
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID="2")
     rig.signal_all(signal.SIGCONT, SLURM_PROCID="1")
-    remote.ask(1, Inject(Fault(0, "kill", (names.index(victims[1]),))), int, None)
+    control.ask(1, Inject(Fault(0, "kill", (names.index(victims[1]),))), int, None)
     rig.signal_all(signal.SIGCONT)
     rig.wait_for(
         lambda s: [s["nodes"].get(n, {}).get("state") for n in victims] == ["down"] * 2,

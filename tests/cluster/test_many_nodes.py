@@ -7,30 +7,30 @@ import subprocess
 import sys
 
 import pytest
-from cluster.rig import FOREVER, PATIENCE, assert_clean, parent_of, until
+from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, parent_of, until
 
 from swapchain.cluster.net.inboxes import make_inbox
 
 HAND_OVER_FILES = """
 import os
-from swapchain.cluster.control.fork_server import Nursery
+from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.child_messages import Done, MoveWrites
 
-def work(channel, files):
-    channel.receive()
-    channel.send(Done(" ".join(str(os.eventfd_read(file)) for file in files).encode()))
+def work(pipe, files):
+    pipe.receive()
+    pipe.send(Done(" ".join(str(os.eventfd_read(file)) for file in files).encode()))
 
-nursery = Nursery(work)
+server = ForkServer(work)
 for count in (0, 249, 250, 600):
-    child = nursery.spawn(MoveWrites(), files := [os.eventfd(n + 1) for n in range(count)])
+    child = server.spawn(MoveWrites(), files := [os.eventfd(n + 1) for n in range(count)])
     assert child.answer("it").split() == [b"%d" % (n + 1) for n in range(count)]
     list(map(os.close, files))
-nursery.close()
+server.close()
 """
 
 
 def test_a_child_gets_all_its_files_in_order():
-    assert subprocess.run([sys.executable, "-c", HAND_OVER_FILES], timeout=PATIENCE).returncode == 0
+    assert subprocess.run([sys.executable, "-c", HAND_OVER_FILES], timeout=HANG_TIMEOUT).returncode == 0
 
 
 def test_an_inbox_takes_many_datagrams_but_none_from_another_socket():
@@ -47,7 +47,8 @@ def test_an_inbox_takes_many_datagrams_but_none_from_another_socket():
 
 def test_nodes_from_several_fork_servers_become_the_hosts(rig):
     (rig.path / "sitecustomize.py").write_text(
-        "from swapchain.cluster import nursery\nnursery._FORKS_A_SERVER = 2\nnursery.usable_cores = lambda: 3\n"
+        "from swapchain.cluster.control import fork_server\n"
+        "fork_server._FORKS_A_SERVER = 2\nfork_server.usable_cores = lambda: 3\n"
     )
     rig.finish(rig.start("up", "--out", rig.out, *FOREVER, PYTHONPATH=str(rig.path)))
     pids = {name: node["pid"] for name, node in rig.deliver()["nodes"].items()}

@@ -1,4 +1,4 @@
-"""Mirrors of a machine's disks in other machines' vaults. This machine has rank 0."""
+"""Mirrors of a machine's disks in other machines' mirror servers. This machine has rank 0."""
 
 import socket
 from contextlib import closing
@@ -40,22 +40,22 @@ class Server(MirrorServer):
         self.address = self.listener.getsockname()
         super().__init__(path, self.listener, KEY)
 
-    def _append(self, line, appends):
+    def _append(self, connection, appends):
         self.running.wait()
-        return super()._append(line, appends)
+        return super()._append(connection, appends)
 
 
 class Machine:
-    def __init__(self, path, patience=1e9):
+    def __init__(self, path, stall_timeout=1e9):
         self.path = path
         self.folder = RunFolder.create(path / "run", load_scenario("demo"), "run")
-        self.servers = {rank: Server(path / f"vault{rank}") for rank in (1, 2, 3)}
+        self.servers = {rank: Server(path / f"mirror{rank}") for rank in (1, 2, 3)}
         self.slots, self.state = Slots([A, B]), MirrorState(2, 4)
         self.state.set_present([1, 2, 3])
         last_times({site: self.folder.disk(site) for site in (A, B)})
         write_log.create(self.folder.disks, LAP)
         self.mirror = MirrorClient(
-            self.folder, self.slots.of, self.state, 0, self.mirror_servers(1, 2, 3), KEY, patience
+            self.folder, self.slots.of, self.state, 0, self.mirror_servers(1, 2, 3), KEY, stall_timeout
         )
         self.appender = Appender(self.folder.disks, self.slots, LAP, self.mirror.offer)
         self.disks = {site: self.boot(site) for site in (A, B)}
@@ -138,7 +138,7 @@ def test_a_site_does_not_start_again_before_its_writes_are_mirrored(machine):
 
 
 def test_time_goes_on_without_a_mirror_that_is_late_but_the_write_does_not_count(tmp_path):
-    machine = Machine(tmp_path, patience=0.2)
+    machine = Machine(tmp_path, stall_timeout=0.2)
     hold(machine, 1, 2, 3)
     machine.write(A, 10, B)
     copy = machine.write(B, 12, A)
@@ -174,8 +174,8 @@ def test_a_disk_that_is_newer_than_its_mirrors_is_left_alone(machine):
     assert machine.restored(1, 2, 3, disk=machine.path / "newer") == [2]
 
 
-def test_a_delayed_write_from_an_earlier_line_undoes_nothing(tmp_path):
-    address, positions = Server(tmp_path / "vault").address, dict[int, Position]
+def test_a_delayed_write_from_an_earlier_connection_undoes_nothing(tmp_path):
+    address, positions = Server(tmp_path / "mirror").address, dict[int, Position]
     with (
         closing(RpcConnection.call(address, KEY, 60)) as old,
         closing(RpcConnection.call(address, KEY, 60)) as new,
@@ -189,13 +189,13 @@ def test_a_delayed_write_from_an_earlier_line_undoes_nothing(tmp_path):
 
 
 def test_a_machine_that_is_missing_is_needed_only_if_it_may_have_the_newest_mirror(tmp_path):
-    servers = {rank: Server(tmp_path / f"vault{rank}") for rank in (1, 2, 3)}
+    servers = {rank: Server(tmp_path / f"mirror{rank}") for rank in (1, 2, 3)}
     choice = MirrorChoice(tmp_path, servers)
 
     def move(rank, successors):
-        with closing(RpcConnection.call(servers[rank].address, KEY, 60)) as line:
-            line.ask(Attach(0, {}), dict[int, Position])
-            choice.change(rank, successors, lambda word: line.ask(word, None))
+        with closing(RpcConnection.call(servers[rank].address, KEY, 60)) as connection:
+            connection.ask(Attach(0, {}), dict[int, Position])
+            choice.change(rank, successors, lambda announcement: connection.ask(announcement, None))
 
     def enough(*ranks):
         return Mirrors(0, {}, {rank: servers[rank].address for rank in ranks}, KEY).include_the_newest()
@@ -207,8 +207,8 @@ def test_a_machine_that_is_missing_is_needed_only_if_it_may_have_the_newest_mirr
     assert [MirrorChoice(tmp_path, servers).allows(rank) for rank in servers] == [False, True, True]
 
 
-def test_a_word_that_may_have_reached_the_mirror_binds_the_machine(tmp_path):
-    def lose_the_answer(word):
+def test_an_announcement_that_may_have_reached_the_mirror_binds_the_machine(tmp_path):
+    def lose_the_answer(announcement):
         raise TimeoutError
 
     choice = MirrorChoice(tmp_path, (1, 2, 3))

@@ -27,16 +27,16 @@ GUARDS = {
         "a_site_does_not_start_again_before_its_writes_are_mirrored", MirroredDisk.__init__,
         "NEVER - 1, True)", "-1, True)",
     ),
-    "only the newest line writes": mirror(
-        "a_delayed_write_from_an_earlier_line_undoes_nothing", MirrorServer._append,
-        "        self._rank(line)\n", "",
+    "only the newest connection writes": mirror(
+        "a_delayed_write_from_an_earlier_connection_undoes_nothing", MirrorServer._append,
+        "        self._rank(connection)\n", "",
     ),
     "a successor must be present": mirror(
         "a_machine_that_is_missing_is_needed_only_if_it_may_have_the_newest_mirror", Mirrors.include_the_newest,
         " and set(latest[1].ranks) <= self._held.keys()", "",
     ),
-    "an unanswered word binds": mirror(
-        "a_word_that_may_have_reached_the_mirror_binds_the_machine", MirrorChoice.change,
+    "an unanswered announcement binds": mirror(
+        "an_announcement_that_may_have_reached_the_mirror_binds_the_machine", MirrorChoice.change,
         "allowed.intersection(self._allowed.ranks)", "set(self._allowed.ranks)",
     ),
 }  # fmt: skip

@@ -29,17 +29,22 @@ timekeeper.monotonic, timekeeper.Timekeeper.step = lambda: wall, step
 """
 
 
+def started_timekeeper(folder, window, live):
+    network = Network(load_scenario("demo"))
+    bounds = Bounds(network, list(range(len(network.names))))  # no node joins, so none holds time up
+    time = timekeeper.Timekeeper(folder, bounds, network.base_timeout, window, live)
+    time.start_at(0)
+    return time
+
+
 @pytest.mark.parametrize("live", [False, True])
 @pytest.mark.parametrize("speed", [0.1, 0.125])
-def test_the_window_passes_at_the_given_speed_and_the_faster_drain_is_no_part_of_it(
+def test_the_measurement_window_passes_at_the_given_speed_and_excludes_the_faster_drain(
     tmp_path, monkeypatch, speed, live
 ):
     wall, reached_at = 0.0, {}
     monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
-    network = Network(load_scenario("demo"))
-    bounds = Bounds(network, list(range(len(network.names))))  # no node joins, so none holds time up
-    time = timekeeper.Timekeeper(tmp_path, bounds, network.base_timeout, WINDOW, live)
-    time.start_at(0)
+    time = started_timekeeper(tmp_path, WINDOW, live)
     while time.reached() < 10 * WINDOW[1]:
         pause = time.step(10 * WINDOW[1], None if len(reached_at) == 2 else speed)
         reached_at |= {edge: wall for edge in WINDOW if edge not in reached_at and time.has_passed(edge)}
@@ -70,14 +75,11 @@ def test_the_summary_of_a_cluster_that_had_faults_has_the_default_speed(rig, idl
     assert rig.summary()["speed"] == pytest.approx(0.1, rel=0.01)
 
 
-def test_the_mark_stays_near_when_the_machine_is_slower_than_its_pace(tmp_path, monkeypatch):
+def test_the_high_water_mark_stays_near_when_the_machine_is_slower_than_its_pace(tmp_path, monkeypatch):
     """A host that joins starts at the mark, and its sites are silent until the others have got there."""
     wall = 0.0
     monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
-    network = Network(load_scenario("demo"))
-    bounds = Bounds(network, list(range(len(network.names))))
-    time = timekeeper.Timekeeper(tmp_path, bounds, network.base_timeout, (0, NEVER), live=True)
-    time.start_at(0)
+    time = started_timekeeper(tmp_path, (0, NEVER), live=True)
     leads = []
     for until, speed in [(3, 20.0), (9, 0.2)]:  # it is idle at first, and then has work
         while wall < until:
@@ -92,10 +94,7 @@ def test_a_step_in_the_middle_of_a_stall_is_not_taken_for_the_steady_speed(tmp_p
     """The machines keep their steady speed while one is away, and they stall before they know that it is."""
     wall = 10.0
     monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
-    network = Network(load_scenario("demo"))
-    bounds = Bounds(network, list(range(len(network.names))))
-    time = timekeeper.Timekeeper(tmp_path, bounds, network.base_timeout, (0, NEVER), live=True)
-    time.start_at(0)
+    time = started_timekeeper(tmp_path, (0, NEVER), live=True)
     steady = []
     for gain in [2000] * 200 + [0] * 90 + [10] * 5 + [2000] * 200:
         time.step(time.reached() + gain, None)

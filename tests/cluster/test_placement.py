@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 from threading import Thread
 
 import msgspec
-from cluster.rig import FOREVER, PATIENCE, assert_clean
+from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean
 from cluster.test_machines import Fleet
 
 from swapchain import __version__
@@ -102,7 +102,7 @@ def test_a_launcher_can_stop_a_host_that_waits_for_the_others_offers(rig):
         host.stdin.write(msgspec.json.encode(config) + b"\n")
         host.stdin.flush()
         assert b"Starting" in host.stdout.readline() + host.stdout.readline()
-        assert b"stopped before the run had begun" in host.communicate(b"\n", PATIENCE)[0]
+        assert b"stopped before the run had begun" in host.communicate(b"\n", HANG_TIMEOUT)[0]
     rig.expect_no_processes()
 
 
@@ -114,14 +114,14 @@ def test_a_host_of_the_last_run_that_still_has_the_port_is_waited_out():
         for listening_with in (b"\1" * 32, key):
             with (
                 suppress(OSError),
-                closing(RpcConnection(listener.accept()[0], listening_with, False)) as line,
+                closing(RpcConnection(listener.accept()[0], listening_with, False)) as connection,
             ):
-                line.receive(GetOffer)
-                line.send(theirs)
+                connection.receive(GetOffer)
+                connection.send(theirs)
 
     with socket.create_server(("127.0.0.1", 0)) as here, socket.create_server(("127.0.0.1", 0)) as there:
         Thread(target=answer, args=(there,), daemon=True).start()
-        config = HostConfig("", load_scenario(None), RunOptions(), key, join_timeout=PATIENCE)
+        config = HostConfig("", load_scenario(None), RunOptions(), key, join_timeout=HANG_TIMEOUT)
         assert _exchange(config, [here.getsockname(), there.getsockname()], here, mine) == {
             0: mine,
             1: theirs,

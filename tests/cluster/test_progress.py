@@ -1,3 +1,5 @@
+"""The progress line that a launcher shows for its hosts."""
+
 from swapchain.cli import progress
 from swapchain.cli.overview import overview
 from swapchain.cluster.config import Machine

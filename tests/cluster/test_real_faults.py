@@ -65,8 +65,8 @@ def test_a_node_that_can_never_start_fails_the_run_while_the_others_go_on(rig):
     rig.do("fault", rig.out, "kill", "n3")
     trace.rmdir()
     aside.rename(trace)
-    for words in (rig.do("down", rig.out, status=3), rig.finish(launcher, 3)):
-        assert "node n3 crashed" in words and "Traceback" in words and "IsADirectoryError" in words
+    for text in (rig.do("down", rig.out, status=3), rig.finish(launcher, 3)):
+        assert "node n3 crashed" in text and "Traceback" in text and "IsADirectoryError" in text
     assert_clean(rig.summary())
     assert rig.summary()["node_crashes"] >= 3
 
@@ -76,29 +76,29 @@ def failing_boot(rig, nodes):
     (rig.path / "sitecustomize.py").write_text(
         "from swapchain.cluster.node import main\n"
         "runtime = main._runtime\n"
-        f"main._runtime = lambda p, order, files: 1 / 0 if order.node in {nodes} else runtime(p, order, files)\n"
+        f"main._runtime = lambda c, start, files: 1 / 0 if start.node in {nodes} else runtime(c, start, files)\n"
     )
     return {"PYTHONPATH": str(rig.path)}
 
 
 def test_a_node_that_fails_its_first_boot_does_not_hang_the_run(rig):
     short = ["--set", "duration_ms=600", "--set", "fault=[]", *SOON_OVER]
-    words = rig.finish(rig.start("run", "--out", rig.out, *short, **failing_boot(rig, [0])), 3)
-    assert "ZeroDivisionError" in words
+    text = rig.finish(rig.start("run", "--out", rig.out, *short, **failing_boot(rig, [0])), 3)
+    assert "ZeroDivisionError" in text
     assert rig.summary()["delivered"] > 0 and not any(rig.summary()["violations"].values())
 
 
 def test_a_cluster_in_which_no_node_can_start_is_not_up(rig):
-    words = rig.finish(rig.start("up", "--out", rig.out, **failing_boot(rig, range(99))), 3)
-    assert "no node could start" in words and "ZeroDivisionError" in words
+    text = rig.finish(rig.start("up", "--out", rig.out, **failing_boot(rig, range(99))), 3)
+    assert "no node could start" in text and "ZeroDivisionError" in text
     rig.expect_no_processes()
 
 
-def test_the_delay_doubles_up_to_a_limit_and_starts_again_after_a_long_life(monkeypatch):
+def test_the_delay_doubles_up_to_a_limit_and_starts_again_after_a_long_uptime(monkeypatch):
     back_off, delays, now = real_faults.BackOff(), [], 0.0
     monkeypatch.setattr(real_faults, "monotonic", lambda: now)
-    for life in [1] * 11 + [60]:
-        now = max(now, back_off.until) + life
+    for uptime in [1] * 11 + [60]:
+        now = max(now, back_off.until) + uptime
         back_off.died()
         delays.append(round(back_off.until - now, 2))
     assert delays == [0.01, 0.02, 0.04, 0.08, 0.16, 0.32, 0.64, 1.28, 2.56, 5, 5, 0.01]

@@ -66,7 +66,7 @@ def assert_same_as_sim(rig, *arguments):
     assert traces and differing == []
 
 
-@pytest.mark.parametrize("scenario", [["demo"], AMNESIA, ["crash8"]], ids=lambda words: words[0])
+@pytest.mark.parametrize("scenario", [["demo"], AMNESIA, ["crash8"]], ids=lambda text: text[0])
 def test_real_processes_do_exactly_what_sim_does_also_under_faults(rig, scenario):
     rig.do("run", *scenario, "--out", rig.out)
     assert_same_as_sim(rig, *scenario)

@@ -87,6 +87,6 @@ def test_a_cluster_stays_up_for_clients_here_and_a_lost_machine_comes_back(rig, 
 def test_a_machine_without_swapchain_is_named_and_the_others_stop(rig, ssh):
     hosts = rig.path / "hosts"
     hosts.write_text(hosts.read_text().rstrip() + " python=/no/such/python\n")
-    words = rig.do("run", *ssh, status=3)
-    assert "machine 2" in words and "/no/such/python" in words
+    text = rig.do("run", *ssh, status=3)
+    assert "machine 2" in text and "/no/such/python" in text
     rig.expect_no_processes()

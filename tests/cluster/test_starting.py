@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from cluster.rig import FOREVER, PATIENCE, SWAPCHAIN, assert_clean
+from cluster.rig import FOREVER, HANG_TIMEOUT, SWAPCHAIN, assert_clean
 
 from swapchain.client import connect
 from swapchain.cluster.config import Machine
@@ -77,14 +77,14 @@ def test_a_long_out_works_for_clients_and_mirrors(rig):
 
 
 def test_a_name_that_no_file_system_takes_is_bad_input(rig):
-    words = rig.do("run", "--out", "x" * 300, status=2)
-    assert "too long" in words and "Errno" not in words
+    text = rig.do("run", "--out", "x" * 300, status=2)
+    assert "too long" in text and "Errno" not in text
 
 
 def run_limited(rig, kind, most, prefix=()):
     limit = ["prlimit", f"--{kind}={most}"]
     command = [*prefix, *limit, *SWAPCHAIN, "run", "--out", rig.out, *SHORT]
-    done = subprocess.run(command, capture_output=True, text=True, env=rig.environment, timeout=PATIENCE)
+    done = subprocess.run(command, capture_output=True, text=True, env=rig.environment, timeout=HANG_TIMEOUT)
     rig.expect_no_processes()
     assert done.returncode == 3 and "Traceback" not in done.stderr, done.stderr
     return done.stderr

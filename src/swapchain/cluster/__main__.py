@@ -1,6 +1,6 @@
-"""The host that a launcher starts, on its own machine or through ssh.
+"""The entry point of a host that a launcher starts, on its own machine or through ssh.
 
-Its brief is the first line of standard input, and a second line interrupts it. It announces on standard output.
+Its config is the first line of standard input, and a second line interrupts it. It announces on standard output.
 Either may close at any time: the run does not depend on its launcher.
 """
 

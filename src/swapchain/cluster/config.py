@@ -27,7 +27,7 @@ class RunOptions(Struct, frozen=True):
     drop_traces: bool = False
 
     @property
-    def join_timeout(self) -> float:
+    def stall_timeout(self) -> float:
         """Wall seconds that time stands still for another machine. Going on changes figures, but serves clients."""
         return 1.0 if self.stay_up else 15.0
 
@@ -44,7 +44,7 @@ class HostConfig(Struct):
 
 
 class Starting(Struct, tag=True):
-    """The host has its brief. From now on it names any machine that does not show up."""
+    """The host has its config. From now on it names any machine that does not show up."""
 
 
 class Listening(Struct, tag=True):

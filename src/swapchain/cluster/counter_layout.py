@@ -4,7 +4,7 @@ from typing import Final
 
 SLOT: Final = 8  # 64-bit cells; a whole cache line, so that nodes do not slow each other
 
-COMMANDS: Final = 0  # written by the host: how many orders it has sent to this life
+COMMANDS: Final = 0  # written by the host: how many commands it has sent to this incarnation
 ASK_SETTLED: Final = 1  # written by the host: the run is draining, so SETTLED is wanted
 SETTLED: Final = 2  # it had nothing left to do at the end of its last turn
 MESSAGES: Final = 3

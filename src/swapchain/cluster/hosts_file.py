@@ -24,8 +24,8 @@ def read_machines(path: Path) -> tuple[Machine, ...]:
     machines: dict[str, Machine] = {}
     for number, line in enumerate(lines, 1):
         try:
-            if words := shlex.split(line, comments=True):
-                machine = _machine(words)
+            if fields := shlex.split(line, comments=True):
+                machine = _machine(fields)
                 if machines.setdefault(str(machine), machine) is not machine:
                     raise ValueError(
                         f"{machine} is listed twice; two hosts on a machine need their own ports"
@@ -39,17 +39,17 @@ def read_machines(path: Path) -> tuple[Machine, ...]:
     return tuple(machines.values())
 
 
-def _machine(words: list[str]) -> Machine:
-    address, colon, port = words[0].partition(":")
+def _machine(fields: list[str]) -> Machine:
+    address, colon, port = fields[0].partition(":")
     if not address or address.startswith("-") or {"=", "@"} & set(address):
-        raise ValueError(f"{words[0]!r} is not an address; {_FORM}")
+        raise ValueError(f"{fields[0]!r} is not an address; {_FORM}")
     if colon and not (port.isdecimal() and 0 < int(port) < 65535):
         raise ValueError(f"{port!r} is not a port")
     settings = {"cores": "1", "ssh": "", "python": ""}
-    for word in words[1:]:
-        key, _, value = word.partition("=")
+    for field in fields[1:]:
+        key, _, value = field.partition("=")
         if key not in settings or not value:
-            raise ValueError(f"{word!r} is not understood; {_FORM}")
+            raise ValueError(f"{field!r} is not understood; {_FORM}")
         settings[key] = value
     cores = settings["cores"]
     if not cores.replace(".", "", 1).isdecimal() or not float(cores):

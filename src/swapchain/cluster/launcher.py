@@ -25,7 +25,7 @@ from swapchain.cluster.run_dir import ClusterInfo, open_folder, write_cluster_in
 from swapchain.errors import BadInput, RunFailed
 
 _HOST: Final = ("-P", "-m", "swapchain.cluster", __version__)
-_LOOK_EVERY: Final = 0.25  # wall seconds
+_POLL_EVERY: Final = 0.25  # wall seconds
 
 
 class Launcher:
@@ -44,8 +44,8 @@ class Launcher:
         ]
         self._started = started
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
-        self._event: SimpleQueue[tuple[int, HostEvent | str]] = SimpleQueue()  # or its last words
-        self._remote: ControlClient | None = None
+        self._events: SimpleQueue[tuple[int, HostEvent | str]] = SimpleQueue()  # or its last output
+        self._control: ControlClient | None = None
         self._heard: set[int] = set()
         self._running: set[int] = set()
         self._ended: dict[int, str] = {}
@@ -90,18 +90,18 @@ class Launcher:
         if config.machines:
             machine = config.machines[rank]
             config.folder += f"/host-{rank}"
-            message = f"{_quote_path(machine.python or sys.executable)} {shlex.join(_HOST)}"
-            command = [*self._ssh, "--", machine.ssh or machine.address, f"exec {message}"]
+            remote_command = f"{_quote_path(machine.python or sys.executable)} {shlex.join(_HOST)}"
+            command = [*self._ssh, "--", machine.ssh or machine.address, f"exec {remote_command}"]
         # In its own session, so that Ctrl-C and a closed terminal reach only the launcher.
         process = self._processes[rank] = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
             start_new_session=True,
         )  # fmt: skip
         config.elapsed = monotonic() - self._started
-        Thread(target=self._speak, args=(process, config), daemon=True).start()
-        Thread(target=self._listen, args=(process, rank), daemon=True).start()
+        Thread(target=self._write_to_host, args=(process, config), daemon=True).start()
+        Thread(target=self._read_from_host, args=(process, rank), daemon=True).start()
 
-    def _speak(self, process: subprocess.Popen[bytes], config: HostConfig) -> None:
+    def _write_to_host(self, process: subprocess.Popen[bytes], config: HostConfig) -> None:
         assert process.stdin is not None
         with suppress(OSError), process.stdin as pipe:
             pipe.write(json.encode(config) + b"\n")
@@ -109,31 +109,31 @@ class Launcher:
             self._interrupted.wait()
             pipe.write(b"\n")
 
-    def _listen(self, process: subprocess.Popen[bytes], rank: int) -> None:
+    def _read_from_host(self, process: subprocess.Popen[bytes], rank: int) -> None:
         assert process.stdout is not None
         others: deque[str] = deque(maxlen=20)  # what ssh, the shell or Python had to say
         for line in process.stdout:
             try:
-                self._event.put((rank, json.decode(line, type=HostEvent)))
+                self._events.put((rank, json.decode(line, type=HostEvent)))
             except DecodeError:
                 if line.strip():
                     others.append(line.decode(errors="replace").rstrip())
-        self._event.put((rank, "\n".join(others) or f"its host ended with status {process.wait()}"))
+        self._events.put((rank, "\n".join(others) or f"its host ended with status {process.wait()}"))
 
     def _follow(self, done: Callable[[], bool], progress: Callable[[list[HostStatus]], None]) -> None:
         while not done():
             try:
-                self._take(*self._event.get(timeout=_LOOK_EVERY))
+                self._handle_event(*self._events.get(timeout=_POLL_EVERY))
             except Empty:
                 self._check_silence()
-                if self._remote is not None and (statuses := self._remote.cached_status()):
+                if self._control is not None and (statuses := self._control.cached_status()):
                     progress(statuses)
 
-    def _take(self, rank: int, event: HostEvent | str) -> None:
+    def _handle_event(self, rank: int, event: HostEvent | str) -> None:
         if isinstance(event, Starting):
             self._heard.add(rank)
         elif isinstance(event, Listening):
-            self._remote = self._remote or ControlClient(self._path)
+            self._control = self._control or ControlClient(self._path)
         elif isinstance(event, Running):
             self._running.add(rank)
         elif isinstance(event, Finished):

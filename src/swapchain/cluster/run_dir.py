@@ -36,9 +36,9 @@ def read_cluster_info(path: Path) -> ClusterInfo:
     return json.decode((path / "cluster.json").read_bytes(), type=ClusterInfo)
 
 
-def write_cluster_info(path: Path, directory: ClusterInfo, key: bytes) -> None:
+def write_cluster_info(path: Path, info: ClusterInfo, key: bytes) -> None:
     write_durably(path / "key", key.hex().encode() + b"\n", 0o600)
-    write_durably(path / "cluster.json", json.encode(directory))
+    write_durably(path / "cluster.json", json.encode(info))
 
 
 def read_key(path: Path) -> bytes:

@@ -1,1 +1,1 @@
-"""The processes that audit a run, each on the machine that has the traces."""
+"""The audit of a run. A host's child processes run it, each on the machine that has the traces."""

@@ -21,8 +21,8 @@ from swapchain.audit.partial_result import PartialResult
 from swapchain.audit.phases import Auditor, Buckets
 from swapchain.audit.summary import Summary, summarise
 from swapchain.audit.traces import TraceState
-from swapchain.cluster.control.api import AuditInput, AuditPhase, GetAuditInput, GetRows, PhaseResult
-from swapchain.cluster.control.child_messages import Audit, AuditStep
+from swapchain.cluster.control.api import AuditInput, GetAuditInput, GetRows, PhaseRequest, PhaseResult
+from swapchain.cluster.control.child_messages import RunAuditPhase, RunFinalAudit
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.run_dir import scratch_of
@@ -32,31 +32,31 @@ from swapchain.formats.folder import EngineFacts
 Result = tuple[list[TraceState], PartialResult]
 
 
-def carry_out(context: HostContext, command: Audit | AuditStep) -> bytes:
-    if isinstance(command, AuditStep):
-        return msgpack.encode(_step(context, command.step))
+def run_command(context: HostContext, command: RunFinalAudit | RunAuditPhase) -> bytes:
+    if isinstance(command, RunAuditPhase):
+        return msgpack.encode(_do_phase(context, command.request))
     summary = audit(context.folder) if len(context.hosts) == 1 else _lead(context, command.ranks)
     summary.wall_s = round(monotonic() - command.started, 3)
     return json.format(json.encode(summary)) + b"\n"
 
 
 def _lead(context: HostContext, ranks: list[int]) -> Summary:
-    shares: list[AuditInput] = ask_all(context, ranks, GetAuditInput(), AuditInput)
-    started, records = monotonic(), sum(share.records for share in shares)
-    workers = min(sum(share.cores for share in shares), max(len(ranks), records // 150_000))
+    inputs: list[AuditInput] = ask_all(context, ranks, GetAuditInput(), AuditInput)
+    started, records = monotonic(), sum(of_host.records for of_host in inputs)
+    workers = min(sum(of_host.cores for of_host in inputs), max(len(ranks), records // 150_000))
     buckets = Buckets.for_records(records, workers)
-    facts = _combine([share.facts for share in shares], len(context.placement), len(context.hosts))
-    faults = {rank: share.faults for rank, share in zip(ranks, shares, strict=True)}
-    earlier = latest_checkpoint([share.checkpoint for share in shares])
-    checkpoint, tally = (msgpack.encode(earlier), earlier.tally) if earlier else (b"", PartialResult())
-    step = AuditPhase(
+    facts = _combine([of_host.facts for of_host in inputs], len(context.placement), len(context.hosts))
+    faults = {rank: of_host.faults for rank, of_host in zip(ranks, inputs, strict=True)}
+    earlier = latest_checkpoint([of_host.checkpoint for of_host in inputs])
+    checkpoint, totals = (msgpack.encode(earlier), earlier.tally) if earlier else (b"", PartialResult())
+    request = PhaseRequest(
         "map", token_hex(8), ranks, (buckets.chains, buckets.ledgers), facts, faults, b"", checkpoint
     )
-    surveys = run_step(context, step, tally)
-    step = replace(step, faults={}, surveys=msgpack.encode(surveys), checkpoint=b"")
+    trace_states = run_phase(context, request, totals)
+    request = replace(request, faults={}, trace_states=msgpack.encode(trace_states), checkpoint=b"")
     for phase in ("chains", "ledgers"):
-        run_step(context, replace(step, phase=phase), tally)
-    summary = summarise(RunContext(context.folder), surveys, tally, monotonic() - started)
+        run_phase(context, replace(request, phase=phase), totals)
+    summary = summarise(RunContext(context.folder), trace_states, totals, monotonic() - started)
     summary.audited_live_until_ms = earlier.until / 1000 if earlier and earlier.rounds else None
     summary.unchecked[:0] = [
         f"all that machine {rank}, {machine}, recorded: it took no part in the audit"
@@ -71,14 +71,14 @@ def latest_checkpoint(files: list[bytes]) -> Checkpoint | None:
     return max(checkpoints, key=lambda checkpoint: checkpoint.rounds, default=None)
 
 
-def run_step(context: HostContext, step: AuditPhase, tally: PartialResult) -> list[TraceState]:
-    """Has every host do it, and adds what they find to `tally`. Returns the surveys that they have made."""
-    surveys: list[TraceState] = []
-    for answer in ask_all(context, step.ranks, step, PhaseResult):
+def run_phase(context: HostContext, request: PhaseRequest, totals: PartialResult) -> list[TraceState]:
+    """Has every host do it, and adds what they find to `totals`. Returns the states of their traces."""
+    trace_states: list[TraceState] = []
+    for answer in ask_all(context, request.ranks, request, PhaseResult):
         found = msgpack.decode(answer.result, type=Result)
-        surveys += [replace(survey, memories=b"") for survey in found[0]]
-        tally.merge(found[1])
-    return sorted(surveys, key=lambda survey: survey.node)
+        trace_states += [replace(trace_state, memories=b"") for trace_state in found[0]]
+        totals.merge(found[1])
+    return sorted(trace_states, key=lambda trace_state: trace_state.node)
 
 
 def ask_all(context: HostContext, ranks: list[int], request: object, kind: Any) -> list[Any]:
@@ -114,43 +114,43 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
     )
 
 
-def _step(context: HostContext, step: AuditPhase) -> Result:
-    folder, place, tally = context.folder, step.ranks.index(context.config.rank), PartialResult()
-    if step.phase == "map":
-        take_in(context, step)
+def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
+    folder, place, totals = context.folder, request.ranks.index(context.config.rank), PartialResult()
+    if request.phase == "map":
+        store_shared_inputs(context, request)
     run_context = RunContext(folder)
     with checkpoint_of(run_context) as earlier:
-        exchange = RemoteExchange(context, step, earlier.rounds)
+        exchange = RemoteExchange(context, request, earlier.rounds)
     auditor = (
         Round(run_context, earlier, exchange)
         if earlier.rounds
-        else Auditor(run_context, exchange, Buckets(*step.buckets))
+        else Auditor(run_context, exchange, Buckets(*request.buckets))
     )
-    if step.phase == "map":
+    if request.phase == "map":
         # The first machine also stands in for those that are missing, and finds their traces missing.
-        ranks = {context.config.rank} | (set() if place else set(context.placement) - set(step.ranks))
-        surveys = [earlier.surveys[node] for node, rank in enumerate(context.placement) if rank in ranks]
-        workers = default_workers(sum(unread(folder, survey) for survey in surveys))
-        return map_phase(auditor, surveys, tally, workers) if surveys else [], tally
-    surveys = msgpack.decode(step.surveys, type=list[TraceState])
-    phase, count = auditor.reducers()[step.phase == "ledgers"]
-    if step.phase == "chains":
+        ranks = {context.config.rank} | (set() if place else set(context.placement) - set(request.ranks))
+        trace_states = [earlier.surveys[node] for node, rank in enumerate(context.placement) if rank in ranks]
+        workers = default_workers(sum(unread(folder, trace_state) for trace_state in trace_states))
+        return map_phase(auditor, trace_states, totals, workers) if trace_states else [], totals
+    trace_states = msgpack.decode(request.trace_states, type=list[TraceState])
+    phase, count = auditor.reducers()[request.phase == "ledgers"]
+    if request.phase == "chains":
         exchange.prefetch("reach")
-    workers = default_workers(sum(survey.read for survey in surveys) // len(step.ranks))
-    reduce_phase(phase, range(place, count, len(step.ranks)), surveys, tally, workers)
-    return [], tally
+    workers = default_workers(sum(trace_state.read for trace_state in trace_states) // len(request.ranks))
+    reduce_phase(phase, range(place, count, len(request.ranks)), trace_states, totals, workers)
+    return [], totals
 
 
-def take_in(context: HostContext, step: AuditPhase) -> None:
+def store_shared_inputs(context: HostContext, request: PhaseRequest) -> None:
     """The folder gets the whole run's facts and faults, which every check needs, and its latest checkpoint."""
     folder = context.folder
-    if step.facts is not None:
-        folder.write_facts(step.facts)
-    for rank, events in step.faults.items():
+    if request.facts is not None:
+        folder.write_facts(request.facts)
+    for rank, events in request.faults.items():
         if rank != context.config.rank:
             folder.fault_log(rank).unlink(missing_ok=True)
             folder.log_faults(events, rank)
-    if checkpoint := latest_checkpoint([step.checkpoint]):
+    if checkpoint := latest_checkpoint([request.checkpoint]):
         if not kept_surveys(
             folder, checkpoint
         ):  # this machine has lost rounds, so its earlier ones must go too
@@ -161,12 +161,14 @@ def take_in(context: HostContext, step: AuditPhase) -> None:
 class RemoteExchange(RoundExchange):
     """Writes to this machine, and reads from all."""
 
-    def __init__(self, context: HostContext, step: AuditPhase, rounds: int) -> None:
-        super().__init__(context.folder, scratch_of(context.folder, step.attempt), rounds)
+    def __init__(self, context: HostContext, request: PhaseRequest, rounds: int) -> None:
+        super().__init__(context.folder, scratch_of(context.folder, request.attempt), rounds)
         self._context = context
-        self._step = step
+        self._request = request
         self._fetched: dict[str, bytes] = {}
-        self._lines: dict[tuple[int, int], RpcConnection] = {}  # by process and rank: workers are forked
+        self._connections: dict[
+            tuple[int, int], RpcConnection
+        ] = {}  # by process and rank: workers are forked
 
     def prefetch(self, table: str) -> None:
         """A table of one bucket, which every worker reads."""
@@ -176,14 +178,18 @@ class RemoteExchange(RoundExchange):
         return self._fetched[table] if table in self._fetched else super().read(table, bucket)
 
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
-        lines = [self._line(rank) for rank in self._step.ranks if rank != self._context.config.rank]
-        for line in lines:
-            line.send(GetRows(table, bucket, rounds, self._step.attempt))
+        connections = [
+            self._connection(rank) for rank in self._request.ranks if rank != self._context.config.rank
+        ]
+        for connection in connections:
+            connection.send(GetRows(table, bucket, rounds, self._request.attempt))
         own = super()._files(table, bucket, rounds)
-        return own + [file for line in lines for file in line.receive(list[bytes])]
+        return own + [file for connection in connections for file in connection.receive(list[bytes])]
 
-    def _line(self, rank: int) -> RpcConnection:
+    def _connection(self, rank: int) -> RpcConnection:
         key = os.getpid(), rank
-        if key not in self._lines:
-            self._lines[key] = RpcConnection.call(self._context.hosts[rank], self._context.config.key, None)
-        return self._lines[key]
+        if key not in self._connections:
+            self._connections[key] = RpcConnection.call(
+                self._context.hosts[rank], self._context.config.key, None
+            )
+        return self._connections[key]

@@ -1,6 +1,6 @@
 """The live audit of a run on many machines, for `--drop-traces`. A round needs all of them, and the first leads it.
 
-Every host keeps the same checkpoint, and the rows and surveys of its own nodes. So a machine that is lost takes with it
+Every host keeps the same checkpoint, and the rows and trace states of its own nodes. So a lost machine takes with it
 only what its traces would have told. No host saves a checkpoint before all have that round's rows on their disks.
 """
 
@@ -27,11 +27,11 @@ from swapchain.cluster.audit.final import (
     Result,
     ask_all,
     latest_checkpoint,
-    run_step,
-    take_in,
+    run_phase,
+    store_shared_inputs,
 )
-from swapchain.cluster.control.api import AuditPhase, AuditProgress, GetProgress
-from swapchain.cluster.control.child_messages import AuditPast, AuditStep
+from swapchain.cluster.control.api import AuditProgress, GetProgress, PhaseRequest
+from swapchain.cluster.control.child_messages import RunAuditPhase, RunLiveAuditRound
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.run_dir import scratch_of
 
@@ -39,10 +39,10 @@ from swapchain.cluster.run_dir import scratch_of
 _LEFT: Final = {"ends": END, "misses": MISS, WAITING["halves"]: HALF, WAITING["acts"]: ACT}
 
 
-def carry_out(context: HostContext, command: AuditPast | AuditStep) -> bytes:
+def run_command(context: HostContext, command: RunLiveAuditRound | RunAuditPhase) -> bytes:
     """At the nodes' own priority: at a lower one, a run that keeps every core busy would never finish a round."""
-    if isinstance(command, AuditStep):
-        return msgpack.encode(_step(context, command.step))
+    if isinstance(command, RunAuditPhase):
+        return msgpack.encode(_do_phase(context, command.request))
     if len(context.hosts) == 1:
         live.advance(context.folder, command.until)
     else:
@@ -52,52 +52,56 @@ def carry_out(context: HostContext, command: AuditPast | AuditStep) -> bytes:
 
 def _lead(context: HostContext) -> None:
     ranks = list(range(len(context.hosts)))
-    pasts: list[AuditProgress] = ask_all(context, ranks, GetProgress(), AuditProgress)
-    until = min(past.until for past in pasts)
-    checkpoint = latest_checkpoint([past.checkpoint for past in pasts])
+    progress: list[AuditProgress] = ask_all(context, ranks, GetProgress(), AuditProgress)
+    until = min(of_host.until for of_host in progress)
+    checkpoint = latest_checkpoint([of_host.checkpoint for of_host in progress])
     checkpoint = checkpoint or Checkpoint.first(RunContext(context.folder), shared=True)
     if until <= max(checkpoint.until, 0):
         return
-    faults = {rank: past.faults for rank, past in enumerate(pasts)}
-    step = AuditPhase(
+    faults = {rank: of_host.faults for rank, of_host in enumerate(progress)}
+    request = PhaseRequest(
         "map", token_hex(8), ranks, (0, 0), None, faults, b"", msgpack.encode(checkpoint), until
     )
-    surveys = run_step(context, step, checkpoint.tally)
-    step = replace(step, faults={}, checkpoint=b"")
-    run_step(context, replace(step, phase="chains", surveys=msgpack.encode(surveys)), checkpoint.tally)
-    run_step(context, replace(step, phase="keep"), checkpoint.tally)
+    trace_states = run_phase(context, request, checkpoint.tally)
+    request = replace(request, faults={}, checkpoint=b"")
+    run_phase(
+        context, replace(request, phase="chains", trace_states=msgpack.encode(trace_states)), checkpoint.tally
+    )
+    run_phase(context, replace(request, phase="keep"), checkpoint.tally)
     checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
-    run_step(context, replace(step, phase="commit", checkpoint=msgpack.encode(checkpoint)), PartialResult())
+    run_phase(
+        context, replace(request, phase="commit", checkpoint=msgpack.encode(checkpoint)), PartialResult()
+    )
 
 
-def _step(context: HostContext, step: AuditPhase) -> Result:
-    folder, rank, tally = context.folder, context.config.rank, PartialResult()
-    scratch = scratch_of(folder, step.attempt)
-    if step.checkpoint:
-        take_in(context, step)
+def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
+    folder, rank, totals = context.folder, context.config.rank, PartialResult()
+    scratch = scratch_of(folder, request.attempt)
+    if request.checkpoint:
+        store_shared_inputs(context, request)
     run_context = RunContext(folder)
     with checkpoint_of(run_context, exclusive=True) as checkpoint:
         mine = [checkpoint.surveys[node] for node in context.places]
-        exchange = _Sorter(context, step, checkpoint.rounds)
-        this_round = Round(run_context, checkpoint, exchange, step.until)
-        if step.phase == "map":
-            workers = default_workers(sum(unread(folder, survey) for survey in mine))
-            mine = map_phase(this_round, mine, tally, workers) if mine else []
-            save_surveys(scratch, rank, step.until, mine)
-            return mine, tally
-        if step.phase == "chains":
+        exchange = _RankExchange(context, request, checkpoint.rounds)
+        this_round = Round(run_context, checkpoint, exchange, request.until)
+        if request.phase == "map":
+            workers = default_workers(sum(unread(folder, trace_state) for trace_state in mine))
+            mine = map_phase(this_round, mine, totals, workers) if mine else []
+            save_surveys(scratch, rank, request.until, mine)
+            return mine, totals
+        if request.phase == "chains":
             exchange.prefetch("reach")
-            buckets = range(rank, checkpoint.buckets.chains, len(step.ranks))
-            surveys = msgpack.decode(step.surveys, type=list[TraceState])
+            buckets = range(rank, checkpoint.buckets.chains, len(request.ranks))
+            trace_states = msgpack.decode(request.trace_states, type=list[TraceState])
             workers = default_workers(exchange.size() // HALF.itemsize)
-            reduce_phase(this_round.reduce_chains, buckets, surveys, tally, workers)
-        elif step.phase == "keep":
+            reduce_phase(this_round.reduce_chains, buckets, trace_states, totals, workers)
+        elif request.phase == "keep":
             with live.next_round(run_context, checkpoint, str(rank), list(context.places)) as path:
                 _keep(exchange, checkpoint, path, rank)
         else:
             rmtree(scratch)
             live.drop_traces(folder, mine)
-    return [], tally
+    return [], totals
 
 
 def _keep(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, rank: int) -> None:
@@ -115,7 +119,7 @@ def _keep(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, rank: in
         made.rename(path / made.name)
 
 
-class _Sorter(RemoteExchange):
+class _RankExchange(RemoteExchange):
     """Sorts what is left for later by machine."""
 
     def size(self) -> int:

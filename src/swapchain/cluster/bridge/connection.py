@@ -15,9 +15,7 @@ from mypy_extensions import i32, i64
 UNTIL: Final = 0  # whatever is still to come over the link is due then or later
 HEARTBEAT: Final = -1  # the sender went on alone until then
 COUNT: Final = -2  # not a time, but what the count of batches goes on from
-BUSY: Final = (
-    -3
-)  # not a time, but the share of it in which the sender has work for every core, in thousandths
+BUSY: Final = -3  # not a time, but how often the sender has work for every core, in thousandths
 NO_LINK: Final = -1
 
 _HEAD: Final = 16  # bytes
@@ -38,9 +36,9 @@ class BridgeConnection:
         self.unheard: i64 = 0  # ticks
         self.sent_at = 0.0
         self.busy = 0.0
-        self.promised = vec[i64]([0] * len(links))
+        self.sent_bounds = vec[i64]([0] * len(links))
         self.reported = 0  # the serial of the idle reports, when they were last sent
-        # Batches. The counts of one life of a bridge never agree with those of another.
+        # Batches. The counts of one incarnation of a bridge never agree with those of another.
         self.sent: i64 = secrets.randbits(60)
         self.received: i64 = -1
         # Of the record last read.
@@ -111,7 +109,7 @@ class BridgeConnection:
         if self.connection is not None:
             self.connection.close()
         self.connection, self.speaking, self.blocked = None, False, False
-        self.promised = vec[i64]([0] * len(self.links))
+        self.sent_bounds = vec[i64]([0] * len(self.links))
         self._out.truncate(0)
         self._unsent, self._in, self._at = b"", b"", 0
         self.reported = 0

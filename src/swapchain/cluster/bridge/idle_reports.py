@@ -53,7 +53,7 @@ class IdleReports:
         if report.rank != self._rank and (last is None or report.age > last.age):
             self._keep(report, sender, encoded)
 
-    def news_for(self, receiver: int, since: int) -> list[bytes]:
+    def new_reports_for(self, receiver: int, since: int) -> list[bytes]:
         return [
             encoded
             for rank, (serial, sender, encoded) in self._encoded.items()

@@ -42,10 +42,10 @@ _TRAILER: Final = 16  # bytes, after a batch in the bridge's inbox: its link her
 # that the round trip of their quickest link takes at the present speed. It is the longer, the busier either machine is.
 _IDLE_GAP: Final = 0.05
 _BUSY_GAP: Final = 0.4
-_BUSY_POWER: Final = 6.0  # a machine that is idle now and then gains more from news than it pays for them
+_BUSY_POWER: Final = 6.0  # a machine that is idle now and then gains more from updates than it pays for them
 _LONGEST_TRIP: Final = 0.02  # wall seconds
 _BUSY_OVER: Final = 0.03  # wall seconds
-# In round trips of the quickest link to another machine. Bounds cross a shorter stretch as soon.
+# In round trips of the quickest link to another machine. Bounds cross a shorter interval as soon.
 _JUMP: Final = 2
 
 
@@ -54,7 +54,7 @@ class BridgeLoop:
 
     def __init__(
         self, bounds: Bounds, inboxes: list[int], state: BridgeState, placement: list[int],
-        places: dict[int, int], connector: Connector, patience: float,
+        places: dict[int, int], connector: Connector, stall_timeout: float,
     ) -> None:  # fmt: skip
         leaving = bounds.leaving
         self._bounds = bounds
@@ -62,7 +62,7 @@ class BridgeLoop:
         self._head: i64 = state.head
         self._connector = connector
         self._reports = IdleReports(connector.rank)
-        self._patience: i64 = round(patience / TICK)
+        self._stall_ticks: i64 = round(stall_timeout / TICK)
         self._places = [places[span.near] for span in leaving]
         self._inbox, self._inboxes = inboxes[0], dict(zip(self._places, inboxes[1:], strict=True))
         by_rank: dict[int, list[int]] = {}
@@ -90,7 +90,7 @@ class BridgeLoop:
 
     def run(self) -> None:
         bounds, poll, waiting = self._bounds, self._poll, [self._poll.fileno()]
-        look_at = 0.0  # 0: once there is news
+        look_at = 0.0  # 0: once there is an update
         while True:
             if look_at:  # `epoll` alone would wait whole milliseconds
                 ready = select.select(waiting, [], [], max(look_at - monotonic(), 0.0))[0]
@@ -106,16 +106,16 @@ class BridgeLoop:
                 elif what == select.EPOLLOUT:
                     self._send(peer)
                 else:
-                    changed = self._take_in(peer, changed)
+                    changed = self._read_records(peer, changed)
             bounds.pass_on(changed)
             if alerted:
                 os.eventfd_read(bounds.bridge_alert)
                 self._keep_connections()
             wall, idle = monotonic(), not bounds.any_awake()
             if alerted or idle or 0 < look_at <= wall:
-                look_at = self._send_news(wall, idle and self._try_to_jump())
+                look_at = self._send_updates(wall, idle and self._try_to_jump())
 
-    def _take_in(self, peer: BridgeConnection, changed: vec[i64]) -> vec[i64]:
+    def _read_records(self, peer: BridgeConnection, changed: vec[i64]) -> vec[i64]:
         """Adds the places whose links have new bounds."""
         bounds, cells = self._bounds, self._cells
         try:
@@ -175,7 +175,7 @@ class BridgeLoop:
         bounds.pass_on(changed)
         return True
 
-    def _send_news(self, wall: float, reporting: bool) -> float:
+    def _send_updates(self, wall: float, reporting: bool) -> float:
         """Returns when to look again, or 0 if the nodes are to say when."""
         untils = self._untils
         self._bounds.read_leaving(untils)
@@ -184,8 +184,8 @@ class BridgeLoop:
         self._busy += weight * ((1.0 if self._bounds.busy() else 0.0) - self._busy)
         look_at = 0.0
         for peer in self._peers:
-            reports = self._reports.news_for(peer.rank, peer.reported) if reporting else []
-            if not peer.speaking or not (reports or self._has_news(peer)):
+            reports = self._reports.new_reports_for(peer.rank, peer.reported) if reporting else []
+            if not peer.speaking or not (reports or self._has_new_bounds(peer)):
                 continue
             busy = max(self._busy, peer.busy)
             share = _IDLE_GAP + (_BUSY_GAP - _IDLE_GAP) * math.pow(busy, _BUSY_POWER)
@@ -193,8 +193,8 @@ class BridgeLoop:
             due = peer.sent_at + gap
             if due <= wall:
                 for number in range(i64(len(peer.links))):
-                    if (until := untils[peer.links[number]]) != peer.promised[number]:
-                        peer.promised[number] = until
+                    if (until := untils[peer.links[number]]) != peer.sent_bounds[number]:
+                        peer.sent_bounds[number] = until
                         peer.add(UNTIL, number, until)
                 if reports:
                     peer.reported = self._reports.serial
@@ -208,10 +208,10 @@ class BridgeLoop:
             self._bounds.rest_bridge()
         return look_at
 
-    def _has_news(self, peer: BridgeConnection) -> bool:
+    def _has_new_bounds(self, peer: BridgeConnection) -> bool:
         """A batch is of no use before its link's bound has passed it."""
-        for number in range(i64(len(peer.links))):  # noqa: SIM110 (a generator would be slow)
-            if self._untils[peer.links[number]] != peer.promised[number]:
+        for number in range(i64(len(peer.links))):
+            if self._untils[peer.links[number]] != peer.sent_bounds[number]:
                 return True
         return False
 
@@ -253,7 +253,7 @@ class BridgeLoop:
     def _tick(self, peer: BridgeConnection) -> None:
         """Only time that the host and the bridge were both there to see counts as a machine's silence."""
         peer.unheard += 1
-        if peer.unheard > self._patience:
+        if peer.unheard > self._stall_ticks:
             peer.unheard, self._cells[peer.row + SILENT] = 0, 1
             if peer.connection is not None:  # after a long cut, TCP would take as long again to try once more
                 self._disconnect(peer)

@@ -1,1 +1,1 @@
-"""Simulated time on one machine: how far each node may go, and how far the host lets them all."""
+"""Simulated time on one machine. Nodes and the bridge run `bounds`, and the host runs `timekeeper`."""

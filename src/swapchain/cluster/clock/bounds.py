@@ -137,7 +137,7 @@ class Bounds:
         _sleep(place)
 
     def begin_turn(self, place: i64) -> i64:
-        """Returns the time up to which the node may handle events, once it has read its mail."""
+        """Returns the time up to which the node may handle events, once it has read its inbox."""
         cells, slot, row = self._cells, self._slots[place], self._rows + _ROW * place
         cells[row + _NEXT] = cells[slot + _BOUND]  # whatever it learns now is due no sooner
         self.go_on(place)
@@ -223,9 +223,9 @@ class Bounds:
     def set_speed(self, speed: float) -> None:
         self._cells[self._head + _SPEED] = int(min(speed, 1e6) * 1e6)
 
-    def wall_seconds(self, span: i64) -> float:
+    def wall_seconds(self, duration: i64) -> float:
         """How long so much simulated time takes at the present speed."""
-        return float(span) / float(max(self._cells[self._head + _SPEED], i64(1)))
+        return float(duration) / float(max(self._cells[self._head + _SPEED], i64(1)))
 
     def limit(self) -> i64:
         return self._cells[self._head + _LIMIT]
@@ -429,7 +429,7 @@ class Bounds:
         cells[head + _EARLIEST], cells[head + _FLOOR] = earliest, max(floor, cells[head + _FLOOR])
         if earliest <= limit:
             cells[head + _BUSY] = len(due)
-        news, stalled = self._lift(self.bridge, floor), True
+        raised, stalled = self._lift(self.bridge, floor), True
         for other in due:
             self._lift(other, floor)
             if (first := self._first(other)) < self._until(self._slots[other]):
@@ -438,7 +438,7 @@ class Bounds:
                 stalled = False
         _fence()
         resting = cells[self._rows + _ROW * self.bridge + _AWAKE] != 0
-        if (stalled and searcher != _BRIDGE and len(self._entering) > 0) if resting else news:
+        if (stalled and searcher != _BRIDGE and len(self._entering) > 0) if resting else raised:
             self.wake(self.bridge)
         if earliest > limit and cells[head + _COMPLETE] != limit:
             cells[head + _COMPLETE] = limit
@@ -447,15 +447,15 @@ class Bounds:
         return True
 
     def _lift(self, place: i64, floor: i64) -> bool:
-        """Tell a node that none of this machine's acts before `floor`. True if that is news."""
+        """Tell a node that none of this machine's acts before `floor`. True if that raises a bound."""
         cells, slot = self._cells, self._slots[place]
-        news = False
+        raised = False
         for link in range(cells[slot + _LINKS]):
             delay = cells[self._mailbox(slot, link) + _LEAST_DELAY]
             if delay and cells[slot + _UNTIL + link] < floor + delay:
                 cells[slot + _UNTIL + link] = floor + delay
-                news = True
-        return news
+                raised = True
+        return raised
 
     def any_awake(self) -> bool:
         cells, row, end = self._cells, self._rows, self._rows + _ROW * self.bridge

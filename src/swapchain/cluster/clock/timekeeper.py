@@ -25,8 +25,16 @@ _SPEED_OVER: Final = 1.0
 _STALL: Final = 0.2
 
 
+def rate_over(readings: deque[tuple[float, int]]) -> float:
+    """How much a count has grown per wall second, from readings of the wall time and the count."""
+    if len(readings) < 2:
+        return 0.0
+    (then, before), (wall, count) = readings[0], readings[-1]
+    return (count - before) / (wall - then)
+
+
 class Timekeeper:
-    """`edges` are the ends of the summary's window. A `live` cluster has outside clients."""
+    """`edges` are the ends of the measurement window. A `live` cluster has outside clients."""
 
     def __init__(
         self, folder: Path, bounds: Bounds, base_timeout: int, edges: tuple[int, int], live: bool
@@ -70,10 +78,7 @@ class Timekeeper:
 
     def speed(self) -> float:
         """Simulated seconds per wall second, lately."""
-        if len(self._readings) < 2:
-            return 0.0
-        (then, before), (wall, time) = self._readings[0], self._readings[-1]
-        return (time - before) / 1e6 / (wall - then)
+        return rate_over(self._readings) / 1e6
 
     def steady_speed(self) -> float:
         """The `speed`, or 0 if time has lately stood still, perhaps for a fault that is not yet known."""
@@ -96,9 +101,8 @@ class Timekeeper:
         if wall > self._rescued + _STEP:
             self._rescued = wall
             _dispatch.rescue()
-        clock = self._clock(wall, speed)
-        edge = self._pass_edges(wall, reached, clock)
-        clock = self._clock(wall, speed)
+        edge = self._pass_edges(wall, reached, self._clock(wall, speed))
+        clock = self._clock(wall, speed)  # again, since passing an edge restarts the pace
 
         lead = (
             self._base_timeout if self._live else max(4 * self._base_timeout, int(_LEAD * self.speed() * 1e6))
@@ -116,17 +120,21 @@ class Timekeeper:
 
         if bounds.complete() and reached <= limit < paced:  # nothing was due, so there is nothing to wait for
             return 0.0
+        if speed is not None and self._live and clock - limit > _SLIP * speed * 1e6:
+            self._pace = speed, limit + int(_SLIP * speed * 1e6), wall
+        return self._until_next_step(speed, clock, edge)
+
+    def _until_next_step(self, speed: float | None, clock: int, edge: int) -> float:
+        bounds = self._bounds
         if speed is None:
             return _LIVE_STEP if self._live else _STEP
         if not self._live:
             return min(_STEP, (edge - clock) / speed / 1e6) if clock < edge else _STEP
-        if clock - limit > _SLIP * speed * 1e6:
-            self._pace = speed, limit + int(_SLIP * speed * 1e6), wall
         idle = (int(bounds.earliest()) - clock) / speed / 1e6 if bounds.complete() else 0.0
         return min(max(idle, _LIVE_STEP), _STEP)
 
     def close_window(self, time: int) -> None:
-        """Bring the window's end forward."""
+        """Bring the measurement window's end forward."""
         self._edges = [min(edge, time) for edge in self._edges]
 
     def has_passed(self, time: int) -> bool:
@@ -141,7 +149,7 @@ class Timekeeper:
         return end
 
     def measured_speed(self) -> float:
-        """Over the window."""
+        """Over the measurement window."""
         (first, opened), (last, closed) = self._passed
         return (last - first) / 1e6 / (closed - opened) if last > first and closed > opened else 0.0
 
@@ -156,10 +164,8 @@ class Timekeeper:
 
     def _note_progress(self, wall: float, reached: int) -> None:
         readings = self._readings
-        watched, self._looked_at = (
-            min(wall - self._looked_at, _SPEED_OVER),
-            wall,
-        )  # it may have been suspended
+        watched = min(wall - self._looked_at, _SPEED_OVER)  # it may have been suspended
+        self._looked_at = wall
         self.still_for = self.still_for + watched if readings and reached <= readings[-1][1] else 0.0
         if max(self.still_for, watched) > _STALL:
             self._stalled_at = wall

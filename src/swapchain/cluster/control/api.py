@@ -87,8 +87,8 @@ class AuditProgress(Struct):
     checkpoint: bytes
 
 
-class AuditPhase(Struct, tag=True):
-    """Do your part of a phase of the audit: see `assize` and `audit_rounds`."""
+class PhaseRequest(Struct, tag=True):
+    """Do your part of a phase of the audit: see `audit.final` and `audit.rounds`."""
 
     phase: Literal["map", "chains", "ledgers", "keep", "commit"]
     attempt: Name  # the same in all phases of one audit or round. A host takes part in one at a time.
@@ -96,13 +96,13 @@ class AuditPhase(Struct, tag=True):
     buckets: tuple[int, int]
     facts: EngineFacts | None
     faults: dict[int, list[FaultEvent]]  # by rank
-    surveys: bytes
+    trace_states: bytes
     checkpoint: bytes
     until: int = 0  # only for a round of the live audit
 
 
 class PhaseResult(Struct):
-    """The answer to `AuditPhase`."""
+    """The answer to `PhaseRequest`."""
 
     result: bytes
     failure: str = ""
@@ -114,7 +114,7 @@ class GetRows(Struct, tag=True):
     table: Name
     bucket: int
     rounds: list[int]
-    attempt: Name  # as in `AuditPhase`
+    attempt: Name  # as in `PhaseRequest`
 
 
 class AuditDone(Struct, tag=True):
@@ -124,7 +124,7 @@ class AuditDone(Struct, tag=True):
 
 
 class Tunnel(Struct, tag=True):
-    """From here on the line carries an outside client's bytes to and from this site: see `tunnel`."""
+    """From here on the connection carries an outside client's bytes to and from this site: see `tunnel`."""
 
     site: int
 
@@ -152,7 +152,7 @@ Request = (
     | Close
     | GetAuditInput
     | GetProgress
-    | AuditPhase
+    | PhaseRequest
     | GetRows
     | AuditDone
     | Tunnel

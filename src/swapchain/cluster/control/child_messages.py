@@ -4,12 +4,12 @@ from multiprocessing.connection import Connection
 
 from msgspec import Struct, msgpack
 
-from swapchain.cluster.control.api import AuditPhase
+from swapchain.cluster.control.api import PhaseRequest
 from swapchain.formats.scenario_model import Fault
 
 
 class StartNode(Struct, tag=True):
-    """The first order to a node's process."""
+    """The first command to a node's process."""
 
     node: int
     boot: int  # 0 for a folder's very first start
@@ -27,37 +27,37 @@ class StopAsking(Struct, tag=True):
     """The built-in clients make no new requests."""
 
 
-class Audit(Struct, tag=True):
-    """The first order to a process that audits the run, or leads these ranks in that."""
+class RunFinalAudit(Struct, tag=True):
+    """The first command to a process that audits the run, or leads these ranks in that."""
 
     ranks: list[int]
     started: float  # on the monotonic clock
 
 
-class AuditStep(Struct, tag=True):
-    step: AuditPhase
+class RunAuditPhase(Struct, tag=True):
+    request: PhaseRequest
 
 
-class AuditPast(Struct, tag=True):
+class RunLiveAuditRound(Struct, tag=True):
     until: int
 
 
 class KeepMirrors(Struct, tag=True):
-    """The first order to the process that serves the `mirror_server`."""
+    """The first command to the process that runs the `MirrorServer`."""
 
 
 class CarryLinks(Struct, tag=True):
-    """The first order to the bridge."""
+    """The first command to the bridge."""
 
 
 class AppendWrites(Struct, tag=True):
-    """The first order to the write log's `appender`."""
+    """The first command to the write log's `appender`."""
 
     lap_size: int  # bytes
 
 
 class MoveWrites(Struct, tag=True):
-    """The first order to the write log's `mover`."""
+    """The first command to the write log's `mover`."""
 
 
 class Done(Struct, tag=True):
@@ -80,16 +80,16 @@ class Dying(Struct, tag=True):
 
 
 class Crashed(Struct, tag=True):
-    words: str
+    message: str
 
 
 Command = (
     StartNode
     | Faults
     | StopAsking
-    | Audit
-    | AuditStep
-    | AuditPast
+    | RunFinalAudit
+    | RunAuditPhase
+    | RunLiveAuditRound
     | KeepMirrors
     | CarryLinks
     | AppendWrites
@@ -104,16 +104,16 @@ class ChildPipe:
     def __init__(self, file: int) -> None:
         self._connection = Connection(file)
 
-    def send(self, word: Command | Report) -> None:
-        self._connection.send_bytes(msgpack.encode(word))
+    def send(self, message: Command | Report) -> None:
+        self._connection.send_bytes(msgpack.encode(message))
 
     def receive(self) -> Command | Report | None:
-        """Waits for the next word. None: the other process has ended."""
+        """Waits for the next message. None: the other process has ended."""
         try:
-            word: Command | Report = _decode(self._connection.recv_bytes())
+            message: Command | Report = _decode(self._connection.recv_bytes())
         except (EOFError, ConnectionError):
             return None
-        return word
+        return message
 
     def has_message(self) -> bool:
         return self._connection.poll()

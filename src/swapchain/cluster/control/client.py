@@ -12,7 +12,7 @@ from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import RunFailed
 
-_PATIENCE: Final = 5.0  # wall seconds
+_TIMEOUT: Final = 5.0  # wall seconds
 
 
 class ControlClient:
@@ -21,17 +21,16 @@ class ControlClient:
         self.info = read_cluster_info(path)
         self.key = read_key(path / "key")
         self._wrong_key = False
-        self._glanced: list[HostStatus] = []
-        self._lines: dict[
-            int, RpcConnection
-        ] = {}  # kept for `cached_status`, since a handshake costs milliseconds of CPU time
-        self._glancing: Thread | None = None
+        self._cached: list[HostStatus] = []
+        # Kept for `cached_status`, since a handshake costs milliseconds of CPU time.
+        self._connections: dict[int, RpcConnection] = {}
+        self._refresher: Thread | None = None
 
-    def ask(self, rank: int, request: object, kind: Any, timeout: float | None = _PATIENCE) -> Any:
+    def ask(self, rank: int, request: object, kind: Any, timeout: float | None = _TIMEOUT) -> Any:
         machine = self.info.machines[rank]
         return ask((machine.address, machine.port), self.key, request, kind, timeout)
 
-    def ask_any(self, request: object, kind: Any, timeout: float | None = _PATIENCE) -> Any:
+    def ask_any(self, request: object, kind: Any, timeout: float | None = _TIMEOUT) -> Any:
         """The answer of the first host that gives one. The hosts pass such requests on among themselves."""
         for rank in self.answering():
             with suppress(OSError):
@@ -50,16 +49,16 @@ class ControlClient:
 
         return self._from_all(lambda rank: self.ask(rank, GetStatus(in_detail), HostStatus))
 
-    def _look_again(self, rank: int) -> HostStatus:
+    def _refresh_status(self, rank: int) -> HostStatus:
         machine = self.info.machines[rank]
         with ExitStack() as on_failure:
-            line = self._lines.pop(rank, None) or RpcConnection.call(
-                (machine.address, machine.port), self.key, _PATIENCE
+            connection = self._connections.pop(rank, None) or RpcConnection.call(
+                (machine.address, machine.port), self.key, _TIMEOUT
             )
-            on_failure.callback(line.close)
-            status: HostStatus = line.ask(GetStatus(), HostStatus)
+            on_failure.callback(connection.close)
+            status: HostStatus = connection.ask(GetStatus(), HostStatus)
             on_failure.pop_all()
-        self._lines[rank] = line
+        self._connections[rank] = connection
         return status
 
     def _from_all(self, fetch_statuses: Callable[[int], HostStatus]) -> dict[int, HostStatus]:
@@ -79,13 +78,13 @@ class ControlClient:
 
         def refresh() -> None:
             with suppress(RuntimeError):  # the interpreter is ending
-                self._glanced = list(self._from_all(self._look_again).values())
+                self._cached = list(self._from_all(self._refresh_status).values())
 
-        if self._glancing is None or not self._glancing.is_alive():
-            self._glancing = Thread(target=refresh, daemon=True)
-            self._glancing.start()
-            self._glancing.join(0.05)
-        return self._glanced
+        if self._refresher is None or not self._refresher.is_alive():
+            self._refresher = Thread(target=refresh, daemon=True)
+            self._refresher.start()
+            self._refresher.join(0.05)
+        return self._cached
 
     def _why_silent(self) -> str:
         if (self.path / "summary.json").exists():
@@ -96,5 +95,5 @@ class ControlClient:
 
     def _log(self) -> str:
         log = self.path / "host.log"
-        words = log.read_text().strip() if log.exists() else ""
-        return f"; host.log says:\n{words}" if words else ""
+        text = log.read_text().strip() if log.exists() else ""
+        return f"; host.log says:\n{text}" if text else ""

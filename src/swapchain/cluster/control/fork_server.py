@@ -39,30 +39,30 @@ _prctl = ctypes.CDLL(None).prctl
 _fork = ctypes.PyDLL(None, use_errno=True).fork
 
 Work = Callable[[ChildPipe, list[int]], None]
-Start = tuple[Command, Sequence[int]]  # a child's first order, and its files
+Start = tuple[Command, Sequence[int]]  # a child's first command, and its files
 
 
 class Child:
-    def __init__(self, pid: int, channel: ChildPipe) -> None:
+    def __init__(self, pid: int, pipe: ChildPipe) -> None:
         self.pid = pid
-        self.channel = channel
+        self.pipe = pipe
 
     def answer(self, task: str) -> bytes:
         """Wait for the result of a child that is not a node."""
-        report = self.channel.receive()
+        report = self.pipe.receive()
         if not isinstance(report, Done):
             raise RunFailed(
-                f"{task} failed: {report.words if isinstance(report, Crashed) else 'it was killed'}"
+                f"{task} failed: {report.message if isinstance(report, Crashed) else 'it was killed'}"
             )
         return report.result
 
 
 class _Server:
-    def __init__(self, pid: int, line: socket.socket) -> None:
+    def __init__(self, pid: int, sock: socket.socket) -> None:
         self.pid = pid
-        self.line = line
+        self.sock = sock
         self._poll = select.poll()
-        self._poll.register(line, select.POLLIN)
+        self._poll.register(sock, select.POLLIN)
 
     def dead(self) -> bool:
         return bool(self._poll.poll(0))
@@ -74,18 +74,18 @@ class _Server:
     def request(self, what: int, pid: int = 0, files: Sequence[int] = ()) -> None:
         for first in range(0, len(files) or 1, _MOST_FILES):
             end = min(first + _MOST_FILES, len(files))
-            socket.send_fds(self.line, [_REQUEST.pack(what, pid or len(files) - end)], files[first:end])
+            socket.send_fds(self.sock, [_REQUEST.pack(what, pid or len(files) - end)], files[first:end])
 
     def answer(self) -> bytes:
         while not self._poll.poll(10):
             os.kill(self.pid, signal.SIGCONT)  # in case somebody has stopped it
-        if not (answer := self.line.recv(8 * (_MOST_CHANGES + 1))):
+        if not (answer := self.sock.recv(8 * (_MOST_CHANGES + 1))):
             raise ConnectionResetError
         return answer
 
 
 class ForkServer:
-    """Make it in the main thread, before any other. A child calls `work` with its channel and its files."""
+    """Make it in the main thread, before any other. A child calls `work` with its pipe and its files."""
 
     def __init__(self, work: Work) -> None:
         self.cpu_s = 0.0  # of the children that have been reaped
@@ -95,7 +95,7 @@ class ForkServer:
         self._unreported: set[int] = set()
         self._signals, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         _prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
-        _hear_children(wake)
+        _report_sigchld(wake)
         self._work = work
         self._first_files = _open_files()
         self._closed = False
@@ -113,8 +113,8 @@ class ForkServer:
 
     def spawn(self, command: Command, files: Sequence[int] = ()) -> Child:
         with self._lock:
-            pid, line = self._fork(_FORK_WORKER, files)
-        return _instruct(pid, line, command)
+            pid, sock = self._fork(_FORK_WORKER, files)
+        return _send_first_command(pid, sock, command)
 
     def spawn_all(self, starts: Sequence[Start]) -> list[Child]:
         """Thousands are forked by several more servers at once, which then leave their children to the host."""
@@ -134,7 +134,7 @@ class ForkServer:
         """Wait for a child to end, and return its exit code. Until then its number is no other process's."""
         with self._lock:
             code = self._reap(child.pid)
-        child.channel.close()
+        child.pipe.close()
         return code
 
     def changes(self) -> set[int]:
@@ -170,7 +170,7 @@ class ForkServer:
 
     def _fork_from_host(self) -> _Server:
         """The server keeps only the files that the host had at first."""
-        line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         kill_pipe = os.pipe()[0]  # the other end stays open as long as the host lives
         gc.freeze()  # or the collector would copy every page into every child
         if not (pid := os.fork()):
@@ -179,9 +179,9 @@ class ForkServer:
                     os.close(file)
             _serve(theirs, self._work)
         theirs.close()
-        _tie(pid, kill_pipe)
+        _kill_with_host(pid, kill_pipe)
         self._unreaped.add(pid)
-        return _Server(pid, line)
+        return _Server(pid, sock)
 
     def _fork(self, what: int, files: Sequence[int] = ()) -> tuple[int, socket.socket]:
         for _ in range(0 if self._closed else 3):  # the server, its standby, and a new one
@@ -191,7 +191,7 @@ class ForkServer:
                 except OSError as error:
                     raise RunFailed(describe(error)) from None
             kind = socket.SOCK_SEQPACKET if what == _FORK_SERVER else socket.SOCK_STREAM
-            line, theirs = socket.socketpair(type=kind)
+            sock, theirs = socket.socketpair(type=kind)
             try:
                 pid, _ = _ANSWER.unpack(self._server.ask(what, files=(theirs.fileno(), *files)))
             except ConnectionError:
@@ -200,8 +200,8 @@ class ForkServer:
             if pid > 0:
                 self._unreaped.add(pid)
                 self._forked.add(pid)
-                return pid, line
-            line.close()
+                return pid, sock
+            sock.close()
             if pid < 0:
                 raise RunFailed(describe(OSError(-pid, os.strerror(-pid))))
             self._fail_over()
@@ -215,22 +215,22 @@ class ForkServer:
 
         def ask(server: _Server) -> None:
             if waiting:
-                (number, (_, files)), (line, theirs) = waiting.popleft(), socket.socketpair()
+                (number, (_, files)), (sock, theirs) = waiting.popleft(), socket.socketpair()
                 with theirs, suppress(ConnectionError):  # which its answer will show
                     server.request(_FORK_WORKER, files=(theirs.fileno(), *files))
-                asked.append((server, number, line))
+                asked.append((server, number, sock))
 
         for server in servers:
             ask(server)
         while asked:
-            (server, number, line), pid = asked.popleft(), 0
+            (server, number, sock), pid = asked.popleft(), 0
             with suppress(ConnectionError):
                 pid, _ = _ANSWER.unpack(server.answer())
             if pid > 0:
                 self._unreaped.add(pid)
                 ask(server)
-                children[number] = _instruct(pid, line, starts[number][0])
-            line.close()
+                children[number] = _send_first_command(pid, sock, starts[number][0])
+            sock.close()
         return children
 
     def _reap(self, pid: int) -> int:
@@ -253,7 +253,7 @@ class ForkServer:
         assert self._server is not None
         self._drop(self._server)
         self._server, self._standby = self._standby, None
-        self._unreported |= self._forked  # it may have taken news of them with it
+        self._unreported |= self._forked  # it may have died before it reported their changes
         self._forked = set()
         os.kill(os.getpid(), signal.SIGCHLD)  # so that `changes` is called
 
@@ -267,13 +267,13 @@ class ForkServer:
 
     def _drop(self, server: _Server) -> None:
         self._reap(server.pid)
-        server.line.close()
+        server.sock.close()
 
 
-def _instruct(pid: int, line: socket.socket, command: Command) -> Child:
-    child = Child(pid, ChildPipe(line.detach()))
-    with suppress(ConnectionError):  # it is dead already, as its channel will show
-        child.channel.send(command)
+def _send_first_command(pid: int, sock: socket.socket, command: Command) -> Child:
+    child = Child(pid, ChildPipe(sock.detach()))
+    with suppress(ConnectionError):  # it is dead already, as its pipe will show
+        child.pipe.send(command)
     return child
 
 
@@ -286,7 +286,7 @@ def _open_files() -> set[tuple[int, int]]:
     return files
 
 
-def _tie(server: int, kill_pipe: int) -> None:
+def _kill_with_host(server: int, kill_pipe: int) -> None:
     """The server and all that descend from it hold the pipe's reading end, and only the host the other.
 
     When that closes, the kernel sends their process group SIGKILL, which works on a stopped process and whoever its
@@ -300,7 +300,7 @@ def _tie(server: int, kill_pipe: int) -> None:
     os.close(kill_pipe)
 
 
-def _hear_children(pipe: int) -> None:
+def _report_sigchld(pipe: int) -> None:
     """Each SIGCHLD writes a byte to the pipe, in the host and in its children, which inherit this."""
     signal.signal(signal.SIGCHLD, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD])
@@ -322,34 +322,34 @@ def _wait_for(pid: int) -> tuple[int, float]:
     return os.waitstatus_to_exitcode(status), usage.ru_utime + usage.ru_stime
 
 
-def _serve(line: socket.socket, work: Work) -> NoReturn:
+def _serve(sock: socket.socket, work: Work) -> NoReturn:
     try:
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # the host decides what they mean
             signal.signal(number, signal.SIG_IGN)
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         while True:
-            what, pid, files = _next_request(line)
+            what, pid, files = _next_request(sock)
             if what == _LIST_CHANGES:
-                line.send(array("q", [0, *_changed_children()]))  # an empty answer would read as a death
+                sock.send(array("q", [0, *_changed_children()]))  # an empty answer would read as a death
             elif what == _REAP:
-                line.send(_ANSWER.pack(*_wait_for(pid)))
+                sock.send(_ANSWER.pack(*_wait_for(pid)))
             elif pid := _try_fork():
                 for file in files:
                     os.close(file)
-                line.send(_ANSWER.pack(pid, 0))
+                sock.send(_ANSWER.pack(pid, 0))
             else:  # the child
-                line.close()
+                sock.close()
                 if what == _FORK_WORKER:
                     _work(files[0], files[1:], work)
-                line = socket.socket(fileno=files[0])
+                sock = socket.socket(fileno=files[0])
     finally:
         os._exit(1)
 
 
-def _next_request(line: socket.socket) -> tuple[int, int, list[int]]:
+def _next_request(sock: socket.socket) -> tuple[int, int, list[int]]:
     files: list[int] = []
     while True:
-        request, more, _, _ = socket.recv_fds(line, _REQUEST.size, _MOST_FILES)
+        request, more, _, _ = socket.recv_fds(sock, _REQUEST.size, _MOST_FILES)
         what, number = _REQUEST.unpack(request)
         files += more
         if not (more and number):
@@ -365,14 +365,14 @@ def _try_fork() -> int:
 def _work(file: int, files: list[int], work: Work) -> NoReturn:
     os.dup2(file, 0)  # a number low enough for `select`
     os.close(file)
-    channel, code = ChildPipe(0), 1
+    pipe, code = ChildPipe(0), 1
     try:
-        work(channel, files)
+        work(pipe, files)
         code = 0
     except Exception as error:
         odd = isinstance(error, OSError) and not is_no_room(error)  # it takes a traceback to see why
         with suppress(OSError):
-            channel.send(Crashed(traceback.format_exc() if odd else describe(error)))
+            pipe.send(Crashed(traceback.format_exc() if odd else describe(error)))
     finally:
         sys.stderr.flush()
         os._exit(code)

@@ -1,4 +1,4 @@
-"""Hosts tell each other how they stand, several times a second. None is in charge, and any may go missing."""
+"""Hosts exchange heartbeats with their states several times a second. None is in charge, and any may go missing."""
 
 import socket
 from base64 import urlsafe_b64encode
@@ -20,11 +20,11 @@ STARTING: Final = ("gathering", "starting", "ready")
 
 _EVERY: Final = 0.1  # wall seconds
 _MOST_HEARTBEATS: Final = 200  # a second, so that they take longer to go round very many hosts
-_FRESH: Final = 2.0  # wall seconds; a beat must echo one of ours that is no older
+_FRESH: Final = 2.0  # wall seconds; a heartbeat must echo one of ours that is no older
 
 
 class HostState(Struct, array_like=True):
-    """How one host stands."""
+    """What a host reports about itself in each heartbeat."""
 
     phase: Phase = "gathering"
     closing: bool = False  # `down` has been asked for
@@ -43,7 +43,7 @@ class Heartbeat(Struct, array_like=True):
     echo: float  # the receiver's last `sent`
     unused: int  # a host that joins must not go on from an earlier time
     state: HostState
-    written: int | None  # what the receiver, perhaps in an earlier life, last said of its disks
+    written: int | None  # what the receiver, perhaps in an earlier incarnation, last said of its disks
 
 
 class _Envelope(Struct, array_like=True):
@@ -64,7 +64,7 @@ class Member:
         self.heartbeat: Heartbeat | None = None
         self.heard = -1e9  # wall time
         self.heard_awake = -1e9  # the same moment, in the time that this host has been awake
-        self.objection = ""  # why its beats are not taken
+        self.mismatch = ""  # why its heartbeats are rejected
         self.started = False  # it is part of a run whose nodes have started, perhaps another run
         self.stamp = 0.0  # its last `sent`
         self.written: int | None = None
@@ -89,9 +89,9 @@ class Membership:
     def start(self, port: socket.socket) -> None:
         self._listening_since = monotonic()
         Thread(target=self._listen, args=(port,), daemon=True).start()
-        Thread(target=self._speak, args=(port,), daemon=True).start()
+        Thread(target=self._send_heartbeats, args=(port,), daemon=True).start()
 
-    def hurry(self) -> None:
+    def send_now(self) -> None:
         self._urgent.set()
 
     def present(self) -> dict[int, HostState]:
@@ -114,7 +114,7 @@ class Membership:
         begun = any(s.phase not in STARTING for rank, s in self.present().items() if rank != self._rank)
         return begun and monotonic() > self._listening_since + _FRESH
 
-    def vouches_for(self, written: int) -> bool:
+    def confirms_current(self, written: int) -> bool:
         """Whether the others remember this machine's disks, and as no newer than this."""
         said = [
             p.heartbeat.written
@@ -126,7 +126,7 @@ class Membership:
     def _unused(self) -> int:
         return self._time.origin if self.state.phase in STARTING else self._time.mark.time
 
-    def _speak(self, port: socket.socket) -> None:
+    def _send_heartbeats(self, port: socket.socket) -> None:
         period = min(max(_EVERY, len(self.peers) / _MOST_HEARTBEATS), _FRESH / 4)
         while True:
             began = monotonic()
@@ -147,7 +147,7 @@ class Membership:
             with suppress(OSError):
                 datagram, source = port.recvfrom(65536)
                 if not self._take(datagram) and source in by_address:
-                    by_address[source].objection = "has another key, rank or version of swapchain"
+                    by_address[source].mismatch = "has another key, rank or version of swapchain"
 
     def _take(self, datagram: bytes) -> bool:
         """False if it is not from this run, or not for this host."""
@@ -155,21 +155,21 @@ class Membership:
             envelope = _decode_envelope(self._fernet.decrypt(datagram))
             if envelope.receiver != self._rank or envelope.rank not in self.peers:
                 return False
-            self._hear(self.peers[envelope.rank], envelope)
+            self._accept(self.peers[envelope.rank], envelope)
         except (InvalidToken, DecodeError):
             return False
         return True
 
-    def _hear(self, peer: Member, envelope: _Envelope) -> None:
+    def _accept(self, peer: Member, envelope: _Envelope) -> None:
         wall = monotonic()
         peer.started = bool(envelope.identity.get("started"))
         for what, ours in self._identity.items():
             if (theirs := envelope.identity.get(what)) != ours:
-                peer.objection = f"has another {what} ({theirs}, and this machine has {ours})"
+                peer.mismatch = f"has another {what} ({theirs}, and this machine has {ours})"
                 return
         heartbeat = msgpack.decode(envelope.heartbeat, type=Heartbeat)
-        peer.stamp, peer.objection = heartbeat.sent, ""
-        if 0 <= wall - heartbeat.echo < _FRESH:  # so a stale or replayed beat moves nothing
+        peer.stamp, peer.mismatch = heartbeat.sent, ""
+        if 0 <= wall - heartbeat.echo < _FRESH:  # so a stale or replayed heartbeat changes nothing
             peer.heartbeat, peer.heard, peer.heard_awake = heartbeat, wall, self._awake
             if heartbeat.state.written is not None:
                 peer.written = heartbeat.state.written

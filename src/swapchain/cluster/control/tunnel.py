@@ -1,7 +1,7 @@
 """Lets outside clients on the launcher's machine reach sites on other machines.
 
 A site listens only on its own machine's loopback. `up --hosts` leaves this process behind: it listens on loopback
-for every site, as if the site were here, and carries each connection over an authenticated line to the site's host.
+for every site, as if the site were here, and forwards each client over a TLS connection to the site's host.
 """
 
 import fcntl
@@ -26,50 +26,52 @@ from swapchain.formats.folder import RunFolder
 _LONGEST_HELLO: Final = 1 << 16
 
 
-def lead_to_site(line: RpcConnection, folder: Path, site: str) -> None:
+def connect_to_site(connection: RpcConnection, folder: Path, site: str) -> None:
     """At the host: tell the far end the site's token, and carry bytes both ways until either side closes."""
     address = read_address(folder, site)
     with socket.create_connection((address.host, address.port)) as gateway:
-        line.send(address.token)
-        _carry(gateway, line)
+        connection.send(address.token)
+        _copy_both_ways(gateway, connection)
     raise ConnectionAbortedError
 
 
-def _carry(plain: socket.socket, line: RpcConnection) -> None:
+def _copy_both_ways(plain: socket.socket, connection: RpcConnection) -> None:
     def outward() -> None:
         with suppress(OSError):
             while data := plain.recv(1 << 16):
-                line.send(data)
-            line.send(b"")
+                connection.send(data)
+            connection.send(b"")
 
     plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     Thread(target=outward, daemon=True).start()
     with suppress(OSError, DecodeError):
-        while data := line.receive(bytes):
+        while data := connection.receive(bytes):
             plain.sendall(data)
     with suppress(OSError):
         plain.shutdown(socket.SHUT_RDWR)
 
 
-def _attend(path: Path, rank: int, site: int, token: str, client: socket.socket) -> None:
+def _forward_client(path: Path, rank: int, site: int, token: str, client: socket.socket) -> None:
     with client, suppress(OSError):
-        remote = ControlClient(path)  # the cluster may have been brought up again, with a new key
-        machine = remote.info.machines[rank]
+        control = ControlClient(path)  # the cluster may have been brought up again, with a new key
+        machine = control.info.machines[rank]
         client.settimeout(10)
         hello = b""
         while b"\n" not in hello and len(hello) < _LONGEST_HELLO and (more := client.recv(_LONGEST_HELLO)):
             hello += more
         client.settimeout(None)
-        with closing(RpcConnection.call((machine.address, machine.port), remote.key, None)) as line:
+        with closing(RpcConnection.call((machine.address, machine.port), control.key, None)) as connection:
             # The site judges the hello. Only a client that showed our token is given the site's in its place.
-            line.send(hello.replace(token.encode(), line.ask(Tunnel(site), str).encode(), 1))
-            _carry(client, line)
+            connection.send(hello.replace(token.encode(), connection.ask(Tunnel(site), str).encode(), 1))
+            _copy_both_ways(client, connection)
 
 
-def _admit(path: Path, rank: int, site: int, server: socket.socket, token: str) -> None:
+def _accept_clients(path: Path, rank: int, site: int, server: socket.socket, token: str) -> None:
     while True:
         with suppress(OSError):
-            Thread(target=_attend, args=(path, rank, site, token, server.accept()[0]), daemon=True).start()
+            Thread(
+                target=_forward_client, args=(path, rank, site, token, server.accept()[0]), daemon=True
+            ).start()
 
 
 def start_tunnel(path: Path) -> None:
@@ -87,11 +89,11 @@ def main(path: Path) -> None:
 
 
 def _forward(path: Path) -> None:
-    remote, nodes = ControlClient(path), RunFolder(path).scenario().nodes
-    for rank, status in remote.fetch_statuses(in_detail=True).items():
+    control, nodes = ControlClient(path), RunFolder(path).scenario().nodes
+    for rank, status in control.fetch_statuses(in_detail=True).items():
         for site in (node for node in status.pids if nodes[node].endpoint):
             Thread(
-                target=_admit, args=(path, rank, site, *listen(path, nodes[site].name)), daemon=True
+                target=_accept_clients, args=(path, rank, site, *listen(path, nodes[site].name)), daemon=True
             ).start()
     print(flush=True)
     while ControlClient(path).fetch_statuses():

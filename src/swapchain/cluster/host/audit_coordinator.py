@@ -1,4 +1,4 @@
-"""A host's part in the audit. The work itself is done in child processes, so that the host stays light."""
+"""Coordinates a host's part in the audit. The work itself is done in child processes, so that the host stays light."""
 
 import os
 import signal
@@ -17,14 +17,14 @@ from swapchain.cluster.config import Failed
 from swapchain.cluster.control.api import (
     AuditDone,
     AuditInput,
-    AuditPhase,
     AuditProgress,
     GetAuditInput,
     GetProgress,
     GetRows,
+    PhaseRequest,
     PhaseResult,
 )
-from swapchain.cluster.control.child_messages import Audit, AuditPast, AuditStep
+from swapchain.cluster.control.child_messages import RunAuditPhase, RunFinalAudit, RunLiveAuditRound
 from swapchain.cluster.control.fork_server import Child, ForkServer
 from swapchain.cluster.control.heartbeat import STARTING, Membership
 from swapchain.cluster.host_context import HostContext
@@ -42,7 +42,7 @@ from swapchain.formats.records import SIZE
 # All in wall seconds.
 _GONE: Final = 15.0  # of silence, after which a machine is left out of the audit
 _RETRY_AFTER: Final = (1.0, _GONE + 1)  # the second is for a machine that has failed to count as gone
-_LOOK_EVERY: Final = 0.01
+_POLL_EVERY: Final = 0.01
 _ROUND_EVERY: Final = 10.0
 
 
@@ -55,19 +55,19 @@ class AuditCoordinator:
         self._fork_server = fork_server
         self._membership = membership
         self._started = started
-        self._share: AuditInput | None = None
-        self._handed_in = Event()
+        self._input: AuditInput | None = None
+        self._input_ready = Event()
         self._summary = b""
-        self._judged = Event()
+        self._finished = Event()
         self._round: Child | None = None
         self._complete_until = 0
-        self._mapped = ""  # the attempt whose rows this life has made, and still has
-        self._one_step = Lock()
-        self._step_child: Child | None = None
+        self._mapped = ""  # the attempt whose rows this incarnation has made, and still has
+        self._phase_lock = Lock()
+        self._phase_child: Child | None = None
         self._round_failure = ""
         self._next_round = monotonic() + _ROUND_EVERY
 
-    def audit_the_past(self, reached: int) -> None:
+    def advance_live_audit(self, reached: int) -> None:
         """With `drop_traces`: start another round of the live audit, if the last is done.
 
         A round that fails, as on a full disk, loses nothing, and the next one takes in its records.
@@ -77,12 +77,12 @@ class AuditCoordinator:
             self._advance_round()
         except (RunFailed, OSError) as error:
             self._next_round = monotonic() + _ROUND_EVERY
-            if (words := describe(error)) != self._round_failure:
-                self._round_failure = words
-                log(f"Traces are kept until the live audit succeeds again: {words}")
+            if (message := describe(error)) != self._round_failure:
+                self._round_failure = message
+                log(f"Traces are kept until the live audit succeeds again: {message}")
 
     def _advance_round(self) -> None:
-        if self._round is not None and self._round.channel.has_message():
+        if self._round is not None and self._round.pipe.has_message():
             ended, self._round = self._round, None
             self._finish(ended)
             self._next_round, self._round_failure = monotonic() + _ROUND_EVERY, ""
@@ -93,13 +93,13 @@ class AuditCoordinator:
             and self._round is None
             and monotonic() > self._next_round
         ):
-            self._round = self._fork_server.spawn(AuditPast(self._complete_until))
+            self._round = self._fork_server.spawn(RunLiveAuditRound(self._complete_until))
 
-    def hand_in(self, facts: EngineFacts) -> None:
+    def publish_input(self, facts: EngineFacts) -> None:
         """The nodes have stopped. The counts of the folder's earlier uses are added to this one's."""
         if self._round is not None:
             self._kill(self._round)  # a round that is cut short loses nothing
-        self._end_steps()
+        self._kill_phases()
         folder, file = self._folder, self._folder.path / "host.json"
         facts.compiled, facts.disk_full = is_compiled(), announced_full()
         if file.exists():
@@ -112,38 +112,38 @@ class AuditCoordinator:
         traces = filter(Path.exists, map(folder.trace, self._context.places))
         records = sum(trace.stat().st_size for trace in traces) // SIZE
         faults = folder.faults(self._context.config.rank)
-        self._share = AuditInput(facts, faults, records, usable_cores(), self._checkpoint())
-        self._handed_in.set()
+        self._input = AuditInput(facts, faults, records, usable_cores(), self._checkpoint())
+        self._input_ready.set()
 
-    def verdict(self) -> bytes:
+    def summary(self) -> bytes:
         """The summary's JSON, or that of `Failed` if there can be none.
 
         The first machine that is left leads the audit, and starts again if another drops out or comes back.
         """
-        while not self._judged.is_set():
+        while not self._finished.is_set():
             ranks = self._ranks()
             if ranks[0] == self._context.config.rank:
                 self._lead(ranks)
             else:
-                self._judged.wait(_LOOK_EVERY)
+                self._finished.wait(_POLL_EVERY)
         return self._summary
 
     def give_up(self, error: Exception) -> None:
-        """In place of a summary, whoever waits for the verdict is told why there is none."""
+        """In place of a summary, whoever waits for it is told why there is none."""
         self._clear_scratch()
-        words = (
+        message = (
             f"{describe(error)}\nThe nodes have stopped, and their traces and ledgers are kept. "
             f"Once that is put right, `swapchain check {self._folder.path}` audits them."
         )
-        log(words)
-        self._summary = json.encode(Failed(words, bad_input=False))
-        self._judged.set()
+        log(message)
+        self._summary = json.encode(Failed(message, bad_input=False))
+        self._finished.set()
 
-    def await_verdict(self) -> bytes:
-        self._judged.wait()
+    def await_summary(self) -> bytes:
+        self._finished.wait()
         return self._summary
 
-    def answer(self, request: GetAuditInput | GetProgress | AuditPhase | GetRows | AuditDone) -> object:
+    def answer(self, request: GetAuditInput | GetProgress | PhaseRequest | GetRows | AuditDone) -> object:
         if isinstance(request, GetProgress):
             return AuditProgress(
                 self._complete_until, self._folder.faults(self._context.config.rank), self._checkpoint()
@@ -154,34 +154,34 @@ class AuditCoordinator:
             if request.attempt != self._mapped:  # so some of them may be gone
                 raise ConnectionAbortedError
             return files
-        if isinstance(request, AuditPhase) and request.until:
-            return self._take_step(request)
-        self._handed_in.wait()
+        if isinstance(request, PhaseRequest) and request.until:
+            return self._run_phase(request)
+        self._input_ready.wait()
         if isinstance(request, GetAuditInput):
-            return self._share
+            return self._input
         if isinstance(request, AuditDone):
             self._record(request.summary)
             return None
         if request.phase == "map":
-            self._end_steps()
-        return self._take_step(request)
+            self._kill_phases()
+        return self._run_phase(request)
 
     def _ranks(self) -> list[int]:
-        """A host that is starting has nothing to hand in yet."""
+        """A host that is starting has no input for the audit yet."""
         others = self._membership.heard_within(_GONE)
         return sorted([self._context.config.rank, *(r for r, s in others.items() if s.phase not in STARTING)])
 
     def _lead(self, ranks: list[int]) -> None:
-        """Until there is a verdict, or another party. An attempt also fails if a former leader's has got in its way."""
+        """Until there is a summary, or the ranks change. An attempt also fails if a former leader's interferes."""
         for delay in (*(_RETRY_AFTER if len(ranks) > 1 else ()), None):
             try:
-                child = self._fork_server.spawn(Audit(ranks, self._started))
-                while not child.channel.has_message():
-                    if self._outdated(ranks, _LOOK_EVERY):
+                child = self._fork_server.spawn(RunFinalAudit(ranks, self._started))
+                while not child.pipe.has_message():
+                    if self._outdated(ranks, _POLL_EVERY):
                         return self._kill(child)
                 summary = self._finish(child)
                 with ThreadPoolExecutor(len(ranks)) as pool:
-                    pool.map(partial(self._send_verdict, summary), ranks[1:])
+                    pool.map(partial(self._send_summary, summary), ranks[1:])
                 return self._record(summary)
             except (RunFailed, OSError) as error:
                 if self._outdated(ranks, delay or 0.0):
@@ -190,15 +190,15 @@ class AuditCoordinator:
                     self.give_up(error)
 
     def _outdated(self, ranks: list[int], seconds: float) -> bool:
-        """Whether this party's audit has become needless within that time."""
+        """Whether the audit by these ranks has become needless within that time."""
         deadline = monotonic() + seconds
-        while self._ranks() == ranks and not self._judged.is_set():
+        while self._ranks() == ranks and not self._finished.is_set():
             if monotonic() >= deadline:
                 return False
-            self._judged.wait(_LOOK_EVERY)
+            self._finished.wait(_POLL_EVERY)
         return True
 
-    def _send_verdict(self, summary: bytes, rank: int) -> None:
+    def _send_summary(self, summary: bytes, rank: int) -> None:
         with suppress(OSError):
             ask(self._context.hosts[rank], self._context.config.key, AuditDone(summary), None, _GONE)
 
@@ -206,32 +206,32 @@ class AuditCoordinator:
         file = self._folder.path / "audit" / "checkpoint"
         return file.read_bytes() if file.exists() else b""
 
-    def _take_step(self, step: AuditPhase) -> PhaseResult:
-        """It goes no further with an attempt that this life has not begun, or has left."""
-        with self._one_step:
-            over = self._membership.state.phase == "auditing" if step.until else self._judged.is_set()
-            if over or (step.phase != "map" and step.attempt != self._mapped):
+    def _run_phase(self, request: PhaseRequest) -> PhaseResult:
+        """It goes no further with an attempt that this incarnation has not begun, or has left."""
+        with self._phase_lock:
+            over = self._membership.state.phase == "auditing" if request.until else self._finished.is_set()
+            if over or (request.phase != "map" and request.attempt != self._mapped):
                 return PhaseResult(b"", "it has left that attempt at the audit")
             try:
-                if step.phase == "map":
+                if request.phase == "map":
                     self._clear_scratch()
-                child = self._step_child = self._fork_server.spawn(AuditStep(step))
+                child = self._phase_child = self._fork_server.spawn(RunAuditPhase(request))
                 try:
                     result = child.answer("the audit")
                 finally:
-                    self._step_child = None
+                    self._phase_child = None
                     self._fork_server.reap(child)
             except RunFailed as error:
                 return PhaseResult(b"", str(error))
-            self._mapped = step.attempt
+            self._mapped = request.attempt
             return PhaseResult(result)
 
-    def _end_steps(self) -> None:
-        while not self._one_step.acquire(timeout=0.01):
-            if (child := self._step_child) is not None:
+    def _kill_phases(self) -> None:
+        while not self._phase_lock.acquire(timeout=0.01):
+            if (child := self._phase_child) is not None:
                 with suppress(ProcessLookupError):
                     os.kill(child.pid, signal.SIGKILL)
-        self._one_step.release()
+        self._phase_lock.release()
 
     def _clear_scratch(self) -> None:
         self._mapped = ""
@@ -243,7 +243,7 @@ class AuditCoordinator:
         write_durably(self._folder.path / "summary.json", summary)
         drop_reserve()
         self._summary = summary
-        self._judged.set()
+        self._finished.set()
 
     def _kill(self, child: Child) -> None:
         os.kill(child.pid, signal.SIGKILL)

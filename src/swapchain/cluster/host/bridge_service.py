@@ -55,7 +55,7 @@ class BridgeService:
         return {link for rank in ranks for link in self._links[rank]}
 
     def _tick(self) -> None:
-        """The bridge's heartbeats and patience go by these ticks, so a host that is stopped falls silent."""
+        """The bridge's heartbeats and timeouts go by these ticks, so a host that is stopped falls silent."""
         cells, head = self._state.cells, self._state.head
         while True:
             if cells[head + TICKS_SEEN] != cells[head + TICKS]:

@@ -8,14 +8,14 @@ from swapchain.cluster.bridge.connector import Connector
 from swapchain.cluster.bridge.loop import BridgeLoop
 from swapchain.cluster.control.child_messages import (
     AppendWrites,
-    Audit,
-    AuditPast,
-    AuditStep,
     CarryLinks,
     ChildPipe,
     Done,
     KeepMirrors,
     MoveWrites,
+    RunAuditPhase,
+    RunFinalAudit,
+    RunLiveAuditRound,
     StartNode,
 )
 from swapchain.cluster.host_context import HostContext
@@ -26,41 +26,49 @@ from swapchain.cluster.writes.appender import Appender, await_larger_batch
 from swapchain.cluster.writes.mover import move_laps
 
 
-def run_child(context: HostContext, channel: ChildPipe, inboxes: list[int]) -> None:
-    command = channel.receive()
+def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None:
+    command = pipe.receive()
     if isinstance(command, StartNode):
-        return run_node(context, command, channel, inboxes)
+        return run_node(context, command, pipe, inboxes)
     if isinstance(command, CarryLinks):
-        return _carry_links(context, channel, inboxes)
+        return _carry_links(context, pipe, inboxes)
     if isinstance(command, KeepMirrors):
         listener = context.bind(SOCK_STREAM, context.hosts[context.config.rank][1] + 1)
         MirrorServer(context.folder.path / "mirrors.db", listener, context.config.key)
-        channel.send(Done())
-        channel.receive()
+        pipe.send(Done())
+        pipe.receive()
     elif isinstance(command, AppendWrites):
-        channel.send(Done())
+        pipe.send(Done())
         appender = Appender(context.folder.disks, context.slots, command.lap_size, _mirror(context))
         appender.run(partial(await_larger_batch, context.bounds, context.planner.network.disk))
     elif isinstance(command, MoveWrites):
-        channel.send(Done())
+        pipe.send(Done())
         move_laps(context.folder, context.slots)
-    elif isinstance(command, Audit | AuditStep | AuditPast):
+    elif isinstance(command, RunFinalAudit | RunAuditPhase | RunLiveAuditRound):
         from swapchain.cluster.audit import final, rounds  # with NumPy, which no node needs
 
-        if isinstance(command, AuditPast) or (isinstance(command, AuditStep) and command.step.until):
-            channel.send(Done(rounds.carry_out(context, command)))
+        if isinstance(command, RunLiveAuditRound) or (
+            isinstance(command, RunAuditPhase) and command.request.until
+        ):
+            pipe.send(Done(rounds.run_command(context, command)))
         else:
-            channel.send(Done(final.carry_out(context, command)))
+            pipe.send(Done(final.run_command(context, command)))
 
 
-def _carry_links(context: HostContext, channel: ChildPipe, inboxes: list[int]) -> None:
-    config, bounds, state = context.config, context.bounds, context.bridge_state
+def _carry_links(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None:
+    config, bounds, bridge_state = context.config, context.bounds, context.bridge_state
     connector = Connector(config.rank, context.hosts, config.key, lambda: bounds.wake(bounds.bridge))
     loop = BridgeLoop(
-        bounds, inboxes, state, context.placement, context.places, connector, config.options.join_timeout
+        bounds,
+        inboxes,
+        bridge_state,
+        context.placement,
+        context.places,
+        connector,
+        config.options.stall_timeout,
     )
-    connector.listen(state.taking)
-    channel.send(Done())
+    connector.listen(bridge_state.taking)
+    pipe.send(Done())
     loop.run()
 
 
@@ -75,5 +83,5 @@ def _mirror(context: HostContext) -> Callable[[list[bytes]], None] | None:
         config.rank,
         mirror_servers,
         config.key,
-        config.options.join_timeout,
+        config.options.stall_timeout,
     ).offer

@@ -23,7 +23,7 @@ from swapchain.cluster.control.api import (
     Tunnel,
 )
 from swapchain.cluster.control.heartbeat import Membership
-from swapchain.cluster.control.tunnel import lead_to_site
+from swapchain.cluster.control.tunnel import connect_to_site
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.fault_injector import FaultInjector
@@ -58,7 +58,7 @@ class ControlServer:
         self._waiting: set[RpcConnection] = set()  # for the summary
 
     def open(self, listener: socket.socket) -> None:
-        serve(listener, self._context.config.key, self._talk, self._bridge.divert)
+        serve(listener, self._context.config.key, self._handle, self._bridge.divert)
         if self._membership.peers:
             Thread(target=self._keep_faults_in_step, daemon=True).start()
 
@@ -72,30 +72,30 @@ class ControlServer:
         while self._waiting and monotonic() < deadline:
             sleep(0.005)
 
-    def _talk(self, line: RpcConnection) -> None:
-        request: Request = line.receive(Request)
+    def _handle(self, connection: RpcConnection) -> None:
+        request: Request = connection.receive(Request)
         if isinstance(request, Tunnel):
             context = self._context
-            lead_to_site(line, context.folder.path, context.planner.network.names[request.site])
+            connect_to_site(connection, context.folder.path, context.planner.network.names[request.site])
         elif isinstance(request, GetOffer):
-            line.send(HostOffer(self._scenario, placement=self._context.placement))
+            connection.send(HostOffer(self._scenario, placement=self._context.placement))
         elif isinstance(request, GetStatus):
-            line.send(self._status(request.in_detail))
+            connection.send(self._status(request.in_detail))
         elif isinstance(request, FaultSet | Inject | Heal):
             answer = self._change_faults(request)
             if isinstance(answer, int):
                 self._await_fault(answer)
-            line.send(answer)
+            connection.send(answer)
         else:
-            self._waiting.add(line)
+            self._waiting.add(connection)
             try:
-                line.send(
+                connection.send(
                     self._close(request)
                     if isinstance(request, Close)
                     else self._audit_coordinator.answer(request)
                 )
             finally:
-                self._waiting.discard(line)
+                self._waiting.discard(connection)
 
     def _status(self, in_detail: bool) -> HostStatus:
         processes, places, phase = self._processes, self._context.places, self._membership.state.phase
@@ -121,7 +121,7 @@ class ControlServer:
         state = self._membership.state
         state.closing = True
         state.interrupted |= (request.at_once and state.phase != "auditing") or state.phase == "gathering"
-        return self._audit_coordinator.await_verdict()
+        return self._audit_coordinator.await_summary()
 
     def _change_faults(self, request: FaultSet | Inject | Heal) -> FaultSet | int | None:
         injector, hosts, rank = self._injector, len(self._context.hosts), self._context.config.rank
@@ -140,7 +140,7 @@ class ControlServer:
                 start = max(self._soon(), injector.fault_set.healed + 1)
                 injector.merge(FaultSet({answer: replace(request.fault, at_ms=start / 1000)}))
             self._membership.state.faults = injector.fault_set.digest()
-        self._membership.hurry()
+        self._membership.send_now()
         return answer
 
     def _await_fault(self, number: int) -> None:

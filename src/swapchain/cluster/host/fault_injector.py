@@ -48,16 +48,15 @@ class FaultInjector:
         self._processes = processes
         self._time = time
         self._write_log = write_log
-        self._holds = ActiveFaults(network)
+        self._active = ActiveFaults(network)
         self._held: set[tuple[int, int]] = set()  # a fault, and a node that it holds now
         self._fired: set[tuple[int, int]] = set()
         # For each node, the faults that it carries out itself.
-        self._errands: dict[int, dict[int, Fault]] = {node: {} for node in context.places}
+        self._local_faults: dict[int, dict[int, Fault]] = {node: {} for node in context.places}
         self._began = -1  # when this host started its nodes, unless that was the run's very first start
         self._healed = -1
-        self._rollbacks: list[
-            tuple[int, int, int]
-        ] = []  # a site, the time that it keeps, and the fault's time
+        # Each is a site, the time that it keeps, and the fault's time.
+        self._rollbacks: list[tuple[int, int, int]] = []
 
     def start_nodes(self, fresh: bool) -> None:
         """Faults that held nodes when this folder was last used go on holding them, for as long as they would have."""
@@ -65,12 +64,14 @@ class FaultInjector:
         self._began = -1 if fresh else self._time.now()
         self.faults = dict(enumerate(context.config.scenario.faults)) | self.fault_set.faults
         self.real.end_earlier()
-        self._recall(self.log.earlier)
-        self._take_up(list(self.faults))
+        self._replay_log(self.log.earlier)
+        self._activate(list(self.faults))
         self.active = True
         # Endpoints come first, since they have routes to plan.
         nodes = sorted(context.places, key=lambda node: node not in context.clients)
-        self._processes.start({node: self._errands[node] for node in nodes if self._may_run(node)}, fresh)
+        self._processes.start(
+            {node: self._local_faults[node] for node in nodes if self._may_run(node)}, fresh
+        )
 
     def merge(self, fault_set: FaultSet) -> None:
         """Take in the live faults that are new to this host. They are on its disk before any takes hold."""
@@ -86,7 +87,7 @@ class FaultInjector:
             if merged.healed > self._healed:
                 self._processes.continue_stopped()
             self.faults |= new
-            self._take_up(list(new))
+            self._activate(list(new))
 
     def healing(self) -> bool:
         return self.schedule.healing() or self.real.healing() or bool(self._rollbacks)
@@ -101,12 +102,12 @@ class FaultInjector:
         self._processes.skip_to(time)
         self._time.skip_to(time)
 
-    def attend(self) -> None:
+    def poll(self) -> None:
         """See to what has happened to the nodes, and to all that is due."""
         for node, report in self._processes.listen():
             if isinstance(report, Crash):
                 self.real.crashed(node, *report)
-            elif self._errands[node].pop(report.fault, None):
+            elif self._local_faults[node].pop(report.fault, None):
                 self._change(report.fault, False, (node,), report.time)
             else:  # the fault was healed just too late
                 self._enforce(node)
@@ -119,11 +120,16 @@ class FaultInjector:
 
     def in_force(self) -> dict[int, Fault]:
         now = self._time.now()
-        waiting = {n for errands in self._errands.values() for n, fault in errands.items() if fault.when}
+        waiting = {
+            n
+            for local_faults in self._local_faults.values()
+            for n, fault in local_faults.items()
+            if fault.when
+        }
         numbers = {n for n, _ in self._held} | {n for n in waiting if span_of(self.faults[n])[0] <= now}
         return {number: self.faults[number] for number in sorted(numbers)}
 
-    def _take_up(self, numbers: list[int]) -> None:
+    def _activate(self, numbers: list[int]) -> None:
         self._tell({node for number in numbers for node in self._plan(number)})
         self._heal(self.fault_set.healed)
         self._apply_due()
@@ -135,7 +141,7 @@ class FaultInjector:
             self._change(number, undo, nodes, time if nodes == (_LINKS,) else None)
         self.applied_until = reached
 
-    def _recall(self, events: list[FaultEvent]) -> None:
+    def _replay_log(self, events: list[FaultEvent]) -> None:
         lasting: dict[tuple[int, int], int] = {}
         for event in events:
             if event.fault in self.faults:
@@ -149,10 +155,10 @@ class FaultInjector:
             self.schedule.fired(time, number, self.faults[number], (node,))
 
     def _plan(self, number: int) -> set[int]:
-        """Schedule what is still to come of a fault. Returns the nodes that have a new errand."""
+        """Schedule what is still to come of a fault. Returns the nodes that must carry it out themselves."""
         fault = self.faults[number]
         start, end = span_of(fault)
-        targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._errands]
+        targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._local_faults]
         nodes = tuple(node for node in targets if (number, node) not in self._fired)
         if start <= self.fault_set.healed:
             return set()
@@ -164,11 +170,13 @@ class FaultInjector:
         if nodes and fault.when is None and end > self._began:  # or it came and went while this host was down
             self.schedule.add(start, number, False, nodes)
         if on_links(fault):
-            runners = {node for link in self._holds.links_of(fault) for node in link} & self._errands.keys()
+            runners = {
+                node for link in self._active.links_of(fault) for node in link
+            } & self._local_faults.keys()
         else:
             runners = set(nodes if fault.when else ())
         for node in runners:
-            self._errands[node][number] = fault
+            self._local_faults[node][number] = fault
         return runners
 
     def _heal(self, time: int) -> None:
@@ -177,9 +185,11 @@ class FaultInjector:
         self._healed = time
         over = {number for number, fault in self.faults.items() if micros(fault.at_ms) <= time}
         self.schedule.forget(over)
-        runners = {node for node, errands in self._errands.items() if over & errands.keys()}
+        runners = {node for node, local_faults in self._local_faults.items() if over & local_faults.keys()}
         for node in runners:
-            self._errands[node] = {n: fault for n, fault in self._errands[node].items() if n not in over}
+            self._local_faults[node] = {
+                n: fault for n, fault in self._local_faults[node].items() if n not in over
+            }
         self._tell(runners)
         for number in sorted(over):
             if nodes := tuple(sorted(node for n, node in self._held if n == number)):
@@ -187,18 +197,18 @@ class FaultInjector:
 
     def _tell(self, nodes: set[int]) -> None:
         for node in nodes & self._processes.alive.keys():
-            self._processes.tell(node, Faults(self._errands[node]))
+            self._processes.tell(node, Faults(self._local_faults[node]))
 
     def _hold(self, time: int, number: int, undo: bool, nodes: tuple[int, ...]) -> FaultEvent:
         self._held ^= {(number, node) for node in nodes}
-        return self._holds.change(time, number, self.faults[number], undo, nodes)
+        return self._active.change(time, number, self.faults[number], undo, nodes)
 
     def _change(self, number: int, undo: bool, nodes: tuple[int, ...], time: int | None) -> None:
         """`time` is given if the nodes have done it themselves, and it only remains to be logged."""
         context, processes, fault = self._context, self._processes, self.faults[number]
         event = self._hold(self._time.now() if time is None else time, number, undo, nodes)
         if not on_links(fault):
-            processes.kill([node for node in nodes if self._holds.dead(node) and node in processes.alive])
+            processes.kill([node for node in nodes if self._active.dead(node) and node in processes.alive])
             for node in nodes:
                 self._enforce(node)
         if not undo:
@@ -228,7 +238,7 @@ class FaultInjector:
             self._enforce(site)
 
     def _may_run(self, node: int) -> bool:
-        held = self._holds.paused(node) or self._holds.dead(node) or node in self.real.down
+        held = self._active.paused(node) or self._active.dead(node) or node in self.real.down
         return not held and all(site != node for site, _, _ in self._rollbacks)
 
     def _enforce(self, node: int) -> None:
@@ -236,10 +246,10 @@ class FaultInjector:
         if node not in processes.alive:
             if self.active and self._may_run(node):
                 try:
-                    processes.start({node: self._errands[node]}, False)
+                    processes.start({node: self._local_faults[node]}, False)
                 except (RunFailed, OSError) as error:
                     self.real.crashed(node, f"could not be restarted: {error}", True)
-        elif self._holds.paused(node):
+        elif self._active.paused(node):
             processes.pause([node])
         else:
             processes.resume(node)

@@ -1,4 +1,4 @@
-"""How a host comes to be part of a run: it finds the others, agrees on the time, and mends its folder."""
+"""How a host comes to be part of a run: it finds the others, agrees on the time, and recovers its folder."""
 
 from hashlib import sha256
 from time import monotonic, sleep
@@ -45,15 +45,15 @@ def await_peers(config: HostConfig, membership: Membership) -> None:
         for name, peer in peers.items():
             # Of two that disagree, the one that has started is right, or else the first in the list.
             if (
-                peer.objection
+                peer.mismatch
                 and (peer.started or peer is membership.peers.get(0))
-                and "key" not in peer.objection
+                and "key" not in peer.mismatch
             ):
                 sleep(0.3)  # so that it hears why, too
-                raise BadInput(f"turned away from the run: {name} {peer.objection}")
+                raise BadInput(f"turned away from the run: {name} {peer.mismatch}")
         _check_interrupt(membership)
         if monotonic() > deadline:
-            absences = (f"{name} {peer.objection or 'did not show up'}" for name, peer in peers.items())
+            absences = (f"{name} {peer.mismatch or 'did not show up'}" for name, peer in peers.items())
             raise RunFailed(f"after {config.join_timeout:g} s of waiting, {'; '.join(absences)}")
         sleep(0.02)
     if any(state.phase == "auditing" for state in membership.present().values()):
@@ -87,7 +87,7 @@ def restore(context: HostContext, membership: Membership, written: int | None) -
         ]
         try:
             mirrors = Mirrors(config.rank, context.disks(), present, config.key)
-            current = not context.clients or (written is not None and membership.vouches_for(written))
+            current = not context.clients or (written is not None and membership.confirms_current(written))
             if not missing or current or mirrors.include_the_newest():
                 if latest := mirrors.latest():
                     MirrorChoice(context.folder.path, mirror_servers).adopt(*latest)
@@ -106,9 +106,9 @@ def restore(context: HostContext, membership: Membership, written: int | None) -
 
 
 def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdated: bool) -> None:
-    """Before a folder is used again: close the traces of its last life, and say so if they may lack something.
+    """Before a folder is used again: close the traces of its last use, and say so if they may lack something.
 
-    A life that has ended sealed them at `last_end`, but a power cut soon afterwards may have undone that.
+    A host that ended in order sealed them at `last_end`, but a power cut soon afterwards may have undone that.
     """
     folder, now = context.folder, time.now()
     closed = folder.facts() is not None and not outdated

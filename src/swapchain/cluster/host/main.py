@@ -1,4 +1,4 @@
-"""One machine's part of a run, from meeting the others to the audit."""
+"""The host's main loop: one machine's part of a run, from joining the others to the audit."""
 
 import resource
 import signal
@@ -79,7 +79,7 @@ class Host:
         self._fork_server = ForkServer(partial(run_child, context))
         context.open_inboxes()
         self._bridge = BridgeService(context, self._fork_server)
-        self._lock = RLock()  # for the brood, the injector and the conductor
+        self._lock = RLock()  # for the node processes, the fault injector and the run controller
         self._processes = NodeProcesses(context, self._fork_server, time)
         self._mirrors = Supervisor(self._fork_server, KeepMirrors(), "the mirror server")
         self._write_log = WriteLogService(context.folder, context.slots, context.mirror, self._fork_server)
@@ -120,7 +120,7 @@ class Host:
                 end()
             except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
                 self._audit_coordinator.give_up(error)
-            summary = self._audit_coordinator.verdict()
+            summary = self._audit_coordinator.summary()
             self._control_server.wait_for_clients()
             self._announce(Finished(Raw(summary)))
         finally:
@@ -131,24 +131,24 @@ class Host:
     def _take_part(self) -> Callable[[], None]:
         """Until the audit. Returns what makes this machine ready for that."""
         try:
-            fresh = self._meet()
+            fresh = self._join()
         except RunIsOver:
             if not self._time.origin or (self._context.folder.path / "summary.json").exists():
                 raise
-            return self._hand_in_earlier_life
+            return self._publish_earlier_input
         self._start(fresh)
         self._watch()
         return self._close
 
-    def _hand_in_earlier_life(self) -> None:
+    def _publish_earlier_input(self) -> None:
         """The others are auditing already. They get this machine's files as they are, unless those are an old copy."""
         log, self._membership.state.phase = self._write_log, "auditing"
         log.recover()
         log.last_times = last_times(self._context.disks())
-        if not self._membership.vouches_for(log.written()):
+        if not self._membership.confirms_current(log.written()):
             raise RunIsOver
         self._facts.end = self._time.origin - 1
-        self._audit_coordinator.hand_in(self._facts)
+        self._audit_coordinator.publish_input(self._facts)
 
     def _open(self) -> None:
         context, config = self._context, self._config
@@ -167,7 +167,7 @@ class Host:
         self._control_server.open(listener)
         self._announce(Listening())
 
-    def _meet(self) -> bool:
+    def _join(self) -> bool:
         """Returns whether this is the run's very first start."""
         context, membership, time, log = self._context, self._membership, self._time, self._write_log
         await_peers(self._config, membership)
@@ -209,29 +209,29 @@ class Host:
             self._injector.start_nodes(fresh)
         starting = set(processes.booting)
         while starting and not membership.state.interrupted:
-            self._attend(_TICK)
+            self._poll(_TICK)
             starting &= processes.booting & processes.present
         errors = self._injector.real.errors
         if errors and len(errors) == len(self._context.places):
             raise RunFailed(f"no node could start; {next(iter(errors.values()))}")
         membership.state.phase = "ready"
-        membership.hurry()
+        membership.send_now()
         while not membership.state.interrupted:
             await_peers(self._config, membership)
             if all(s.phase not in ("gathering", "starting") for s in membership.present().values()):
                 break
-            self._attend(0.002)
+            self._poll(0.002)
         self._bridge.start()
         membership.state.phase = "running"
         self._facts.startup_wall_s = monotonic() - self._started
         self._announce(Running())
 
-    def _attend(self, seconds: float) -> None:
+    def _poll(self, seconds: float) -> None:
         """Wait that long at most, and see to the nodes' reports and to the faults that are due."""
         self._processes.wait(max(min(seconds, self._injector.seconds_until_due()), 0.0))
         self._space.check(self._membership.state)
         with self._lock:
-            self._injector.attend()
+            self._injector.poll()
 
     def _watch(self) -> None:
         Thread(target=self._sample_memory, daemon=True).start()
@@ -239,10 +239,10 @@ class Host:
         Thread(target=keep_syncing, args=(traces,), daemon=True).start()
         seconds = 0.0
         while not self._membership.state.interrupted and not self._controller.over:
-            self._attend(seconds)
+            self._poll(seconds)
             with self._lock:
                 seconds = self._controller.step()
-                self._audit_coordinator.audit_the_past(self._time.reached())
+                self._audit_coordinator.advance_live_audit(self._time.reached())
 
     def _sample_memory(self) -> None:
         while True:
@@ -254,10 +254,10 @@ class Host:
         processes, facts, folder = self._processes, self._facts, self._context.folder
         facts.interrupted = self._membership.state.interrupted
         self._membership.state.phase = "auditing"
-        self._membership.hurry()
+        self._membership.send_now()
         with self._lock:
             self._injector.active = False
-            processes.pause(list(processes.alive))  # weighing takes a while
+            processes.pause(list(processes.alive))  # sampling their memory takes a while
             facts.end = self._time.stop()
             facts.peak_memory_mb = max(facts.peak_memory_mb, processes.memory_mb())
             processes.kill(list(processes.alive))
@@ -280,4 +280,4 @@ class Host:
         )
         facts.cpu_s = self._fork_server.cpu_s + usage.ru_utime + usage.ru_stime
         facts.wall_s = monotonic() - self._started
-        self._audit_coordinator.hand_in(facts)
+        self._audit_coordinator.publish_input(facts)

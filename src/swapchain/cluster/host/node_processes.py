@@ -52,11 +52,11 @@ class NodeProcesses:
         self._time = time
         self._bounds = context.bounds
         self._held: set[int] = set()  # stopped by `pause`
-        self._unsent: dict[int, list[Command]] = {}  # a stopped node would let its channel fill up
+        self._unsent: dict[int, list[Command]] = {}  # a stopped node would let its pipe fill up
         self._selector = selectors.DefaultSelector()
         self._selector.register(fork_server, selectors.EVENT_READ)
         self._selector.register(self._bounds.alert, selectors.EVENT_READ)
-        self._past: Counter[int] = Counter()  # the counts of lives that are over
+        self._past: Counter[int] = Counter()  # the counts of incarnations that have ended
         self._asking = True
         self._draining = False
 
@@ -78,7 +78,7 @@ class NodeProcesses:
         )
         for command, child in zip(commands, children, strict=True):
             self.alive[command.node] = child
-            self._selector.register(child.channel, selectors.EVENT_READ, command.node)
+            self._selector.register(child.pipe, selectors.EVENT_READ, command.node)
             self.booting.add(command.node)
             self._became_present(command.node, command.boot)
 
@@ -88,7 +88,7 @@ class NodeProcesses:
             return
         self._context.slot(node)[counter_layout.COMMANDS] += 1
         with suppress(ConnectionError):  # it has just died, as `listen` will find
-            self.alive[node].channel.send(command)
+            self.alive[node].pipe.send(command)
         self._bounds.wake(self._context.places[node])
 
     def kill(self, nodes: list[int]) -> list[int]:
@@ -155,7 +155,7 @@ class NodeProcesses:
                 self._notice_signals()
                 continue
             node: int = key.data
-            report = self.alive[node].channel.receive()
+            report = self.alive[node].pipe.receive()
             if isinstance(report, Ready):
                 self.booting.discard(node)
             elif isinstance(report, Refusals):
@@ -210,7 +210,7 @@ class NodeProcesses:
             self._bounds.leave([self._context.places[node] for node in gone])
 
     def _notice_signals(self) -> None:
-        """News of a signal may be stale, so each process that it names is looked at."""
+        """A report of a signal may be stale, so each process that it names is looked at."""
         nodes = {child.pid: node for node, child in self.alive.items()}
         for pid in self._fork_server.changes():
             node, stopped = nodes.get(pid), _is_stopped(pid)
@@ -233,7 +233,7 @@ class NodeProcesses:
 
     def _reap(self, node: int) -> int:
         child, slot = self.alive.pop(node), self._context.slot(node)
-        self._selector.unregister(child.channel)
+        self._selector.unregister(child.pipe)
         _dispatch.forget(self._context.places[node])
         code = self._fork_server.reap(child)
         for cell in range(counter_layout.SLOT):
@@ -247,7 +247,7 @@ class NodeProcesses:
 
 def _crash(report: object, code: int) -> Crash:
     if isinstance(report, Crashed):
-        return Crash(f"crashed:\n{report.words}", True)
+        return Crash(f"crashed:\n{report.message}", True)
     if code < 0:
         return Crash(f"was ended by signal {-code} ({signal.strsignal(-code)})", False)
     return Crash(f"ended with status {code}", True)

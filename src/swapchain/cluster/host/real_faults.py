@@ -62,10 +62,10 @@ class RealFaults:
         self.down[node] = self._begin("kill", node)
         self._back_offs[node].died()
         if node not in self.errors:
-            words = f"node {self._names[node]} {cause}"
-            space.log(words)
+            message = f"node {self._names[node]} {cause}"
+            space.log(message)
             if is_error:
-                self.errors[node] = words
+                self.errors[node] = message
 
     def note_stops(self, stopped: set[int]) -> None:
         """These are the nodes that an outside signal has stopped."""

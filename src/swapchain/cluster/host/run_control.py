@@ -5,7 +5,7 @@ from time import monotonic
 from typing import Final
 
 from swapchain.cluster import counter_layout
-from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.clock.timekeeper import Timekeeper, rate_over
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.fault_injector import FaultInjector
@@ -47,23 +47,20 @@ class RunController:
         self._drain: Drain | None = None
         # When to start the drain and, after that, when to look next whether it is over.
         self._next_check = NEVER if self._options.stay_up else asking_ends(network.scenario)
-        self._company: set[int] = set()
+        self._ranks_present: set[int] = set()
         self._skipped_to = 0
         self._deliveries: deque[tuple[float, int]] = deque()
 
     def rate(self) -> float:
-        if len(self._deliveries) < 2:
-            return 0.0
-        (then, before), (wall, delivered) = self._deliveries[0], self._deliveries[-1]
-        return (delivered - before) / (wall - then)
+        return rate_over(self._deliveries)
 
     def waiting_for(self) -> str:
         """Why time stands still, or why the drain is not over. Empty if neither is so."""
-        names, mine = self._network.names, self._membership.state
-        if mine.phase in ("running", "draining") and self._time.still_for > _NOTICEABLE:
+        names, own = self._network.names, self._membership.state
+        if own.phase in ("running", "draining") and self._time.still_for > _NOTICEABLE:
             awake = self._processes.awake()
             return f"a turn to end at {_some([names[node] for node in awake])}" if awake else "other machines"
-        if mine.phase != "draining":
+        if own.phase != "draining":
             return ""
         if self._injector.healing():
             return "faults to end"
@@ -73,19 +70,19 @@ class RunController:
 
     def step(self) -> float:
         """Returns the wall seconds until the next step is needed, unless the nodes reach their limit first."""
-        mine, present, time = self._membership.state, self._membership.present(), self._time
-        mine.closing |= any(state.closing for state in present.values())
-        if mine.closing and mine.phase == "running" and self.load_stopped is None:
+        own, present, time = self._membership.state, self._membership.present(), self._time
+        own.closing |= any(state.closing for state in present.values())
+        if own.closing and own.phase == "running" and self.load_stopped is None:
             self._next_check = self.load_stopped = min(self._next_check, time.unused())
             time.close_window(self._next_check)
         if ended := [state for state in present.values() if state.phase == "auditing"]:
-            mine.interrupted |= ended[0].interrupted or mine.phase != "draining"
+            own.interrupted |= ended[0].interrupted or own.phase != "draining"
             self.over = True
-        elif time.still_for > _STUCK and (mine.closing or not self._options.stay_up):
+        elif time.still_for > _STUCK and (own.closing or not self._options.stay_up):
             log(
                 f"giving up: simulated time has stood still for {_STUCK:g} s, waiting for {self.waiting_for()}"
             )
-            mine.interrupted = self.over = True
+            own.interrupted = self.over = True
         elif time.has_passed(self._next_check):
             self._check_drain()
         if self._bridge.skip_to() > max(self._skipped_to, time.unused()):
@@ -100,39 +97,39 @@ class RunController:
 
     def _speed(self) -> float | None:
         """A real fault lasts in wall time. So the others keep the speed that they had, and do not race ahead idly."""
-        real, mine = self._injector.real, self._membership.state
-        if not mine.usual_speed:  # a host that joins during the fault cannot measure it
-            mine.usual_speed = max(state.usual_speed for state in self._membership.present().values())
+        real, own = self._injector.real, self._membership.state
+        if not own.usual_speed:  # a host that joins during the fault cannot measure it
+            own.usual_speed = max(state.usual_speed for state in self._membership.present().values())
         if self._bridge.silent() or (real.healing() if self._drain is not None else real.in_force()):
-            return self._options.speed or mine.usual_speed or _GUESSED_SPEED
+            return self._options.speed or own.usual_speed or _GUESSED_SPEED
         if speed := self._time.steady_speed():
-            mine.usual_speed = min(speed, self._options.fastest)
+            own.usual_speed = min(speed, self._options.fastest)
         if self._drain is not None:  # which goes as fast as it can, whatever the user's speed
             return None
         return self._options.speed or (self._options.fastest if self._options.stay_up else None)
 
     def _check_drain(self) -> None:
         """No node here is at work, so what they say of themselves is true of one and the same time."""
-        mine, now, base_timeout = self._membership.state, self._time.reached(), self._network.base_timeout
+        own, now, base_timeout = self._membership.state, self._time.reached(), self._network.base_timeout
         if self._drain is None:
-            mine.phase, self._drain = "draining", Drain(self._network, now)
-            self._processes.drain(stop_asking=mine.closing)
+            own.phase, self._drain = "draining", Drain(self._network, now)
+            self._processes.drain(stop_asking=own.closing)
         else:
-            mine.settled_since = NEVER if self._processes.unsettled() else min(mine.settled_since, now)
-        mine.reported, mine.healing = now, self._injector.healing()
+            own.settled_since = NEVER if self._processes.unsettled() else min(own.settled_since, now)
+        own.reported, own.healing = now, self._injector.healing()
         present = self._membership.present()
-        arrived, self._company = present.keys() - self._company, set(present)
+        arrived, self._ranks_present = present.keys() - self._ranks_present, set(present)
         states = present.values()
         # Time in which some machine was starting does not count against the allowance.
         unready = bool(arrived) or any(s.healing or s.phase != "draining" for s in states)
         # A message that was on its way when all were settled has arrived by now, and unsettled nobody.
         settled = min(s.reported for s in states) > max(s.settled_since for s in states)
         settled = settled and len(present) == len(self._context.hosts)
-        mine.done = self._drain.over(now, unready, settled)
+        own.done = self._drain.over(now, unready, settled)
         # Machines that share no link are at different times, so each uses up its own allowance.
-        self.over = mine.done and (settled or all(s.done for s in states))
+        self.over = own.done and (settled or all(s.done for s in states))
         upcoming = min(self._context.bounds.earliest(), self._injector.schedule.next_time())
-        idle = mine.settled_since == NEVER or mine.healing
+        idle = own.settled_since == NEVER or own.healing
         self._next_check = max(now + base_timeout, min(upcoming, self._drain.deadline()) if idle else 0)
 
     def _count_deliveries(self) -> None:

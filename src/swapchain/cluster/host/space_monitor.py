@@ -1,4 +1,4 @@
-"""A host's watch on its disk's free space. A full disk ends a `run`, and a cluster that is up waits it out."""
+"""Monitors the free space on a host's disk. A full disk ends a `run`, and a cluster that is up waits it out."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -10,7 +10,7 @@ from swapchain.cluster.control.heartbeat import HostState
 from swapchain.errors import RunFailed
 from swapchain.files import space
 
-_LOOK_EVERY: Final = 0.1  # wall seconds
+_POLL_EVERY: Final = 0.1  # wall seconds
 
 
 class SpaceMonitor:
@@ -40,7 +40,7 @@ class SpaceMonitor:
         while state.phase != "auditing":
             with suppress(OSError):  # it could not look, which says nothing of the space
                 self._announce(not space.has_room(self._folder))
-            sleep(_LOOK_EVERY)
+            sleep(_POLL_EVERY)
 
     def _announce(self, full: bool) -> None:
         if full == space.announced_full():

@@ -62,9 +62,9 @@ class Supervisor:
                 self._child = self._fork_server.spawn(self._command, self._files)
 
     def _await_death(self, child: Child) -> None:
-        while (report := child.channel.receive()) is not None:
+        while (report := child.pipe.receive()) is not None:
             if isinstance(report, Crashed) and not self.errors:
-                self.errors.append(f"{self._name} crashed:\n{report.words}")
+                self.errors.append(f"{self._name} crashed:\n{report.message}")
                 log(self.errors[0])
         with self._lock:
             self._child = None

@@ -23,13 +23,13 @@ class MirrorChoice:
     def allows(self, rank: int) -> bool:
         return rank in self._allowed.ranks
 
-    def adopt(self, mirror: int, word: Successors) -> None:
-        """What an earlier life told that mirror holds for this one too."""
-        if word.epoch > self._allowed.epoch:
-            self._save(word.epoch, {mirror, *word.ranks})
+    def adopt(self, mirror: int, announcement: Successors) -> None:
+        """What an earlier incarnation told that mirror holds for this one too."""
+        if announcement.epoch > self._allowed.epoch:
+            self._save(announcement.epoch, {mirror, *announcement.ranks})
 
     def change(self, mirror: int, successors: list[int], tell: Callable[[Successors], None]) -> None:
-        """Until the mirror has answered, either word may be its latest, so both must be kept."""
+        """Until the mirror has answered, either announcement may be its latest, so both must be kept."""
         epoch, allowed = self._allowed.epoch + 1, {mirror, *successors}
         self._save(epoch, allowed.intersection(self._allowed.ranks))
         tell(Successors(epoch, successors))

@@ -43,12 +43,12 @@ class _RolledBack(Exception):
 class MirrorClient:
     """`mirror_servers` are the other machines', by rank, in the order in which they are tried.
 
-    The sites wait `patience` wall seconds for a mirror. After that their time goes on, though their writes do not.
+    The sites wait `stall_timeout` wall seconds for a mirror. After that their time goes on, though their writes do not.
     """
 
     def __init__(
         self, folder: RunFolder, slot_of: dict[int, int], state: MirrorState, rank: int,
-        mirror_servers: dict[int, Address], key: bytes, patience: float,
+        mirror_servers: dict[int, Address], key: bytes, stall_timeout: float,
     ) -> None:  # fmt: skip
         self._folder = folder
         self._slot_of = slot_of
@@ -60,12 +60,12 @@ class MirrorClient:
         self._lock = Lock()  # for the next two, and for what the state says that the mirror lacks
         self._newest: list[NumberedWrite] = []  # the only batch that may not be in the log yet
         self._unsent: list[NumberedWrite] | None = None  # None while there is no mirror
-        self._news, self._announce = os.pipe2(os.O_NONBLOCK)
+        self._wake_reader, self._wake_writer = os.pipe2(os.O_NONBLOCK)
         self._counts: dict[int, int] = {}  # of each site's writes that have been sent
         self._rollbacks = 0
         self._stalled_for = 0.0
         Thread(target=self._work, daemon=True).start()
-        Thread(target=self._watch, args=(patience,), daemon=True).start()
+        Thread(target=self._watch, args=(stall_timeout,), daemon=True).start()
 
     def offer(self, writes: list[bytes]) -> None:
         """Before these are appended to the log. It never waits for the mirror."""
@@ -80,23 +80,25 @@ class MirrorClient:
             first = len(unsent) == len(batch)
         if first:
             with suppress(BlockingIOError):
-                os.write(self._announce, b"!")
+                os.write(self._wake_writer, b"!")
 
-    def _watch(self, patience: float) -> None:
+    def _watch(self, stall_timeout: float) -> None:
         """Only time that this thread was there to see counts. An idle mirror answers once in every `_TIMEOUT / 2`."""
         while True:
             sleep(_TICK)
             self._stalled_for += _TICK
-            self._state.set_late(self._stalled_for > patience)
+            self._state.set_late(self._stalled_for > stall_timeout)
 
     def _work(self) -> None:
         try:
             for rank in self._candidates():
                 with (
                     suppress(OSError, sqlite3.OperationalError),
-                    closing(RpcConnection.call(self._mirror_servers[rank], self._key, _TIMEOUT)) as line,
+                    closing(
+                        RpcConnection.call(self._mirror_servers[rank], self._key, _TIMEOUT)
+                    ) as connection,
                 ):
-                    self._keep(rank, line)
+                    self._keep(rank, connection)
                 with self._lock:
                     self._unsent = None
                 sleep(0.01)
@@ -111,13 +113,13 @@ class MirrorClient:
                     yield rank
             sleep(_TICK)
 
-    def _keep(self, rank: int, line: RpcConnection) -> None:
+    def _keep(self, rank: int, connection: RpcConnection) -> None:
         while True:
             with suppress(_RolledBack):
-                self._catch_up(line)
-                self._follow(rank, line)
+                self._catch_up(connection)
+                self._follow(rank, connection)
 
-    def _catch_up(self, line: RpcConnection) -> None:
+    def _catch_up(self, connection: RpcConnection) -> None:
         """Send all that the disks and the log hold now. Whatever comes later is kept for `_follow`."""
         # On a full disk SQLite can end a process with SIGBUS as it opens a file.
         while (rollbacks := self._state.rollbacks()) % 2 or announced_full():
@@ -134,7 +136,9 @@ class MirrorClient:
                 for site in self._slot_of
             }
             counts = {site: store.following(logged.get(site, []))[0] for site, store in stores.items()}
-            for site, (count, time) in line.ask(Attach(self._rank, counts), dict[int, Position]).items():
+            for site, (count, time) in connection.ask(
+                Attach(self._rank, counts), dict[int, Position]
+            ).items():
                 # No time is used twice, so a write with the same number and time has the same writes before it.
                 last = stores[site].writes(count - 1, 1) if count else []
                 self._counts[site] = count if last and last[0][0] == time else 0
@@ -144,32 +148,32 @@ class MirrorClient:
                         (site, n, *w) for n, w in enumerate(stores[site].writes(sent, _CHUNK), sent + 1)
                     ]
                     self._check_rollbacks()
-                    line.ask(Append(writes), int)
+                    connection.ask(Append(writes), int)
                     self._counts[site] += len(writes)
 
-    def _follow(self, rank: int, line: RpcConnection) -> None:
+    def _follow(self, rank: int, connection: RpcConnection) -> None:
         under_way: deque[list[NumberedWrite]] = deque()
         poll, presence = select.poll(), -1
-        poll.register(self._news, select.POLLIN)
-        poll.register(line.socket, select.POLLIN)
+        poll.register(self._wake_reader, select.POLLIN)
+        poll.register(connection.socket, select.POLLIN)
         while True:
             if presence != self._state.presence() or self._rollbacks != self._state.rollbacks():
                 while under_way:
-                    self._take_answer(line, under_way)
+                    self._take_answer(connection, under_way)
                 self._check_rollbacks()
                 presence = self._state.presence()
                 successors = [other for other in self._state.present() if other != rank]
-                self._choice.change(rank, successors, lambda word: line.ask(word, None))
+                self._choice.change(rank, successors, lambda announcement: connection.ask(announcement, None))
                 self._release(list(self._slot_of), under_way)
             ready = dict(poll.poll(0 if self._unsent else 1000 * _TIMEOUT / 2))
-            if self._news in ready:
-                os.read(self._news, 4096)
+            if self._wake_reader in ready:
+                os.read(self._wake_reader, 4096)
             if self._unsent or not ready:  # a mirror that is lost while all are idle must be replaced too
-                self._send(line, under_way)
-            if line.socket.fileno() in ready or len(under_way) >= _MOST_UNDER_WAY:
-                self._take_answer(line, under_way)
+                self._send(connection, under_way)
+            if connection.socket.fileno() in ready or len(under_way) >= _MOST_UNDER_WAY:
+                self._take_answer(connection, under_way)
 
-    def _send(self, line: RpcConnection, under_way: deque[list[NumberedWrite]]) -> None:
+    def _send(self, connection: RpcConnection, under_way: deque[list[NumberedWrite]]) -> None:
         with self._lock:
             batch = list(self._unsent or ())
             if self._rollbacks != self._state.rollbacks():
@@ -184,10 +188,10 @@ class MirrorClient:
                 self._counts[site] = number
                 writes.append(write)
         under_way.append(batch)
-        line.send(Append(writes))
+        connection.send(Append(writes))
 
-    def _take_answer(self, line: RpcConnection, under_way: deque[list[NumberedWrite]]) -> None:
-        answered = [under_way.popleft() for _ in range(line.receive(int))]
+    def _take_answer(self, connection: RpcConnection, under_way: deque[list[NumberedWrite]]) -> None:
+        answered = [under_way.popleft() for _ in range(connection.receive(int))]
         self._release([write[0] for batch in answered for write in batch], under_way)
 
     def _release(self, sites: list[int], under_way: deque[list[NumberedWrite]]) -> None:

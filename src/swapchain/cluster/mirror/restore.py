@@ -40,8 +40,8 @@ class Mirrors:
 
     def latest(self) -> tuple[int, Successors] | None:
         """Of these, the last machine to have had a complete mirror, and where the next one may be."""
-        words = [(rank, held.successors) for rank, held in self._held.items() if held.successors]
-        return max(words, key=lambda word: word[1].epoch, default=None)
+        known = [(rank, held.successors) for rank, held in self._held.items() if held.successors]
+        return max(known, key=lambda entry: entry[1].epoch, default=None)
 
     def include_the_newest(self) -> bool:
         """Whether it is certain that no other machine has a newer one."""
@@ -56,9 +56,9 @@ class Mirrors:
             if time > ours:
                 wanted[rank].append(site)
         for rank, sites in wanted.items():
-            with closing(RpcConnection.call(self._mirror_servers[rank], self._key, _TIMEOUT)) as line:
+            with closing(RpcConnection.call(self._mirror_servers[rank], self._key, _TIMEOUT)) as connection:
                 row = 0
-                while (answer := line.ask(FetchWrites(sites, row), tuple[list[NumberedWrite], int]))[0]:
+                while (answer := connection.ask(FetchWrites(sites, row), tuple[list[NumberedWrite], int]))[0]:
                     self._overwrite(answer[0])
                     row = answer[1]
         return bool(wanted)

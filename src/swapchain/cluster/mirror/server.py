@@ -24,7 +24,7 @@ _EMPTY: Final = 0, -1
 
 
 class Attach(Struct, tag=True):
-    """This line now speaks for the machine, and no earlier one does.
+    """From now on only this connection may write for the machine.
 
     `counts` are how many writes each of its sites has. Answered with the mirror's `Position`s, up to those counts.
     """
@@ -43,7 +43,7 @@ class Append(Struct, tag=True):
 
 
 class Successors(Struct, tag=True):
-    """This mirror is complete, and the machine's next is on one of these. The highest `epoch` is the latest word."""
+    """This mirror is complete, and the machine's next is on one of these. The highest `epoch` is the latest."""
 
     epoch: int
     ranks: list[int]
@@ -82,53 +82,53 @@ class MirrorServer:
             CREATE TABLE IF NOT EXISTS successors (rank INTEGER PRIMARY KEY, word); COMMIT;"""
         )
         self._lock = Lock()
-        self._speakers: dict[RpcConnection, int] = {}
+        self._attached: dict[RpcConnection, int] = {}
         self._positions: dict[int, Position] = {}
         self._known = False  # whether the positions are those of the file
-        serve(listener, key, self._talk)
+        serve(listener, key, self._handle)
 
-    def _talk(self, line: RpcConnection) -> None:
-        request = line.receive(Request)
+    def _handle(self, connection: RpcConnection) -> None:
+        request = connection.receive(Request)
         appends = [request] if isinstance(request, Append) else []
-        while appends and line.has_message():
-            appends.append(line.receive(Append))
+        while appends and connection.has_message():
+            appends.append(connection.receive(Append))
         with self._lock:
             try:
                 if not self._known:
                     query = "SELECT site, max(place) + 1, time FROM writes GROUP BY site"
                     self._positions = {site: (count, time) for site, count, time in self._db.execute(query)}
                     self._known = True
-                answer = self._append(line, appends) if appends else self._answer(line, request)
+                answer = self._append(connection, appends) if appends else self._answer(connection, request)
             except sqlite3.OperationalError as error:  # such as a full disk: the caller tries another machine
                 self._known = False
                 raise ConnectionAbortedError from error
-        line.send(answer)
+        connection.send(answer)
 
     def _answer(
-        self, line: RpcConnection, request: Attach | Successors | GetLastWrites | FetchWrites
+        self, connection: RpcConnection, request: Attach | Successors | GetLastWrites | FetchWrites
     ) -> object:
         if isinstance(request, FetchWrites):
             return self._fetch(request)
         if isinstance(request, Successors):
             self._db.execute(
-                "REPLACE INTO successors VALUES (?, ?)", (self._rank(line), json.encode(request))
+                "REPLACE INTO successors VALUES (?, ?)", (self._rank(connection), json.encode(request))
             )
             return None
-        self._speakers = {other: rank for other, rank in self._speakers.items() if rank != request.rank}
+        self._attached = {other: rank for other, rank in self._attached.items() if rank != request.rank}
         if isinstance(request, Attach):
-            self._speakers[line] = request.rank
+            self._attached[connection] = request.rank
             return {site: self._position(site, count) for site, count in request.counts.items()}
-        word = self._db.execute("SELECT word FROM successors WHERE rank = ?", (request.rank,)).fetchone()
+        stored = self._db.execute("SELECT word FROM successors WHERE rank = ?", (request.rank,)).fetchone()
         times = {site: self._positions.get(site, _EMPTY)[1] for site in request.sites}
-        return LastWrites(times, json.decode(word[0], type=Successors) if word else None)
+        return LastWrites(times, json.decode(stored[0], type=Successors) if stored else None)
 
-    def _rank(self, line: RpcConnection) -> int:
-        if line not in self._speakers:  # a delayed write must not undo later ones
+    def _rank(self, connection: RpcConnection) -> int:
+        if connection not in self._attached:  # a delayed write must not undo later ones
             raise ConnectionAbortedError
-        return self._speakers[line]
+        return self._attached[connection]
 
-    def _append(self, line: RpcConnection, appends: list[Append]) -> int:
-        self._rank(line)
+    def _append(self, connection: RpcConnection, appends: list[Append]) -> int:
+        self._rank(connection)
         with self._db:
             self._db.execute("BEGIN")
             for append in appends:

@@ -1,1 +1,1 @@
-"""Sockets: a node's inbox and its datagrams, and the TLS connections between machines."""
+"""Sockets: the inboxes that nodes and the bridge use, and the TLS connections between hosts, mirrors and commands."""

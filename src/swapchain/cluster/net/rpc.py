@@ -17,7 +17,7 @@ from swapchain.cluster.net import tls
 Address = tuple[str, int]
 
 _LENGTH: Final = struct.Struct("<Q")
-_GREETING_TIME: Final = 10.0  # wall seconds that a stranger may keep a thread
+_HANDSHAKE_TIMEOUT: Final = 10.0  # wall seconds that a stranger may keep a thread
 _DEAD_AFTER: Final = 20  # wall seconds without a sign of the other machine
 
 
@@ -46,9 +46,9 @@ class RpcConnection:
     @classmethod
     def call(cls, address: Address, key: bytes, timeout: float | None) -> Self:
         """Without a timeout, answers may take any time, as long as the other machine is still there."""
-        line = cls(socket.create_connection(address, timeout or _DEAD_AFTER), key, calling=True)
-        line.timeout = timeout
-        return line
+        rpc = cls(socket.create_connection(address, timeout or _DEAD_AFTER), key, calling=True)
+        rpc.timeout = timeout
+        return rpc
 
     def ask(self, request: object, kind: Any) -> Any:
         self.send(request)
@@ -79,8 +79,8 @@ class RpcConnection:
             try:
                 with self._lock:
                     count = call(rest)
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wish:
-                event = select.POLLIN if isinstance(wish, ssl.SSLWantReadError) else select.POLLOUT
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as blocked:
+                event = select.POLLIN if isinstance(blocked, ssl.SSLWantReadError) else select.POLLOUT
                 if not self._ready(event, self.timeout):
                     raise TimeoutError("timed out") from None
             else:
@@ -97,8 +97,8 @@ class RpcConnection:
 
 
 def ask(address: Address, key: bytes, request: object, kind: Any, timeout: float | None) -> Any:
-    with closing(RpcConnection.call(address, key, timeout)) as line:
-        return line.ask(request, kind)
+    with closing(RpcConnection.call(address, key, timeout)) as rpc:
+        return rpc.ask(request, kind)
 
 
 @cache
@@ -107,26 +107,26 @@ def _decoder(kind: Any) -> "msgpack.Decoder[Any]":
 
 
 def serve(
-    listener: socket.socket, key: bytes, talk: Callable[[RpcConnection], None],
+    listener: socket.socket, key: bytes, handle: Callable[[RpcConnection], None],
     divert: Callable[[socket.socket], bool] | None = None,
 ) -> None:  # fmt: skip
-    """From now on, each caller that has the key gets a thread, which calls `talk` until the line closes.
+    """From now on, each caller that has the key gets a thread, which calls `handle` until the connection closes.
 
     `divert` sees each connection before the handshake, and returns True if it has taken it.
     """
 
-    def attend(connection: socket.socket) -> None:
+    def serve_caller(connection: socket.socket) -> None:
         with suppress(OSError, DecodeError):
-            connection.settimeout(_GREETING_TIME)
+            connection.settimeout(_HANDSHAKE_TIMEOUT)
             if divert is not None and divert(connection):
                 return
-            with closing(RpcConnection(connection, key, calling=False)) as line:
+            with closing(RpcConnection(connection, key, calling=False)) as rpc:
                 while True:
-                    talk(line)
+                    handle(rpc)
 
     def accept() -> None:
         while listener.fileno() >= 0:
             with suppress(OSError, RuntimeError):  # the latter at the limit of processes
-                Thread(target=attend, args=(listener.accept()[0],), daemon=True).start()
+                Thread(target=serve_caller, args=(listener.accept()[0],), daemon=True).start()
 
     Thread(target=accept, daemon=True).start()

@@ -31,7 +31,7 @@ class RealDisk(Disk):
         self._index = Index()
         self._unmoved: deque[NumberedWrite] = deque()
         self._moved: i64 = 0
-        while not slots.durable(self._slot):  # the last life's last write
+        while not slots.durable(self._slot):  # the previous incarnation's last write
             slots.wake_appender()
             sleep(0.001)
         logged = LogReader(path.parent).read_site(site)

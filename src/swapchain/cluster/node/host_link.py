@@ -1,4 +1,4 @@
-"""What a node does for its host: it obeys orders, and posts its counters on the board."""
+"""What a node does for its host: it handles the host's commands, and updates its shared counters."""
 
 from librt.vecs import vec
 from mypy_extensions import i64
@@ -13,23 +13,23 @@ from swapchain.runtime.node_runtime import NodeRuntime
 class HostLink:
     """The node's counters are those from `slot` on."""
 
-    def __init__(self, runtime: NodeRuntime, channel: ChildPipe, counters: vec[i64], slot: int) -> None:
+    def __init__(self, runtime: NodeRuntime, pipe: ChildPipe, counters: vec[i64], slot: int) -> None:
         self.local_faults = LocalFaults(runtime)
         self.clients: OutsideClients | None = None
         self._runtime = runtime
-        self._channel = channel
+        self._pipe = pipe
         self._counters = counters
         self._slot: i64 = slot
-        self._obeyed: i64 = 0
+        self._handled: i64 = 0
         self._reasons = 0
 
     def has_commands(self) -> bool:
-        return self._counters[self._slot + counter_layout.COMMANDS] > self._obeyed
+        return self._counters[self._slot + counter_layout.COMMANDS] > self._handled
 
     def handle_commands(self) -> None:
         while self.has_commands():
-            command = self._channel.receive()
-            self._obeyed += 1
+            command = self._pipe.receive()
+            self._handled += 1
             if isinstance(command, Faults):
                 self.local_faults.plan(command.faults)
             elif isinstance(command, StopAsking) and self._runtime.site is not None:
@@ -51,6 +51,6 @@ class HostLink:
             counters[slot + counter_layout.DELIVERED] = site.delivered_requests
             if len(site.refusal_notes) > self._reasons:
                 self._reasons = len(site.refusal_notes)
-                self._channel.send(Refusals(site.refusal_notes))
+                self._pipe.send(Refusals(site.refusal_notes))
         if counters[slot + counter_layout.ASK_SETTLED]:
             counters[slot + counter_layout.SETTLED] = int(runtime.settled())

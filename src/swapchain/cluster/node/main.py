@@ -28,12 +28,10 @@ from swapchain.runtime.crash_points import InjectedCrash
 from swapchain.runtime.trace_files import MappedTrace
 from swapchain.runtime.workload import Workload
 
-_MOST_TREES: Final = (
-    16  # of route searches: a site's own, and those of the peers that it has last planned for
-)
+_MOST_TREES: Final = 16  # of route searches: a site's own, and those of the peers it has last planned for
 
 
-def run_node(context: HostContext, command: StartNode, channel: ChildPipe, inboxes: list[int]) -> None:
+def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes: list[int]) -> None:
     me, options = command.node, context.config.options
     gc.disable()  # the protocol breaks its own cycles
     keep_together(True)
@@ -48,9 +46,7 @@ def run_node(context: HostContext, command: StartNode, channel: ChildPipe, inbox
         context.planner.offer(peer, me, need)
 
     counters = context.counters
-    host = HostLink(
-        runtime, channel, counters.cells, counters.first + counter_layout.SLOT * context.places[me]
-    )
+    host = HostLink(runtime, pipe, counters.cells, counters.first + counter_layout.SLOT * context.places[me])
     if command.faults:
         host.local_faults.plan(
             {number: fault for number, fault in command.faults.items() if fault.when is None}
@@ -65,13 +61,13 @@ def run_node(context: HostContext, command: StartNode, channel: ChildPipe, inbox
                 host.clients.cancel_soon()
     if command.faults:
         host.local_faults.plan(command.faults)
-    channel.send(Ready())
+    pipe.send(Ready())
     try:
         take_turns(runtime, host, host.clients)
     except InjectedCrash:
         runtime.send_all()  # it was sent before the death, and is on its way
         host.report()
-        channel.send(Dying(host.local_faults.armed, runtime.now))
+        pipe.send(Dying(host.local_faults.armed, runtime.now))
         os.kill(os.getpid(), signal.SIGKILL)
 
 

@@ -25,7 +25,7 @@ class MirroredDisk(RealDisk):
         self._duration: i64 = duration
         self._peers: list[int] = []  # the slots of the last write's peers
         self._needed: i64 = 0  # their writes that began by then
-        mirror.wait(self._slot, self._slot, NEVER - 1, True)  # this life takes all that it reads as safe
+        mirror.wait(self._slot, self._slot, NEVER - 1, True)  # it takes all that it reads as mirrored
 
     def write(self, time: int, frames: bytes) -> None:
         super().write(time, frames)

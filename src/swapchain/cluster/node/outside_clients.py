@@ -12,11 +12,9 @@ from swapchain.protocol.applications import Pair
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
 
-_HOLD: Final = (
-    0.05  # wall seconds from a pair's opening, for which no lease ends unused unless a speed is given
-)
+_HOLD: Final = 0.05  # wall seconds from a pair's opening in which no lease ends unused, if no speed is given
 _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulated time to move
-# An outside client may ask for anything, for any time, so a drain gives it only so many beats.
+# An outside client may ask for anything, for any time, so a drain gives it only so many base timeouts.
 _GRACE: Final = 20
 
 
@@ -33,7 +31,7 @@ class ClientServer(Protocol):
 
 
 class OutsideClients(Timer):
-    """It rings to serve them. A lease lasts as long in wall time as the speed says, even while time catches up."""
+    """It fires to serve them. A lease lasts as long in wall time as the speed says, even while time catches up."""
 
     def __init__(self, runtime: SocketRuntime, gateway: ClientServer, options: RunOptions) -> None:
         super().__init__()
@@ -111,7 +109,7 @@ class OutsideClients(Timer):
 
 
 class LastChance(Timer):
-    """It rings in the last microsecond of a pair's lease."""
+    """It fires in the last microsecond of a pair's lease."""
 
     def __init__(self, clients: OutsideClients, chain: int, until: float) -> None:
         super().__init__()

@@ -1,4 +1,4 @@
-"""A station whose links are sockets. Messages leave in batches, and wait for their due time at the receiver."""
+"""A node runtime whose links are sockets. Messages leave in batches, and wait for their due time at the receiver."""
 
 from typing import Final
 

@@ -1,6 +1,6 @@
 """How hosts come to have the same placement, before they start any node. From then on their folders keep it.
 
-Nothing here checks that they have: a host with another placement is turned away when they meet.
+Nothing here checks that they have: a host with another placement is rejected when it joins.
 """
 
 import os
@@ -33,13 +33,13 @@ _WORTH_MEASURING: Final = 25  # nodes for each machine; with fewer, it is round 
 # In wall seconds.
 _TIMEOUT: Final = 1.0
 _GRACE: Final = 5.0  # for a host that could do without the others, unless their folders hold nodes
-_STRANGER: Final = HostOffer(b"")  # a host with another scenario
+_OTHER_SCENARIO: Final = HostOffer(b"")  # a host with another scenario
 # No answer yet: the last run's host may still have the port, and make way for this run's.
 _OTHER_KEY: Final = HostOffer(b"another key")
 
 
 def keep_placement(folder: Path, placement: list[int]) -> None:
-    """Once the hosts have met."""
+    """Once the hosts have found each other."""
     if not (folder / _FILE).exists():
         write_durably(folder / _FILE, json.encode(placement))
 
@@ -60,15 +60,15 @@ def find_placement(
         offers = _in_a_child(partial(_exchange, config, hosts, listener, mine), stopped)
     if taken := _taken(config, mine, offers):
         return taken
-    known = [offers.get(rank, _STRANGER) for rank in range(len(hosts))]
+    known = [offers.get(rank, _OTHER_SCENARIO) for rank in range(len(hosts))]
     if _needs_all(offers) and (missing := _missing(offers, len(hosts))):
         absent = (
             f"machine {rank}, {config.machines[rank]}, {'has another key' if rank in offers else 'did not show up'}"
             for rank in missing
         )
         raise RunFailed(f"after {config.join_timeout:g} s of waiting, {'; '.join(absent)}")
-    if held and _STRANGER in known:
-        raise BadInput(f"machine {known.index(_STRANGER)} has another scenario")
+    if held and _OTHER_SCENARIO in known:
+        raise BadInput(f"machine {known.index(_OTHER_SCENARIO)} has another scenario")
     placement = place(network, shares([machine.cores for machine in config.machines], known))
     return keep_held(placement, [offer.nodes for offer in known])
 
@@ -86,7 +86,10 @@ def _missing(offers: dict[int, HostOffer], count: int) -> list[int]:
 
 
 def _needs_all(offers: dict[int, HostOffer]) -> bool:
-    return any(offer.speed or offer.nodes for offer in offers.values()) and _STRANGER not in offers.values()
+    return (
+        any(offer.speed or offer.nodes for offer in offers.values())
+        and _OTHER_SCENARIO not in offers.values()
+    )
 
 
 def _exchange(
@@ -95,9 +98,9 @@ def _exchange(
     offers, answered = {config.rank: mine}, {config.rank}
     parent, started = os.getppid(), monotonic()
 
-    def answer(line: RpcConnection) -> None:
-        rank = line.receive(GetOffer).rank
-        line.send(mine)
+    def answer(connection: RpcConnection) -> None:
+        rank = connection.receive(GetOffer).rank
+        connection.send(mine)
         answered.add(rank)
 
     def fetch(rank: int) -> None:
@@ -107,14 +110,14 @@ def _exchange(
             except WrongKey:
                 offers[rank] = _OTHER_KEY
             else:
-                offers[rank] = offer if offer.scenario == mine.scenario else _STRANGER
+                offers[rank] = offer if offer.scenario == mine.scenario else _OTHER_SCENARIO
 
     serve(listener, config.key, answer)
     with ThreadPoolExecutor(32) as pool:
         while missing := _missing(offers, len(hosts)):
             list(pool.map(fetch, missing))
-            join_timeout = config.join_timeout if _needs_all(offers) else min(config.join_timeout, _GRACE)
-            if _taken(config, mine, offers) or monotonic() > started + join_timeout or os.getppid() != parent:
+            timeout = config.join_timeout if _needs_all(offers) else min(config.join_timeout, _GRACE)
+            if _taken(config, mine, offers) or monotonic() > started + timeout or os.getppid() != parent:
                 return offers
             sleep(0.02)
     deadline = monotonic() + _TIMEOUT  # whoever asks later has to wait until this host listens again

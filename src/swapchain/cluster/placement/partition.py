@@ -13,7 +13,7 @@ from swapchain.planning.network import Network
 from swapchain.planning.routes import Router
 
 _UNIT: Final = 100  # METIS takes whole weights
-_DEAR: Final = 10_000
+_HIGH_COST: Final = 10_000
 # Fitted to the CPU time of each node's process. The unit is what the mean traffic costs a relay.
 _ENDPOINT: Final = 3.2
 _GROWTH: Final = 0.35  # the power of its traffic by which a node's work grows
@@ -67,7 +67,7 @@ def place(network: Network, cores: list[float]) -> list[int]:
         for spans in network.spans
         for s in spans.values()
     ]
-    dear = (
+    high_cost = (
         sorted(edges)[len(edges) * 99 // 100] if edges else 1
     )  # a few far quicker links must not hide the rest
     starts = list(accumulate(map(len, network.spans), initial=0))
@@ -75,7 +75,7 @@ def place(network: Network, cores: list[float]) -> list[int]:
         len(cores),
         pymetis.CSRAdjacency(starts, [far for spans in network.spans for far in spans]),
         vweights=[1 + round(_UNIT * load) for load in _loads(network, visits)],
-        eweights=[1 + round(_DEAR * min(edge / dear, 10)) for edge in edges],
+        eweights=[1 + round(_HIGH_COST * min(edge / high_cost, 10)) for edge in edges],
         tpwgts=_fractions(cores),
         recursive=True,
         options=pymetis.Options(seed=1, ncuts=8, ufactor=30),

@@ -1,1 +1,4 @@
-"""How the writes of a machine's sites become durable together, in one write log: see `storage/write_log.py`."""
+"""Makes the writes of a machine's sites durable together, in one write log: see `storage/write_log.py`.
+
+The `appender` and the `mover` are one process each on every machine. Sites reach them through `slots`.
+"""

@@ -44,7 +44,7 @@ class Appender:
         while True:
             began = monotonic()
             if not self.step():
-                self._slots.await_news()
+                self._slots.await_work()
             elif after_batch is not None:
                 after_batch(began)
 

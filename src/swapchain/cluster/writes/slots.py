@@ -110,7 +110,7 @@ class Slots:
 
     # What the appender does
 
-    def await_news(self) -> None:
+    def await_work(self) -> None:
         _await_post(self._address + 8 * (self._head + _APPENDER))
 
     def pending(self) -> vec[i64]:

@@ -11,13 +11,13 @@ from swapchain.scenario.load import load_scenario
 
 
 class Host:
-    """`standings` are those of all the hosts that hear each other."""
+    """`states` are those of all the hosts that hear each other."""
 
-    def __init__(self, standings):
-        context, injector, membership = Mock(), Mock(), Mock(standing=HostState("running"))
+    def __init__(self, states):
+        context, injector, membership = Mock(), Mock(), Mock(state=HostState("running"))
         context.planner.network, context.config.options = Network(load_scenario("demo")), RunOptions()
-        standings[len(standings)] = membership.standing
-        membership.present.return_value = standings
+        states[len(states)] = membership.state
+        membership.present.return_value = states
         injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER
         self._time = Mock(still_for=0.0, unused=lambda: 1, has_passed=lambda _: False)
         self._bridge = Mock(skip_to=lambda: 0)
@@ -30,11 +30,11 @@ class Host:
 
 
 def test_a_host_that_joins_while_a_machine_is_away_does_not_slow_the_others():
-    standings = {}
-    first = Host(standings)
+    states = {}
+    first = Host(states)
     assert first.pace(0.8, silent=[]) is None
     assert first.pace(0.0, silent=[2]) == 0.8
-    joined = Host(standings)
+    joined = Host(states)
     assert joined.pace(0.0, silent=[2]) == 0.8
-    del standings[0]
+    del states[0]
     assert joined.pace(0.0, silent=[0, 2]) == 0.8

@@ -1,4 +1,4 @@
-"""The engine's parts, each on its own."""
+"""Heartbeats, RPC connections, hosts files and the partition of nodes, each on its own."""
 
 import os
 import socket
@@ -43,16 +43,16 @@ def test_only_a_genuine_heartbeat_is_taken_and_only_by_its_receiver():
         assert not receiver._take(urlsafe_b64encode(token[:at]))
 
 
-def test_a_line_needs_the_key():
+def test_a_connection_needs_the_key():
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        serve(listener, KEY, lambda line: line.send(line.receive(int) + 1))
+        serve(listener, KEY, lambda connection: connection.send(connection.receive(int) + 1))
         assert ask(listener.getsockname(), KEY, 1, int, 60) == 2
         with pytest.raises(WrongKey):
             ask(listener.getsockname(), bytes(32), 1, int, 60)
 
 
 @pytest.fixture
-def lines():
+def connections():
     with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
         answering = pool.submit(lambda: RpcConnection(listener.accept()[0], KEY, calling=False))
         with (
@@ -62,8 +62,8 @@ def lines():
             yield caller, called
 
 
-def test_a_message_that_is_repeated_on_a_line_is_rejected(lines):
-    caller, called = lines
+def test_a_message_that_is_repeated_on_a_connection_is_rejected(connections):
+    caller, called = connections
     caller.send("kill")
     until(called.has_message, "it has come")
     recorded = socket.socket.recv(called.socket, 1000, socket.MSG_PEEK)
@@ -74,11 +74,11 @@ def test_a_message_that_is_repeated_on_a_line_is_rejected(lines):
         called.receive(str)
 
 
-def test_a_line_carries_both_ways_at_once(lines):
+def test_a_connection_carries_both_ways_at_once(connections):
     message = os.urandom(20 << 20)
     with ThreadPoolExecutor(4) as pool:
-        sent = [pool.submit(line.send, message) for line in lines]
-        assert list(pool.map(lambda line: line.receive(bytes), lines)) == [message] * 2
+        sent = [pool.submit(connection.send, message) for connection in connections]
+        assert list(pool.map(lambda connection: connection.receive(bytes), connections)) == [message] * 2
         assert [future.result() for future in sent] == [None] * 2
 
 
@@ -86,7 +86,7 @@ def test_a_caller_without_the_certificate_gets_no_answer():
     anonymous = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     anonymous.check_hostname, anonymous.verify_mode = False, ssl.CERT_NONE
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        serve(listener, KEY, lambda line: line.send("secret"))
+        serve(listener, KEY, lambda connection: connection.send("secret"))
         with (
             anonymous.wrap_socket(socket.create_connection(listener.getsockname())) as caller,
             pytest.raises((ssl.SSLError, ConnectionError)),
@@ -104,7 +104,7 @@ def test_a_hosts_file_as_people_save_it(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("text", "words"),
+    ("text", "cause"),
     [
         ("# none", "lists no machine"),
         ("a\na", "line 2: a:7400 is listed twice"),
@@ -116,9 +116,9 @@ def test_a_hosts_file_as_people_save_it(tmp_path):
         ("a cores=8\nb", "every machine or for none"),
     ],
 )
-def test_a_bad_hosts_file_names_the_cause(tmp_path, text, words):
+def test_a_bad_hosts_file_names_the_cause(tmp_path, text, cause):
     (tmp_path / "hosts").write_text(text)
-    with pytest.raises(BadInput, match=words):
+    with pytest.raises(BadInput, match=cause):
         read_machines(tmp_path / "hosts")
 
 

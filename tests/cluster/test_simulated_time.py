@@ -82,7 +82,7 @@ def test_the_bounds_are_shared_with_a_forked_process(line):
     assert bounds.limit() == 777
 
 
-def test_the_mark_is_on_the_disk_before_any_node_may_reach_it(line, tmp_path):
+def test_the_high_water_mark_is_on_the_disk_before_any_node_may_reach_it(line, tmp_path):
     bounds = asleep(line, [10**9, NEVER, NEVER], -1)
     time = Timekeeper(tmp_path, bounds, 50_000, (NEVER, NEVER), live=False)
     time.start_at(0)
@@ -92,7 +92,7 @@ def test_the_mark_is_on_the_disk_before_any_node_may_reach_it(line, tmp_path):
     assert bounds.highest() >= 10**9 and HighWaterMark(tmp_path).cache_survived
 
 
-def test_a_new_mark_is_entered_in_its_folder_for_good(tmp_path, monkeypatch):
+def test_a_new_high_water_mark_is_entered_in_its_folder_for_good(tmp_path, monkeypatch):
     synced = []
     monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.readlink(f"/proc/self/fd/{file}")))
     HighWaterMark(tmp_path).write(1)
