@@ -48,6 +48,12 @@ class Rig:
         self._started.append(process)
         return process
 
+    def run_first(self, code):
+        """Every Python that is started from now on runs this code first."""
+        (self.path / "sitecustomize.py").write_text(code)
+        paths = filter(None, [str(self.path), os.environ.get("PYTHONPATH")])
+        self.environment["PYTHONPATH"] = os.pathsep.join(paths)
+
     def finish(self, process, status=0):
         text = process.communicate(timeout=HANG_TIMEOUT)[0]
         assert status is None or process.returncode == status, text

@@ -9,11 +9,18 @@ import socket
 import stat
 
 import pytest
-from cluster.rig import FOREVER, appender_of, assert_clean, open_files, state_of, until
+from cluster.rig import FOREVER, HANG_TIMEOUT, appender_of, assert_clean, open_files, state_of, until
 
 from swapchain.audit.traces import read_chunks
 from swapchain.client import Refusal, connect
 from swapchain.formats.folder import RunFolder
+
+# A drain otherwise continues it after some wall seconds.
+NEVER_CONTINUE_A_STOPPED_NODE = """
+from swapchain.cluster.host import real_faults
+
+real_faults._DRAIN_WAITS_FOR_STOP *= float("inf")
+"""
 
 
 def test_live_faults_take_hold_and_heal(rig):
@@ -143,16 +150,20 @@ def test_down_cancels_an_outside_request_that_would_go_on_for_hours(rig):
 
 
 def test_a_client_that_keeps_submitting_cannot_prolong_the_drain(rig):
+    """A stopped node holds the drain open until the client has asked again, however long that takes."""
+    rig.run_first(NEVER_CONTINUE_A_STOPPED_NODE)
     rig.do("up", "--out", rig.out, "--speed", "2", "--set", "duration_ms=400", "--set", "fault=[]")
     bystander = rig.status()["nodes"]["clover"]["pid"]
     endless = {"kind": "measure", "pairs": 1_000_000, "deadline_ms": 8e7}
-    with connect(rig.out, "aspen") as site:
+    with connect(rig.out, "aspen", timeout_s=HANG_TIMEOUT) as site:
         request = site.submit("beech", **endless)
-        os.kill(bystander, signal.SIGSTOP)  # so the run is not over before the client has asked again
+        os.kill(bystander, signal.SIGSTOP)
+        rig.wait_for(lambda status: status["nodes"]["clover"]["state"] == "paused", "the host has seen it")
         down = rig.start("down", rig.out)
         list(site.follow(request))
         with pytest.raises(Refusal, match="shutting down"):
             site.submit("beech", **endless)
+    assert state_of(bystander) == "T"
     os.kill(bystander, signal.SIGCONT)
     rig.finish(down)
     assert (rig.summary()["reasons"]["cancelled"], rig.summary()["unsettled"]) == (1, 0)

@@ -1,7 +1,5 @@
 """A given speed, against a wall clock of the test's own, so that a busy machine changes nothing."""
 
-import os
-
 import pytest
 from cluster.rig import FOREVER
 
@@ -56,9 +54,7 @@ def test_the_measurement_window_passes_at_the_given_speed_and_excludes_the_faste
 
 @pytest.fixture
 def idle_time_only(rig):
-    (rig.path / "sitecustomize.py").write_text(IDLE_TIME_ONLY)
-    paths = filter(None, [str(rig.path), os.environ.get("PYTHONPATH")])
-    rig.environment["PYTHONPATH"] = os.pathsep.join(paths)
+    rig.run_first(IDLE_TIME_ONLY)
 
 
 def test_the_summary_of_a_run_has_the_given_speed(rig, idle_time_only):
