@@ -136,6 +136,8 @@ def summarise(
     findings.merge(tally.findings)
     check_faults_fired_once(context, findings)
     real_faults = len({event.fault for event in context.faults if event.fault < 0})
+    # A pause makes messages late, and the count does not say which. So any pause excuses all lateness.
+    # Under `sim` nothing else can make one late.
     late_by_design = context.header.engine == "sim" or any(event.do == "pause" for event in context.faults)
     return Summary(
         scenario=context.scenario.name,
@@ -164,7 +166,6 @@ def summarise(
         if counts["delivered"] and context.facts
         else None,
         late_share=late_share,
-        # Under `sim`, only a pause makes a message late.
         rates_trusted=not real_faults and (late_by_design or late_share <= _TRUSTED_LATE_SHARE),
         real_faults=real_faults,
         interrupted=not context.drained,
