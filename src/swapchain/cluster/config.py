@@ -6,7 +6,7 @@ from swapchain.formats.scenario_model import Scenario
 
 
 class Machine(Struct, frozen=True):
-    """A line of a hosts file. The host takes `port` for UDP and TCP, the next for TCP, and one more UDP port a node."""
+    """A line of a hosts file. The host takes `port` for UDP and TCP, and the next for TCP."""
 
     address: str
     port: int
