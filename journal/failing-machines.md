@@ -48,5 +48,5 @@ their site.
 ## The launcher's death
 
 A launcher starts its hosts through ssh, and none can attach to a running `run`. We did not use ssh on these machines. So this was measured with four hosts on three cores of one machine, by
-`benchmarks/machine_faults.py launcher continental`, at 4ede481. The launcher and its logins were killed after the warm-up. The hosts
-finished by themselves, with nothing unchecked. The requests that do not touch the third host had a p99 wait of 780 ms, as under `sim`.
+`benchmarks/machine_faults.py launcher continental`, at 645ca2f. The launcher and its logins were killed after the warm-up. The hosts
+finished by themselves, with nothing unchecked. The requests that do not touch the third host had a p99 wait of 582 ms, as under `sim`.
