@@ -56,6 +56,31 @@ target was met without.
 - One run reported 12.5 GB where its twin had 26.9. The periodic weighing had started just before the end, had found
   half of the nodes dead, and had overwritten the peak.
 
+## The result
+
+`benchmarks/growth.py run --scales 10` had 32 virtual cores that ran nothing else. Every run was audited, with no violation.
+The share is of `continental`'s median wall rate in [the same series](hosts-on-one-machine.md#the-result).
+
+| Commit | Per wall second | Share | Up in | Processes' memory | The machine's memory |
+|---|---|---|---|---|---|
+| d737035 | 34,753 | 88% | 13.5 s | 26.1 GB | 31.8 GB |
+| d737035 | 36,214 | 92% | 10.0 s | 26.0 GB | 31.6 GB |
+| 645ca2f | 34,414 | 83% | 13.8 s | 29.8 GB | 36.2 GB |
+
+The last is 75% of the best run of its series, so the margin over 80% is within the noise. It delivered 391,418 requests a
+simulated second, exactly as `sim` did. We did not find out which change added the 4 GB.
+
+`sim` still grows faster than its work. These are its CPU seconds at 645ca2f, from `growth.py sim hub`, on a very busy machine.
+
+| | Small | Tenfold | Requests | CPU time |
+|---|---|---|---|---|
+| A generated continental network | 35.0; 31.6; 32.8 | 440 | 9.1 times | 13 times, against 14 before |
+| 300 sites on a hub | 1.0; 1.4; 0.7 | 12.8; 9.7; 8.9 | 9.8 times | 7 to 13 times, against 18 before |
+
+The small hub's time includes Python's start, which flatters the ratio. Within the window, a request on the large hub took
+1.2 to 3.0 times the wall time. Both profiles are flat: the event queue, first reads of objects, and 6 to 7% for the garbage
+collector, which is off while the simulation runs. We put the growth down to the caches, but did not count their misses.
+
 ## What still grows
 
 - Each host reads the whole scenario and weighs the whole map: 1.3 CPU seconds for the tenfold network, and as much

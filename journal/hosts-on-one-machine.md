@@ -46,7 +46,7 @@ The rows were taken in turn, three times, over 3 simulated seconds. The mirror's
 | Both, and the bridge's busy gap at 0.15 for 0.4 | 31,377; 31,007; 32,262 | 20,904; 18,719; 21,939 (no mirror gap) | |
 
 The time that the virtual machine's host took from it explains more than any row does. Of the four-host runs with no added
-round trip, all twelve that lost under 0.6 core-seconds gave 30,200 to 32,300, whatever the change. We kept none of the changes.
+round trip, all eleven that lost under 0.6 core-seconds gave 30,200 to 32,300, whatever the change. We kept none of the changes.
 
 With 2 ms, one run each gave 18,363 as it was, 20,368 with no mirrors, and 21,550 with the folders in memory. So the disk and
 the mirrors are each worth a sixth at most.
@@ -60,3 +60,22 @@ trace the loop itself. Each crossing passes a node's turn, the bridge's gap, two
 lend its cores to another.
 
 We did not try letting a border's nodes go first in the queues, or letting nodes write to another machine without the bridge.
+
+## The result
+
+Each row was taken in turn, with whole runs. Those with 2 ms had 6 simulated seconds at d737035, and 5 at 645ca2f.
+
+| | One host of c4320e5 | One host | Four hosts | With 2 ms |
+|---|---|---|---|---|
+| d737035 | 30,515 | 38,887 | 29,302 (75%) | 16,585 (43%) |
+| | 39,294 | 39,572 | 29,585 (75%) | 17,377 (44%) |
+| | 38,813 | 41,780 | 24,018 (57%) | 13,898 (33%) |
+| 645ca2f | 30,320 | 17,536 | 21,646 | 19,913 |
+| | 36,696 | 41,649 | 29,404 (71%) | 24,095 (58%) |
+| | 43,531 | 46,102 | Not run | 22,155 (48%) |
+
+In the fourth row, the virtual machine's host took 67 core-seconds from the one host and 41 from the four, against under 4 in
+the last two rows. So we give no share for it. At 645ca2f one host, four hosts and `sim` all delivered 25,750 a simulated second.
+
+Between the two commits the appender came to wait for larger batches (856d5c5), and the bridge to pass bounds on sooner
+(dc1e4cb). Both were chosen on real machines. The rate with 2 ms rose by about a third, and that without did not move.
