@@ -58,7 +58,7 @@ acknowledged. The model checks the new rule. Both bugs are tests in `tests/test_
 | A stream is one number, with a digit for each entry. | Equal streams are equal states, and a prefix is a mask. |
 | Progress is an assertion: from every state, run a calm with no faults, see that it settles, and undo it. | It adds no states, and needs no fairness. In the calm an end sends only if its retry timer would be running or to answer a retry, so two ends that wait for each other would show. |
 
-A mistake on the way: the first `NO_ERA` switch gave a counterexample at once, for the wrong reason. With no era to be
+A mistake on the way: the first `NO_EPOCH` switch gave a counterexample at once, for the wrong reason. With no era to be
 acknowledged, the end simply never left `MARKING`. Each switch now names the one promise that it must break.
 
 ## How far it has been checked

@@ -1,5 +1,5 @@
 /*
- * One chain over two ends and two relays, as in protocol/nodes/relay.py, part.py, half.py and swap.py. The inlines
+ * One chain over two ends and two relays, as in protocol/nodes/relay.py and protocol/chain/. The inlines
  * bear the names of the methods that they follow. tests/test_models.py runs it.
  *
  *     end 0 --link 0-- relay 1 --link 1-- relay 2 --link 2-- end 3
@@ -11,13 +11,13 @@
  * Heralds are left out, and the links are worse than real ones: each side of a link settles on either of two
  * tries, or gives up, whatever the other side does.
  *
- * With -DSETTLE, the model also has cancels and the verdicts of protocol/ledger/verdicts.py, with end 0 as the sequencer. To
- * make room for them, relays do not crash, and the two sides of a link always agree.
+ * With -DSETTLE, the model also has cancels and the verdicts of protocol/ledger/verdicts.py, with end 0 as the
+ * sequencer. To make room for them, relays do not crash, and the two sides of a link always agree.
  *
- * With -DRIDE, the two outer links have heralds, as in side.py, and an end may send its lease with one. Link 0 has
+ * With -DRIDE, the two outer links have heralds, as in link_side.py, and an end may send its lease with one. Link 0 has
  * tries 1 and 2 in its first round and try 3 in its second, and link 2 has one try. A try that failed and one that
  * the relay did not load are alike: it is not the `winner`. To make room, every swap has the same outcome, and the
- * two sides of the inner link always agree. With both settings, the gates are on the inner link. A
+ * two sides of the inner link always agree. With both settings, the commit points are on the inner link. A
  * round may be loaded at any time, or never, so the second stands for a late round as well as for a planned one.
  *
  * CONFIRMED is a strict timetable. With FALLBACK, an end that has the commit may open the pair at any time, and calls
@@ -45,7 +45,7 @@
 #define END_FADE 3
 #endif
 
-/* The clock readings that are worst for the promises. */
+/* The clock readings that are worst for the properties. */
 #ifdef USER_TRUSTS_CLOCK
 #define BEFORE_CLOSE (now - ERROR < EXPIRY)
 #else
@@ -64,24 +64,24 @@
 #endif
 
 #define me        _pid
-#define BEHIND    0
-#define AHEAD     1
+#define UPSTREAM    0
+#define DOWNSTREAM     1
 #define END(n)    (n == 0 || n == 3)
 #define FAR       (3 - me)
 #define INWARD    (me == 0)
-#define HAS(s)    ((s) == AHEAD -> me < 3 : me > 0)
+#define HAS(s)    ((s) == DOWNSTREAM -> me < 3 : me > 0)
 #define OUT(s)    sent[2 * me + (s)]
 #define IN(s)     sent[2 * me + 3 * s - 1]
 #define SIDE(s)   side[2 * me + (s)]
-#define GATE(s)   (me == gate[s])
-#define P         part[me]
-#define HEARS(s)  (HAS(s) && !part[me + 2 * (s) - 1].over)
+#define COMMIT_POINT(s)   (me == commit_point[s])
+#define P         role[me]
+#define HEARS(s)  (HAS(s) && !role[me + 2 * (s) - 1].over)
 #define LIVE      (P.filed && !P.over)
 
 /* An attempt is 1, 2 or 3. With attempt 0, there is no lease, or no heralded half. */
 typedef Sent { bool book; bool abort; byte attempt; bit correction }
 typedef Side { byte attempt; byte lease; bit correction; bool passed }
-typedef Part {
+typedef Role {
     bool filed; bool over; bool contributed; bool restarted;
     bool swapped; bit outcome;
     bool committed; bit correction; bool confirmed
@@ -89,12 +89,12 @@ typedef Part {
 
 Sent sent[8];     /* by each node, on each side */
 Side side[8];
-Part part[4];
+Role role[4];
 bool confirm[4];  /* an end has sent its confirm, or may have in answer to a query, */
 bit confirmed_correction[4];  /* with this correction */
 bool second_commit;  /* a relay has sent one, */
 bit second_correction;  /* with this correction */
-byte gate[2];
+byte commit_point[2];
 byte now;
 
 /* Ground truth, which no node reads, apart from its own disk. */
@@ -103,7 +103,7 @@ byte used_try[8]; /* the half that was leased or swapped, on each side */
 bool spoilt;      /* a half was swapped or measured after it had faded */
 bit pauli;        /* all swap outcomes together */
 bool kept[4];     /* an end's memory holds the half, or its own application has had it */
-bool decided[2];  /* both leases have reached this gate */
+bool decided[2];  /* both leases have reached this commit point */
 bool had_commit[4];
 bool stranded[4]; /* an end crashed with the half in its memory */
 
@@ -134,18 +134,18 @@ byte verdict;
 bool ended;
 #endif
 
-#include "promise.pml"
-PROMISE(really_joined);    /* a pair that is used is made of fresh halves, one link pair on each link */
-PROMISE(right_correction);
-PROMISE(other_end_has_it); /* the other half is there, unfaded, or its own application has had it */
-PROMISE(other_end_knows);  /* a pair is called confirmed only if its other end has had the commit */
-PROMISE(accepted);         /* the request is on both disks */
-PROMISE(passed_the_gate);  /* both leases met at a gate, so only a fault after that leaves the pair one-sided */
-PROMISE(one_owner);        /* no other chain loads a memory that a live part holds */
-PROMISE(both_open);        /* a pair opens at the second end too, if one query and its answer arrive in time */
-PROMISE(verdict_first);    /* a pair that an application saw has its verdict before the request ends */
-PROMISE(right_verdict);    /* and is delivered just if it opened at both ends, unless an end has crashed */
-PROMISE(never_used);       /* false, and checked only to show that the others are not true for want of a use */
+#include "property.pml"
+PROPERTY(really_joined);    /* a pair that is used is made of fresh halves, one link pair on each link */
+PROPERTY(right_correction);
+PROPERTY(other_end_has_it); /* the other half is there, unfaded, or its own application has had it */
+PROPERTY(other_end_knows);  /* a pair is called confirmed only if its other end has had the commit */
+PROPERTY(accepted);         /* the request is on both disks */
+PROPERTY(passed_a_commit_point); /* both leases met there, so only a later fault leaves the pair one-sided */
+PROPERTY(one_owner);        /* no other chain loads a memory that a live role holds */
+PROPERTY(both_open);        /* a pair opens at the second end too, if one query and its answer arrive in time */
+PROPERTY(verdict_first);    /* a pair that an application saw has its verdict before the request ends */
+PROPERTY(right_verdict);    /* and is delivered just if it opened at both ends, unless an end has crashed */
+PROPERTY(never_used);       /* false, and checked only to show that the others are not true for want of a use */
 
 #define JOINED(link) (used_try[2 * link + 1] && used_try[2 * link + 1] == used_try[2 * link + 2])
 
@@ -156,7 +156,7 @@ inline forget(s) {
     fi
 }
 
-/* Nothing that a finished part remembers or is sent makes a difference. Dropping it saves states. */
+/* Nothing that a finished role remembers or is sent makes a difference. Dropping it saves states. */
 inline finish() {
     P.over = true; P.contributed = false; P.swapped = false; P.outcome = 0;
     P.committed = false; P.correction = 0; P.confirmed = false;
@@ -165,7 +165,7 @@ inline finish() {
 #ifdef RIDE
     rounds[me] = 0; waiting[me] = false; herald[2 * PARTNER] = 0; herald[2 * PARTNER + 1] = 0;
 #endif
-    forget(BEHIND); forget(AHEAD)
+    forget(UPSTREAM); forget(DOWNSTREAM)
 }
 
 inline release() { kept[me] = kept[me] && GRADE == MEASURED; finish() }
@@ -184,7 +184,7 @@ inline fail() {
 #ifdef SETTLE
         owed = owed && me != 0;
 #endif
-        OUT(BEHIND).abort = HEARS(BEHIND); OUT(AHEAD).abort = HEARS(AHEAD); release()
+        OUT(UPSTREAM).abort = HEARS(UPSTREAM); OUT(DOWNSTREAM).abort = HEARS(DOWNSTREAM); release()
     :: else
     fi
 }
@@ -196,13 +196,13 @@ inline on_abort(s) {
     OUT(1 - s).abort = HEARS(1 - s); release()
 }
 
-inline begin() { P.filed = true; OUT(AHEAD).book = HAS(AHEAD) }
+inline begin() { P.filed = true; OUT(DOWNSTREAM).book = HAS(DOWNSTREAM) }
 
-/* A restarted node knows from the chain's identity that its last life may have answered the booking. */
+/* A restarted node knows from the chain's identity that its last incarnation may have answered the booking. */
 #ifdef ANSWER_AGAIN
-#define NEW_BOOKING (!P.filed && (me == 0 -> !P.restarted : IN(BEHIND).book))
+#define NEW_BOOKING (!P.filed && (me == 0 -> !P.restarted : IN(UPSTREAM).book))
 #else
-#define NEW_BOOKING (!P.filed && (me == 0 || IN(BEHIND).book) && !P.restarted)
+#define NEW_BOOKING (!P.filed && (me == 0 || IN(UPSTREAM).book) && !P.restarted)
 #endif
 
 #ifdef UNNAMED_TRIES
@@ -222,37 +222,37 @@ inline take_lease(s) { SIDE(s).lease = IN(s).attempt; SIDE(s).correction = IN(s)
 
 /* Relays */
 
-#ifdef NO_GATES
-#define HELD_AT_GATE(s) false
+#ifdef NO_COMMIT_POINTS
+#define HELD_AT_COMMIT_POINT(s) false
 #else
-#define HELD_AT_GATE(s) (GATE(s) && !SIDE(s).lease)
+#define HELD_AT_COMMIT_POINT(s) (COMMIT_POINT(s) && !SIDE(s).lease)
 #endif
 
 inline pass(source, onward) {
     if
-    :: !SIDE(onward).passed && SIDE(source).lease && !HELD_AT_GATE(onward) ->
+    :: !SIDE(onward).passed && SIDE(source).lease && !HELD_AT_COMMIT_POINT(onward) ->
         P.contributed = true; SIDE(onward).passed = true;
         send_lease(onward, SIDE(source).correction ^ P.outcome)
     :: else
     fi
 }
 
-inline note_gates(both_leases) {
-    decided[BEHIND] = decided[BEHIND] || (GATE(BEHIND) && both_leases);
-    decided[AHEAD] = decided[AHEAD] || (GATE(AHEAD) && both_leases)
+inline note_commit_points(both_leases) {
+    decided[UPSTREAM] = decided[UPSTREAM] || (COMMIT_POINT(UPSTREAM) && both_leases);
+    decided[DOWNSTREAM] = decided[DOWNSTREAM] || (COMMIT_POINT(DOWNSTREAM) && both_leases)
 }
 
 inline pass_on() {
     if
-    :: MISMATCHED(BEHIND) || MISMATCHED(AHEAD) -> fail()
+    :: MISMATCHED(UPSTREAM) || MISMATCHED(DOWNSTREAM) -> fail()
     :: else ->
-        note_gates(SIDE(BEHIND).lease && SIDE(AHEAD).lease);
-        pass(BEHIND, AHEAD);
-        pass(AHEAD, BEHIND);
+        note_commit_points(SIDE(UPSTREAM).lease && SIDE(DOWNSTREAM).lease);
+        pass(UPSTREAM, DOWNSTREAM);
+        pass(DOWNSTREAM, UPSTREAM);
         if
-        :: SIDE(BEHIND).passed && SIDE(AHEAD).passed ->
+        :: SIDE(UPSTREAM).passed && SIDE(DOWNSTREAM).passed ->
 #if GRADE == FALLBACK
-            second_commit = true; second_correction = SIDE(BEHIND).correction ^ P.outcome ^ SIDE(AHEAD).correction;
+            second_commit = true; second_correction = SIDE(UPSTREAM).correction ^ P.outcome ^ SIDE(DOWNSTREAM).correction;
 #endif
             finish()
         :: else
@@ -260,10 +260,10 @@ inline pass_on() {
     fi
 }
 
-#define MAY_SWAP (!END(me) && LIVE && !P.swapped && SIDE(BEHIND).attempt && SIDE(AHEAD).attempt && FRESH)
+#define MAY_SWAP (!END(me) && LIVE && !P.swapped && SIDE(UPSTREAM).attempt && SIDE(DOWNSTREAM).attempt && FRESH)
 
 inline swap(result) {
-    used_try[2 * me] = SIDE(BEHIND).attempt; used_try[2 * me + 1] = SIDE(AHEAD).attempt;
+    used_try[2 * me] = SIDE(UPSTREAM).attempt; used_try[2 * me + 1] = SIDE(DOWNSTREAM).attempt;
     spoilt = spoilt || FADED(me);
     pauli = pauli ^ result;
     P.swapped = true; P.outcome = result;
@@ -340,7 +340,7 @@ inline on_confirm() {
 inline read_lease() {
     keep_try(SIDE(INWARD).lease);
     if
-    :: P.contributed && SIDE(INWARD).lease && !MISMATCHED(INWARD) -> note_gates(true); commit(SIDE(INWARD).correction)
+    :: P.contributed && SIDE(INWARD).lease && !MISMATCHED(INWARD) -> note_commit_points(true); commit(SIDE(INWARD).correction)
     :: else
     fi
 }
@@ -395,7 +395,7 @@ inline load() {
     :: else
     fi;
     if
-    :: !part[PARTNER].over -> HERALD(me) = (P.contributed -> WITH_LEASE : PLAIN)
+    :: !role[PARTNER].over -> HERALD(me) = (P.contributed -> WITH_LEASE : PLAIN)
     :: else
     fi
 }
@@ -417,26 +417,26 @@ inline resolve() {
 
 /* The application has the pair. For MEASURED, the end reports its bit instead. */
 inline use() {
-    promise(really_joined, JOINED(0) && JOINED(1) && JOINED(2) && !spoilt);
-    promise(really_joined, SIDE(INWARD).attempt == used_try[2 * me + INWARD]);
-    promise(right_correction, P.correction == pauli);
-    promise(other_end_has_it, kept[FAR] && (GRADE == MEASURED || !FADED(FAR)));
-    promise(accepted, on_disk[0] && on_disk[3]);
-    promise(passed_the_gate, decided[BEHIND] || decided[AHEAD]);
-    promise(other_end_knows, !(GRADE == CONFIRMED || P.confirmed) || had_commit[FAR]);
+    check(really_joined, JOINED(0) && JOINED(1) && JOINED(2) && !spoilt);
+    check(really_joined, SIDE(INWARD).attempt == used_try[2 * me + INWARD]);
+    check(right_correction, P.correction == pauli);
+    check(other_end_has_it, kept[FAR] && (GRADE == MEASURED || !FADED(FAR)));
+    check(accepted, on_disk[0] && on_disk[3]);
+    check(passed_a_commit_point, decided[UPSTREAM] || decided[DOWNSTREAM]);
+    check(other_end_knows, !(GRADE == CONFIRMED || P.confirmed) || had_commit[FAR]);
 #ifdef ONLY
-    promise(never_used, false);
+    check(never_used, false);
 #endif
     finish()
 }
 
 /* When another chain can get an end's memory. */
 #if defined(NO_REST_AFTER_RESTART)
-#define BANK_HAS_IT (P.restarted || P.over)
+#define POOL_HAS_IT (P.restarted || P.over)
 #elif defined(TRUST_THE_CALENDAR)
-#define BANK_HAS_IT (now > 0)
+#define POOL_HAS_IT (now > 0)
 #else
-#define BANK_HAS_IT (P.restarted -> now >= LAST : P.over)
+#define POOL_HAS_IT (P.restarted -> now >= LAST : P.over)
 #endif
 
 #ifdef SETTLE
@@ -446,7 +446,7 @@ inline use() {
 #if defined(NO_QUERY)
 #define ANSWERED false
 #elif defined(FORGET_AFTER_USE)
-#define ANSWERED (!part[FAR].over)
+#define ANSWERED (!role[FAR].over)
 #else
 #define ANSWERED had_commit[FAR]
 #endif
@@ -457,11 +457,11 @@ inline query() {
     :: !HEARD_ENOUGH && ANSWERED -> on_confirm()
     :: else
     fi;
-    promise(both_open, opened[me])
+    check(both_open, opened[me])
 }
 
-#define CRASHED(n)  part[n].restarted
-#define DECIDED     (opened[0] || part[0].over)
+#define CRASHED(n)  role[n].restarted
+#define DECIDED     (opened[0] || role[0].over)
 /* A watermark from after the window shows that the follower has no report, and never will. */
 #ifdef VOID_ON_SILENCE
 #define NO_REPORT   PAST_EXPIRY
@@ -485,26 +485,26 @@ inline query() {
 
 inline check_verdict() {
     /* A pair is beyond recall if the sequencer crashed, and the follower never opened it or crashed too. */
-    promise(verdict_first, !ended || verdict != NONE || !(opened[0] || opened[3]) || (CRASHED(0) && (!opened[3] || CRASHED(3))));
-    promise(right_verdict, verdict == NONE || (verdict == DELIVERED) == (opened[0] && opened[3]) || (verdict == VOID && (CRASHED(0) || CRASHED(3))))
+    check(verdict_first, !ended || verdict != NONE || !(opened[0] || opened[3]) || (CRASHED(0) && (!opened[3] || CRASHED(3))));
+    check(right_verdict, verdict == NONE || (verdict == DELIVERED) == (opened[0] && opened[3]) || (verdict == VOID && (CRASHED(0) || CRASHED(3))))
 }
 #else
 #define MAY_CRASH true
-#define GOING     (!(part[0].over && part[3].over))  /* the search stops where neither end can use the pair */
+#define GOING     (!(role[0].over && role[3].over))  /* the search stops where neither end can use the pair */
 #endif
 
 active [4] proctype Node() provided (GOING) {
-    /* The timetable puts both gates at one relay, or one on each side of a link. */
+    /* The timetable puts both commit points at one relay, or one on each side of a link. */
     if
     :: me == 0 ->
         atomic {
             if
-            :: gate[BEHIND] = 1; gate[AHEAD] = 2
+            :: commit_point[UPSTREAM] = 1; commit_point[DOWNSTREAM] = 2
 #if !(defined(RIDE) && defined(SETTLE))
-            :: gate[BEHIND] = 1; gate[AHEAD] = 1
-            :: gate[BEHIND] = 2; gate[AHEAD] = 2
-            :: gate[BEHIND] = 0; gate[AHEAD] = 1
-            :: gate[BEHIND] = 2; gate[AHEAD] = 3
+            :: commit_point[UPSTREAM] = 1; commit_point[DOWNSTREAM] = 1
+            :: commit_point[UPSTREAM] = 2; commit_point[DOWNSTREAM] = 2
+            :: commit_point[UPSTREAM] = 0; commit_point[DOWNSTREAM] = 1
+            :: commit_point[UPSTREAM] = 2; commit_point[DOWNSTREAM] = 3
 #endif
             fi;
 #ifdef RIDE
@@ -515,11 +515,11 @@ active [4] proctype Node() provided (GOING) {
             fi
 #endif
         }
-    :: me != 0 && gate[AHEAD] != 0
+    :: me != 0 && commit_point[DOWNSTREAM] != 0
     fi;
     do
     :: d_step { NEW_BOOKING -> begin() }
-    :: d_step { NEW_BOOKING -> P.filed = true; finish(); OUT(BEHIND).abort = HEARS(BEHIND) }
+    :: d_step { NEW_BOOKING -> P.filed = true; finish(); OUT(UPSTREAM).abort = HEARS(UPSTREAM) }
 
 #ifdef RIDE
     :: d_step { MAY_LOAD -> load() }
@@ -530,24 +530,24 @@ active [4] proctype Node() provided (GOING) {
 #endif
 #else
     /* Only whether the two sides agree matters, so the nearer side's try is always called 1. */
-    :: d_step { LIVE && HAS(BEHIND) && !SIDE(BEHIND).attempt -> SIDE(BEHIND).attempt = 1 }
+    :: d_step { LIVE && HAS(UPSTREAM) && !SIDE(UPSTREAM).attempt -> SIDE(UPSTREAM).attempt = 1 }
 #ifndef SETTLE
-    :: d_step { LIVE && HAS(BEHIND) && !SIDE(BEHIND).attempt -> SIDE(BEHIND).attempt = 2 }
+    :: d_step { LIVE && HAS(UPSTREAM) && !SIDE(UPSTREAM).attempt -> SIDE(UPSTREAM).attempt = 2 }
 #endif
-    :: d_step { LIVE && HAS(AHEAD) && !SIDE(AHEAD).attempt -> SIDE(AHEAD).attempt = 1 }
+    :: d_step { LIVE && HAS(DOWNSTREAM) && !SIDE(DOWNSTREAM).attempt -> SIDE(DOWNSTREAM).attempt = 1 }
 #endif
 
     /* A failed link or swap, a missing herald, lateness, or a request that has ended. */
     :: d_step { LIVE && MAY_ABORT -> fail() }
-    :: d_step { LIVE && HAS(BEHIND) && IN(BEHIND).abort -> on_abort(BEHIND) }
-    :: d_step { LIVE && HAS(AHEAD) && IN(AHEAD).abort -> on_abort(AHEAD) }
+    :: d_step { LIVE && HAS(UPSTREAM) && IN(UPSTREAM).abort -> on_abort(UPSTREAM) }
+    :: d_step { LIVE && HAS(DOWNSTREAM) && IN(DOWNSTREAM).abort -> on_abort(DOWNSTREAM) }
 
     :: d_step { MAY_SWAP -> swap(0) }
 #ifndef RIDE
     :: d_step { MAY_SWAP -> swap(1) }
 #endif
-    :: d_step { !END(me) && LIVE && IN(BEHIND).attempt -> take_lease(BEHIND); if :: P.swapped -> pass_on() :: else fi }
-    :: d_step { !END(me) && LIVE && IN(AHEAD).attempt -> take_lease(AHEAD); if :: P.swapped -> pass_on() :: else fi }
+    :: d_step { !END(me) && LIVE && IN(UPSTREAM).attempt -> take_lease(UPSTREAM); if :: P.swapped -> pass_on() :: else fi }
+    :: d_step { !END(me) && LIVE && IN(DOWNSTREAM).attempt -> take_lease(DOWNSTREAM); if :: P.swapped -> pass_on() :: else fi }
 
 #ifdef RIDE
     :: d_step { END(me) && MAY_LOAD && !on_disk[me] -> on_disk[me] = true }
@@ -573,8 +573,8 @@ active [4] proctype Node() provided (GOING) {
 #endif
        }
     :: d_step {
-           END(me) && GRADE != MEASURED && (stranded[me] || (LIVE && P.contributed)) && BANK_HAS_IT ->
-           promise(one_owner, stranded[me]);
+           END(me) && GRADE != MEASURED && (stranded[me] || (LIVE && P.contributed)) && POOL_HAS_IT ->
+           check(one_owner, stranded[me]);
            kept[me] = false; stranded[me] = false
        }
 

@@ -1,12 +1,13 @@
 /*
- * One ledger on two disks, as in protocol/ledger/replica.py, restore.py, stream.py and writer.py, with the telling of
- * account.py. The inlines bear the names of the methods that they follow. tests/ledger/test_ledger_model.py runs it.
+ * One ledger on two disks, as in protocol/ledger/replica.py, restore.py, stream.py and write_batcher.py, with
+ * peer_state.py's notifications. The inlines bear the names of the methods that they follow.
+ * tests/ledger/test_ledger_model.py runs it.
  *
  * Either end may crash, or lose its disk to an empty one or to a backup, at any moment, with one limit: not
  * while the other is still catching up after a loss of its own.
  *
- * Timers are left out: an end may send at any time. A letter arrives at once, or never, or is held up, and a
- * held letter may arrive at any later time, again and again. That also covers Stream._early. A chunk may be
+ * Timers are left out: an end may send at any time. An update arrives at once, or never, or is held up, and a
+ * held update may arrive at any later time, again and again. That also covers Stream._early. A chunk may be
  * any part of what is being fetched, which covers every window and every order of chunks.
  */
 
@@ -14,22 +15,22 @@
 #define RESTARTS 2  /* of both ends together */
 #endif
 #ifndef APPENDS
-#define APPENDS 2   /* entries other than eras; with RESTARTS, 7 at most */
+#define APPENDS 2   /* entries other than epochs; with RESTARTS, 7 at most */
 #endif
 #ifndef HELD
-#define HELD 1      /* letters held up at one time: 0, 1, or 2 for one each way */
+#define HELD 1      /* updates held up at one time: 0, 1, or 2 for one each way */
 #endif
 #ifndef BACKUPS
 #define BACKUPS 1   /* ends that keep a backup; the two ends are alike, so it does not matter which */
 #endif
 
-/* A stream is a number with one hexadecimal digit an entry, lowest first: 1 to 7, or 8 + boot for an era. */
+/* A stream is a number with one hexadecimal digit an entry, lowest first: 1 to 7, or 8 + boot for an epoch. */
 #define LEN(s)       ((s > 0) + (s > 15) + (s > 255) + (s > 4095) + (s > 65535) + (s > 1048575) + (s > 16777215))
 #define AT(s, i)     ((s >> 4 * (i)) & 15)
 #define HEAD(s, n)   (s & ((1 << 4 * (n)) - 1))
 #define STARTS(s, p) (HEAD(s, LEN(p)) == p)
-#define ERA(boot)    (8 + boot)
-#define ERA_AT(s, i) (AT(s, i) > 7 -> AT(s, i) : 0)
+#define EPOCH(boot)    (8 + boot)
+#define EPOCH_AT(s, i) (AT(s, i) > 7 -> AT(s, i) : 0)
 #define MIN(a, b)    ((a) < (b) -> (a) : (b))
 #define MAX(a, b)    ((a) > (b) -> (a) : (b))
 
@@ -55,9 +56,9 @@ typedef Ledger {
 
 /*
  * Each int holds a stream from its beginning. A receiver takes no entry before `first`, only `chunk` entries of
- * `repair_own` and `repair_copy`, and of `outline` only the length and the eras.
+ * `repair_own` and `repair_copy`, and of `outline` only the length and the epochs.
  */
-typedef Letter {
+typedef Update {
     bool sent; bit to;
     byte boot; byte to_boot; byte stage; byte copy;
     byte first; int entries;
@@ -67,37 +68,37 @@ typedef Letter {
 Ledger ledger[2];
 Disk disk[2];
 Disk backup[2];
-Letter held[2];
+Update held[2];
 byte restarts, appends;
 
 /* Ground truth, which no end reads. */
-bool behind[2];  /* it has lost its disk, and has not been READY since */
+bool lost_disk[2];  /* it has lost its disk, and has not been READY since */
 int told[2];     /* of each end's stream, all that an application at either end has heard of */
 byte written[2]; /* bit n: this end has appended entry n */
 byte denied;     /* bit n: the author of entry n has been READY without it, and so may have answered without it */
 byte told_since; /* bit n: entry n has been told since both disks were last lost; only with AFTER_BOTH */
 
 /* Scratch, used within one step only. */
-hidden Letter letter;
+hidden Update update;
 hidden Ledger saved[2];
 hidden Disk saved_disk[2];
-hidden int i, n, news, turn, agreed_era, copy_era;
+hidden int i, n, prefix, turn, agreed_epoch, copy_epoch;
 hidden byte a, b, outlived;
 
 #define L    ledger[a]
 #define PEER (1 - a)
-#define INHERITED(e) (LEN(e.own) - (e.stage == MARKING)) /* before READY: the length that earlier lives wrote */
+#define INHERITED(e) (LEN(e.own) - (e.stage == MARKING)) /* before READY: the length that earlier incarnations wrote */
 
-#include "promise.pml"
-PROMISE(one_order);            /* both ends tell the same entries in the same order */
-PROMISE(two_disks);            /* what was told is on each disk, except one that was lost and is being refilled */
-PROMISE(nothing_told_is_lost); /* a READY end has all that either end has ever told */
-PROMISE(nothing_comes_back);   /* an entry that its author was once READY without never returns */
-PROMISE(one_history);          /* once an author has marked its era, the copy is a beginning of its stream */
-PROMISE(new_ledger_stays);     /* after both disks were lost, a READY end has all that has been told since */
-PROMISE(restored_in_full);     /* an end marks only with all that a reconciling peer has of its earlier lives */
-PROMISE(restored_at_once);     /* see one_round_trip() */
-PROMISE(reconciling_ends);     /* see calm() */
+#include "property.pml"
+PROPERTY(one_order);            /* both ends tell the same entries in the same order */
+PROPERTY(two_disks);            /* what was told is on each disk, except one that was lost and is being refilled */
+PROPERTY(nothing_told_is_lost); /* a READY end has all that either end has ever told */
+PROPERTY(nothing_comes_back);   /* an entry that its author was once READY without never returns */
+PROPERTY(one_history);          /* once an author has marked its epoch, the copy is a beginning of its stream */
+PROPERTY(new_ledger_stays);     /* after both disks were lost, a READY end has all that has been told since */
+PROPERTY(restored_in_full);     /* an end marks only with all that a reconciling peer has of its earlier incarnations */
+PROPERTY(restored_at_once);     /* see one_round_trip() */
+PROPERTY(reconciling_ends);     /* see calm() */
 
 inline append(entry) { L.own = L.own | (entry) << 4 * LEN(L.own) }
 
@@ -108,8 +109,8 @@ inline accept(stream, place, source) {
     fi
 }
 
-/* End a composes a letter with at most `most` entries. */
-inline next_letter(l, most) {
+/* End a composes an update with at most `most` entries. */
+inline next_update(l, most) {
     l.sent = true; l.to = PEER;
     l.boot = L.boot; l.to_boot = L.peer_boot; l.stage = L.stage;
 #ifdef ACK_BEFORE_SYNC
@@ -146,27 +147,27 @@ inline next_letter(l, most) {
 #endif
 }
 
-/* Leaves in i the first place where two streams disagree about an era, or n if there is none. */
+/* Leaves in i the first place where two streams disagree about an epoch, or n if there is none. */
 inline find_fork(ours, theirs) {
     n = MIN(LEN(ours), LEN(theirs));
     i = 0;
     do
-    :: i < n && ERA_AT(ours, i) == ERA_AT(theirs, i) -> i++
+    :: i < n && EPOCH_AT(ours, i) == EPOCH_AT(theirs, i) -> i++
     :: else -> break
     od
 }
 
-/* Whether a stream has an era that its copy must once have held, and that is later than any it holds now. */
+/* Whether a stream has an epoch that its copy must once have held, and that is later than any it holds now. */
 inline outlives(stream, its_copy) {
-    agreed_era = 0; copy_era = 0;
+    agreed_epoch = 0; copy_epoch = 0;
     for (i : 0 .. ALL - 1) {
-        agreed_era = (AT(stream, i + 1) > 0 && AT(stream, i + 1) < 8 -> MAX(agreed_era, ERA_AT(stream, i)) : agreed_era);
-        copy_era = MAX(copy_era, ERA_AT(its_copy, i))
+        agreed_epoch = (AT(stream, i + 1) > 0 && AT(stream, i + 1) < 8 -> MAX(agreed_epoch, EPOCH_AT(stream, i)) : agreed_epoch);
+        copy_epoch = MAX(copy_epoch, EPOCH_AT(its_copy, i))
     }
 #ifdef THE_COPY_ALWAYS_WINS
     outlived = false
 #else
-    outlived = agreed_era > copy_era
+    outlived = agreed_epoch > copy_epoch
 #endif
 }
 
@@ -181,8 +182,8 @@ inline align_copy(theirs) {
 inline align_own(theirs) {
     find_fork(L.own, theirs);
     if
-#ifdef LATER_ERA_WINS
-    :: i < n && ERA_AT(L.own, i) > ERA_AT(theirs, i) -> ledger[PEER].copy = HEAD(theirs, i)
+#ifdef LATER_EPOCH_WINS
+    :: i < n && EPOCH_AT(L.own, i) > EPOCH_AT(theirs, i) -> ledger[PEER].copy = HEAD(theirs, i)
 #endif
 #ifndef LENGTHS_ONLY
     :: i < n -> L.own = HEAD(L.own, i); L.own_durable = i
@@ -209,8 +210,8 @@ inline align(l) {
 
 inline on_chunk(stream, target, source, most) {
     n = MIN(LEN(stream) + most, target);
-    news = HEAD(source, n);
-    accept(stream, 0, news)
+    prefix = HEAD(source, n);
+    accept(stream, 0, prefix)
 }
 
 inline close_downloads() { L.own_target = UNKNOWN; L.copy_target = UNKNOWN; L.asked = false }
@@ -228,13 +229,13 @@ inline restore(l) {
 #else
     :: LEN(L.own) >= L.own_target && LEN(L.copy) >= L.copy_target ->
 #endif
-        promise(restored_in_full,
+        check(restored_in_full,
             L.peer_boot != ledger[PEER].boot || ledger[PEER].stage == READY || LEN(L.copy) >= INHERITED(ledger[PEER]));
         close_downloads();
-#ifdef NO_ERA
+#ifdef NO_EPOCH
         L.stage = READY
 #else
-        n = ERA(L.boot); append(n); L.stage = MARKING
+        n = EPOCH(L.boot); append(n); L.stage = MARKING
 #endif
     :: else
     fi
@@ -256,16 +257,16 @@ inline fence(new_boot) {
     L.peer_boot = new_boot; L.peer_stage = ASKING; L.acknowledged = UNKNOWN; L.to_answer = false; close_downloads()
 }
 
-inline on_letter(l) {
+inline on_update(l) {
     a = l.to;
     if
     :: l.boot > L.peer_boot -> fence(l.boot)
     :: else
     fi;
     if
-#if defined(FROM_ANY_LIFE)
+#if defined(FROM_ANY_BOOT)
     :: l.to_boot == L.boot ->
-#elif defined(TO_ANY_LIFE)
+#elif defined(TO_ANY_BOOT)
     :: l.boot == L.peer_boot ->
 #else
     :: l.boot == L.peer_boot && l.to_boot == L.boot ->
@@ -309,35 +310,35 @@ inline restart() {
 }
 
 inline tell(author) {
-    promise(one_order, STARTS(news, told[author]) || STARTS(told[author], news));
-    told[author] = MAX(told[author], news);
+    check(one_order, STARTS(prefix, told[author]) || STARTS(told[author], prefix));
+    told[author] = MAX(told[author], prefix);
 #ifdef AFTER_BOTH
-    for (i : 0 .. ALL - 1) { told_since = told_since | (AT(news, i) < 8 -> 1 << AT(news, i) & ~1 : 0) }
+    for (i : 0 .. ALL - 1) { told_since = told_since | (AT(prefix, i) < 8 -> 1 << AT(prefix, i) & ~1 : 0) }
 #endif
     skip
 }
 
-/* After each step: a READY end tells its applications what is agreed, and the promises are checked. */
+/* After each step: a READY end tells its applications what is agreed, and the properties are checked. */
 inline observe() {
     if
     :: L.stage == READY ->
-        behind[a] = false;
-        news = HEAD(L.own, MAX(0, MIN(L.acknowledged, L.own_durable))); tell(a);
-        news = HEAD(L.copy, L.copy_durable); tell(PEER);
-        news = 0;
-        for (i : 0 .. ALL - 1) { news = news | 1 << AT(L.own, i) }
-        promise(nothing_comes_back, (news & denied) == 0);
-        denied = denied | (written[a] & ~news);
-        for (i : 0 .. ALL - 1) { news = news | 1 << AT(L.copy, i) }
-        promise(new_ledger_stays, (told_since & ~news) == 0)
+        lost_disk[a] = false;
+        prefix = HEAD(L.own, MAX(0, MIN(L.acknowledged, L.own_durable))); tell(a);
+        prefix = HEAD(L.copy, L.copy_durable); tell(PEER);
+        prefix = 0;
+        for (i : 0 .. ALL - 1) { prefix = prefix | 1 << AT(L.own, i) }
+        check(nothing_comes_back, (prefix & denied) == 0);
+        denied = denied | (written[a] & ~prefix);
+        for (i : 0 .. ALL - 1) { prefix = prefix | 1 << AT(L.copy, i) }
+        check(new_ledger_stays, (told_since & ~prefix) == 0)
     :: else
     fi;
     for (b : 0 .. 1) {
-        promise(nothing_told_is_lost,
+        check(nothing_told_is_lost,
             ledger[b].stage != READY || (STARTS(ledger[b].own, told[b]) && STARTS(ledger[b].copy, told[1 - b])));
-        promise(two_disks,
-            behind[b] || (STARTS(disk[b].own, told[b]) && STARTS(disk[b].copy, told[1 - b])));
-        promise(one_history, ledger[b].stage < MARKING || STARTS(ledger[b].own, ledger[1 - b].copy))
+        check(two_disks,
+            lost_disk[b] || (STARTS(disk[b].own, told[b]) && STARTS(disk[b].copy, told[1 - b])));
+        check(one_history, ledger[b].stage < MARKING || STARTS(ledger[b].own, ledger[1 - b].copy))
     }
     skip
 }
@@ -346,7 +347,7 @@ inline observe() {
 #define SETTLED(x) (!EXPECTING(ledger[x]) && disk[x].own == ledger[x].own && disk[1 - x].copy == ledger[x].own)
 
 /*
- * Faults stop and held letters are lost. An end sends only if its retry timer runs, or to answer a retry.
+ * Faults stop and held updates are lost. An end sends only if its retry timer runs, or to answer a retry.
  * That must be enough, from every state, to make both ends READY with the same ledger on both disks.
  */
 inline calm() {
@@ -356,13 +357,13 @@ inline calm() {
         a = turn % 2;
         write(); on_stored();
         if
-        :: EXPECTING(L) || b -> b = EXPECTING(L); next_letter(letter, ALL); on_letter(letter)
+        :: EXPECTING(L) || b -> b = EXPECTING(L); next_update(update, ALL); on_update(update)
         :: else
         fi;
         turn++
     :: else -> break
     od;
-    promise(reconciling_ends, SETTLED(0) && SETTLED(1))
+    check(reconciling_ends, SETTLED(0) && SETTLED(1))
 }
 
 /*
@@ -373,9 +374,9 @@ inline one_round_trip(end) {
     a = end;
     if
     :: L.own_target != UNKNOWN && L.peer_boot == ledger[PEER].boot ->
-        next_letter(letter, 0); on_letter(letter);
-        next_letter(letter, ALL); letter.entries = 0; on_letter(letter);
-        promise(restored_at_once, L.stage > RESTORING)
+        next_update(update, 0); on_update(update);
+        next_update(update, ALL); update.entries = 0; on_update(update);
+        check(restored_at_once, L.stage > RESTORING)
     :: else
     fi
 }
@@ -402,15 +403,15 @@ inline look_ahead() {
     put_back()
 }
 
-inline wipe() { behind[a] = true; disk[a].own = 0; disk[a].copy = 0; restart() }
+inline wipe() { lost_disk[a] = true; disk[a].own = 0; disk[a].copy = 0; restart() }
 
 /* With AFTER_BOTH, the first two restarts wipe both disks at once, and the usual limit holds from then on. */
 #if defined(BOTH_DISKS)
 #define MAY_LOSE (restarts < RESTARTS)
 #elif defined(AFTER_BOTH)
-#define MAY_LOSE (restarts > 0 && restarts < RESTARTS && !behind[1 - _pid])
+#define MAY_LOSE (restarts > 0 && restarts < RESTARTS && !lost_disk[1 - _pid])
 #else
-#define MAY_LOSE (restarts < RESTARTS && !behind[1 - _pid])
+#define MAY_LOSE (restarts < RESTARTS && !lost_disk[1 - _pid])
 #endif
 #ifdef AFTER_BOTH
 #define MAY_CRASH (restarts > 0 && restarts < RESTARTS)
@@ -426,8 +427,8 @@ inline wipe() { behind[a] = true; disk[a].own = 0; disk[a].copy = 0; restart() }
 #define SLOT  held[_pid % HELD]
 #define DIRTY (MINE.own != disk[_pid].own || MINE.copy != disk[_pid].copy)
 
-inline send(most) { d_step { a = _pid; next_letter(letter, most); on_letter(letter); observe() } }
-inline hold(most) { d_step { a = _pid; next_letter(SLOT, most) } }
+inline send(most) { d_step { a = _pid; next_update(update, most); on_update(update); observe() } }
+inline hold(most) { d_step { a = _pid; next_update(SLOT, most) } }
 
 active [2] proctype End() {
     do
@@ -444,7 +445,7 @@ active [2] proctype End() {
 #if HELD
     :: hold(1)
     :: hold(ALL)
-    :: d_step { SLOT.sent && SLOT.to != _pid -> on_letter(SLOT); observe() }
+    :: d_step { SLOT.sent && SLOT.to != _pid -> on_update(SLOT); observe() }
 #endif
 
     :: d_step { MAY_CRASH -> a = _pid; restart(); observe() }
@@ -458,7 +459,7 @@ active [2] proctype End() {
        }
     :: d_step { /* The backup and the disk change places, so either may come back later. */
            _pid < BACKUPS && MAY_LOSE ->
-           a = _pid; behind[a] = true;
+           a = _pid; lost_disk[a] = true;
            put_disk(saved_disk[a], disk[a]); put_disk(disk[a], backup[a]); put_disk(backup[a], saved_disk[a]);
            restart(); observe()
        }

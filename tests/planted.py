@@ -38,13 +38,13 @@ BLINKS = "fault=[{}]".format(
 @dataclass(frozen=True)
 class Bug:
     heading: str  # the one under which it must be caught
-    words: str  # in a finding under that heading
+    text: str  # in a finding under that heading
     edits: tuple[Edit, ...]
     needs: tuple[str, ...] = ()  # settings of the demo that bring it out
 
 
-def bug(heading, words, where, snippet, replacement, needs=()):
-    return Bug(heading, words, (Edit(where, snippet, replacement),), needs)
+def bug(heading, text, where, snippet, replacement, needs=()):
+    return Bug(heading, text, (Edit(where, snippet, replacement),), needs)
 
 
 BUGS = {
@@ -55,7 +55,7 @@ BUGS = {
     ),
     "free a leased half early": bug(
         "use", "was released", EndRole.on_timer,
-        "elif now < self.expiry + ", "elif self.kit.me < self.peer and now < self.expiry + ",
+        "elif now < self.expiry + ", "elif self.context.me < self.peer and now < self.expiry + ",
     ),
     "open a confirmed pair unconfirmed": bug(
         "use", "had no commit", EndRole.__init__, "self._confirmed = False", "self._confirmed = True", LOSSY,
@@ -66,8 +66,9 @@ BUGS = {
             Edit(
                 LinkSide._choose,
                 "if attempt < shared and",
-                "outer = any(owner.kit.network.is_endpoint[n] for n in (owner.kit.me, self.leg.port.neighbour))\n"
-                "            if attempt < shared and (self.memory < 0 or owner.kit.me % 2 or outer) and",
+                "outer = any(owner.context.network.is_endpoint[n]"
+                " for n in (owner.context.me, self.link_plan.port.neighbour))\n"
+                "            if attempt < shared and (self.memory < 0 or owner.context.me % 2 or outer) and",
             ),
             Edit(_mismatched, "side.lease.attempt != side.attempt", "False"),
             Edit(EndRole._read_lease, "lease.attempt == side.attempt", "True"),
@@ -138,9 +139,7 @@ class Guard:
 
     test: str  # its pytest id, from tests/
     edits: tuple[Edit, ...]
-    error: str = (
-        "AssertionError|assert "  # how it fails, so that an edit which merely breaks the code is noticed
-    )
+    error: str = "AssertionError|assert "  # how it fails, so that merely broken code is noticed
 
 
 def guard(test, where, snippet, replacement, **how):

@@ -34,7 +34,7 @@ def test_a_backup_from_before_both_disks_were_lost_does_not_split_the_ledger(tmp
 
 
 def test_a_restarted_end_catches_up_with_a_peer_that_never_stops_writing(tmp_path):
-    """Each letter moved the target past what was on disk, until the backlog made the peer refuse requests."""
+    """Each update moved the target past what was on disk, until the backlog made the peer refuse requests."""
     arrivals = tuple(Arrival(Ask(0, 1), at) for at in range(1500))
     kill = Fault(100, "kill", (1,), for_ms=10)
     folder = simulate(Scenario(NODES, LINKS, duration_ms=1500, arrivals=arrivals, faults=(kill,)), tmp_path)

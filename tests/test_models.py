@@ -11,8 +11,8 @@ MODELS = Path(__file__).parent.parent / "models"
 pytestmark = pytest.mark.needs("spin", "gcc")
 
 
-def broken_promise(folder, model, switches, optimise="-O0"):
-    """The first promise that Spin finds broken, or None after a search that was complete."""
+def broken_property(folder, model, switches, optimise="-O0"):
+    """The first property that Spin finds broken, or None after a search that was complete."""
 
     def run(*command):
         done = subprocess.run(command, cwd=folder, capture_output=True, text=True)
@@ -40,19 +40,19 @@ def broken_promise(folder, model, switches, optimise="-O0"):
         ),
     ],
 )
-def test_every_promise_holds_in_every_state(tmp_path, bounds):
-    assert broken_promise(tmp_path, "lease", bounds, "-O1") is None
+def test_every_property_holds_in_every_state(tmp_path, bounds):
+    assert broken_property(tmp_path, "lease", bounds, "-O1") is None
 
 
 @pytest.mark.parametrize(
     "grade", ["LEASED", "CONFIRMED", "FALLBACK", "MEASURED", "LEASED RIDE", "CONFIRMED RIDE"]
 )
 def test_the_lease_model_reaches_a_use(tmp_path, grade):
-    assert broken_promise(tmp_path, "lease", f"GRADE={grade} ONLY=never_used") == "never_used"
+    assert broken_property(tmp_path, "lease", f"GRADE={grade} ONLY=never_used") == "never_used"
 
 
 @pytest.mark.parametrize(
-    ("switches", "promise"),
+    ("switches", "broken"),
     [
         # A lease is kept.
         ("FREE_ON_SILENCE", "other_end_has_it"),
@@ -89,23 +89,23 @@ def test_the_lease_model_reaches_a_use(tmp_path, grade):
         ("RIDE CONFIRM_NAMES_NO_TRY", "really_joined"),
         ("RIDE SETTLE CONFIRM_NEEDS_HERALD", "both_open"),
         # What the commit and the confirm add.
-        ("NO_GATES", "passed_the_gate"),
+        ("NO_COMMIT_POINTS", "passed_a_commit_point"),
         ("OPEN_UNCONFIRMED GRADE=CONFIRMED", "other_end_knows"),
         ("SECOND_COMMIT_CONFIRMS GRADE=FALLBACK", "other_end_knows"),
         ("SETTLE FALLBACK_NEEDS_CONFIRM GRADE=FALLBACK", "verdict_first"),
     ],
 )
-def test_each_rule_of_pairs_is_needed(tmp_path, switches, promise):
-    assert broken_promise(tmp_path, "lease", f"{switches} ONLY={promise}") == promise
+def test_each_rule_of_pairs_is_needed(tmp_path, switches, broken):
+    assert broken_property(tmp_path, "lease", f"{switches} ONLY={broken}") == broken
 
 
-def test_a_restarted_end_keeps_the_promises_and_need_not_wait_for_the_fade(tmp_path):
-    assert broken_promise(tmp_path, "restart", "") is None
-    assert broken_promise(tmp_path, "restart", "ONLY=waits_out_the_lease") == "waits_out_the_lease"
+def test_a_restarted_end_keeps_the_properties_and_need_not_wait_for_the_fade(tmp_path):
+    assert broken_property(tmp_path, "restart", "") is None
+    assert broken_property(tmp_path, "restart", "ONLY=waits_out_the_lease") == "waits_out_the_lease"
 
 
 @pytest.mark.parametrize(
-    ("switch", "promise"),
+    ("switch", "broken"),
     [
         ("NO_WAIT", "other_end_has_it"),
         ("TRUST_THE_CLOCK", "other_end_has_it"),
@@ -114,5 +114,5 @@ def test_a_restarted_end_keeps_the_promises_and_need_not_wait_for_the_fade(tmp_p
         ("NAME_NO_CHAINS", "verdict_first"),
     ],
 )
-def test_each_rule_of_restarts_is_needed(tmp_path, switch, promise):
-    assert broken_promise(tmp_path, "restart", f"{switch} ONLY={promise}") == promise
+def test_each_rule_of_restarts_is_needed(tmp_path, switch, broken):
+    assert broken_property(tmp_path, "restart", f"{switch} ONLY={broken}") == broken

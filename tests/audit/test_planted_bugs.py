@@ -15,7 +15,7 @@ def test_a_planted_bug_is_caught_under_its_own_heading(name, tmp_path):
     bug = BUGS[name]
     summary = audit(RunFolder(simulate_with(bug, tmp_path)))
     assert summary.exit_status == 1
-    assert any(bug.words in finding for finding in summary.findings.get(bug.heading, [])), summary.findings
+    assert any(bug.text in finding for finding in summary.findings.get(bug.heading, [])), summary.findings
 
 
 @pytest.mark.parametrize("needs", sorted({bug.needs for bug in BUGS.values()}))

@@ -20,7 +20,7 @@ from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
-from swapchain.protocol.ledger.update import decode_payload
+from swapchain.protocol.ledger.update import decode_peer_message
 from swapchain.protocol.messages import Book, Herald, Lease, Routed
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.workload import Workload
@@ -38,7 +38,7 @@ _ACTS = {
     records.DELIVER: "is told that {chain} is delivered",
     records.VOID: "is told that {chain} is void",
 }
-_MAIL = {
+_PEER_MESSAGES = {
     "Confirm": "confirms {chain}",
     "Query": "queries {chain}",
     "Poll": "polls",
@@ -65,7 +65,9 @@ def _trace():
 
 
 def _kind(message):
-    content = decode_payload(message.payload) if isinstance(message, Routed) and message.payload else message
+    content = (
+        decode_peer_message(message.payload) if isinstance(message, Routed) and message.payload else message
+    )
     return type(content).__name__
 
 
@@ -100,7 +102,7 @@ class Script:
     def submit(self, name, *wishes):
         wish = {"kind": "keep", "pairs": 1, "deadline": 5000, "hold": 1, "fidelity": 0.5}
         wish |= dict(word.split("=") for word in wishes)
-        runtime = self._wake(name)
+        runtime = self._runtime_at_now(name)
         now, identity = runtime.clock(), runtime.node.identities.take(runtime.clock())
         self._deadline = now + micros(float(wish["deadline"]))
         request = Request(
@@ -111,13 +113,13 @@ class Script:
         self._collect(name)
 
     def cancel(self, name):
-        runtime = self._wake(name)
+        runtime = self._runtime_at_now(name)
         for job in list(runtime.node.peer_state(1 - runtime.me).jobs.values()):
             runtime.node.cancel(runtime.clock(), job)
         self._collect(name)
 
     def use(self, name, chain):
-        runtime, identity = self._wake(name), list(self._chains)[int(chain[1:]) - 1]
+        runtime, identity = self._runtime_at_now(name), list(self._chains)[int(chain[1:]) - 1]
         if runtime.node.measure(runtime.clock(), identity, BASES["Z"]) < 0:
             self.said.append(f"{name} may not use {chain}")
         self._collect(name)
@@ -165,7 +167,7 @@ class Script:
         self._run(self._now)
 
     def suspect(self, name, neighbour):
-        runtime = self._wake(name)
+        runtime = self._runtime_at_now(name)
         runtime.node._context.monitors[self._names.index(neighbour)].suspect(runtime.clock())
         self._collect(name)
 
@@ -179,7 +181,7 @@ class Script:
 
     def resume(self, name):
         self._paused.remove(name)
-        self._wake(name)
+        self._runtime_at_now(name)
         self._run(self._now)
 
     def disk(self, name, state):
@@ -201,7 +203,7 @@ class Script:
             runtime.make_endpoint(self._disks[name], SiteApplications(runtime.me, runtime.trace, load))
         self._collect(name)
 
-    def _wake(self, name):
+    def _runtime_at_now(self, name):
         self._runtimes[name].move_to(self._now)
         return self._runtimes[name]
 
@@ -223,7 +225,7 @@ class Script:
             _, _, (_, sender, receiver), message = heappop(self._flying)
             self._deliver(sender, receiver, message)
         else:
-            self._wake(name).advance(due)
+            self._runtime_at_now(name).advance(due)
             self._collect(name)
         return True
 
@@ -258,12 +260,16 @@ class Script:
     def _note(self, name, message):
         if isinstance(message, Book):
             self._say(name, "books {chain}", message.chain)
-        elif _kind(message) in _MAIL and message.place == 1:
-            self._say(name, _MAIL[_kind(message)], getattr(decode_payload(message.payload), "chain", None))
+        elif _kind(message) in _PEER_MESSAGES and message.place == 1:
+            self._say(
+                name,
+                _PEER_MESSAGES[_kind(message)],
+                getattr(decode_peer_message(message.payload), "chain", None),
+            )
 
-    def _say(self, name, words, chain=None):
+    def _say(self, name, text, chain=None):
         number = 0 if chain is None else self._chains.setdefault(chain, len(self._chains) + 1)
-        self.said.append(f"{name} {words.format(chain=f'c{number}')}")
+        self.said.append(f"{name} {text.format(chain=f'c{number}')}")
 
     def _send(self, due, key, message):
         self._first.setdefault(key, message)

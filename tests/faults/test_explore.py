@@ -38,7 +38,7 @@ RULE_BUGS = {
         "one-sided", "no fault and no loss", EndRole._open, OPENS, f"{OPENS} job.closing or",
     ),
     "a late commit is withheld": bug(
-        "one-sided", "had the commit", EndRole._open, OPENS, f"{OPENS} now + row.hold > self.closes or",
+        "one-sided", "had the commit", EndRole._open, OPENS, f"{OPENS} now + node_plan.hold > self.closes or",
     ),
     "an end without a confirm never falls back": bug(
         "one-sided", "had the commit", EndRole._heard_enough, " or now >= self._falls_back", "",
@@ -49,21 +49,21 @@ RULE_BUGS = {
     "a request ends before its pairs are settled": bug(
         "verdict", "", Sequencer._end_if_settled, "if job.outcome != OPEN or job.leases:", "if job.outcome != OPEN:",
     ),
-    "restoring waits long for a lost letter": bug(
+    "restoring waits long for a lost update": bug(
         "restoring", "no fault held", LedgerReplica._timeout,
         "wait, doublings = self._fetch_timeout() +", "wait, doublings = 30 * self._fetch_timeout() +",
     ),
-    "a letter to an earlier life is taken in": bug(
+    "an update to an earlier incarnation is taken in": bug(
         "outcome", "", LedgerReplica.on_update, "if update.to_boot != ", "if False and update.to_boot != ",
     ),
     "a restarted node answers old chains": bug(
         "old chain", "earlier chain", RelayNode._on_book, "stamp_of(chain) >= self.first_stamp", "True",
     ),
-    "a blocked link is never forgotten": Bug(
+    "a link that was down is never forgotten": Bug(
         "recovery", "after all had healed",
         (
             Edit(Failover.on_timer, "if now < lapses:", "if True:"),
-            Edit(Failover.on_link_up, "if link not in self._blocks:", "if True:"),
+            Edit(Failover.on_link_up, "if link not in self._down_links:", "if True:"),
         ),
     ),
     "a request waits for admission for ever": bug(
@@ -99,8 +99,8 @@ def swapchain(*arguments, **options):
     return subprocess.run(command, capture_output=True, text=True, **options)
 
 
-def assert_found(planted, folder, words, kinds):
-    command = [sys.executable, "-c", _SEARCH, words, *kinds]
+def assert_found(planted, folder, text, kinds):
+    command = [sys.executable, "-c", _SEARCH, text, *kinds]
     result = subprocess.run(command, env=plant(planted, folder), capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
 
@@ -131,7 +131,7 @@ def test_it_finds_a_planted_bug_with_no_hint(tmp_path, name):
 
 @pytest.mark.parametrize("name", RULE_BUGS)
 def test_it_finds_a_broken_rule_with_no_hint(tmp_path, name):
-    assert_found(RULE_BUGS[name], tmp_path, RULE_BUGS[name].words, [RULE_BUGS[name].heading])
+    assert_found(RULE_BUGS[name], tmp_path, RULE_BUGS[name].text, [RULE_BUGS[name].heading])
 
 
 @pytest.mark.parametrize("name", ["a wrong correction", "a cancel stops a leased half from opening"])
@@ -188,7 +188,7 @@ REFUSED = messages.Refused("unknown_request", "")
 
 
 @pytest.mark.parametrize(
-    ("check", "words", "kind", "change"),
+    ("check", "text", "kind", "change"),
     [
         (promises.keys, "and then", messages.Status, {"request": "7"}),
         (promises.keys, "refused it", messages.Status, REFUSED),
@@ -199,14 +199,14 @@ REFUSED = messages.Refused("unknown_request", "")
         (promises.outcomes, "had ended", messages.Status, {"request": "7"}),
     ],
 )
-def test_a_history_whose_last_line_of_some_kind_is_doctored_fails(tmp_path, check, words, kind, change):
+def test_a_history_whose_last_line_of_some_kind_is_doctored_fails(tmp_path, check, text, kind, change):
     submit = messages.Submit("b", "k", pairs=2)
     _, history = scripted(tmp_path, ClientStep(1, "a", submit), ClientStep(300, "a", submit), faults=[WIPE])
     assert not list(check(history))
     place, last = [(n, line) for n, line in enumerate(history.lines) if isinstance(line.message, kind)][-1]
     message = replace(last.message, **change) if isinstance(change, dict) else change
     history.lines[place] = last._replace(message=message)
-    assert any(words in finding for finding in check(history))
+    assert any(text in finding for finding in check(history))
 
 
 def test_a_fault_that_is_carried_out_twice_is_found(tmp_path):

@@ -44,7 +44,7 @@ def test_a_measured_pair_opens_under_a_large_clock_error(tmp_path):
     assert audited(scenario, tmp_path).summary.delivered == 1
 
 
-def test_a_lost_commit_does_not_cost_a_long_memorys_whole_life(tmp_path):
+def test_a_lost_commit_does_not_cost_a_long_memorys_whole_lifetime(tmp_path):
     settings = (*SURE, "hardware.fade_ms=40000", "protocol.commit=leased")
     uncut = audited(network(line(1), *settings, requests=one()), tmp_path)
     decided = uncut.records("r1", records.DECIDE)[0]
@@ -137,7 +137,7 @@ def test_a_request_that_was_lost_with_both_disks_does_not_inherit_its_old_verdic
     assert "lost with both" in scheduler.runtimes[B].site.refusal_notes["unreachable"]
 
 
-def test_greedy_serves_a_request_whose_deadline_is_shorter_than_a_memorys_life(tmp_path):
+def test_greedy_serves_a_request_whose_deadline_is_shorter_than_a_memorys_lifetime(tmp_path):
     settings = ("protocol.scheduler=greedy", "hardware.fade_ms=2000", "hardware.link_success=0.3")
     requests = one(deadline_ms=300) + one(deadline_ms=300, kind="measure")
     assert audited(network(line(2, 0.01), *settings, requests=requests), tmp_path).summary.delivered == 2
@@ -177,7 +177,7 @@ def test_an_outcome_that_was_lost_with_both_disks_is_not_held_against_a_later_vo
     assert verdict.failures == () and "pair: opened at one end only" in verdict.reached
 
 
-def test_a_long_dead_branch_does_not_pass_for_a_restored_ledger(tmp_path):
+def test_a_long_divergent_suffix_does_not_pass_for_a_restored_ledger(tmp_path):
     """a's old disk has more entries than b, but not the request that b tells of just before it loses its disk too."""
     faults = [
         'at_ms = 200, do = "wipe", nodes = ["a", "b"], for_ms = 1',

@@ -1,4 +1,4 @@
-"""No identity is used twice, in one life of a node or across its restarts."""
+"""No identity is used twice, in one incarnation of a node or across its restarts."""
 
 from faults.rig import SURE, audited, line, network, one
 
@@ -13,7 +13,7 @@ def test_a_burst_gets_distinct_identities_and_then_has_to_wait():
     assert len(set(taken)) == len(taken) == MAX_STAMP_LEAD + 1
 
 
-def test_a_restarted_end_starts_beyond_what_its_last_life_borrowed(tmp_path):
+def test_a_restarted_end_starts_beyond_what_its_last_incarnation_borrowed(tmp_path):
     """A burst at 100 ms borrows readings up to 100.05 ms. The end is back before those have passed."""
     kill = 'at_ms = 100.001, do = "wipe", nodes = ["a"], for_ms = 0.001'
     run = audited(network(line(1), *SURE, requests=one(100) * 50 + one(100.003), faults=[kill]), tmp_path)

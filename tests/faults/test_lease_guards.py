@@ -26,8 +26,8 @@ def seen(transcript, *edit, **how):
 
 
 IDENTITIES = "faults/test_identities.py::test_"
-DETOURS = "faults/test_detours.py::test_"
-SECOND_ROUTES = DETOURS + "second_routes_are_planned_again_when_a_relay_dies_or_returns"
+FAILOVER = "faults/test_failover.py::test_"
+SECOND_ROUTES = FAILOVER + "second_routes_are_planned_again_when_a_relay_dies_or_returns"
 
 GUARDS = {
     # A lease is kept
@@ -49,14 +49,14 @@ GUARDS = {
         "_heard_lease = herald.leased",
         "_heard_lease |= herald.leased",
     ),
-    "a lease waits at its gate": seen(
+    "a lease waits at its commit point": seen(
         "no_lease_before_the_disk",
         RelayRole._pass,
         " or (onward.link_plan.commit_point and onward.lease is None)",
         "",
     ),
     "an end commits only once it has leased": seen(
-        "a_lease_at_a_gate_is_no_commit",
+        "a_lease_at_a_commit_point_is_no_commit",
         EndRole._read_lease,
         "self.contributed and lease.attempt",
         "lease.attempt",
@@ -76,17 +76,17 @@ GUARDS = {
     "an end falls back in time": seen(
         "an_end_without_a_confirm_falls_back",
         EndRole._wait,
-        "wake = self._next_limit(now)",
-        "wake = self.expiry",
+        "next_timer = self._next_limit(now)",
+        "next_timer = self.expiry",
     ),
     "a second commit is no confirm": guard(
-        DETOURS + "a_second_commit_saves_a_pair_whose_confirm_dies_with_its_commit",
+        FAILOVER + "a_second_commit_saves_a_pair_whose_confirm_dies_with_its_commit",
         EndRole.on_confirm,
         "if confirm.from_relay:",
         "if False:",
     ),
     "the ledger has the lower grade": guard(
-        DETOURS + "a_pair_whose_confirm_is_lost_is_delivered_as_leased",
+        FAILOVER + "a_pair_whose_confirm_is_lost_is_delivered_as_leased",
         Sequencer._judge,
         "there.fell_back",
         "False",
@@ -213,7 +213,7 @@ GUARDS = {
     "an aborted chain stays on file": seen(
         "an_aborted_chain_is_not_resumed",
         ChainRole.finish,
-        "if now >= self.filed_until:",
+        "if now >= self.kept_until:",
         "if True:",
     ),
     "a restarted node ignores old chains": seen(
@@ -252,8 +252,8 @@ GUARDS = {
         "end_role.fail(now, records.UNWANTED)",
         "pass",
     ),
-    "a booking of an earlier life is ignored": seen(
-        "a_booking_of_an_earlier_life_is_ignored",
+    "a booking of an earlier incarnation is ignored": seen(
+        "a_booking_of_an_earlier_incarnation_is_ignored",
         RelayNode._on_book,
         "node_plan.last and self.planner_restarted(node_plan.nodes[0], chain)",
         "False",
@@ -277,14 +277,14 @@ GUARDS = {
         "stamp + 1",
         "stamp",
     ),
-    "the loan is limited": guard(
+    "the lead is limited": guard(
         IDENTITIES + "a_burst_gets_distinct_identities_and_then_has_to_wait",
         Identities.available_at,
         "self._next - MAX_STAMP_LEAD",
         "0",
     ),
-    "a life starts beyond the loan": guard(
-        IDENTITIES + "a_restarted_end_starts_beyond_what_its_last_life_borrowed",
+    "an incarnation starts beyond the lead": guard(
+        IDENTITIES + "a_restarted_end_starts_beyond_what_its_last_incarnation_borrowed",
         first_stamp,
         "boot + MAX_STAMP_LEAD + ",
         "boot + ",
@@ -314,7 +314,7 @@ GUARDS = {
         "a_late_commit_opens",
         EndRole._open,
         "now >= self.closes",
-        "now + row.hold > self.closes",
+        "now + node_plan.hold > self.closes",
     ),
     "a late end does not lease": seen(
         "a_late_end_does_not_lease", EndRole._lease_heralded, "now > latest or ", ""
@@ -350,15 +350,15 @@ GUARDS = {
         "if (self._confirming",
     ),
     "an end keeps asking": seen(
-        "a_lost_commit_is_asked_for", EndRole._wait, "now + max(gap, network.margin)", "wake"
+        "a_lost_commit_is_asked_for", EndRole._wait, "now + max(gap, network.margin)", "next_timer"
     ),
     "an end answers after its use": seen(
-        "a_lost_commit_is_asked_for", EndRole._commit, "self.filed_until = self.expiry", "pass"
+        "a_lost_commit_is_asked_for", EndRole._commit, "self.kept_until = self.expiry", "pass"
     ),
     "a broken second route is replaced": guard(
         SECOND_ROUTES,
         RouteState._outdated,
-        " or any([touches(spare, avoid) for spare in self._second_routes])",
+        " or any([touches(path, avoid) for path in self._second_routes])",
         "",
     ),
     "a mended second route is taken again": guard(

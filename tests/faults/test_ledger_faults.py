@@ -1,4 +1,4 @@
-"""A ledger through wiped and old disks, and letters that come late."""
+"""A ledger through wiped and old disks, and updates that come late."""
 
 from contextlib import closing
 
@@ -67,7 +67,7 @@ def test_a_long_ledger_comes_back_whole_over_a_lossy_channel(tmp_path, site, rep
 
 
 def test_an_update_from_before_a_wipe_does_not_land_on_a_reused_place(tmp_path):
-    """The letter reaches b at 19 ms: after a's next life has asked, and before that life's era takes place 0."""
+    """The update reaches b at 19 ms: after a's next incarnation has asked, and before its epoch takes place 0."""
     faults = [
         'at_ms = 0, do = "slow", links = [["a", "r1"]], by_ms = 12, for_ms = 4',
         'at_ms = 5, do = "wipe", nodes = ["a"], for_ms = 3',
@@ -77,7 +77,7 @@ def test_an_update_from_before_a_wipe_does_not_land_on_a_reused_place(tmp_path):
     assert [type(entry) for entry in ledger(run.folder, B)[0][:2]] == [Epoch, Request]
 
 
-def test_an_old_disk_gives_up_its_dead_branch(tmp_path):
+def test_an_old_disk_gives_up_its_divergent_suffix(tmp_path):
     faults = [
         'at_ms = 0, do = "partition", nodes = ["a"], for_ms = 20',
         'at_ms = 20, do = "wipe", nodes = ["a"], for_ms = 1',

@@ -1,4 +1,4 @@
-"""The order in which `sim` gives its stations their turns changes nothing."""
+"""The order in which `sim` gives its nodes their turns changes nothing."""
 
 from faults.rig import A, B, C, D, network
 
@@ -16,7 +16,7 @@ NEVER_FIRES = 'at_ms = 0, do = "kill", nodes = ["r1"], when = "mid_step", nth = 
 
 
 def test_runtimes_that_run_far_apart_do_what_they_do_in_step(tmp_path):
-    """While a fault waits for its moment, no station runs ahead of the others."""
+    """While a fault waits for its moment, no node runs ahead of the others."""
     traces = []
     for name, faults in (("apart", FAULTS), ("in-step", [*FAULTS, NEVER_FIRES])):
         scenario = network(MESH, "channel.jitter_ms=0.3", "channel.loss=0.01", clients=CLIENTS, faults=faults)

@@ -38,7 +38,7 @@ def test_repeated_outages_on_a_line(tmp_path, usual, action, node, length, most)
     assert summary.refused == 0
 
 
-def test_a_scout_ends_a_block_that_its_reporter_has_forgotten(tmp_path):
+def test_a_probe_finds_a_link_up_that_its_reporter_has_forgotten(tmp_path):
     faults = [
         'at_ms = 0, do = "kill", nodes = ["r3"], for_ms = 400',
         'at_ms = 395, do = "kill", nodes = ["r2"], for_ms = 1',

@@ -1,4 +1,4 @@
-"""The two ends of one ledger, with real disks and no network. A test carries their letters, or lets `run` do it."""
+"""The two ends of one ledger, with real disks and no network. A test carries their updates, or lets `run` do it."""
 
 from heapq import heappop, heappush
 from itertools import count
@@ -11,7 +11,7 @@ from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.ledger.replica import LedgerReplica
-from swapchain.protocol.ledger.update import decode_payload
+from swapchain.protocol.ledger.update import decode_peer_message
 from swapchain.protocol.packed_entry import pack, write_array_head
 from swapchain.protocol.peer_messages import encode_peer_message
 from swapchain.runtime.applications import SiteApplications
@@ -25,7 +25,7 @@ CROSSING, WRITE = 4_000, 2_000  # microseconds
 
 
 def name(entry):
-    return f"era@{entry.boot // 1000}" if isinstance(entry, Epoch) else entry.key
+    return f"epoch@{entry.boot // 1000}" if isinstance(entry, Epoch) else entry.key
 
 
 def span(stream, first, end):
@@ -33,19 +33,21 @@ def span(stream, first, end):
 
 
 def describe(update, sender):
-    """A letter in words. a[0:2] is the first two entries of a's stream."""
-    words = [STAGES[update.stage], f"has {span(1 - sender, 0, update.copy)}"]
+    """A ledger update as text. a[0:2] is the first two entries of a's stream."""
+    fields = [STAGES[update.stage], f"has {span(1 - sender, 0, update.copy)}"]
     if update.entries:
-        words.append(f"sends {' '.join(name(packed.entry()) for packed in update.entries)} at {update.first}")
+        fields.append(
+            f"sends {' '.join(name(packed.entry()) for packed in update.entries)} at {update.first}"
+        )
     if repair := update.repair:
         if repair.fetches:
-            words.append("fetches " + " ".join(span(f.stream, f.first, f.end) for f in repair.fetches))
+            fields.append("fetches " + " ".join(span(f.stream, f.first, f.end) for f in repair.fetches))
         if repair.chunk:
             fetch = repair.chunk.fetch
-            words.append(
+            fields.append(
                 f"returns {span(fetch.stream, fetch.first, fetch.first + len(repair.chunk.entries))}"
             )
-    return ", ".join(words + ["again"] * update.again)
+    return ", ".join(fields + ["again"] * update.again)
 
 
 class End:
@@ -97,9 +99,9 @@ class End:
         return self
 
     def send(self):
-        """The letters that are due."""
+        """The updates that are due."""
         updates = iter(lambda: self.ledger.next_update(self.ends.now, 0), None)
-        return [decode_payload(encode_peer_message(update)) for update in updates]
+        return [decode_peer_message(encode_peer_message(update)) for update in updates]
 
     def says(self, *expected):
         updates = self.send()
@@ -134,7 +136,7 @@ class Ends:
         self.a, self.b = End(self, A, folder), End(self, B, folder)
 
     def run(self, lose=lambda line: False):
-        """Carry letters and finish writes until all is quiet. Returns a line for each letter, timed from now."""
+        """Carry updates and finish writes until all is quiet. Returns a line for each update, timed from now."""
         began, ends, order = self.now, (self.a, self.b), count()
         events, writing, lines = [], set(), []
         while True:
@@ -170,7 +172,7 @@ class Ends:
         return self.a.streams()
 
 
-def once(words):
-    """For `run`: loses the first letter with these words."""
+def once(text):
+    """For `run`: loses the first update with this text."""
     seen = count()
-    return lambda line: words in line and next(seen) == 0
+    return lambda line: text in line and next(seen) == 0

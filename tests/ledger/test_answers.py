@@ -41,7 +41,7 @@ def test_a_request_that_is_sent_again_after_a_wipe_is_entered_once(tmp_path):
 
 def test_a_request_that_the_ledger_may_hold_is_never_refused(ends, a):
     endpoint = a.restart().endpoint
-    for stamp in [*range(10**6, 10**6 + 20_001), 1]:  # the last was first sent to an earlier life
+    for stamp in [*range(10**6, 10**6 + 20_001), 1]:  # the last was first sent to an earlier incarnation
         identity = stamp * ID_NODES
         endpoint.submit(ends.now, B, Request(identity, "key", identity, False, 1, 10**7, 1000))
     held = endpoint.peer_states[B].held

@@ -1,4 +1,4 @@
-"""The protocol's own encoders: of mail, and of the frames that a disk stores."""
+"""The protocol's own encoders: of peer messages, and of the frames that a disk stores."""
 
 import pytest
 from librt.strings import BytesWriter
@@ -8,7 +8,7 @@ from swapchain.formats.entries import Frame, Void
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.repair_messages import FetchEntries, LedgerRepair
 from swapchain.protocol.ledger.stream import Stream
-from swapchain.protocol.ledger.update import LedgerUpdate, decode_payload
+from swapchain.protocol.ledger.update import LedgerUpdate, decode_peer_message
 from swapchain.protocol.packed_entry import pack
 from swapchain.protocol.peer_messages import (
     Confirm,
@@ -47,8 +47,8 @@ def test_a_streams_frame_is_what_a_store_reads(first, count):
         (Watermark, {"time": HUGE, "length": 9}),
     ],
 )
-def test_mail_arrives_as_it_was_sent(kind, fields):
-    payload = decode_payload(encode_peer_message(kind(**fields)))
+def test_a_peer_message_arrives_as_it_was_sent(kind, fields):
+    payload = decode_peer_message(encode_peer_message(kind(**fields)))
     assert (type(payload), {name: getattr(payload, name) for name in fields}) == (kind, fields)
 
 
@@ -58,7 +58,7 @@ def test_an_update_arrives_as_it_was_sent(repair, urgent):
     fields = {"boot": HUGE, "to_boot": 2, "number": 4, "stage": 3, "copy": 5, "first": 6, "backlog": 7}
     fields |= {"repair": repair, "urgent": urgent, "again": not urgent}
     entries = [Void(1, 2), Void(HUGE, 4)]
-    update = decode_payload(
+    update = decode_peer_message(
         encode_peer_message(LedgerUpdate(entries=[pack(entry) for entry in entries], **fields))
     )
     assert {name: getattr(update, name) for name in fields} == fields

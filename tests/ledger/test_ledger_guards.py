@@ -12,7 +12,7 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 
 
 def scripted(test, where, snippet, replacement):
-    return guard(f"ledger/test_letters.py::test_{test}", where, snippet, replacement)
+    return guard(f"ledger/test_ledger_updates.py::test_{test}", where, snippet, replacement)
 
 
 def answers(test, where, snippet, replacement):
@@ -24,7 +24,7 @@ def restore(test, where, snippet, replacement):
 
 
 GUARDS = {
-    # Two disks before any word.
+    # Two disks before any answer.
     "send only what is durable": scripted(
         "an_entry_leaves_only_once_it_is_on_its_authors_disk",
         LedgerReplica.next_update, "+ window, self.own.durable)", "+ window, self.own.length)",
@@ -70,28 +70,28 @@ GUARDS = {
         "a_wiped_end_takes_back_the_other_stream_before_it_marks",
         LedgerReplica._restore, "Download(self.copy, repair.own,", "Download(self.copy, 0,",
     ),
-    "mark each life with an era": scripted(
-        "an_old_disk_does_not_bring_back_an_entry_that_a_later_life_answered_without",
+    "mark each incarnation with an epoch": scripted(
+        "an_old_disk_does_not_bring_back_an_entry_that_a_later_incarnation_answered_without",
         LedgerReplica._restore, "self.append(pack(Epoch(self._boot)), True)", "self.acknowledged = _UNKNOWN",
     ),
-    "wait until the era is agreed": scripted(
-        "an_end_is_not_ready_until_its_era_is_on_both_disks",
+    "wait until the epoch is agreed": scripted(
+        "an_end_is_not_ready_until_its_epoch_is_on_both_disks",
         LedgerReplica.on_update, " and self.acknowledged >= self.own.length:", ":",
     ),
-    "cut a dead branch of our own": scripted(
-        "on_a_fork_the_copy_wins_over_a_later_era_that_never_left_its_disk",
+    "cut a divergent suffix of our own": scripted(
+        "on_a_fork_the_copy_wins_over_a_later_epoch_that_never_left_its_disk",
         LedgerReplica._align, "self.own.align(peers_copy)", "pass",
     ),
-    "only an agreed era outlives a copy": scripted(
-        "an_era_that_was_never_agreed_does_not_beat_the_copy_when_both_ends_restart",
+    "only an agreed epoch outlives a copy": scripted(
+        "an_epoch_that_was_never_agreed_does_not_beat_the_copy_when_both_ends_restart",
         outlives, " if place + 1 < length and place + 1 not in epochs]", "]",
     ),
     # also after both disks were lost,
-    "cut a dead branch of the copy": scripted(
+    "cut a divergent suffix of the copy": scripted(
         "a_backup_from_before_gives_up_its_copy_and_acknowledges_nothing_with_it",
         LedgerReplica._align, "self.copy.align(peers_own)", "pass",
     ),
-    "a cut branch is not durable": scripted(
+    "a cut suffix is not durable": scripted(
         "a_backup_from_before_gives_up_its_copy_and_acknowledges_nothing_with_it",
         Stream.align, "self.length = self.durable = self._written", "self.length = self._written",
     ),
@@ -108,11 +108,11 @@ GUARDS = {
         LedgerReplica._align, "outlives(peers_own, self.copy.outline())", "False",
     ),
     "follow an aligned author": scripted(
-        "an_author_that_has_aligned_is_followed_even_with_nothing_after_its_era",
+        "an_author_that_has_aligned_is_followed_even_with_nothing_after_its_epoch",
         LedgerReplica._align, "if peer_aligned or outlives", "if outlives",
     ),
     "follow an aligned copy": scripted(
-        "a_copy_that_has_aligned_is_followed_even_by_an_author_with_a_later_era",
+        "a_copy_that_has_aligned_is_followed_even_by_an_author_with_a_later_epoch",
         LedgerReplica._align, "if peer_aligned or not outlives", "if not outlives",
     ),
     "take targets only from an aligned peer": scripted(
@@ -133,33 +133,33 @@ GUARDS = {
     ),
     # and fence.
     "the boot fence": scripted(
-        "a_letter_from_an_earlier_life_does_not_land_on_a_reused_place",
+        "an_update_from_an_earlier_incarnation_does_not_land_on_a_reused_place",
         LedgerReplica.on_update, "if boot < self.peer_boot:", "if False:",
     ),
     "the boot fence, in a whole network": guard(
-        "faults/test_ledger_faults.py::test_a_letter_from_before_a_wipe_does_not_land_on_a_reused_place",
+        "faults/test_ledger_faults.py::test_an_update_from_before_a_wipe_does_not_land_on_a_reused_place",
         LedgerReplica.on_update, "if boot < self.peer_boot:", "if False:",
     ),
     "the to_boot fence": scripted(
-        "an_answer_to_an_earlier_life_does_not_pass_for_an_answer_to_this_one",
+        "an_answer_to_an_earlier_incarnation_does_not_pass_for_an_answer_to_this_one",
         LedgerReplica.on_update, "if update.to_boot != self._boot:", "if False:",
     ),
-    "forget an earlier life's stage": scripted(
-        "a_restarted_end_asks_and_then_marks_its_era",
+    "forget an earlier incarnation's stage": scripted(
+        "a_restarted_end_asks_and_then_marks_its_epoch",
         LedgerReplica._fence, "self.peer_boot, self._peer_stage = boot, ASKING", "self.peer_boot = boot",
     ),
-    "forget an earlier life's acknowledgements": scripted(
-        "what_an_earlier_life_acknowledged_does_not_count",
+    "forget an earlier incarnation's acknowledgements": scripted(
+        "what_an_earlier_incarnation_acknowledged_does_not_count",
         LedgerReplica._fence, "        self.acknowledged = _UNKNOWN\n", "",
     ),
-    "forget an earlier life's early entries": scripted(
-        "an_earlier_lifes_entry_that_waited_for_a_gap_is_dropped",
+    "forget an earlier incarnation's early entries": scripted(
+        "an_earlier_incarnations_entry_that_waited_for_a_gap_is_dropped",
         LedgerReplica._fence, "self.copy.forget_early()", "pass",
     ),
-    "forget an earlier life's fetches": scripted(
-        "an_earlier_lifes_fetch_is_not_answered", LedgerReplica._fence, "self._to_answer.clear()", "pass"
+    "forget an earlier incarnation's fetches": scripted(
+        "an_earlier_incarnations_fetch_is_not_answered", LedgerReplica._fence, "self._to_answer.clear()", "pass"
     ),
-    "forget what an earlier life held": scripted(
+    "forget what an earlier incarnation held": scripted(
         "an_end_stops_fetching_what_the_peer_has_lost_meanwhile",
         LedgerReplica._fence, "        self._close_downloads()\n        self.copy", "        self.copy",
     ),

@@ -1,7 +1,7 @@
 """Spin checks every state of models/ledger.pml, and finds a counterexample when a rule is taken out."""
 
 import pytest
-from test_models import broken_promise
+from test_models import broken_property
 
 pytestmark = pytest.mark.needs("spin", "gcc")
 
@@ -18,29 +18,29 @@ AFTER_BOTH = "AFTER_BOTH RESTARTS=4 APPENDS=2 HELD=0"
         f"{AFTER_BOTH} ONLY=new_ledger_stays",
     ],
 )
-def test_the_promises_hold_in_every_state(tmp_path, bounds):
-    assert broken_promise(tmp_path, "ledger", bounds, "-O1") is None
+def test_the_properties_hold_in_every_state(tmp_path, bounds):
+    assert broken_property(tmp_path, "ledger", bounds, "-O1") is None
 
 
 @pytest.mark.parametrize(
-    ("switches", "promise"),
+    ("switches", "broken"),
     [
-        # Two disks before any word.
+        # Two disks before any answer.
         ("ACK_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
         ("SEND_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
         # Reconcile,
         ("TRUST_THE_DISK APPENDS=1 HELD=0", "nothing_told_is_lost"),
         ("OWN_STREAM_ONLY APPENDS=1 HELD=0", "nothing_told_is_lost"),
-        ("NO_ERA APPENDS=1 HELD=0", "nothing_comes_back"),
+        ("NO_EPOCH APPENDS=1 HELD=0", "nothing_comes_back"),
         ("LENGTHS_ONLY APPENDS=1 HELD=0", "one_order"),
-        ("LATER_ERA_WINS APPENDS=1 HELD=0 RESTARTS=3", "nothing_told_is_lost"),
+        ("LATER_EPOCH_WINS APPENDS=1 HELD=0 RESTARTS=3", "nothing_told_is_lost"),
         # also after both disks were lost,
         ("KEEP_A_FORKED_COPY BOTH_DISKS APPENDS=1 HELD=0 RESTARTS=3", "reconciling_ends"),
         ("OFFER_ONLY_THE_DISK BOTH_DISKS APPENDS=1 HELD=0", "restored_in_full"),
         (f"THE_COPY_ALWAYS_WINS {AFTER_BOTH}", "new_ledger_stays"),
         # and fence.
-        ("FROM_ANY_LIFE APPENDS=1", "one_order"),
-        ("TO_ANY_LIFE APPENDS=1", "nothing_told_is_lost"),
+        ("FROM_ANY_BOOT APPENDS=1", "one_order"),
+        ("TO_ANY_BOOT APPENDS=1", "nothing_told_is_lost"),
         # A ledger with one copy is an emergency.
         ("APPEND_WHILE_RESTORING APPENDS=2 HELD=0", "nothing_told_is_lost"),
         ("ONE_BY_ONE APPENDS=2 HELD=0", "restored_at_once"),
@@ -49,5 +49,5 @@ def test_the_promises_hold_in_every_state(tmp_path, bounds):
         ("BOTH_DISKS APPENDS=1 HELD=0", "nothing_told_is_lost"),
     ],
 )
-def test_each_rule_is_needed(tmp_path, switches, promise):
-    assert broken_promise(tmp_path, "ledger", f"{switches} ONLY={promise}") == promise
+def test_each_rule_is_needed(tmp_path, switches, broken):
+    assert broken_property(tmp_path, "ledger", f"{switches} ONLY={broken}") == broken

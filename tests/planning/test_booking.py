@@ -36,7 +36,7 @@ def test_no_late_round_runs_into_a_deadline(commit, deadline_ms, tmp_path):
 
 
 @pytest.mark.parametrize(("memories", "failures_per_pair"), [(16, 0.25), (4, 0.8)])
-def test_late_rounds_do_not_jam_a_full_relay(memories, failures_per_pair, tmp_path):
+def test_late_rounds_do_not_congest_a_full_relay(memories, failures_per_pair, tmp_path):
     settings = ["duration_ms=1500", "warmup_ms=500", f"hardware.relay_memories={memories}"]
     run = audited(load_scenario(PACKAGED / "crowd300", settings), tmp_path)
     assert aborts(run, records.LINK_FAILED) < failures_per_pair * run.summary.pairs_delivered

@@ -44,14 +44,14 @@ def plan(command):
         ("crowd300 --set hardware.link_success=1e-9", "Ceiling: "),
     ],
 )
-def test_it_says(command, words):
-    assert words in plan(command)
+def test_it_says(command, text):
+    assert text in plan(command)
 
 
 def test_a_miss_by_a_hair_is_not_printed_as_two_equal_figures():
-    words = plan("skew12 west east --set hardware.fade_ms=46.8")
-    assert "needs a memory to last 45.801 ms, and 45.800 ms are available" in words
-    assert "Spare -0.001" in words
+    text = plan("skew12 west east --set hardware.fade_ms=46.8")
+    assert "needs a memory to last 45.801 ms, and 45.800 ms are available" in text
+    assert "Spare -0.001" in text
     nearly = plan("skew12 west east --min-fidelity 0.99")
     best = re.search(r"gives fidelity ([\d.]+)", nearly)[1]
     for asked in (f"{float(best) + step * 1e-5:.5f}" for step in range(-5, 6)):
@@ -61,7 +61,7 @@ def test_a_miss_by_a_hair_is_not_printed_as_two_equal_figures():
             assert float(figures[1]) < float(figures[2]) == float(asked)
 
 
-def test_each_end_accounts_for_the_whole_life_of_its_memory():
+def test_each_end_accounts_for_the_whole_lifetime_of_its_memory():
     budget = plan("skew12 west east").partition("Where the 50 ms go")[2]
     times = [float(time) for time in re.findall(r"-?\d+\.\d", budget)]
     # The slower lease crosses the route in 44 ms, and the other in 12.
@@ -80,8 +80,8 @@ def test_each_end_accounts_for_the_whole_life_of_its_memory():
         ("skew12 --kind measure", "need the sites A and B"),
     ],
 )
-def test_bad_input(command, words):
-    with pytest.raises(BadInput, match=words):
+def test_bad_input(command, text):
+    with pytest.raises(BadInput, match=text):
         plan(command)
 
 

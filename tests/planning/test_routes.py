@@ -71,7 +71,9 @@ def test_an_offer_does_not_depend_on_earlier_questions():
     used = Planner(network)
     for src, dst in permutations(SITES, 2):
         fresh = Planner(network).offer(src, dst, MEASURE)
-        assert [plan.wire for plan in used.offer(src, dst, MEASURE).plans] == [p.wire for p in fresh.plans]
+        assert [plan.encoded_table for plan in used.offer(src, dst, MEASURE).plans] == [
+            p.encoded_table for p in fresh.plans
+        ]
 
 
 def two_ways(upper=None, lower=None, memories=16):

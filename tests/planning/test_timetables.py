@@ -62,7 +62,7 @@ def test_an_order_does_as_well_from_either_end(order):
     assert there.cost == pytest.approx(back.cost)
 
 
-def test_nested_relays_wait_for_news_and_links_load_just_in_time():
+def test_nested_relays_wait_to_hear_and_links_load_just_in_time():
     table = offer(line([(1, 2)] * 4, protocol={"order": "nested"}, **SURE)).plans[0].table
     assert table.wait_to_swap
     assert table.ready[1] + 1000 == table.ready[2] == table.ready[3] + 2000
@@ -93,13 +93,13 @@ def test_tries_come_near_the_best_of_all_choices(order):
         chances = [rng.choice([0.05, 0.05, 0.3, 0.9]) for _ in delays]
         planner = Planner(Network(line(delays, chances, 4, protocol={"order": order, "commit": "leased"})))
         plan = planner.offer(0, 3, rng.choice([KEEP, MEASURE])).plans[0]
-        search_for = planner.search_for(plan.table.nodes, plan.requirements)
+        search = planner.search_for(plan.table.nodes, plan.requirements)
         choices = [
             [Hop(planner.network, span, rounds, width) for rounds in range(1, 11) for width in (1, 2)]
-            for span in search_for.spans
+            for span in search.spans
         ]
-        timings = (search_for.time(list(hops)) for hops in product(*choices))
-        excess.append(search_for.best().price / min(timing.price for timing in timings if timing.fits))
+        timings = (search.time(list(hops)) for hops in product(*choices))
+        excess.append(search.best().price / min(timing.price for timing in timings if timing.fits))
     assert max(excess) < 1.15
     assert sum(excess) / len(excess) < 1.02
 

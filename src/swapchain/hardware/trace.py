@@ -19,7 +19,7 @@ class Trace:
         self.used: i64 = 0
         self.end: i64 = len(page)
         self.page: Final = page
-        self.observer: Observer | None = None  # a fault that waits for its moment
+        self.observer: Observer | None = None  # an armed crash point
 
     def record(
         self, kind: i64, id: i64, value: i64 = 0, a: i64 = 0, b: i64 = 0, c: i64 = 0, flags: i64 = 0

@@ -31,7 +31,7 @@ def backup_route(
 ) -> Path:
     """A path with the same ends and as little risk as the limit on its delay allows. It may be the first.
 
-    Relays take tolls in proportion to their risks. At the price at which two paths cost the same, a search finds
+    Relays get penalties in proportion to their risks. At the price at which two paths cost the same, a search finds
     one that lies between them, if there is one that costs less.
     """
 

@@ -67,9 +67,9 @@ def sequential(hops: list[Hop]) -> list[Schedule]:
 
 
 def nested(hops: list[Hop]) -> list[Schedule]:
-    """Doubling: a relay swaps once it has heard that the stretches on both its sides are joined.
+    """Doubling: a relay swaps once it has heard that the segments on both its sides are joined.
 
-    Stretches are halved by delay, or by hops. Each link loads just in time for its first swap.
+    Segments are halved by delay, or by hops. Each link loads just in time for its first swap.
     """
     by_delay = [0, *accumulate([hop.forward + hop.backward for hop in hops])]
     return [_Nest(hops, by_delay).schedule(), _Nest(hops, list(range(len(hops) + 1))).schedule()]
@@ -95,8 +95,10 @@ class _Nest:
         middle, centre = low + 1, places[low] + places[high]
         while middle + 1 < high and places[middle] + places[middle + 1] < centre:
             middle += 1
-        news = [h.forward for h in hops[middle:high]] if for_high else [h.backward for h in hops[low:middle]]
-        at = self._swaps[middle - 1] = by - sum(news)
+        delays = (
+            [h.forward for h in hops[middle:high]] if for_high else [h.backward for h in hops[low:middle]]
+        )
+        at = self._swaps[middle - 1] = by - sum(delays)
         self._join(low, middle, at, True)
         self._join(middle, high, at, False)
 

@@ -47,7 +47,7 @@ class Plan:
             requirements.hold, expires,
             timing.werner, leeway, self.lead, delay, strict=requirements.strict,
         )  # fmt: skip
-        self.wire: bytes = encode(self.table)
+        self.encoded_table: bytes = encode(self.table)
         self.requirements = requirements
         self.linked = links_chance(network, self.table)
         self.chance: float = self.linked * network.swap_success ** (len(hops) - 1)

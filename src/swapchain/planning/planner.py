@@ -1,4 +1,4 @@
-"""Answers the question that an end has of a request: by which routes, if any, can it be served?"""
+"""The planner, which finds the routes and timetables that can serve a request, or says why there are none."""
 
 from typing import Final, NamedTuple
 
@@ -17,12 +17,8 @@ from swapchain.planning.timing import Requirements, Timing
 from swapchain.planning.tries import Hop
 
 _MOST_OFFERS: Final = 200_000
-_DEAREST: Final = (
-    1.6  # a further route may cost this many times the best one's memory time, for the same utility
-)
-_CRAMPED: Final = (
-    0.5  # a plan that loses this much to failed links and to storage may gain from a lower grade
-)
+_DEAREST: Final = 1.6  # a further route may cost so many times the best one, for the same utility
+_LOSSY_PLAN: Final = 0.5  # a plan that loses this much to failed links and storage may suit a lower grade
 
 
 class Need(NamedTuple):
@@ -88,7 +84,7 @@ class Planner:
             plans = self._cheapest(timings)
             if not best or (plans and _DEAREST * plans[0].cost_per_utility < best[0].cost_per_utility):
                 best = plans
-            if best and best[0].linked * best[0].storage_utility > _CRAMPED:
+            if best and best[0].linked * best[0].storage_utility > _LOSSY_PLAN:
                 break
         if best:
             return PlanSet(best)

@@ -29,7 +29,7 @@ class CustomOrder:
                 if isinstance(error, ModuleNotFoundError)
                 else ""
             )
-            raise self._fault(f"cannot be loaded: {type(error).__name__}: {error}{hint}") from error
+            raise self._error(f"cannot be loaded: {type(error).__name__}: {error}{hint}") from error
 
     def schedules(self, hops: list[Hop]) -> list[Schedule]:
         try:
@@ -37,12 +37,12 @@ class CustomOrder:
         except Exception as error:
             frame = traceback.extract_tb(error.__traceback__)[-1]
             place = "" if frame.name == "schedules" else f" ({frame.filename}, line {frame.lineno})"
-            raise self._fault(
+            raise self._error(
                 f"failed on {len(hops)} hops: {type(error).__name__}: {error}{place}"
             ) from error
         choices: Any = result if isinstance(result, list) and result else [result]
         if not all(type(choice) is Schedule for choice in choices):
-            raise self._fault(f"must return a Schedule or a list of them, not {result!r:.80}")
+            raise self._error(f"must return a Schedule or a list of them, not {result!r:.80}")
         return [self._checked(choice, len(hops)) for choice in choices]
 
     def _checked(self, schedule: Any, links: int) -> Schedule:
@@ -54,13 +54,13 @@ class CustomOrder:
     def _times(self, given: Any, field: str, count: int, each: str) -> list[int]:
         times: list[Any] = list(given) if isinstance(given, Iterable) else []
         if len(times) != count:
-            raise self._fault(
+            raise self._error(
                 f"must give {count} {field}, one for each {each} of the route, not {given!r:.80}"
             )
         for time in times:
             if not isinstance(time, Real) or not isfinite(float(time)) or abs(float(time)) > 1e15:
-                raise self._fault(f"gave {time!r} among its {field}; they must be times in microseconds")
+                raise self._error(f"gave {time!r} among its {field}; they must be times in microseconds")
         return [round(float(time)) for time in times]
 
-    def _fault(self, words: str) -> BadInput:
-        return BadInput(f"protocol.order: {self._name} {words}")
+    def _error(self, problem: str) -> BadInput:
+        return BadInput(f"protocol.order: {self._name} {problem}")

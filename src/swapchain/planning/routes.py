@@ -1,4 +1,4 @@
-"""Paths through the network: for messages, and for chains."""
+"""Finds paths through the network, for messages and for chains."""
 
 from functools import lru_cache
 from math import log
@@ -19,10 +19,8 @@ _NOISE: Final = 3  # what it takes from the fidelity
 _TRIP: Final = 4  # both delays
 _CHAIN_OUT: Final = 5  # the first two again, but only of links that a chain can use
 _CHAIN_BACK: Final = 6
-_COST_OUT: Final = (
-    7  # the cost, with more weight on the delay away from the site, for which it keeps its half
-)
-_COST_BACK: Final = 8  # and on that towards it, for which the far end does
+_COST_OUT: Final = 7  # the cost, weighted towards the delay away from the site, for which it keeps its half
+_COST_BACK: Final = 8  # and towards that back to it, for which the far end does
 _REVERSE: Final = {_OUT: _BACK, _BACK: _OUT, _COST_OUT: _COST_BACK, _COST_BACK: _COST_OUT}
 
 _DIVERSE_ROUTES: Final = 4
@@ -57,7 +55,7 @@ class Router:
         return self._find_path(src, dst, _OUT, avoid) if touches(path, avoid) else path
 
     def fastest_with_penalties(self, src: int, dst: int, penalties: dict[int, float], avoid: Avoid) -> Path:
-        """The quickest way to a site for a message, were some relays to delay it by their tolls."""
+        """The quickest way to a site for a message, were some relays to delay it by their penalties."""
         outward = self._network.is_endpoint[src]
         tree, target = (self._tree(src, _OUT), dst) if outward else (self._tree(dst, _BACK), src)
         reverse = self._graph(_BACK if outward else _OUT)

@@ -36,20 +36,19 @@ def with_second_routes(network: Network, router: Router, table: Timetable, avoid
         if table.grade == CONFIRMED:  # the other end's confirm is a copy already
             way = router.fastest if end else router.way_home
             risks = left_by(way(table.nodes[0], table.nodes[-1], avoid), risks)
-        if spare := _safest(network, router, table, first, risks, avoid):
-            second_routes.append(_from_parting(spare, first))
+        if second_route := _safest(network, router, table, first, risks, avoid):
+            second_routes.append(_from_fork(second_route, first))
     return replace(table, second_routes=tuple(second_routes))
 
 
 def _safest(
     network: Network, router: Router, table: Timetable, first: Path, risks: Risks, avoid: Avoid
 ) -> Path:
-    """A copy starts at the further gate if it can, since the nearer may die after it has let the other commit go."""
+    """A copy starts at the further commit point if it can, since the nearer may die once the other commit has left."""
     best: Path = ()
     least = risk_of(first, risks)
-    latest = (
-        table.expires - 3 * network.clock_error - 1
-    )  # at which the end can open, however the two clocks differ
+    # The latest time at which the end can open, however the two clocks differ.
+    latest = table.expires - 3 * network.clock_error - 1
     for skipped in range(table.commit_points[1] - table.commit_points[0] + 1):
         commit_point = first[skipped]
         if least > 0 and not network.is_endpoint[commit_point]:
@@ -60,8 +59,8 @@ def _safest(
     return best
 
 
-def _from_parting(spare: Path, first: Path) -> Path:
-    """Every relay past a gate has both leases, so a copy need not start before the two ways part."""
-    while spare[1] == first[first.index(spare[0]) + 1]:
-        spare = spare[1:]
-    return spare
+def _from_fork(second_route: Path, first: Path) -> Path:
+    """Every relay past a commit point has both leases, so a copy need not start before the two routes fork."""
+    while second_route[1] == first[first.index(second_route[0]) + 1]:
+        second_route = second_route[1:]
+    return second_route

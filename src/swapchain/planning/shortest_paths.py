@@ -53,12 +53,12 @@ class Graph:
 class _Search:
     """The best way to each node that has been found so far. Of two equal ways, that from the lower node is kept.
 
-    It is a hash table with a row for each node that has been offered, in which `row` finds the node's or a free one.
+    It is a hash table with a slot for each node that has been offered, in which `slot` finds the node's or a free one.
     """
 
     def __init__(self, nodes: i64) -> None:
         self.frontier: Final = Heap()
-        self.count: i64 = 0  # rows in use
+        self.count: i64 = 0  # slots in use
         self._most: Final = nodes
         self._allot(_FIRST_SIZE)
 
@@ -68,58 +68,58 @@ class _Search:
         self.parents = vec[i32]([0] * size)
         self.settled = vec[u8]([0] * size)
 
-    def row(self, node: i64) -> i64:
+    def slot(self, node: i64) -> i64:
         nodes = self.nodes
         mask: i64 = len(nodes) - 1
-        # A table that has a row for every node needs no more than the node's number.
-        row = node if mask + 1 >= self._most else node * 0x9E3779B1 >> 16 & mask
-        while nodes[row] != i32(node) and nodes[row] != _FREE:
-            row = row + 1 & mask
-        return row
+        # A table that has a slot for every node needs no more than the node's number.
+        slot = node if mask + 1 >= self._most else node * 0x9E3779B1 >> 16 & mask
+        while nodes[slot] != i32(node) and nodes[slot] != _FREE:
+            slot = slot + 1 & mask
+        return slot
 
     def grow(self, size: int) -> None:
         nodes, weights, parents, settled = self.nodes, self.weights, self.parents, self.settled
         self._allot(size)
         for old in range(len(nodes)):
             if nodes[old] != _FREE:
-                row = self.row(i64(nodes[old]))
-                self.nodes[row] = nodes[old]
-                self.weights[row] = weights[old]
-                self.parents[row] = parents[old]
-                self.settled[row] = settled[old]
+                slot = self.slot(i64(nodes[old]))
+                self.nodes[slot] = nodes[old]
+                self.weights[slot] = weights[old]
+                self.parents[slot] = parents[old]
+                self.settled[slot] = settled[old]
 
     def offer(self, node: i64, weight: float, parent: i64) -> bool:
         """Returns whether this way is the best so far."""
         if len(self.nodes) < self._most and 2 * self.count >= len(self.nodes):
             self.grow(min(4 * len(self.nodes), self._most))
-        row = self.row(node)
-        if self.settled[row]:
+        slot = self.slot(node)
+        if self.settled[slot]:
             return False
-        if self.nodes[row] == _FREE:
-            self.nodes[row] = i32(node)
+        if self.nodes[slot] == _FREE:
+            self.nodes[slot] = i32(node)
             self.count += 1
-        if weight < self.weights[row]:
+        if weight < self.weights[slot]:
             self.frontier.push(weight, node)
-        elif weight > self.weights[row] or i32(parent) > self.parents[row]:
+        elif weight > self.weights[slot] or i32(parent) > self.parents[slot]:
             return False
-        self.weights[row] = weight
-        self.parents[row] = i32(parent)
+        self.weights[slot] = weight
+        self.parents[slot] = i32(parent)
         return True
 
     def settle(self) -> i64:
         """The nearest node that is not settled yet, or -1 if there is none."""
         while self.frontier.size:
             node = self.frontier.pop()
-            row = self.row(node)
-            if not self.settled[row]:
-                self.settled[row] = 1
+            slot = self.slot(node)
+            if not self.settled[slot]:
+                self.settled[slot] = 1
                 return node
         return -1
 
     def unwind(self, node: i64) -> Path:
         """From a node back to where the search began."""
         path = [int(node)]
-        while (parent := i64(self.parents[self.row(node)])) != node:
+        while (parent := i64(self.parents[self.slot(node)])) != node:
             node = parent
             path.append(node)
         return tuple(path)
@@ -137,21 +137,21 @@ class Tree(_Search):
     def reach(self, target: i64) -> float:
         """The distance to a node, or -1 if there is no path."""
         graph = self._graph
-        if not self.settled[self.row(target)]:
+        if not self.settled[self.slot(target)]:
             for link in range(graph.starts[target], graph.starts[target + 1]):
                 near = graph.fars[link]
-                if self.settled[self.row(near)] and self._carries(near):
+                if self.settled[self.slot(near)] and self._carries(near):
                     self._offer_site(near, target)
-        while not self.settled[self.row(target)]:
+        while not self.settled[self.slot(target)]:
             node = self.settle()
             if node < 0:
                 return -1.0
             if self._carries(node):
-                weight = self.weights[self.row(node)]
+                weight = self.weights[self.slot(node)]
                 for link in range(graph.starts[node], graph.to_sites[node]):
                     self.offer(graph.fars[link], weight + graph.weights[link], node)
                 self._offer_site(node, target)
-        return self.weights[self.row(target)]
+        return self.weights[self.slot(target)]
 
     def path(self, target: int) -> Path:
         """From the root. Empty if there is none."""
@@ -159,7 +159,7 @@ class Tree(_Search):
 
     def at_least(self, node: i64, reached: float) -> float:
         """A bound on a relay's distance. It stops at one already `reached`, so earlier questions cannot sway it."""
-        return min(self.weights[self.row(node)], reached)
+        return min(self.weights[self.slot(node)], reached)
 
     def _carries(self, node: i64) -> bool:
         return node == self.root or not self._graph.is_endpoint[node]
@@ -167,11 +167,11 @@ class Tree(_Search):
     def _offer_site(self, node: i64, site: i64) -> None:
         link = self._graph.link_to_site(node, site)
         if link >= 0:
-            self.offer(site, self.weights[self.row(node)] + self._graph.weights[link], node)
+            self.offer(site, self.weights[self.slot(node)] + self._graph.weights[link], node)
 
 
 class AStar(_Search):
-    """A* searches, one after another. Each node's row is its number, and each search clears only those it has used."""
+    """A* searches, one after another. Each node's slot is its number, and each search clears only those it has used."""
 
     def __init__(self, nodes: int) -> None:
         super().__init__(nodes)
@@ -199,7 +199,7 @@ class AStar(_Search):
         avoid: Avoid,
         suspect_penalty: float = 0.0,
     ) -> Path:
-        """The lightest path from the tree's root that pays the nodes' tolls and avoids some links.
+        """The lightest path from the tree's root that pays the nodes' penalties and avoids some links.
 
         A node at the far end of such a link costs `suspect_penalty` more.
         """

@@ -14,7 +14,7 @@ from swapchain.planning.network import Network
 from swapchain.planning.timetable import Timetable
 from swapchain.planning.tries import link_chance
 
-_STEPS: Final = 4  # a link's rounds are booked in so many stretches at most
+_STEPS: Final = 4  # a link's rounds are booked in so many segments at most
 
 Stay = tuple[int, int, float]  # from, until, and memories. Times count from the chain's start
 
@@ -100,13 +100,13 @@ def chains_to_fill(network: Network, table: Timetable) -> float:
     shares = [booked_time(network, table, at) / network.memories[node] for at, node in enumerate(nodes)]
     writes = 2 * (network.commit_gap + network.disk)
     settling = network.crossing(nodes) + network.crossing(nodes[::-1]) + writes
-    life: int = table.lead + table.opens + table.delay + settling
-    return life / max(shares)
+    duration: int = table.lead + table.opens + table.delay + settling
+    return duration / max(shares)
 
 
 def least_spacing(network: Network, nodes: tuple[int, ...], booked: vec[float]) -> float:
     """The time between chains that fills the fullest relay of a route."""
-    spacing, rounding = 0.0, 2 * network.slot  # the claims for two links, each up to a whole slot
+    spacing, rounding = 0.0, 2 * network.slot  # the bookings for two links, each up to a whole slot
     for place in range(1, 0 if network.greedy else len(nodes) - 1):
         spacing = max(spacing, (booked[place] + rounding) / network.memories[nodes[place]])
     return spacing

@@ -16,7 +16,7 @@ class Tries(Struct, array_like=True, frozen=True):
     late: int = 0  # further rounds, if all those fail
 
     def first_width(self) -> int:
-        """The most that the first round loads. Late rounds can do the work of spare tries, and more cheaply."""
+        """The most that the first round loads. Late rounds can do the work of extra tries, and more cheaply."""
         return self.firm if self.late >= self.rounds else self.width
 
     def most(self) -> int:
@@ -38,14 +38,10 @@ class Timetable(Struct, array_like=True, frozen=True):
     hold: int
     expires: int
     werner: float  # of the links alone, before any storage
-    leeway: (
-        int  # by so much a node may exceed `planned_storage`, and the pair still has the fidelity asked for
-    )
+    leeway: int  # how far a node may exceed `planned_storage` without costing the fidelity asked for
     lead: int = 0  # a booking must leave this long before the start
     delay: int = 0  # late rounds can make the pair open this much after `opens`
-    second_routes: tuple[
-        tuple[int, ...], ...
-    ] = ()  # second routes for the commit, each from a relay to an end
+    second_routes: tuple[tuple[int, ...], ...] = ()  # for the commit, each from a relay to an end
     strict: bool = False  # an end may not open the pair as `leased` when a confirm does not come
 
     def planned_storage(self, place: int) -> int:

@@ -23,7 +23,7 @@ class Requirements:
         self.strict = strict  # only a `confirmed` pair will do
         self.hold = 0 if grade == MEASURED else hold
         self.confirms = confirms if grade == CONFIRMED else (0, 0)
-        self.slack = slack  # of a memory's life, to be left unused
+        self.slack = slack  # of a memory's lifetime, to be left unused
         self.min_fidelity = min_fidelity  # a pair's must be above it
         self.min_werner = (4 * min_fidelity - 1) / 3 + 1e-9  # and by more than a rounding error
 
@@ -47,9 +47,8 @@ class Timing:
         if requirements.grade != MEASURED:  # an end's lease rides the herald of its last round
             self.ready[0] = self.loads[0] + hops[0].retrying
             self.ready[-1] = self.loads[-1] + hops[-1].retrying
-        self.commit_points, self.commits = _commit(
-            hops, self.ready, requirements.confirms
-        )  # when each end has the commit
+        # `commits` says when each end has the commit.
+        self.commit_points, self.commits = _commit(hops, self.ready, requirements.confirms)
         heard = max(self.commits[0] + requirements.confirms[0], self.commits[1] + requirements.confirms[1])
         self.opens = heard + 2 * network.clock_error
 
@@ -83,9 +82,8 @@ class Timing:
 
     def kept(self, link: int, node: int) -> int:
         """How long a node may have to keep its half of a link."""
-        return (self.opens + self.requirements.hold if self._keeps(node) else self.ready[node]) - self.loads[
-            link
-        ]
+        until = self.opens + self.requirements.hold if self._keeps(node) else self.ready[node]
+        return until - self.loads[link]
 
     def cost_per_utility(self) -> float:
         """What routes are ranked by."""
@@ -115,7 +113,7 @@ def _most_storage(network: Network, werner: float, requirements: Requirements) -
 def _commit(
     hops: list[Hop], ready: list[int], confirms: tuple[int, int]
 ) -> tuple[tuple[int, int], tuple[int, int]]:
-    """The gates that let the pair open soonest, and when each end then has the commit. A relay wins a tie."""
+    """The commit points that let the pair open soonest, and when each end then has the commit. A relay wins a tie."""
     last = len(hops)
     outward, homeward = ready.copy(), ready.copy()  # when each lease could leave each node
     to_first, to_last = [0] * (last + 1), [0] * (last + 1)

@@ -1,6 +1,6 @@
 """A node's calendar: how many of its memories are booked in each coming slot of time.
 
-It is an efficiency. Safety rests on the bank alone. A chain starts on the edge of a slot.
+It serves efficiency only. Safety rests on the memory pool alone. A chain starts on the edge of a slot.
 """
 
 from typing import Final
@@ -10,7 +10,7 @@ from mypy_extensions import i32, i64, mypyc_attr
 
 from swapchain.planning.stays import Stay
 
-_FEWEST_SLOTS: Final = 1 << 10  # the ring doubles whenever a booking lies beyond it
+_FEWEST_SLOTS: Final = 1 << 10  # the ring buffer doubles whenever a booking lies beyond it
 _MOST_SLOTS: Final = 1 << 22
 _WHOLE: Final = 16  # memories are booked in sixteenths
 
@@ -29,20 +29,20 @@ class MemoryDemand:
             edge = time // slot if change > 0 else time // slot + 1
             steps[edge] = steps.get(edge, 0) + change
         edges = sorted([edge for edge, step in steps.items() if step])
-        layers: list[int] = []
+        segments: list[int] = []
         count = peak = 0
         for i in range(len(edges) - 1):
             count += steps[edges[i]]
             peak = max(peak, count)
-            layers += [edges[i], edges[i + 1], count]
-        # The first slot, end slot and count of stretches that do not overlap.
-        self.layers: Final = vec[i64](layers)
+            segments += [edges[i], edges[i + 1], count]
+        # The first slot, end slot and count of segments that do not overlap.
+        self.segments: Final = vec[i64](segments)
         self.surplus: i64 = max(peak - 2 * _WHOLE, 0)  # at its widest, beyond one memory for each link
         self.length: i64 = (edges[-1] - 1) * slot if edges else 0  # until its last slot
 
 
 class Calendar:
-    """A relay with eight or more keeps about a sixteenth of its memories unbooked, for spare tries and late rounds."""
+    """A relay with eight or more keeps about a sixteenth of its memories unbooked, for extra tries and late rounds."""
 
     def __init__(self, memories: int, slot: int, relay: bool) -> None:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
@@ -54,32 +54,32 @@ class Calendar:
         self._tolerance: i64 = memories // 8 * _WHOLE
         self._booked = vec[i32]([0] * _FEWEST_SLOTS)
         self._size: i64 = _FEWEST_SLOTS
-        self._today: i64 = 0  # the ring holds the slots from this one on
+        self._current: i64 = 0  # the ring buffer holds the slots from this one on
 
     def earliest(self, now: i64, demand: MemoryDemand, soonest: i64, urgent: bool) -> i64:
-        """The first start, from `soonest` on, at which the claims fit. Beyond its reach, everything does.
+        """The first start, from `soonest` on, at which the demand fits. Beyond its reach, everything does.
 
         An `urgent` chain may overbook a little. Some of the chains before it will have aborted by then.
         """
-        self._turn_to(now // self._slot)
-        layers, start = demand.layers, (soonest + self._slot - 1) // self._slot
-        # Wide claims leave gaps enough by themselves.
+        self._advance_to(now // self._slot)
+        segments, start = demand.segments, (soonest + self._slot - 1) // self._slot
+        # Wide bookings leave gaps enough by themselves.
         unbooked = max(self._unbooked - demand.surplus, 0)
         spare = unbooked - self._leeway if urgent else unbooked
         at: i64 = 0
-        while at < len(layers):
-            full = self._last_full(start + layers[at], start + layers[at + 1], layers[at + 2] + spare)
+        while at < len(segments):
+            full = self._last_full(start + segments[at], start + segments[at + 1], segments[at + 2] + spare)
             if full < 0:
                 at += 3
             else:
-                start, at = full + 1 - layers[at], 0
+                start, at = full + 1 - segments[at], 0
         return start * self._slot
 
     def book(self, demand: MemoryDemand, start: i64, sign: i64 = 1) -> None:
-        """Enter the claims or, with a negative sign, give back what is left of them."""
-        layers, first = demand.layers, start // self._slot
-        for at in range(0, len(layers), 3):
-            self._add(first + layers[at], first + layers[at + 1], sign * layers[at + 2])
+        """Enter the demand or, with a negative sign, give back what is left of it."""
+        segments, first = demand.segments, start // self._slot
+        for at in range(0, len(segments), 3):
+            self._add(first + segments[at], first + segments[at + 1], sign * segments[at + 2])
 
     def try_book(self, since: i64, until: i64) -> bool:
         """Book one more memory, if there is room."""
@@ -90,42 +90,42 @@ class Calendar:
         return True
 
     def add_late(self, since: i64, until: i64, memories: i64) -> None:
-        """Enter a late round's memories, so that spare tries keep out of their way."""
+        """Enter a late round's memories, so that extra tries keep out of their way."""
         self._add(since // self._slot, until // self._slot + 1, memories * _WHOLE)
 
     def bears_late(self, since: i64, until: i64, memories: i64, demand: MemoryDemand) -> bool:
         """A late round may overbook, but not far: chains that it leaves no memory would then run late too."""
         first, end = since // self._slot, until // self._slot + 1
-        tolerance = self._tolerance + demand.surplus  # wide claims are seldom all in use at once
+        tolerance = self._tolerance + demand.surplus  # wide bookings are seldom all in use at once
         return self._last_full(first, end, memories * _WHOLE - tolerance) < 0
 
     def used(self) -> int:
         """The memory time that was booked in all the slots that are past."""
         return int(self._used) * int(self._slot) // _WHOLE
 
-    def _turn_to(self, today: i64) -> None:
-        booked, on_timer = self._booked, self._size - 1
-        for past in range(max(self._today, today - self._size), today):
-            self._used += i64(booked[past & on_timer])
-            booked[past & on_timer] = 0
-        self._today = max(self._today, today)
+    def _advance_to(self, current: i64) -> None:
+        booked, mask = self._booked, self._size - 1
+        for past in range(max(self._current, current - self._size), current):
+            self._used += i64(booked[past & mask])
+            booked[past & mask] = 0
+        self._current = max(self._current, current)
 
     def _last_full(self, first: i64, end: i64, count: i64) -> i64:
-        booked, on_timer, most = self._booked, self._size - 1, self._memories - count
-        for slot in range(min(end, self._today + self._size) - 1, max(first, self._today) - 1, -1):
-            if i64(booked[slot & on_timer]) > most:
+        booked, mask, most = self._booked, self._size - 1, self._memories - count
+        for slot in range(min(end, self._current + self._size) - 1, max(first, self._current) - 1, -1):
+            if i64(booked[slot & mask]) > most:
                 return slot
         return -1
 
     def _add(self, first: i64, end: i64, count: i64) -> None:
-        while end > self._today + self._size and self._size < _MOST_SLOTS:
+        while end > self._current + self._size and self._size < _MOST_SLOTS:
             self._grow()
-        booked, on_timer = self._booked, self._size - 1
-        for slot in range(max(first, self._today), min(end, self._today + self._size)):
-            booked[slot & on_timer] = i32(max(i64(booked[slot & on_timer]) + count, 0))
+        booked, mask = self._booked, self._size - 1
+        for slot in range(max(first, self._current), min(end, self._current + self._size)):
+            booked[slot & mask] = i32(max(i64(booked[slot & mask]) + count, 0))
 
     def _grow(self) -> None:
         old, size = self._booked, self._size
         self._booked, self._size = vec[i32]([0] * (2 * size)), 2 * size
-        for slot in range(self._today, self._today + size):
+        for slot in range(self._current, self._current + size):
             self._booked[slot & 2 * size - 1] = old[slot & size - 1]

@@ -1,4 +1,4 @@
-"""What the parts of one node share."""
+"""The context of one node: the hardware, calendar, links and runtime that all of its components share."""
 
 from typing import Final
 
@@ -14,7 +14,7 @@ from swapchain.protocol.transport.link_monitor import LinkMonitor, RestartNotice
 
 
 class NodeContext:
-    """`boot` is when this life of the node began on the cluster clock: 0 only in a folder never used before."""
+    """`boot` is when this incarnation of the node began on the cluster clock: 0 only in a folder never used before."""
 
     def __init__(
         self, network: Network, me: int, boot: int, runtime: Runtime, device: Device, trace: Trace
@@ -25,9 +25,7 @@ class NodeContext:
         self.runtime: Final = runtime
         self.trace: Final = trace
         self.pool: Final = MemoryPool(device, network.memories[me])
-        self.slot = max(
-            network.slot, network.clock_error // 2
-        )  # finer than the clocks, it would only cost time
+        self.slot = max(network.slot, network.clock_error // 2)  # finer than the clocks would only cost time
         self.calendar: Final = Calendar(network.memories[me], self.slot, not network.is_endpoint[me])
         self.ports: Final = IdentityMap[LinkPort]()
         for other in network.spans[me]:
@@ -35,7 +33,7 @@ class NodeContext:
         self.monitors = {other: LinkMonitor(runtime, network, me, other) for other in network.spans[me]}
         if boot:
             runtime.set_timer(RestartNotice(self.ports.values()), runtime.clock())
-        # An identity with an earlier stamp may have been known to, or made by, an earlier life of this node.
+        # An identity with an earlier stamp may have been known to, or made by, an earlier incarnation of this node.
         self.first_stamp = first_stamp(boot, network.clock_error)
         # A relay gives no lease. An end's old leases are over when their halves have faded; see also `RestartWait`.
         hardware = network.scenario.hardware

@@ -5,7 +5,7 @@ from typing import Final
 from swapchain.formats.entries import ID_NODES
 
 # A burst of identities borrows readings from the future. A restarted node must not use those again, and
-# cannot know how many there were, so the loan is limited and every life starts beyond it.
+# cannot know how many there were, so the lead is limited and every incarnation starts beyond it.
 MAX_STAMP_LEAD: Final = 1000
 
 

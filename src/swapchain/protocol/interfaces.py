@@ -17,7 +17,7 @@ Outlines = dict[tuple[int, int], tuple[int, dict[int, int]]]
 
 
 class Timer(Event):
-    """Something with a next deadline. Only the `Runtime` sets its fields, and has it fall due."""
+    """Something with a next deadline. Only the `Runtime` sets its fields, and fires it."""
 
     def __init__(self) -> None:
         self.due: i64 = NEVER
@@ -53,7 +53,7 @@ class Runtime:
         raise NotImplementedError
 
     def set_timer(self, timer: Timer, at: i64) -> None:
-        """Ring the alarm at that time or, after a pause, later. This replaces its earlier deadline."""
+        """Fire the timer at that time or, after a pause, later. This replaces its earlier deadline."""
         raise NotImplementedError
 
     def write(self, frames: bytes) -> None:
@@ -72,6 +72,6 @@ class Runtime:
         raise NotImplementedError
 
     def set_timer_by(self, timer: Timer, at: int) -> None:
-        """Bring an alarm forward, but never put it back."""
+        """Bring a timer forward, but never put it back."""
         if at < timer.due:
             self.set_timer(timer, at)

@@ -1,4 +1,4 @@
-"""Everything that a node says to a neighbour. Times are readings of the cluster clock, in microseconds."""
+"""The messages between neighbours. Times are readings of the cluster clock, in microseconds."""
 
 from typing import Final
 
@@ -8,10 +8,10 @@ from mypy_extensions import i64, mypyc_attr
 
 @mypyc_attr(acyclic=True)
 class Event:
-    """What a node's queue holds: a message or an alarm."""
+    """What a node's queue holds: a message or a timer."""
 
     def fall_due(self, now: int) -> None:
-        """For an alarm. A message goes to `Node.receive`."""
+        """For a timer. A message goes to `RelayNode.receive`."""
         raise NotImplementedError
 
 
@@ -34,9 +34,7 @@ class Book(LinkMessage):
         self.start: Final = start
         self.expiry: Final = expiry
         self.request: Final = request
-        self.payload: Final = (
-            payload  # rides along to the far end, even if the booking is declined; may be empty
-        )
+        self.payload: Final = payload  # a ledger update or empty; goes on even if the booking is declined
         self.urgent: Final = urgent  # its request has waited long, so it may overbook
 
 
@@ -53,7 +51,7 @@ class Herald(LinkMessage):
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Lease(LinkMessage):
-    """One end's lease, with the results of every swap that it has passed. Past its gate, it is the commit."""
+    """One end's lease, with the results of every swap that it has passed. Past its commit point, it is the commit."""
 
     def __init__(self, chain: i64, attempt: i64, correction: i64, stored: i64, origin: i64) -> None:
         self.chain: Final = chain
@@ -93,15 +91,13 @@ class LossReport(LinkMessage):
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Routed(LinkMessage):
-    """Carries mail to an endpoint. `place` says where on its route the node is that has it now, up to `last`."""
+    """Carries a peer message to an endpoint, or is a probe. It is at `place` on its path, which ends at `last`."""
 
     def __init__(self, body: bytes, place: i64, last: i64, suspect: bool) -> None:
-        self.body: Final = body  # the route's node numbers, two bytes each, and then the mail
+        self.body: Final = body  # the route's node numbers, two bytes each, and then the peer message
         self.place: Final = place
         self.last: Final = last
-        self.suspect: Final = (
-            suspect  # the sender has had no answer: each node on the way checks its next link
-        )
+        self.suspect: Final = suspect  # the sender has had no answer, so each node checks its next link
 
     @property
     def payload(self) -> bytes:

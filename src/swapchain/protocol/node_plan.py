@@ -1,4 +1,4 @@
-"""One node's row of a timetable, unpacked once and used for every chain on that route."""
+"""A node plan: what a timetable asks of one node, unpacked once and used for every chain on that route."""
 
 from typing import Final
 
@@ -14,7 +14,7 @@ from swapchain.protocol.context import NodeContext
 
 
 class LinkPlan:
-    """The row's part in one link."""
+    """What the timetable asks of the node on one link."""
 
     def __init__(self, context: NodeContext, table: Timetable, place: int, use: LinkUse) -> None:
         network, link, tries = context.network, use.link, table.tries[use.link]
@@ -37,7 +37,7 @@ class LinkPlan:
 
 
 class NodePlan:
-    """`upstream` is the leg towards the planner and `downstream` the other. At an end, both are its one leg."""
+    """`upstream` is the link towards the planner and `downstream` the other. At an end, both are its one link."""
 
     # Declared here, these lie next to the other fields that a relay reads for each chain.
     demand: MemoryDemand
@@ -62,7 +62,7 @@ class NodePlan:
         self.onward: tuple[int, ...] = table.nodes[::-1] if self.last else table.nodes
         self.crossing = context.network.crossing(self.onward) if len(link_plans) == 1 else 0
         self.second_route_loop = second_route_loop(table, self.last) if len(link_plans) == 1 else ()
-        # The route of a second commit is written from the planner on, so that the planner hears of a dead link on it.
+        # The route of a second commit is written from the planner on, so that the planner hears of a broken link on it.
         self.second_routes = [
             table.nodes[:place] + second_route
             for second_route in table.second_routes

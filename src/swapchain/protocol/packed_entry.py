@@ -1,4 +1,4 @@
-"""Ledger entries as the protocol holds them: encoded once, and copied as bytes into letters and writes."""
+"""Ledger entries as the protocol holds them: encoded once, and copied as bytes into ledger updates and writes."""
 
 from typing import Final, cast
 

@@ -1,6 +1,6 @@
-"""What endpoints are sent from afar, as bytes that the relays on the way do not read.
+"""Peer messages, which go to a distant endpoint as bytes that the relays on the way do not read.
 
-Mail is a byte for its kind, then its numbers in eight bytes each, then any parts that vary in length.
+A message is a byte for its kind, then its numbers in eight bytes each, then any parts that vary in length.
 """
 
 from typing import Final
@@ -55,14 +55,14 @@ class Confirm(PeerMessage):
 
 @mypyc_attr(acyclic=True)
 class LinkDown(PeerMessage):
-    """The last link of this path, which leads from the receiver, is down or, if it is `over`, works again."""
+    """The last link of this path, which leads from the receiver, is down or, if it has `recovered`, works again."""
 
-    def __init__(self, path: tuple[int, ...], over: bool = False) -> None:
+    def __init__(self, path: tuple[int, ...], recovered: bool = False) -> None:
         self.path = path
-        self.over = over
+        self.recovered = recovered
 
     def write(self, out: BytesWriter) -> None:
-        out.append(_LINK_UP if self.over else _LINK_DOWN)
+        out.append(_LINK_UP if self.recovered else _LINK_DOWN)
         for node in self.path:
             write_i64_le(out, node)
 
@@ -113,19 +113,19 @@ class Surcharge(PeerMessage):
         write_i64_le(out, self.thousandths)
 
 
-def encode_peer_message(payload: PeerMessage) -> bytes:
+def encode_peer_message(message: PeerMessage) -> bytes:
     out = BytesWriter()
-    payload.write(out)
+    message.write(out)
     return out.getvalue()
 
 
 def is_confirm(routed: Routed) -> bool:
-    """The one thing that a relay reads of the mail that it carries."""
+    """The one thing that a relay reads of the messages that it carries."""
     at = 2 * routed.last + 2
     return at < len(routed.body) and read_i8(routed.body, at) == _CONFIRM
 
 
-def decode_peer_message(data: bytes) -> PeerMessage:
+def decode_short_message(data: bytes) -> PeerMessage:
     """Any kind but a `LedgerUpdate`."""
     kind = read_i8(data, 0)
     if kind == _CONFIRM:

@@ -1,6 +1,6 @@
 """The most that the planner's timetables could deliver if they packed perfectly: a linear programme.
 
-There is one variable for each plan of each stream: its requests per second. No node may give more memory time than
+Each plan of each demand class has one variable: its requests per second. No node may give more memory time than
 it has. Every chain counts for what it books, so a request takes its pairs' memory time over their chance.
 
 A run plans again as it learns the nodes' prices. So does this, at the shadow prices, until it gains no more.
@@ -24,9 +24,7 @@ from swapchain.planning.prices import Prices
 _MOST_ROUNDS: Final = 12
 _SETTLED: Final = 1.002  # a round that raises the rate by less than this factor is the last
 _DEAREST: Final = 30.0  # the surcharge of the worst bottleneck
-_HOPELESS: Final = (
-    1e9  # node-seconds for one request: beyond this a plan delivers nothing, and would upset the solver
-)
+_HOPELESS: Final = 1e9  # node-seconds a request; a dearer plan delivers nothing, and would upset the solver
 
 
 @dataclass(frozen=True)
@@ -37,19 +35,23 @@ class Ceiling:
     worth: NDArray[np.float64]  # for each node, the requests per second that one more memory would add
 
 
-def ceiling(planner: Planner, streams: list[DemandClass]) -> Ceiling:
-    """`streams` must not be empty, and each must have plans."""
-    plans = [list(stream.offer.plans) for stream in streams]
-    found = _solve(planner, streams, plans)
+def ceiling(planner: Planner, demand_classes: list[DemandClass]) -> Ceiling:
+    """`demand_classes` must not be empty, and each must have plans."""
+    plans = [list(demand.offer.plans) for demand in demand_classes]
+    found = _solve(planner, demand_classes, plans)
     for _ in range(_MOST_ROUNDS):
         if found.worth.max() <= 0:
             break
         prices = _prices(planner.network, found.worth)
         for known in plans:
             best = min(known, key=lambda plan: plan.cost_at(prices) / max(plan.chance, 1e-300))
-            wires = {plan.wire for plan in known}
-            known += [plan for plan in planner.replan(best, prices, frozenset()) if plan.wire not in wires]
-        last, found = found, _solve(planner, streams, plans)
+            known_tables = {plan.encoded_table for plan in known}
+            known += [
+                plan
+                for plan in planner.replan(best, prices, frozenset())
+                if plan.encoded_table not in known_tables
+            ]
+        last, found = found, _solve(planner, demand_classes, plans)
         if found.rate < _SETTLED * last.rate:
             break
     return found
@@ -62,10 +64,10 @@ def _prices(network: Network, worth: NDArray[np.float64]) -> Prices:
     return prices
 
 
-def _solve(planner: Planner, streams: list[DemandClass], plans: list[list[Plan]]) -> Ceiling:
+def _solve(planner: Planner, demand_classes: list[DemandClass], plans: list[list[Plan]]) -> Ceiling:
     memories = np.array(planner.network.memories, float)
-    load, owner = _matrices(planner, streams, plans)
-    most = np.array([_most_asked(planner, *each) for each in zip(streams, plans, strict=True)])
+    load, owner = _matrices(planner, demand_classes, plans)
+    most = np.array([_most_asked(planner, *each) for each in zip(demand_classes, plans, strict=True)])
     limits = np.concatenate([np.ones(len(memories)), most])
     rows: Any = vstack([load, owner])  # SciPy's type stubs know of no sparse input
     solved = linprog(-np.ones(load.shape[1]), rows, limits, method="highs")
@@ -76,14 +78,14 @@ def _solve(planner: Planner, streams: list[DemandClass], plans: list[list[Plan]]
 
 
 def _matrices(
-    planner: Planner, streams: list[DemandClass], plans: list[list[Plan]]
+    planner: Planner, demand_classes: list[DemandClass], plans: list[list[Plan]]
 ) -> tuple["csr_array[np.float64]", "csr_array[np.float64]"]:
-    """For each plan: the share of each node that one request a second takes, and the stream that it serves."""
+    """For each plan: the share of each node that one request a second takes, and the demand class that it serves."""
     memories = planner.network.memories
     shares, nodes, columns, owners = [], [], [], list[int]()
-    for number, stream in enumerate(streams):
+    for number, demand in enumerate(demand_classes):
         for plan in plans[number]:
-            chains = stream.ask.pairs / max(plan.chance, 1e-300)
+            chains = demand.ask.pairs / max(plan.chance, 1e-300)
             for node, time in zip(plan.table.nodes, plan.booked_times(), strict=True):
                 shares.append(min(chains * time / 1e6 / memories[node], _HOPELESS))
                 nodes.append(node)
@@ -92,13 +94,13 @@ def _matrices(
     count = len(owners)
     return (
         csr_array((shares, (nodes, columns)), shape=(len(memories), count)),
-        csr_array((np.ones(count), (owners, np.arange(count))), shape=(len(streams), count)),
+        csr_array((np.ones(count), (owners, np.arange(count))), shape=(len(demand_classes), count)),
     )
 
 
-def _most_asked(planner: Planner, stream: DemandClass, plans: list[Plan]) -> float:
+def _most_asked(planner: Planner, demand: DemandClass, plans: list[Plan]) -> float:
     """Requests per second. A client waits at least for its request's write, one chain, and the verdict."""
-    network, ask = planner.network, stream.ask
+    network, ask = planner.network, demand.ask
     chain = min(plan.lead + plan.table.opens for plan in plans)
     quickest = chain + sum(planner.router.round_trip(ask.src, ask.dst, frozenset())) + 2 * network.disk
-    return stream.clients * 1e6 / quickest + stream.arrivals * 1000 / max(network.scenario.duration_ms, 1)
+    return demand.clients * 1e6 / quickest + demand.arrivals * 1000 / max(network.scenario.duration_ms, 1)

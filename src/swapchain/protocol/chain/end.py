@@ -1,4 +1,4 @@
-"""An end's part in a chain: lease the half, hear the commit, open the pair.
+"""An end's role in a chain: lease the half, hear the commit, open the pair.
 
     booked --load--> leased --commit [and confirm]--> open --use--> over
 
@@ -37,13 +37,13 @@ _QUERIES: Final = 16  # about so many fit in what is left of a window
 
 
 class EndListener:
-    """What a half needs of the endpoint that it lives in."""
+    """What an `EndRole` needs of its endpoint."""
 
     def __init__(self, roles: IdentityMap[ChainRole]) -> None:
         self.roles = roles
 
     def job(self, end_role: "EndRole") -> Job | None:
-        """The half's request, if it is on this end's disk."""
+        """The chain's request, if it is on this end's disk."""
         raise NotImplementedError
 
     def await_job(self, end_role: "EndRole") -> None:
@@ -199,7 +199,7 @@ class EndRole(ChainRole):
         return self._confirming if self.node_plan.strict else self.node_plan.grade != MEASURED
 
     def consume(self, now: int) -> int:
-        """The application uses the pair. Returns the memory, for the bank to measure."""
+        """The application uses the pair. Returns the memory, for the memory pool to measure."""
         memory = self.downstream.take()
         self.finish(now)
         return memory
@@ -254,19 +254,19 @@ class EndRole(ChainRole):
     def _wait(self, now: int) -> None:
         """Keep the half until the lease expires, and meanwhile query the other end if something is overdue."""
         network = self.context.network
-        wake = self._next_limit(now)
+        next_timer = self._next_limit(now)
         if not self._heard_enough(now):
             if now < self._overdue:
-                wake = min(wake, self._overdue)
+                next_timer = min(next_timer, self._overdue)
             elif self._owner.query(now, self):
                 gap = min(now - self.start, (self.closes - self._overdue) // _QUERIES)
-                wake = min(wake, now + max(gap, network.margin))
-        self.context.runtime.set_timer(self, wake)
+                next_timer = min(next_timer, now + max(gap, network.margin))
+        self.context.runtime.set_timer(self, next_timer)
 
     def _commit(self, now: int, correction: int, stored: int, far_attempt: int) -> None:
         if self.correction < 0:
             self.correction, self._stored, self._far_attempt = correction, stored, far_attempt
-            self.filed_until = self.expiry  # to answer queries
+            self.kept_until = self.expiry  # to answer queries
             self.context.trace.record(records.COMMIT, self.chain, 0, 0, 0, 0, correction)
             if self.node_plan.grade == CONFIRMED:
                 self._confirming = self._send_confirm(now, self.node_plan.strict)

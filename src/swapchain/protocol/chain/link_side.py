@@ -12,7 +12,7 @@ from swapchain.protocol.node_plan import LinkPlan
 
 
 class LinkListener(Timer):
-    """What a side works for."""
+    """The role that a `LinkSide` reports to."""
 
     def __init__(self, context: NodeContext, chain: i64, start: i64) -> None:
         super().__init__()
@@ -25,7 +25,7 @@ class LinkListener(Timer):
         raise NotImplementedError
 
     def lease_tries(self, now: int, batch: i64) -> bool:
-        """An end has loaded a round, as this batch of the bank's. Returns whether its lease rides the herald."""
+        """An end has loaded a round, as this batch of the memory pool's. Returns whether its lease rides the herald."""
         raise NotImplementedError
 
     def on_round_failed(self) -> None:
@@ -53,7 +53,7 @@ class LinkSide(Timer):
         self.lease: Lease | None = None  # what has come in by this side
         self._owner: LinkListener | None = None
         self._round: i64 = 0
-        self._trying: i64 = -1  # the memories being tried, as a batch of the bank's
+        self._trying: i64 = -1  # the memories being tried, as a batch of the memory pool's
         self._heard_round: i64 = -1
         self._heard_count: i64 = 0
         self._late_until: i64 = 0  # its late rounds are in the calendar until then

@@ -1,4 +1,4 @@
-"""A relay's part in a chain: swap once both halves are heralded, then add the result to each passing lease."""
+"""A relay's role in a chain: swap once both halves are heralded, then add the result to each passing lease."""
 
 from mypy_extensions import i64
 
@@ -91,14 +91,14 @@ class RelayRole(ChainRole):
             near, far = far, near
         assert far is not None and near is not None
         correction = far.correction ^ self._outcome ^ near.correction
-        whole = Confirm(
+        second_commit = Confirm(
             self.chain, correction, far.stored + self._stored + near.stored, near.origin, far.origin, True
         )
         place = self.node_plan.place + 1
         port = self.context.ports[path[place]]
         if port.down:
             report_link_down(self.context, path[: place + 1])
-        port.send(route_along(path, encode_peer_message(whole), place=place))
+        port.send(route_along(path, encode_peer_message(second_commit), place=place))
 
 
 def _mismatched(side: LinkSide) -> bool:

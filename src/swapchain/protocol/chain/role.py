@@ -1,4 +1,4 @@
-"""A node's part in one chain: what relays and ends have in common, which is making link pairs and aborting."""
+"""A node's role in one chain: what relays and ends have in common, which is making link pairs and aborting."""
 
 from typing import Final
 
@@ -28,7 +28,7 @@ class ChainRole(LinkListener):
         self.node_plan: Final = node_plan
         self.expiry: Final = expiry
         # A repeated booking must not start the chain again, and none can once the first load is past.
-        self.filed_until = start + node_plan.first_load
+        self.kept_until = start + node_plan.first_load
         self.contributed = False  # its lease or swap result has left, so it may no longer abort
         self.over = False
         self.upstream: Final = LinkSide(node_plan.upstream)
@@ -93,13 +93,13 @@ class ChainRole(LinkListener):
         self.finish(now)
 
     def finish(self, now: int) -> None:
-        """Free whatever is still held. The part stays among the node's until `filed_until`."""
+        """Free whatever is still held. The role stays among the node's until `kept_until`."""
         self.over = True
         self.give_back(now)
         self.context.runtime.cancel(self)
         self.upstream.drop()
         self.downstream.drop()
-        if now >= self.filed_until:
+        if now >= self.kept_until:
             del self._roles[self.chain]
 
     def idle(self) -> bool:

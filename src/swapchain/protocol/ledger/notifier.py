@@ -11,7 +11,7 @@ from swapchain.protocol.scheduling.job import Job
 
 
 class Notifier:
-    """`jobs` is the account's table. A job leaves it here, when its outcome has been told."""
+    """`jobs` is the `PeerState`'s table. A job leaves it here, when its outcome has been told."""
 
     def __init__(self, peer: int, jobs: IdentityMap[Job], applications: Applications) -> None:
         self._peer = peer
@@ -37,28 +37,28 @@ class Notifier:
             job.told_accepted = True
             self._applications.accepted(now, job)
 
-    def verdict(self, now: int, entry: PackedEntry, aloud: bool) -> None:
-        """A `Delivered` or an `Ended`. One from before a restart is counted, but not told `aloud`."""
+    def verdict(self, now: int, entry: PackedEntry, announce: bool) -> None:
+        """A `Delivered` or an `Ended`. One from before a restart is counted, and not announced."""
         position = self._position
         if entry.tag == DELIVERED_TAG:
             self._position += 1
-        self.count(now, entry, position, aloud)
+        self.count(now, entry, position, announce)
 
-    def count(self, now: int, entry: PackedEntry, position: int, aloud: bool) -> None:
+    def count(self, now: int, entry: PackedEntry, position: int, announce: bool) -> None:
         """Count a verdict towards its request."""
         delivered, job = entry.tag == DELIVERED_TAG, entry.job
         if job is None or job.told_outcome:
             return
-        if aloud:
+        if announce:
             self.accepted(now, job)
         if delivered:
             job.told_pairs += 1
-            if aloud:
+            if announce:
                 self._applications.delivered(now, job, entry, position)
         if not delivered or job.told_pairs == job.pairs:
             job.told_accepted = job.told_outcome = True
             self._jobs.pop(job.id)
-            if aloud:
+            if announce:
                 self._applications.ended(now, job)
 
     def repeat(self, now: int, job: Job) -> None:

@@ -1,6 +1,6 @@
 """The requests between this end and one peer, as their ledger has them.
 
-An entry changes this end's picture as soon as it is appended or arrives. The applications hear of it later,
+An entry changes this end's state as soon as it is appended or arrives. The applications hear of it later,
 from the `Notifier`, once it is on both disks.
 """
 
@@ -45,7 +45,7 @@ _KEYS_KEPT: Final = 100_000  # of ended requests, in each ledger
 
 
 class DirtyList:
-    """The accounts that an event has touched, as a linked list."""
+    """The peer states that an event has touched, as a linked list."""
 
     def __init__(self) -> None:
         self.last: PeerState | None = None
@@ -66,7 +66,7 @@ class PeerState(Timer):
         ledger: LedgerReplica,
         scheduler: ChainScheduler,
         applications: Applications,
-        due: "DirtyList",
+        dirty_list: DirtyList,
     ) -> None:
         super().__init__()
         self._context: Final = context
@@ -84,21 +84,18 @@ class PeerState(Timer):
         self.dirty = False
         self.next_dirty: PeerState | None = None
         self.unwritten = False  # it waits for the writer's next group
-        self.writing = (
-            0,
-            0,
-        )  # the lengths of its stream and its copy, as the write under way will leave them
+        self.writing = (0, 0)  # the lengths of its stream and its copy, once the write under way is done
         self._scheduler: Final = scheduler
-        self._due: Final = due
+        self._dirty_list: Final = dirty_list
         self._by_key: dict[str, Job] = {}
         self._unstored = vec[Job]()
         self._read = 0  # entries of the copy that have been taken in
 
     def mark_dirty(self) -> None:
-        """Ask the endpoint to look here for writes and letters when this event is done."""
+        """Ask the endpoint to look here for writes and updates when this event is done."""
         if not self.dirty:
             self.dirty = True
-            self.next_dirty, self._due.last = self._due.last, self
+            self.next_dirty, self._dirty_list.last = self._dirty_list.last, self
 
     def on_timer(self, now: int) -> None:
         self.mark_dirty()
@@ -118,7 +115,7 @@ class PeerState(Timer):
         return self._by_key.get(key)
 
     def forget(self, key: str) -> None:
-        """A client that has its outcome promises not to send this key again."""
+        """A client that has its outcome will not send this key again."""
         self._by_key.pop(key, None)
 
     def submit(self, now: int, request: Request) -> Job:
@@ -284,7 +281,7 @@ class PeerState(Timer):
         ledger.trim()
 
     def _replay(self, now: int) -> None:
-        """Rebuild the picture, silently, from all that is agreed."""
+        """Rebuild the state, silently, from all that is agreed."""
         ledger = self.ledger
         self._read = ledger.copy.durable
         ledger.own.told, ledger.copy.told = ledger.own.length, self._read

@@ -1,4 +1,4 @@
-"""What the two ends of a ledger add to their letters while they reconcile."""
+"""What the two ends of a ledger add to their ledger updates while they reconcile."""
 
 from msgspec import Struct
 
@@ -27,14 +27,14 @@ class Chunk(Struct, array_like=True, gc=False):
 
 
 class OldLeases(Struct, array_like=True, gc=False):
-    """The leases that an end had with its peer's earlier lives, as it heard of the restart."""
+    """The leases that an end had with its peer's earlier incarnations, as it heard of the restart."""
 
     end: int  # none of their pairs opens or is used from then on
     unopened: dict[int, int]  # the request of each chain that may have opened at the peer only
 
 
 class LedgerRepair(Struct, array_like=True, gc=False):
-    """Part of each letter for as long as either end may lack entries."""
+    """Part of each update for as long as either end may lack entries."""
 
     own: int  # how much of the sender's stream may be fetched
     copy: int  # how much it holds of the receiver's

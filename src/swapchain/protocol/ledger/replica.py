@@ -7,15 +7,15 @@ acknowledged.
 An end that restarts cannot know that its disk is current, so it reconciles:
 
     ASKING     it does not know what the other end holds of its stream
-    RESTORING  it has cut off any dead branch, and fetches what it lacks of both streams (`restore.py`)
+    RESTORING  it has cut off any divergent suffix, and fetches what it lacks of both streams (`restore.py`)
     MARKING    it has appended an `Epoch`, so that no older disk of its own can pass for this one
     READY      the `Epoch` is agreed; it may append and answer
 
 Until then the ledger may have one copy only, so neither end lets an answer wait, and a retry waits for just one
 round trip. They keep that up for a short while after, for the requests that had to wait.
 
-Every letter names both ends' start times. One from an earlier life, or to one, is not taken in: otherwise a
-delayed entry could land on a place that a wiped author has filled anew.
+Every ledger update names both ends' start times. One from an earlier incarnation, or to one, is not taken in:
+otherwise a delayed entry could land on a place that a wiped author has filled anew.
 """
 
 from typing import Final
@@ -36,10 +36,10 @@ RESTORING: Final = 1
 MARKING: Final = 2
 READY: Final = 3
 
-_PER_UPDATE: Final = 12  # entries; a letter then fits one datagram
+_PER_UPDATE: Final = 12  # entries; an update then fits one datagram
 _WINDOW: Final = 512  # entries on their way at once
-_QUICK_RETRIES: Final = 4  # while reconciling, before silence is taken for more than a lost letter
-_CATCHING_UP: Final = 8  # beats after reconciling
+_QUICK_RETRIES: Final = 4  # while reconciling, before silence is taken for more than a lost update
+_CATCHING_UP: Final = 8  # base timeouts after reconciling
 _UNKNOWN: Final = -1
 
 
@@ -57,7 +57,7 @@ class LedgerReplica:
         self.acknowledged = 0 if fresh else _UNKNOWN
         self.waiting_since = NEVER  # for an answer to what was sent
         self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
-        self.peer_backlog = 0  # as its latest letter gave it
+        self.peer_backlog = 0  # as its latest update gave it
         self.old_leases: OldLeases | None = None  # this end's, for a peer that has restarted
         self.peers_old_leases: OldLeases | None = None
         self._context: Final = context
@@ -68,16 +68,16 @@ class LedgerReplica:
         self._downloads: list[Download] = []  # by stream, once the peer has said what it holds
         self._to_answer: list[FetchEntries] = []  # the peer's, last first
         self._updates = 0  # sent
-        self._latest = 0  # the highest number among the peer's letters
+        self._latest = 0  # the highest number among the peer's updates
         self._sent = 0
         self._urgent_until = 0  # the peer should acknowledge our entries before this one at once
         self._hurry_until = 0  # and we, the peer's
         self._reported = self.copy.durable
         self._quick_until = 0  # the end of the catching up
         self._retries = 0  # since the last answer
-        self._complaint = False
+        self._loss_to_report = False
 
-        # An acknowledgement waits a while for a letter to ride on; a retry waits for that and the way there and back.
+        # An acknowledgement waits a while for an update to carry it. A retry waits for that and a round trip.
         writing = network.disk + network.commit_gap
         self._linger = round_trip * 3 // 2 + 3 * writing + network.late_after
         self.patience = self._linger + round_trip + writing + 2 * network.late_after
@@ -138,9 +138,9 @@ class LedgerReplica:
             return
         if boot > self.peer_boot:
             self._fence(boot)
-        news, self._latest = update.number > self._latest, max(self._latest, update.number)
+        is_new, self._latest = update.number > self._latest, max(self._latest, update.number)
         if update.to_boot != self._boot:
-            self._reply_at = now if news else self._reply_at
+            self._reply_at = now if is_new else self._reply_at
             return
         if self.reconciling():
             self._quick_until = now + _CATCHING_UP * self._context.network.base_timeout
@@ -154,19 +154,19 @@ class LedgerReplica:
             self._answered(now)
             if self.stage == MARKING and self.acknowledged >= self.own.length:
                 self.stage, self._reply_at = READY, now
-        self._plan_reply(now, update, news)
+        self._plan_reply(now, update, is_new)
 
     def retry_now(self, now: int) -> None:
         """The route has changed, so what is on its way has probably been lost."""
         if self._retry_at != NEVER:
             self._retry_at = now
 
-    def complain(self, now: int) -> None:
-        """Something else that the peer sent was lost. It will answer this letter, and check its path as it does."""
-        self._complaint, self._reply_at = True, now
+    def report_loss(self, now: int) -> None:
+        """Something else that the peer sent was lost. It will answer this update, and check its path as it does."""
+        self._loss_to_report, self._reply_at = True, now
 
     def next_update(self, now: int, backlog: int, free_ride: bool = False) -> LedgerUpdate | None:
-        """A letter that is due. With a `free_ride`, also an acknowledgement that could have waited."""
+        """An update that is due. With a `free_ride`, also an acknowledgement that could have waited."""
         if now >= self._retry_at:
             self._sent, self._reply_at, self._retry_at = 0, now, NEVER
             self._retries += 1
@@ -192,7 +192,7 @@ class LedgerReplica:
             self._retry_at = min(self._retry_at, now + self._timeout(now))
             self.waiting_since = min(self.waiting_since, now)
         urgent = first < self._urgent_until or self._quick(now)
-        again, self._complaint = self._retrying() or self._complaint, False
+        again, self._loss_to_report = self._retrying() or self._loss_to_report, False
         self._updates += 1
         return LedgerUpdate(
             self._boot, self.peer_boot, self._updates, self.stage, self.copy.durable, first,
@@ -230,7 +230,7 @@ class LedgerReplica:
                 self._retry_at = min(self._retry_at, max(now, fetch.asked + self._fetch_timeout()))
 
     def _fence(self, boot: int) -> None:
-        """The peer has restarted: forget all that its last life said of itself."""
+        """The peer has restarted: forget all that its last incarnation said of itself."""
         self.peer_boot, self._peer_stage = boot, ASKING
         self.acknowledged = _UNKNOWN
         self._sent = self._latest = self._retries = 0
@@ -267,7 +267,7 @@ class LedgerReplica:
 
     def _restore(self, now: int, repair: LedgerRepair) -> None:
         if not self._downloads:
-            # Any letter to this life covers all that was agreed with an earlier one, so the targets never move.
+            # Any update to this incarnation covers all that was agreed with an earlier one, so the targets never move.
             own = Download(self.own, repair.copy, self._all_downloads)
             copy = Download(self.copy, repair.own, self._all_downloads)
             self._downloads = [own, copy] if self.own.number == 0 else [copy, own]
@@ -281,7 +281,7 @@ class LedgerReplica:
             self.append(pack(Epoch(self._boot)), True)
             self.stage, self._retry_at = MARKING, now + self._timeout(now)
 
-    def _plan_reply(self, now: int, update: LedgerUpdate, news: bool) -> None:
+    def _plan_reply(self, now: int, update: LedgerUpdate, is_new: bool) -> None:
         self.unheard = update.again
         if self._retry_at != NEVER and not self._expecting():
             self._answered(now)
@@ -289,7 +289,7 @@ class LedgerReplica:
         if update.entries and end > self.copy.durable:
             if update.urgent or update.again:
                 self._hurry_until = max(self._hurry_until, end)
-        elif news and (update.entries or update.stage == ASKING or (update.again and not self._retrying())):
+        elif is_new and (update.entries or update.stage == ASKING or (update.again and not self._retrying())):
             self._reply_at = now  # if both ends are retrying, each one's retries answer the other's
 
     def _retrying(self) -> bool:
@@ -311,7 +311,7 @@ class LedgerReplica:
         return LedgerRepair(self._offered(), copy.length, outlines, fetches, chunk, old_leases)
 
     def _offered(self) -> int:
-        """How much of our own stream the peer may fetch: all but what this life has appended and not yet stored.
+        """How much of our own stream the peer may fetch: all but what this incarnation has appended and not yet stored.
 
         Restored entries count at once, as the copy's do. Otherwise the peer could get verdicts without their reports.
         """

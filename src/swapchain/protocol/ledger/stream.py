@@ -19,7 +19,7 @@ _LARGE_RING: Final = 256  # one of this size is given back when it is empty
 
 
 def outlives(stream: Outline, copy: Outline) -> bool:
-    """Whether a stream has an era that its copy must once have held, and that is later than any it holds now.
+    """Whether a stream has an epoch that its copy must once have held, and that is later than any it holds now.
 
     An author appends nothing after its `Epoch` until that is on both disks.
     """
@@ -96,9 +96,9 @@ class Stream:
         self._early = None
 
     def align(self, other: Outline) -> None:
-        """Cut off any branch that the other end's version has left behind.
+        """Cut off any suffix that diverges from the other end's version.
 
-        Each life of the author starts with an `Epoch`, so two branches part at one.
+        Each incarnation of the author starts with an `Epoch`, so two versions diverge at one.
         """
         shared, epochs = min(other.length, self.length), other.epochs
         forks = [i for i in self.epochs | epochs if i < shared and self.epochs.get(i) != epochs.get(i)]

@@ -1,4 +1,4 @@
-"""The peer message that keeps the two copies of a ledger equal."""
+"""The ledger update: the peer message that keeps the two copies of a ledger equal."""
 
 from typing import Final
 
@@ -8,7 +8,7 @@ from mypy_extensions import i64, mypyc_attr, u32
 
 from swapchain.protocol.ledger.repair_messages import LedgerRepair
 from swapchain.protocol.packed_entry import PackedEntry
-from swapchain.protocol.peer_messages import UPDATE_KIND, PeerMessage, decode_peer_message, number_at
+from swapchain.protocol.peer_messages import UPDATE_KIND, PeerMessage, decode_short_message, number_at
 
 _UPDATE_NUMBERS: Final = 7
 _encode_repair: Final = msgpack.Encoder().encode
@@ -17,15 +17,13 @@ _decode_repair: Final = msgpack.Decoder(LedgerRepair).decode
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class LedgerUpdate(PeerMessage):
-    """Keeps the two copies of a ledger equal."""
-
     def __init__(
         self, boot: int, to_boot: int, number: int, stage: int, copy: int, first: int, entries: list[PackedEntry],
         repair: LedgerRepair | None, urgent: bool, again: bool, backlog: int,
     ) -> None:  # fmt: skip
         self.boot = boot  # the sender's start time
         self.to_boot = to_boot  # the receiver's, as far as the sender knows
-        self.number = number  # counts the sender's letters, so that a duplicate is not answered again
+        self.number = number  # counts the sender's updates, so that a duplicate is not answered again
         self.stage = stage  # how far the sender has reconciled
         self.copy = copy  # how much of the receiver's stream is on the sender's disk
         self.first = first
@@ -53,9 +51,9 @@ class LedgerUpdate(PeerMessage):
             out.write(_encode_repair(self.repair))
 
 
-def decode_payload(data: bytes) -> PeerMessage:
+def decode_peer_message(data: bytes) -> PeerMessage:
     """A peer message of any kind."""
-    return _decode_update(data) if read_i8(data, 0) == UPDATE_KIND else decode_peer_message(data)
+    return _decode_update(data) if read_i8(data, 0) == UPDATE_KIND else decode_short_message(data)
 
 
 def _decode_update(data: bytes) -> LedgerUpdate:

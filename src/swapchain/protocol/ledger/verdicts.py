@@ -40,9 +40,9 @@ class Follower(PeerState):
         ledger: LedgerReplica,
         scheduler: ChainScheduler,
         applications: Applications,
-        due: DirtyList,
+        dirty_list: DirtyList,
     ) -> None:
-        super().__init__(context, ledger, scheduler, applications, due)
+        super().__init__(context, ledger, scheduler, applications, dirty_list)
         self._missed: dict[int, int] = {}
 
     def missed(self) -> dict[int, int]:
@@ -90,10 +90,10 @@ class Sequencer(PeerState):
 
     def __init__(
         self, context: NodeContext, ledger: LedgerReplica, scheduler: ChainScheduler,
-        applications: Applications, due: DirtyList,
+        applications: Applications, dirty_list: DirtyList,
         roles: IdentityMap[ChainRole],
     ) -> None:  # fmt: skip
-        super().__init__(context, ledger, scheduler, applications, due)
+        super().__init__(context, ledger, scheduler, applications, dirty_list)
         self._roles = roles
         self._unreported: Final = IdentityMap[EndRole]()  # opened or expired here, and not reported yet
         self._reported: Final = IdentityMap[PackedEntry]()  # by the follower, and still leased here
@@ -101,7 +101,8 @@ class Sequencer(PeerState):
         self._complete_until = 0  # every pair that opened at the follower before then has been reported
         self._review_at = NEVER
         self._next_poll = 0
-        self._in_doubt: dict[int, int] = {}  # by chain, the request: an earlier life may have opened these
+        # By chain, the request: an earlier incarnation may have opened these.
+        self._in_doubt: dict[int, int] = {}
         self._old_leases_end = 0
 
     def next_deadline(self) -> int:
@@ -148,9 +149,8 @@ class Sequencer(PeerState):
     def on_reconciled(self) -> None:
         old = self.ledger.peers_old_leases
         if old is not None:
-            latest = (
-                self._context.boot + MAX_STAMP_LEAD + self._context.network.clock_error
-            )  # of a chain that was booked before this life
+            # The latest stamp of a chain that was booked before the restart.
+            latest = self._context.boot + MAX_STAMP_LEAD + self._context.network.clock_error
             self._in_doubt = {chain: job for chain, job in old.unopened.items() if stamp_of(chain) <= latest}
             self._old_leases_end = old.end
             self._review_by(old.end)
@@ -250,7 +250,7 @@ class Sequencer(PeerState):
             self.append(now, Ended(job.id, FAILED if job.cancel_reason else EXPIRED, job.cancel_reason), True)
 
     def _old_leases_over(self, job: Job) -> int:
-        """When the last lease that an earlier life of this end may have sent for a request is over."""
+        """When the last lease that an earlier incarnation of this end may have sent for a request is over."""
         return min(self._old_leases_end, job.deadline) if stamp_of(job.id) < self._context.first_stamp else 0
 
     def _review(self, now: int) -> None:

@@ -1,4 +1,4 @@
-"""Looks after an endpoint's chains: starts those that it plans, and passes on what becomes of every half."""
+"""Starts the chains that an endpoint plans, and tells its scheduler and ledgers what becomes of every chain."""
 
 from collections.abc import Callable
 from typing import Final
@@ -41,7 +41,7 @@ class ChainManager(EndListener):
         self._awaiting = vec[EndRole]()  # heralded before their request was on the disk
 
     def book(self, now: int, booking: Booking) -> None:
-        """Start a chain. A letter that is waiting for the peer rides on its booking."""
+        """Start a chain. Its booking carries any ledger update that is waiting for the peer."""
         context, job, route_state = self._context, booking.job, booking.route_state
         assert route_state is not None
         peer_state, node_plan = self._peer_states[job.peer], route_state.node_plan
@@ -60,7 +60,7 @@ class ChainManager(EndListener):
         update = peer_state.ledger.next_update(now, self._scheduler.backlog(now), True)
         payload = b"" if update is None else encode_peer_message(update)
         peer_state.mark_dirty()
-        table = route_state.wire(self._failover.avoid)
+        table = route_state.encoded_table(self._failover.avoid)
         route_state.table_id = route_state.table_id or end_role.chain
         node_plan.downstream.port.send(
             Book(
@@ -83,23 +83,23 @@ class ChainManager(EndListener):
             for end_role in awaiting:
                 end_role.on_linked(now)
 
-    def on_peer_message(self, now: int, sender: int, payload: PeerMessage) -> None:
-        if isinstance(payload, Confirm):
-            end_role = self.roles.get(payload.chain)
+    def on_peer_message(self, now: int, sender: int, message: PeerMessage) -> None:
+        if isinstance(message, Confirm):
+            end_role = self.roles.get(message.chain)
             if isinstance(end_role, EndRole):
-                end_role.on_confirm(now, payload)
-        elif isinstance(payload, Query):
-            end_role = self.roles.get(payload.chain)
+                end_role.on_confirm(now, message)
+        elif isinstance(message, Query):
+            end_role = self.roles.get(message.chain)
             if isinstance(end_role, EndRole):
                 end_role.on_query(now)
         else:
             peer_state = self._peer_state(sender)
             if isinstance(peer_state, Follower):
                 peer_state.on_poll(now)
-            elif isinstance(peer_state, Sequencer) and isinstance(payload, Watermark):
-                peer_state.on_watermark(now, payload)
+            elif isinstance(peer_state, Sequencer) and isinstance(message, Watermark):
+                peer_state.on_watermark(now, message)
 
-    # What a half asks
+    # What an `EndRole` calls
 
     def job(self, end_role: EndRole) -> Job | None:
         job = end_role.planned
@@ -126,14 +126,14 @@ class ChainManager(EndListener):
     def probe(self, now: int, path: tuple[int, ...]) -> None:
         self._node.forward(now, route_along(path, b"", suspect=True))
 
-    def _send(self, now: int, end_role: EndRole, payload: PeerMessage, spare: int, copied: bool) -> bool:
-        """Send mail to the other end by the paths that bring it there `spare` before the window closes."""
+    def _send(self, now: int, end_role: EndRole, message: PeerMessage, spare: int, copied: bool) -> bool:
+        """Send a message to the other end by the paths that bring it there `spare` before the window closes."""
         time_left = end_role.closes - spare - now
         first, second = self._failover.confirm_routes(end_role.peer, end_role.node_plan, time_left, copied)
         if first is not None:
-            self._node.forward(now, first.routed(payload))
+            self._node.forward(now, first.routed(message))
         if second is not None:
-            self._node.forward(now, second.routed(payload))
+            self._node.forward(now, second.routed(message))
         return first is not None
 
     def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
@@ -148,7 +148,7 @@ class ChainManager(EndListener):
             )  # fmt: skip
             self._applications.opened(now, pair)
         if end_role.grade != node_plan.grade:
-            self._doubt_confirms(now, peer_state)
+            self._suspect_confirm_path(now, peer_state)
         peer_state.on_open(now, end_role, job)
 
     def on_miss(self, now: int, end_role: EndRole, cause: int, hint: int) -> None:
@@ -164,16 +164,16 @@ class ChainManager(EndListener):
         elif booking is not None and cause == records.LINK_FAILED and end_role.context.network.greedy:
             booking.delay = booking.jitter(end_role.chain, end_role.node_plan.opens + end_role.node_plan.hold)
         if end_role.correction >= 0 and end_role.node_plan.grade == CONFIRMED:
-            self._doubt_confirms(now, peer_state)
+            self._suspect_confirm_path(now, peer_state)
         self._leave_window(end_role, cause)
         if booking is not None:
             self._scheduler.enqueue(booking)
         peer_state.on_miss(now, end_role)
 
-    def _doubt_confirms(self, now: int, peer_state: PeerState) -> None:
+    def _suspect_confirm_path(self, now: int, peer_state: PeerState) -> None:
         """The commit came, and the peer's confirm did not."""
         self._failover.suspect_way_back(now, peer_state.peer)
-        peer_state.ledger.complain(now)
+        peer_state.ledger.report_loss(now)
         peer_state.mark_dirty()
 
     def _peer_state(self, peer: int) -> PeerState:

@@ -1,4 +1,4 @@
-"""An endpoint: takes its applications' requests, and joins up its accounts, booker, chains and disk."""
+"""An endpoint: takes its applications' requests, and connects its ledgers, scheduler, chains and disk."""
 
 from typing import Final
 
@@ -25,7 +25,7 @@ from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
 from swapchain.protocol.ledger.repair_messages import OldLeases
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.restore import Download
-from swapchain.protocol.ledger.update import LedgerUpdate, decode_payload
+from swapchain.protocol.ledger.update import LedgerUpdate, decode_peer_message
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.ledger.write_batcher import WriteBatcher
 from swapchain.protocol.messages import Book
@@ -75,7 +75,7 @@ class Endpoint(RelayNode):
     def submit(self, now: int, peer: int, request: Request) -> None:
         """The applications are told `refused` or `accepted`. A key that is known gets its first request's answers."""
         route_set = self.scheduler.route_set(peer, request)
-        # One that an earlier life took may be in the ledger, even if this life's planner would not serve it.
+        # One that an earlier incarnation took may be in the ledger, even if the planner would now not serve it.
         if route_set.reason and (route_set.reason == NO_ROUTE or not self._resent(request)):
             self.applications.refused(now, peer, request, route_set.reason, 0, route_set.offer.note)
             return
@@ -167,8 +167,8 @@ class Endpoint(RelayNode):
             peer_state.ledger.peer_boot, self._context.network.clock_error
         )
 
-    def on_put_off(self, now: int, planner: int, delay: int) -> None:
-        self.scheduler.booking_end.on_put_off(now, planner, delay)
+    def on_postponed(self, now: int, planner: int, delay: int) -> None:
+        self.scheduler.booking_end.on_postponed(now, planner, delay)
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
         return EndRole(
@@ -176,28 +176,28 @@ class Endpoint(RelayNode):
         )
 
     def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
-        content = decode_payload(payload)
-        if isinstance(content, LedgerUpdate):
+        message = decode_peer_message(payload)
+        if isinstance(message, LedgerUpdate):
             peer_state = self.peer_state(sender)
             was_ready, reconciling = peer_state.ready, peer_state.ledger.reconciling()
-            if content.boot > peer_state.ledger.peer_boot:
+            if message.boot > peer_state.ledger.peer_boot:
                 reconciling = True
                 self._on_peer_restarted(now, peer_state)
-            peer_state.on_update(now, content)
+            peer_state.on_update(now, message)
             if reconciling:
                 self._on_reconciling(now, peer_state.ledger)
             if peer_state.ready and not was_ready:
                 held, peer_state.held = peer_state.held, {}
                 for request in held.values():
                     self.submit(now, sender, request)
-        elif isinstance(content, LinkDown) and content.over:
-            self.report_link_up(now, content.path)
-        elif isinstance(content, Surcharge):
-            self.scheduler.prices.hear(now, sender, content.thousandths / 1000)
-        elif isinstance(content, LinkDown):
-            self.report_link_down(now, content.path)
+        elif isinstance(message, LinkDown) and message.recovered:
+            self.report_link_up(now, message.path)
+        elif isinstance(message, Surcharge):
+            self.scheduler.prices.hear(now, sender, message.thousandths / 1000)
+        elif isinstance(message, LinkDown):
+            self.report_link_down(now, message.path)
         else:
-            self._chain_manager.on_peer_message(now, sender, content)
+            self._chain_manager.on_peer_message(now, sender, message)
 
     def review_prices(self, now: int) -> None:
         self.price.review(now, self.scheduler.backlog(now))
@@ -212,9 +212,8 @@ class Endpoint(RelayNode):
         if self.failover.on_link_down(now, path):
             for role in list(self.roles.values()):
                 if role.node_plan.place == 0 and touches(role.node_plan.nodes, self.failover.avoid):
-                    self._retry(
-                        now, self.peer_state(role.node_plan.nodes[-1])
-                    )  # a letter may have ridden on it
+                    # Its booking may have carried a ledger update.
+                    self._retry(now, self.peer_state(role.node_plan.nodes[-1]))
                     role.fail(now, records.UNWANTED)
 
     def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
@@ -223,7 +222,7 @@ class Endpoint(RelayNode):
             self.scheduler.retry_stranded(now)
 
     def _retry_across(self, now: int, path: tuple[int, ...]) -> None:
-        """Send again the unanswered letters whose way is by the last link of a path."""
+        """Send again the unanswered ledger updates that travel over the last link of a path."""
         far, link = path[-1], frozenset([(path[-2], path[-1])])
         for peer_state in [self.peer_state(far)] if self.failover.is_peer(far) else self.peer_states.values():
             if peer_state.ledger.waiting_since != NEVER and touches(
@@ -292,15 +291,12 @@ class Endpoint(RelayNode):
                 now, peer_state.peer, request, route_set.reason, 0, route_set.offer.note
             )
             return True
-        base_timeout, route_states = (
-            self._context.network.base_timeout,
-            route_set.route_states(self.failover.avoid),
-        )
+        base_timeout = self._context.network.base_timeout
+        route_states = route_set.route_states(self.failover.avoid)
         if self.disk_full:
             reason, retry, note = DISK_FULL, 20 * base_timeout, "this site's disk takes no more writes"
-        elif (
-            self._context.boot and request.id in peer_state.orphans
-        ):  # entered again, it would inherit those verdicts
+        elif self._context.boot and request.id in peer_state.orphans:
+            # Entered again, it would inherit those verdicts.
             reason, retry, note = UNREACHABLE, base_timeout, "the request was lost with both sites' disks"
         elif not route_states and self.failover.may_be_pause(
             now, route_set.offer.plans[0].table.nodes, request.deadline

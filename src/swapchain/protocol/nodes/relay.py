@@ -1,4 +1,4 @@
-"""A relay, and all that an endpoint has in common with one: taking bookings and passing messages on."""
+"""A relay node, which takes bookings and passes messages on. An endpoint does the same, and extends it."""
 
 from typing import Final
 
@@ -27,17 +27,19 @@ from swapchain.protocol.routing.pricing import OwnPrice
 from swapchain.protocol.scheduling.held_starts import HeldStarts
 
 _MOST_NODE_PLANS: Final = 4096
-_LOOKS: Final = 256  # parts for each `prune`, on average: a lease may last thousands of beats
+_PRUNE_BUDGET: Final = 256  # roles for each `prune`, on average: a lease may last thousands of base timeouts
 
 
 class RelayNode:
+    """The context is private to the protocol. An engine reads only the node's public attributes."""
+
     def __init__(self, context: NodeContext) -> None:
         self._context: Final = context
         self.roles: Final = IdentityMap[ChainRole]()
         self.price: Final = OwnPrice(context)
         self._held: Final = HeldStarts(context.calendar)
         self._prune_at = 0
-        self._may_look = 0
+        self._prune_budget = 0
         self._node_plans = IdentityMap[NodePlan]()
         self.first_stamp = context.first_stamp
         self.network: Final = context.network
@@ -78,13 +80,13 @@ class RelayNode:
         return self._context.pool.in_use()
 
     def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
-        """Mail has reached the end of its path, which only a relay's never does."""
+        """A peer message has reached the end of its path. That never happens at a relay."""
 
     def planner_restarted(self, planner: int, chain: int) -> bool:
         """At the last node of a chain: whether it has heard of a restart of the end that booked the chain."""
         return False
 
-    def on_put_off(self, now: int, planner: int, delay: int) -> None:
+    def on_postponed(self, now: int, planner: int, delay: int) -> None:
         """The last node of a chain has declined its booking, and named a start so much later."""
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
@@ -94,26 +96,24 @@ class RelayNode:
         self.price.review(now, 0)
 
     def prune(self, now: int) -> None:
-        """Now and then, drop the parts that were kept on file, or whose last message never came."""
+        """Now and then, drop the finished roles that were kept to answer repeats, or whose last message never came."""
         if now >= self._prune_at:
             self._prune_at = now + 4 * self._context.network.base_timeout
             self.review_prices(now)
-            self._may_look += _LOOKS
-            if self._may_look >= len(self.roles):
-                self._may_look = 0
+            self._prune_budget += _PRUNE_BUDGET
+            if self._prune_budget >= len(self.roles):
+                self._prune_budget = 0
                 for role in self.roles.unordered():
-                    if role.idle() and now > max(role.expiry, role.filed_until):
+                    if role.idle() and now > max(role.expiry, role.kept_until):
                         role.finish(now)
 
     def forward(self, now: int, routed: Routed) -> None:
-        """Send a post one hop on. A link that seems down is still tried."""
+        """Send a routed message one hop on. A link that seems down is still tried."""
         port = self._context.ports[routed.node(routed.place + 1)]
         if routed.suspect:
             monitor = self._context.monitors[port.neighbour]
-            monitor.askers[routed.node(0)] = routed.path_to_next()
-            if (
-                routed.place + 1 == routed.last and not routed.payload
-            ):  # a scout, at the link that it was sent to
+            monitor.suspected_by[routed.node(0)] = routed.path_to_next()
+            if routed.place + 1 == routed.last and not routed.payload:  # a probe of this link
                 monitor.waiting[routed.node(0)] = routed.path_to_next()
             monitor.suspect(now)
         if port.down:
@@ -125,7 +125,7 @@ class RelayNode:
         report_link_down(self._context, path)
 
     def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
-        report_link_down(self._context, path, over=True)
+        report_link_down(self._context, path, recovered=True)
 
     def _live_role(self, chain: i64) -> ChainRole | None:
         role = self.roles.get(chain)
@@ -143,7 +143,7 @@ class RelayNode:
 
     def _on_down(self, now: int, neighbour: int) -> None:
         """Give up the chains that are booked over a dead link, and tell the ends on this side of it at once."""
-        paths = self._context.monitors[neighbour].askers.copy()
+        paths = self._context.monitors[neighbour].suspected_by.copy()
         for role in [role for role in self.roles.values() if not role.over]:
             nodes, place = role.node_plan.nodes, role.node_plan.place
             if neighbour == role.node_plan.previous:
@@ -157,7 +157,7 @@ class RelayNode:
                 role.fail(now, records.UNWANTED)
 
     def _on_book(self, now: int, book: Book) -> None:
-        """A booking that may be a repeat gets no answer: this life or the last may have contributed to its chain."""
+        """A booking that may be a repeat gets no answer: the node may already have contributed to its chain."""
         node_plan = self._node_plan(book)
         chain = book.chain
         new = (
@@ -187,20 +187,17 @@ class RelayNode:
         start = context.calendar.earliest(
             now, node_plan.demand, max(role.start, context.usable_from), book.urgent
         )
-        blocked = node_plan.downstream.port.down and not node_plan.last
-        if blocked:
+        link_down = node_plan.downstream.port.down and not node_plan.last
+        if link_down:
             self.report_link_down(now, node_plan.nodes[: node_plan.place + 2])
         elif start == role.start and start < now + context.calendar.reach:
             role.begin()
             return True
         role.finish(now)
         context.trace.record(records.ABORT, role.chain, 0, 0, 0, records.DECLINED)
-        if (
-            blocked or role.start < context.usable_from
-        ):  # no sign of a crowd, so it must not be remembered as one
-            retry = min(
-                context.usable_from, role.start + 2 * context.network.base_timeout
-            )  # the wait may yet be cut short
+        if link_down or role.start < context.usable_from:
+            # This is no congestion, and must not be remembered as such. The wait after a restart may yet be cut short.
+            retry = min(context.usable_from, role.start + 2 * context.network.base_timeout)
             node_plan.upstream.port.send(Abort(role.chain, records.UNWANTED, retry))
         else:
             # A relay names its first gap, even one before the start. An urgent booking must get past other nodes too.
@@ -210,10 +207,8 @@ class RelayNode:
                 else now + node_plan.restart
             )
             start = context.calendar.earliest(now, node_plan.demand, soonest, book.urgent)
-            if (
-                node_plan.last
-            ):  # an end holds no start: it has a queue of its own, which the booking would jump
-                self.on_put_off(now, node_plan.planner, start - role.start)
+            if node_plan.last:  # an end holds no start: it has a queue, which the booking would jump
+                self.on_postponed(now, node_plan.planner, start - role.start)
             else:
                 self._held.hold(book.request, node_plan.demand, start, now + node_plan.rebooking)
             node_plan.upstream.port.send(Abort(role.chain, records.DECLINED, start))

@@ -1,4 +1,4 @@
-"""How long a restarted end leaves its memories alone: until no other end can rely on a half that its last life leased.
+"""Keeps a restarted end from its memories until no other end can rely on a half that it leased before.
 
 Its disk may be old, so it cannot know its leases. Each peer that hears of the restart leases no older chain, and says
 until when it holds the leases that it has. Without an answer from every peer, it waits until all halves have faded.

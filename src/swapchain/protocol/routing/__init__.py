@@ -1,1 +1,1 @@
-"""What an endpoint knows of the network's state: broken links, second routes and prices."""
+"""What an endpoint knows of the network's state: broken links and prices."""

@@ -1,8 +1,8 @@
-"""What an endpoint knows of broken links, and the paths that its mail takes round them.
+"""What an endpoint knows of broken links, and the paths that its peer messages take round them.
 
 Nothing is flooded. A node that cannot reach a neighbour tells the endpoints whose messages it is handed, and
-tells them again when the link works. In case that word is lost, each of them sends a scout the same way from time to
-time, which is answered either way. A block that nobody confirms lapses.
+tells them again when the link works. In case that message is lost, each of them sends a probe the same way from time to
+time, which is answered either way. A link that nobody confirms to be down is taken to work again.
 """
 
 from collections.abc import Callable
@@ -21,18 +21,20 @@ from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.peer_messages import LinkDown, PeerMessage, encode_peer_message
 
 
-def report_link_down(context: NodeContext, path: Path, over: bool = False) -> None:
+def report_link_down(context: NodeContext, path: Path, recovered: bool = False) -> None:
     """Tell the endpoint at the head of a path that its last link, which is this relay's, is down, or is no longer."""
     if context.network.is_endpoint[path[0]]:
-        if not over:
+        if not recovered:
             context.monitors[path[-1]].waiting[path[0]] = path
         back = path[-2::-1]
-        context.ports[back[1]].send(route_along(back, encode_peer_message(LinkDown(path, over)), place=1))
+        context.ports[back[1]].send(
+            route_along(back, encode_peer_message(LinkDown(path, recovered)), place=1)
+        )
 
 
 @mypyc_attr(acyclic=True)
 class PeerPath:
-    """A path from this end to a peer, encoded once for all the mail that takes it."""
+    """A path from this end to a peer, encoded once for all the messages that take it."""
 
     def __init__(self, path: Path, delay: int) -> None:
         self.path: Final = path
@@ -42,10 +44,10 @@ class PeerPath:
         self.second: PeerPath | None = None  # of the quickest route: one that shares no relay with it
         self.second_sought = False
 
-    def routed(self, payload: PeerMessage, suspect: bool = False) -> Routed:
+    def routed(self, message: PeerMessage, suspect: bool = False) -> Routed:
         body = BytesWriter()
         body.write(self._encoded)
-        payload.write(body)
+        message.write(body)
         return Routed(body.getvalue(), 0, self._last, suspect)
 
 
@@ -56,15 +58,15 @@ class Failover(Timer):
         self._context = context
         self._router = router
         self._send = send
-        self._blocks: dict[tuple[int, int], tuple[int, Path]] = {}  # when each lapses, and the way to it
-        self._since: dict[tuple[int, int], int] = {}  # when each began
+        self._down_links: dict[tuple[int, int], tuple[int, Path]] = {}  # until when, and the path to it
+        self._since: dict[tuple[int, int], int] = {}  # when each went down
         self._quickest = IdentityMap[PeerPath]()
         self._ways_back: dict[int, int] = {}
         self._twice: bool = context.network.scenario.protocol.second_route == "always"
         self._interval = 2 * context.network.base_timeout
 
     def quickest(self, peer: int) -> PeerPath:
-        """If every path seems blocked, the usual one is still the best guess."""
+        """If every path seems broken, the usual one is still the best guess."""
         route = self._quickest.get(peer)
         if route is None:
             me, router = self._context.me, self._router
@@ -72,9 +74,9 @@ class Failover(Timer):
             route = self._quickest[peer] = PeerPath(path, self._context.network.crossing(path))
         return route
 
-    def send(self, now: int, peer: int, payload: PeerMessage) -> None:
-        """Send mail that only a loss or a fault calls for, so each node on the way also checks its next link."""
-        self._send(now, self.quickest(peer).routed(payload, suspect=True))
+    def send(self, now: int, peer: int, message: PeerMessage) -> None:
+        """Send a message that only a loss or a fault calls for, so each node on the way also checks its next link."""
+        self._send(now, self.quickest(peer).routed(message, suspect=True))
 
     def way_back(self, peer: int) -> int:
         """The delay of the quickest message from a peer."""
@@ -86,7 +88,7 @@ class Failover(Timer):
     def confirm_routes(
         self, peer: int, node_plan: NodePlan, time_left: int, copied: bool
     ) -> tuple[PeerPath | None, PeerPath | None]:
-        """The quickest route, and a second if the mail is `copied`: a disjoint one or else the chain's own.
+        """The quickest route, and a second if the message is `copied`: a disjoint one or else the chain's own.
 
         That has just worked. Only routes that are quick enough count, so there may be just the first, or neither.
         """
@@ -112,7 +114,7 @@ class Failover(Timer):
         return quickest.second
 
     def suspect_way_back(self, now: int, peer: int) -> None:
-        """The peer's confirm has not come. Our own mail may take another path, and never meet the damage."""
+        """The peer's confirm has not come. Our own messages may take another path, and never meet the damage."""
         way_back = self._router.fastest(peer, self._context.me, self.avoid)
         if way_back:
             self._send(now, route_along(way_back[::-1], b"", suspect=True))
@@ -122,24 +124,24 @@ class Failover(Timer):
         return self._context.network.is_endpoint[node] and node != self._context.me
 
     def on_link_down(self, now: int, path: Path) -> bool:
-        """Note that the last link of a path from here is down. Returns whether that is news."""
+        """Note that the last link of a path from here is down. Returns whether that is new."""
         link, network = (path[-2], path[-1]), self._context.network
-        news = link not in self._blocks
+        is_new = link not in self._down_links
         round_trip = network.crossing(path) + network.crossing(path[::-1])
-        self._blocks[link] = (now + 3 * self._interval + round_trip, path)
-        if news:
+        self._down_links[link] = (now + 3 * self._interval + round_trip, path)
+        if is_new:
             self._since[link] = now
             self._changed(link)
             self._context.runtime.set_timer_by(self, now + self._interval)
-        return news
+        return is_new
 
     def on_link_up(self, now: int, path: Path) -> bool:
-        """Note that the last link of a path from here works. Returns whether that is news."""
+        """Note that the last link of a path from here works. Returns whether that is new."""
         link = path[-2], path[-1]
-        if link not in self._blocks:
+        if link not in self._down_links:
             return False
         self._forget(link)
-        for _, further in list(self._blocks.values()):  # word of these could not get past it
+        for _, further in list(self._down_links.values()):  # reports of these could not get past it
             if touches(further, frozenset([link])):
                 self._send(now, route_along(further, b"", suspect=True))
         return True
@@ -150,20 +152,20 @@ class Failover(Timer):
         return bool(since) and now < min(since) + 2 * self._interval < deadline
 
     def on_timer(self, now: int) -> None:
-        for link, (lapses, path) in list(self._blocks.items()):
+        for link, (lapses, path) in list(self._down_links.items()):
             if now < lapses:
                 self._send(now, route_along(path, b"", suspect=True))
             else:
                 self._forget(link)
-        if self._blocks:
+        if self._down_links:
             self._context.runtime.set_timer(self, now + self._interval)
 
     def _forget(self, link: tuple[int, int]) -> None:
-        del self._blocks[link], self._since[link]
+        del self._down_links[link], self._since[link]
         self._changed(link)
 
     def _changed(self, link: tuple[int, int]) -> None:
-        self.avoid = frozenset(self._blocks)
+        self.avoid = frozenset(self._down_links)
         if self.is_peer(link[1]):
             self._quickest.pop(link[1])
             self._ways_back.pop(link[1], None)

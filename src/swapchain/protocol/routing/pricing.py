@@ -16,20 +16,20 @@ from swapchain.protocol.messages import route_along
 from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.peer_messages import Surcharge, encode_peer_message
 
-# The parts of a surcharge. The first grows steeply with the share of the calendar that was used.
+# The terms of a surcharge. The first grows steeply with the share of the calendar that was used.
 _FULL_RELAY: Final = 16.0
 _FULL_SITE: Final = 4.0
 _STEEPNESS: Final = 4.0
 _ALL_DECLINED: Final = 150.0
 _DECLINE_STEEPNESS: Final = 3.0  # a node with room declines a few too, when bookings happen to bunch
-_TIMEOUT_OF_BACKLOG: Final = 1.5
+_BACKLOG_WEIGHT: Final = 1.5
 _FULL: Final = 0.7  # a node that is so busy may keep an end waiting, even though it declines nothing
 _FEW: Final = 20  # bookings: a decline among fewer may be bad luck
 
-_MEMORY: Final = 8.0  # beats over which a node averages its load
-_NEWS: Final = 1.4  # a price is announced again once it has moved by this factor
-_CHEAP: Final = 0.5  # added to both sides of that comparison, so that a small surcharge is no news
-_REPEAT: Final = 64  # beats after which a surcharge is announced again. An end forgets it after twice as many
+_MEMORY: Final = 8.0  # base timeouts over which a node averages its load
+_ANNOUNCE_FACTOR: Final = 1.4  # a price is announced again once it has moved by this factor
+_CHEAP: Final = 0.5  # added to both sides of that comparison, so that a small surcharge is not announced
+_REPEAT: Final = 64  # base timeouts until a surcharge is announced again. An end forgets it after twice that
 
 
 class OwnPrice:
@@ -45,7 +45,7 @@ class OwnPrice:
         self._reviewed = self._announced = context.boot
 
     def on_no_room(self) -> None:
-        """A booking was declined for a full calendar. A restart or a dead link says nothing of the load."""
+        """A booking was declined for a full calendar. A restart or a broken link says nothing of the load."""
         self._declines += 1
 
     def on_booking(self, node_plan: NodePlan) -> None:
@@ -68,16 +68,20 @@ class OwnPrice:
         share = min((used - self._used) / elapsed / network.memories[context.me], 1.0)
         seen: float = (_FULL_SITE if network.is_endpoint[context.me] else _FULL_RELAY) * share**_STEEPNESS
         seen += _ALL_DECLINED * (int(self._declines) / (int(self._bookings) + _FEW)) ** _DECLINE_STEEPNESS
-        seen += _TIMEOUT_OF_BACKLOG * backlog / network.base_timeout
+        seen += _BACKLOG_WEIGHT * backlog / network.base_timeout
         if self._declines or backlog or share > _FULL:
             self._contended_until = now + _REPEAT * network.base_timeout
         self._estimate += (1 - exp(-elapsed / network.base_timeout / _MEMORY)) * (
             (seen if now < self._contended_until else 0.0) - self._estimate
         )
         self._used, self._reviewed, self._bookings, self._declines = used, now, 0, 0
-        moved = not 1 / _NEWS < (self._estimate + _CHEAP) / (self.surcharge + _CHEAP) < _NEWS
+        moved = (
+            not 1 / _ANNOUNCE_FACTOR
+            < (self._estimate + _CHEAP) / (self.surcharge + _CHEAP)
+            < _ANNOUNCE_FACTOR
+        )
         if moved or now > self._announced + _REPEAT * network.base_timeout:
-            self.surcharge = self._estimate if self._estimate + _CHEAP >= _CHEAP * _NEWS else 0.0
+            self.surcharge = self._estimate if self._estimate + _CHEAP >= _CHEAP * _ANNOUNCE_FACTOR else 0.0
             self._told = IdentityMap[bool]() if moved or self.surcharge else None
             self._announced = now
 

@@ -41,7 +41,7 @@ _CAUTION_UP: Final = 0.06
 _CAUTION_DOWN: Final = 0.002
 _LONGEST_PAUSE: Final = 8.0  # deadlines
 _MOST_CAUTION: Final = 3.0
-_OVERDUE: Final = 4  # beats after its deadline; a request ends later only if the sites were cut off
+_OVERDUE: Final = 4  # base timeouts after its deadline; a request ends later only if the sites were cut off
 
 
 class Admission:

@@ -6,8 +6,8 @@ requests then wait in the calendars, so neither queue grows and neither end woul
 
 from typing import Final
 
-_MUTUAL: Final = 4  # beats within which the two ends must have put each other off
-_GIVES_WAY: Final = 16  # beats for which the end with the higher number then leaves the booking to the other
+_MUTUAL: Final = 4  # base timeouts within which the two ends must have postponed each other's bookings
+_GIVES_WAY: Final = 16  # base timeouts for which the end with the higher number then leaves the booking
 
 
 class BookingEnd:
@@ -15,20 +15,20 @@ class BookingEnd:
         self._me: Final = me
         self._base_timeout: Final = base_timeout
         self._long: Final = base_timeout // 2  # a shorter wait, or difference between two, may be chance
-        self._put_off: Final[dict[int, int]] = {}  # by peer: when this end last did that to its booking
+        self._postponed: Final[dict[int, int]] = {}  # by peer: when this end last did that to its booking
         self._giving_way: Final[dict[int, int]] = {}  # by peer: until when
 
-    def on_put_off(self, now: int, peer: int, delay: int) -> None:
+    def on_postponed(self, now: int, peer: int, delay: int) -> None:
         """This end has declined the peer's booking, and named a start so much later."""
         if peer < self._me and delay > self._long:
-            self._put_off[peer] = now
+            self._postponed[peer] = now
 
     def on_declined(self, now: int, peer: int, delay: int) -> None:
         """The same has happened to this end's booking, on its way to the peer."""
         if (
             delay > self._long
-            and peer in self._put_off
-            and now < self._put_off[peer] + _MUTUAL * self._base_timeout
+            and peer in self._postponed
+            and now < self._postponed[peer] + _MUTUAL * self._base_timeout
         ):
             self._giving_way[peer] = now + _GIVES_WAY * self._base_timeout
 

@@ -6,7 +6,7 @@ FREE_PAIRS: Final = 8.0  # about so many can be under way before they slow each 
 _AT_ONCE: Final = 16  # pairs of a large request that a small one has to wait for
 _SHORTEST_MEMORY: Final = 16  # pairs; between these two, it is as many as are open
 _LONGEST_MEMORY: Final = 256
-_STALE_AFTER: Final = 20  # beats with no open request
+_STALE_AFTER: Final = 20  # base timeouts with no open request
 
 
 class Forecast:

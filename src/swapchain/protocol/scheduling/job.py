@@ -11,7 +11,7 @@ from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.scheduling.route_set import RouteSet, RouteState
 
-_STUBBORN: Final = 6  # failures of one booking under `greedy`
+_FAILURES_PER_JITTER: Final = 6  # failures of one booking under `greedy`
 
 
 _decode: Final = msgpack.Decoder(Request).decode
@@ -108,4 +108,4 @@ class Booking:
     def jitter(self, chain: int, length: int) -> int:
         """How much later than usual to try again, so that two chains that block each other fall out of step."""
         self._failures += 1
-        return hash_wide(0, chain) % (2 * length + 1) if self._failures % _STUBBORN == 0 else 0
+        return hash_wide(0, chain) % (2 * length + 1) if self._failures % _FAILURES_PER_JITTER == 0 else 0

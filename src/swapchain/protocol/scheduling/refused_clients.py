@@ -16,9 +16,8 @@ class RefusedClients:
     def __init__(self) -> None:
         self._new: dict[_Name, int] = {}
         self._old: dict[_Name, int] = {}
-        self._expected: dict[
-            _Name, list[tuple[int, str]]
-        ] = {}  # by application: each return's time, and its key
+        # By application: when each client is expected back, and its key.
+        self._expected: dict[_Name, list[tuple[int, str]]] = {}
         self._repeat_keys: set[_Name] = set()  # applications
         self._count = 0
 

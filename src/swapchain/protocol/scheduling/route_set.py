@@ -16,28 +16,28 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.routing.pricing import HeardPrices
 
-_LEARNING: Final = 0.3  # one decline may be bad luck, so a lane believes only this much of its hint
-_REPRICE: Final = 4  # beats between two looks at the nodes' prices
-_FIRST_REPLAN: Final = 16  # choices of a lane before a flow is planned again; then twice as many
+_LEARNING: Final = 0.3  # one decline may be bad luck, so a route believes only this much of its hint
+_REPRICE: Final = 4  # base timeouts between two looks at the nodes' prices
+_FIRST_REPLAN: Final = 16  # choices of a route before its set is planned again; then twice as many
 _RAREST_REPLAN: Final = 256
-_DRIFT: Final = 1.2  # a lane is planned again only once its cost has moved by this factor
+_DRIFT: Final = 1.2  # a route is planned again only once its cost has moved by this factor
 _GAIN: Final = 0.97  # a new timetable must cost less than this share of the one that it replaces
-_MORE_ROUTE_STATES: Final = 2  # than the first plans have
+_EXTRA_ROUTES: Final = 2  # than the first plans have
 _FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
 _GREEDY_CHAINS: Final = 16  # a request may have so many under `greedy`, however small the nodes
 _PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
-_HEAVY: Final = 0.15  # a flow that alone takes this share of a relay heeds prices by half
-_HEAVY_PRICE: Final = 0.3  # of every node, to a flow that heeds none
+_HEAVY: Final = 0.15  # a route set that alone takes this share of a relay heeds prices by half
+_HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
 
 
 class RouteState:
-    """One route. A node that declines a booking names a start that would do; the lane then books further ahead."""
+    """One route. A node that declines a booking names a start that would do; the route then books further ahead."""
 
     def __init__(self, context: NodeContext, router: Router, plan: Plan) -> None:
         self.plan = plan
         self.lead = plan.lead
         self.usable_from = 0  # a node on it has restarted, and takes no chain that starts sooner
-        self.price = 0.0  # as waiting: its memory time for a pair as good as its flow's first lane's
+        self.price = 0.0  # as waiting: its memory time for a pair as good as the first route gives
         self.cost = 0.0  # for the utility that it gives, at the nodes' prices
         self.planned_cost = 0.0  # when the planner last looked for a better timetable
         self.quickest: int = plan.lead + plan.table.hold + (0 if context.network.greedy else plan.table.opens)
@@ -45,8 +45,8 @@ class RouteState:
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
         self._network = context.network
         self._router = router
-        self._wire = plan.wire
-        self.table_id = 0  # the first chain that was booked with this `wire`, if any
+        self._encoded_table = plan.encoded_table
+        self.table_id = 0  # the first chain that was booked with this `encoded_table`, if any
         self._second_routes_wanted: bool = context.network.scenario.protocol.second_route != "never"
         self._second_routes: tuple[Path, ...] = ()
         self._avoided: Avoid = frozenset()  # when they were found
@@ -59,12 +59,12 @@ class RouteState:
         self._busy_until = 0.0
         self._load = 0.0
 
-    def wire(self, avoid: Avoid) -> bytes:
+    def encoded_table(self, avoid: Avoid) -> bytes:
         """The timetable to send. Its second routes are found on first use, and again when they are out of date."""
         if avoid is not self._avoid and self._second_routes_wanted:
             if self._avoid is None or self._outdated(avoid):
                 table = with_second_routes(self._network, self._router, self.plan.table, avoid)
-                self._wire, self._second_routes, self._avoided = (
+                self._encoded_table, self._second_routes, self._avoided = (
                     timetable.encode(table),
                     table.second_routes,
                     avoid,
@@ -72,14 +72,14 @@ class RouteState:
                 self.table_id = 0
                 self.node_plan.second_route_loop = second_route_loop(table, False)
             self._avoid = avoid
-        return self._wire
+        return self._encoded_table
 
     def _outdated(self, avoid: Avoid) -> bool:
         """Whether a second route is broken, or a link that the second routes had to avoid works again."""
-        return not avoid >= self._avoided or any([touches(spare, avoid) for spare in self._second_routes])
+        return not avoid >= self._avoided or any([touches(path, avoid) for path in self._second_routes])
 
-    def succeed(self, old: "RouteState") -> None:
-        """Take over from a lane on the same route."""
+    def take_over_from(self, old: "RouteState") -> None:
+        """Take over from an earlier plan of the same route."""
         self._backoff, self._noted = old._backoff, old._noted  # noqa: SLF001
         self.usable_from, self._busy_until = old.usable_from, old._busy_until  # noqa: SLF001
 
@@ -88,7 +88,7 @@ class RouteState:
         return int(self._backoff * exp((self._noted - now) / self._memory)) if self._backoff else 0
 
     def wait(self, now: int) -> int:
-        """The crowding, and the time that the route's relays still need for this lane's own bookings."""
+        """The crowding, and the time that the route's relays still need for its own bookings."""
         return self.backoff(now) + max(int(self._busy_until) - now, 0)
 
     def on_booked(self, now: int, chains: int) -> None:
@@ -131,12 +131,12 @@ class RouteSet:
         self._avoid: Avoid | None = None  # for which they were chosen
 
     def route_states(self, avoid: Avoid) -> list[RouteState]:
-        """The usual routes that are whole or, if none is, routes round the damage."""
+        """The usual routes that are intact or, if none is, routes round the damage."""
         if avoid is not self._avoid:
             mended = self._avoid is not None and not avoid >= self._avoid
             self._avoid = avoid
-            route_states = self._whole(self.usual, avoid) or (
-                [] if mended else self._whole(self._route_states, avoid)
+            route_states = self._intact(self.usual, avoid) or (
+                [] if mended else self._intact(self._route_states, avoid)
             )
             if not route_states and self.usual:
                 plans = self._planner.detour(self._context.me, self._peer, self.need, avoid).plans
@@ -150,7 +150,7 @@ class RouteSet:
         """Of one request at a time: enough to keep all its routes busy, so that more could only delay others."""
         if not self._most_chains:
             network, tables = self._context.network, [plan.table for plan in self.offer.plans]
-            if network.greedy:  # no calendar keeps its chains apart, so more would jam the smallest node
+            if network.greedy:  # no calendar keeps its chains apart, so more would congest the smallest node
                 self._most_chains = max(
                     min([network.memories[node] for node in tables[0].nodes]), _GREEDY_CHAINS
                 )
@@ -159,7 +159,7 @@ class RouteSet:
         return self._most_chains
 
     def choose(self, now: int, avoid: Avoid) -> RouteState | None:
-        """The lane that promises a pair soonest, counting what its memory time costs others, and its fidelity."""
+        """The route that should give a pair soonest, counting what its memory time costs others, and its fidelity."""
         best: RouteState | None = None
         least = 0.0
         if self.route_states(avoid) and now >= self._reprice_at and self._prices.any_heard:
@@ -176,9 +176,9 @@ class RouteSet:
         return best
 
     def _reprice(self, now: int, avoid: Avoid) -> None:
-        """A flow that fills relays by itself is the cause of their prices, and would only run from one to the next.
+        """A route set that fills relays by itself causes their prices, and would only run from one to the next.
 
-        So the heavier its own load, the more it goes by its lanes' waits.
+        So the heavier its own load, the more it goes by its routes' waits.
         """
         load = sum([route_state.take_load() for route_state in self._route_states]) / max(
             now - self._repriced, 1
@@ -191,9 +191,12 @@ class RouteSet:
         steady = best.planned_cost / _DRIFT < best.cost < best.planned_cost * _DRIFT
         if self._choices >= self._patience and not steady and best in self.usual:
             self._replan(best, avoid)
-        heed = 1 / (1 + (load / _HEAVY) ** 2)
+        price_weight = 1 / (1 + (load / _HEAVY) ** 2)
         for route_state in self._route_states:
-            cost = heed * route_state.cost + (1 - heed) * _HEAVY_PRICE * route_state.plan.cost_per_utility
+            cost = (
+                price_weight * route_state.cost
+                + (1 - price_weight) * _HEAVY_PRICE * route_state.plan.cost_per_utility
+            )
             route_state.price = cost * self.offer.plans[0].utility * _PRICE
 
     def _replan(self, best: RouteState, avoid: Avoid) -> None:
@@ -201,7 +204,7 @@ class RouteSet:
         best.planned_cost = best.cost
         for plan in self._planner.replan(best.plan, self._prices, avoid):
             self._consider(plan, best.cost)
-        self._route_states = self._whole(self.usual, avoid) or self._route_states
+        self._route_states = self._intact(self.usual, avoid) or self._route_states
 
     def _consider(self, plan: Plan, cheapest: float) -> None:
         """A new plan replaces a dearer one on the same route, or adds a route. The first plans' routes all stay."""
@@ -214,25 +217,25 @@ class RouteSet:
         new = RouteState(self._context, self._planner.router, plan)
         new.cost = new.planned_cost = cost
         if same:
-            new.succeed(same[0])
+            new.take_over_from(same[0])
             route_states[route_states.index(same[0])] = new
             return
         added = route_states[len(self.offer.plans) :]
-        if len(added) >= _MORE_ROUTE_STATES:
+        if len(added) >= _EXTRA_ROUTES:
             route_states.remove(max(added, key=lambda route_state: route_state.cost))
         route_states.append(new)
 
-    def _whole(self, route_states: list[RouteState], avoid: Avoid) -> list[RouteState]:
-        whole = [
+    def _intact(self, route_states: list[RouteState], avoid: Avoid) -> list[RouteState]:
+        intact = [
             route_state for route_state in route_states if not touches(route_state.node_plan.nodes, avoid)
         ]
-        if not avoid or not whole or whole[0].node_plan.grade != CONFIRMED:
-            return whole
+        if not avoid or not intact or intact[0].node_plan.grade != CONFIRMED:
+            return intact
         # Confirms go round the damage too, and may then take longer than a timetable has to spare.
         router, me = self._planner.router, self._context.me
         usual, now = router.round_trip(me, self._peer, frozenset()), router.round_trip(me, self._peer, avoid)
         return [
             route_state
-            for route_state in whole
+            for route_state in intact
             if max(now[0] - usual[0], now[1] - usual[1]) <= route_state.plan.slack
         ]

@@ -25,10 +25,10 @@ from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.route_set import RouteSet, RouteState
 
 _MOST_ROUTE_SETS: Final = 20_000
-_HORIZON: Final = 2  # beats for which an end fills its own calendar
-_URGENT_AFTER: Final = 6  # beats since a request's first booking
-_OLDEST: Final = 60  # beats; a request's age counts up to this
-_TRUSTING: Final = 2  # declines in a row after which a booking still takes the very start that was named
+_HORIZON: Final = 2  # base timeouts for which an end fills its own calendar
+_URGENT_AFTER: Final = 6  # base timeouts since a request's first booking
+_OLDEST: Final = 60  # base timeouts; a request's age counts up to this
+_DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
 
 
 class ChainScheduler(Timer):
@@ -90,7 +90,7 @@ class ChainScheduler(Timer):
             self.enqueue(Booking(job, route_set, now))
 
     def adopt(self, now: int, job: Job) -> Booking:
-        """A booking for a chain that an earlier life of this end booked, and that still awaits its verdict."""
+        """A booking for a chain that an earlier incarnation of this end booked, and that still awaits its verdict."""
         booking = Booking(job, self._route_set_of(job), now)
         booking.first_booked = now
         job.chains += 1
@@ -117,14 +117,14 @@ class ChainScheduler(Timer):
         if hint:
             booking.declines += 1
             self.booking_end.on_declined(now, booking.job.peer, hint - booking.start)
-            if booking.declines <= _TRUSTING and self._place_at(now, booking, route_state, hint):
+            if booking.declines <= _DECLINES_WITH_HINT and self._place_at(now, booking, route_state, hint):
                 self._again = append(self._again, booking)
                 return
             route_state.on_booked(now, -1)
             # Several nodes are crowded, so look beyond them all. The oldest look furthest, but without a limit each
-            # failure would make a wait a tenth longer. Chance parts two ends that decline each other in step.
+            # failure would make a wait a tenth longer. Jitter separates two ends that decline each other in step.
             booking.delay = max(booking.delay, booking.start - booking.soonest)
-            beyond = max(booking.declines - _TRUSTING, 0) * int(
+            beyond = max(booking.declines - _DECLINES_WITH_HINT, 0) * int(
                 route_state.node_plan.demand.length + self._context.slot
             )
             booking.delay += hash_wide(0, booking.chain) % (beyond + 1)
@@ -139,7 +139,7 @@ class ChainScheduler(Timer):
         """The endpoint asks for the `next` booking after every event, and this was one."""
 
     def next(self, now: int) -> Booking | None:
-        """The next booking to send, with its lane and start filled in."""
+        """The next booking to send, with its route and start filled in."""
         if len(self._again):
             self._again, again = pop(self._again)
             return again
@@ -162,7 +162,7 @@ class ChainScheduler(Timer):
             if (
                 route_state is not None
                 and booking.start + route_state.node_plan.takes + route_state.node_plan.hold
-                < self._last_call(booking)
+                < self._latest_opening(booking)
             ):
                 route_state.on_booked(now, 1)
                 return booking
@@ -179,13 +179,13 @@ class ChainScheduler(Timer):
             job.route_set = self.route_set(job.peer, job.request)
         return job.route_set
 
-    def _last_call(self, booking: Booking) -> int:
+    def _latest_opening(self, booking: Booking) -> int:
         """A pair that opens later than this would be at risk of opening at one end only, as its lease ends."""
         network = self._context.network
         return booking.job.deadline - 3 * network.clock_error - network.margin
 
     def _usable_from(self, route_state: RouteState) -> int:
-        """No chain may start sooner: a restarted end's memories may hold halves that its last life leased."""
+        """No chain may start sooner: a restarted end's memories may hold halves that its last incarnation leased."""
         return max(self._context.usable_from, route_state.usable_from)
 
     def _place(self, now: int, booking: Booking, route_state: RouteState) -> bool:
@@ -199,13 +199,12 @@ class ChainScheduler(Timer):
             self._resume = now + 2 * slot
             return False
         soonest = now + route_state.lead
-        if (
-            context.usable_from > soonest + _HORIZON * base_timeout
-        ):  # the wait after a restart may yet be cut short
+        if context.usable_from > soonest + _HORIZON * base_timeout:
+            # The wait after a restart may yet be cut short.
             self._resume = now + base_timeout // 4
             return False
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * base_timeout
-        crowded = route_state is booking.route_state or booking.declines > _TRUSTING
+        crowded = route_state is booking.route_state or booking.declines > _DECLINES_WITH_HINT
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, self._usable_from(route_state))
         start: int = context.calendar.earliest(now, route_state.node_plan.demand, wanted + 1, booking.urgent)
@@ -217,12 +216,12 @@ class ChainScheduler(Timer):
         return True
 
     def _place_at(self, now: int, booking: Booking, route_state: RouteState, start: int) -> bool:
-        """Give the booking this very start, if it suits this end and no other lane promises a pair sooner."""
+        """Give the booking this very start, if it suits this end and no other route should give a pair sooner."""
         node_plan, soonest = route_state.node_plan, now + route_state.lead
         possible = (
             max(soonest, self._usable_from(route_state))
             < start
-            < self._last_call(booking) - node_plan.takes - node_plan.hold
+            < self._latest_opening(booking) - node_plan.takes - node_plan.hold
         )
         if not possible or not booking.job.wants_pairs() or now < self._identities.available_at():
             return False

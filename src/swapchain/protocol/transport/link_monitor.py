@@ -1,4 +1,4 @@
-"""Finds out whether a link works, but only once something has cast doubt on it. Healthy links cost nothing."""
+"""Finds out whether a link works, but only once something suspects it. Healthy links cost nothing."""
 
 from collections.abc import Callable
 from typing import Final
@@ -8,9 +8,7 @@ from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
 from swapchain.protocol.messages import Ping
 
 _PINGS: Final = 3  # unanswered in a row, before a link counts as down
-_OUTAGE_ROLES: Final = (
-    16  # a link that is down is pinged so often that waiting adds one such part to the outage
-)
+_OUTAGE_DIVISOR: Final = 16  # a link that is down is pinged after its time down, divided by this
 
 
 class LinkMonitor(Timer):
@@ -18,10 +16,8 @@ class LinkMonitor(Timer):
         super().__init__()
         span = network.spans[me][neighbour]
         self.on_down: Callable[[int, int], None] | None = None  # is told the time and the neighbour
-        self.on_up: Callable[[int, tuple[int, ...]], None] | None = (
-            None  # the time, and a waiting site's path
-        )
-        self.askers: dict[int, tuple[int, ...]] = {}  # who cast the doubt, and its path to the neighbour
+        self.on_up: Callable[[int, tuple[int, ...]], None] | None = None  # the time, and a site's path
+        self.suspected_by: dict[int, tuple[int, ...]] = {}  # each site, and its path to the neighbour
         self.waiting: dict[int, tuple[int, ...]] = {}  # likewise, the sites that take the link to be down
         self._runtime = runtime
         self._port = runtime.port(neighbour)
@@ -30,7 +26,7 @@ class LinkMonitor(Timer):
         self._rest = network.base_timeout
         self._missed = 0
         self._down_since = 0
-        self._verdict_at = 0  # the latest at which silence can be blamed on the link
+        self._answer_due = 0  # the latest at which silence can be blamed on the link
 
     def suspect(self, now: int) -> None:
         if self.due == NEVER:
@@ -38,21 +34,21 @@ class LinkMonitor(Timer):
             self.on_timer(now)
 
     def on_timer(self, now: int) -> None:
-        """Pings go out in quick succession; the verdict waits until the last could have come back."""
-        if now > self._verdict_at:  # this node has stood still, and the answer may have been waiting
+        """Pings go out in quick succession. The link counts as down only once the last could have come back."""
+        if now > self._answer_due:  # this node has stood still, and the answer may have been waiting
             self._missed = 0
-        news = self._missed >= _PINGS and not self._port.down
-        if news:
+        went_down = self._missed >= _PINGS and not self._port.down
+        if went_down:
             self._port.down, self._down_since = True, now
         self._missed += 1
         self._port.send(Ping(now, False))
         if self._port.down:
-            wait = min(max((now - self._down_since) // _OUTAGE_ROLES, self._pause // 2), self._rest)
+            wait = min(max((now - self._down_since) // _OUTAGE_DIVISOR, self._pause // 2), self._rest)
         else:
             wait = self._patience if self._missed == _PINGS else self._pause
-        self._verdict_at = now + wait + self._pause
+        self._answer_due = now + wait + self._pause
         self._runtime.set_timer(self, now + wait)
-        if news and self.on_down is not None:
+        if went_down and self.on_down is not None:
             self.on_down(now, self._port.neighbour)
 
     def on_ping(self, now: int, ping: Ping) -> None:
@@ -65,7 +61,7 @@ class LinkMonitor(Timer):
         elif now - ping.sent <= self._patience:  # a link that has become much slower is no use for chains
             self._port.down = False
             self._runtime.cancel(self)
-            self.askers.clear()
+            self.suspected_by.clear()
             self._tell_waiting(now)
 
     def _tell_waiting(self, now: int) -> None:
@@ -76,7 +72,7 @@ class LinkMonitor(Timer):
 
 
 class RestartNotice(Timer):
-    """Tells the neighbours, so that the chains of an earlier life are given up now and not each at its time."""
+    """Tells the neighbours, so that the chains of an earlier incarnation are given up now and not each at its time."""
 
     def __init__(self, ports: list[LinkPort]) -> None:
         super().__init__()

@@ -35,7 +35,7 @@ class LinkRepair(Timer):
         self.runtime: Final = runtime
         self.network: Final = network
         self.boot: Final = boot
-        self.repairs: Final[bool] = network.scenario.protocol.link_repair
+        self.enabled: Final[bool] = network.scenario.protocol.link_repair
         self.ports: Final[list[NumberedPort]] = []
         self._spacing = network.margin // 4  # so that three repeats fit in a timetable's margin
         self._repeats: Final = deque[tuple[int, NumberedPort, LinkMessage, int, int]]()
@@ -69,16 +69,16 @@ class LinkRepair(Timer):
 class NumberedPort(LinkPort):
     """An engine adds `transmit`, and passes on only the messages that `accept` lets through."""
 
-    def __init__(self, layer: LinkRepair, neighbour: int) -> None:
+    def __init__(self, link_repair: LinkRepair, neighbour: int) -> None:
         super().__init__(neighbour)
-        # A new life starts far from its last, and from its neighbours' present numbers, all but surely.
-        self.sent: i64 = hash_wide(0, layer.boot) & _NUMBERS if layer.boot else i64(0)
-        self.expected: i64 = _NUMBERS >> 1 if layer.boot else i64(0)
+        # A new incarnation starts far from its last, and from its neighbours' present numbers, all but surely.
+        self.sent: i64 = hash_wide(0, link_repair.boot) & _NUMBERS if link_repair.boot else i64(0)
+        self.expected: i64 = _NUMBERS >> 1 if link_repair.boot else i64(0)
         self.history: _SentMessages | None = None  # only while loss is expected
-        self.layer: Final = layer
+        self.link_repair: Final = link_repair
         self._first: i64 = self.sent
         self._gaps: _Gaps | None = None
-        layer.ports.append(self)
+        link_repair.ports.append(self)
 
     def transmit(self, message: LinkMessage, tag: i64) -> None:
         raise NotImplementedError
@@ -89,7 +89,7 @@ class NumberedPort(LinkPort):
         self.transmit(message, number << 1 & _TAGS)
         history = self.history
         if history is not None:
-            history.keep(self.layer.runtime.clock(), number, message)
+            history.keep(self.link_repair.runtime.clock(), number, message)
             self._repeat(history.rate, number, message)
             if history.rate.clean(number - self._first):
                 self.history = None
@@ -113,11 +113,11 @@ class NumberedPort(LinkPort):
     def _repeat(self, rate: LossRate, number: i64, message: LinkMessage) -> None:
         times = rate.repeats(self.sent - self._first, _decisive(message))
         if times:
-            self.layer.repeat(self, message, number << 1 & _TAGS, times)
+            self.link_repair.repeat(self, message, number << 1 & _TAGS, times)
 
     def _accept_out_of_turn(self, now: i64, tag: i64) -> bool:
         repeat, ahead = tag & 1 == 1, _distance(self.expected, tag >> 1)
-        if ahead > _WINDOW or ahead < -_WINDOW or not self.layer.repairs:
+        if ahead > _WINDOW or ahead < -_WINDOW or not self.link_repair.enabled:
             if not repeat:
                 self.expected += ahead + 1
                 self._gaps = None
@@ -132,13 +132,13 @@ class NumberedPort(LinkPort):
 
     def _on_report(self, now: i64, report: LossReport) -> None:
         if not report.count:
-            self.layer.warn(report.hops)
+            self.link_repair.warn(report.hops)
             return
         history = self.expect_loss()
         history.rate.on_gap(self.sent - self._first, report.count)
         first = self.sent + _distance(self.sent, report.first)
         for number in range(max(first, self.sent - _KEPT), min(first + report.count, self.sent)):
-            message = history.since(now - self.layer.network.base_timeout, number)
+            message = history.since(now - self.link_repair.network.base_timeout, number)
             if message is not None:
                 self.transmit(message, number << 1 & _TAGS | 1)
 
@@ -174,10 +174,10 @@ class _Gaps(Timer):
                 del self._missing[number]
         for number in range(first, end):
             self._missing[number] = False
-        layer = self._port.layer
-        self._unreported.append((now + layer.network.jitter + 1, first, end))
+        link_repair = self._port.link_repair
+        self._unreported.append((now + link_repair.network.jitter + 1, first, end))
         if self.due == NEVER:
-            layer.runtime.set_timer(self, self._unreported[0][0])
+            link_repair.runtime.set_timer(self, self._unreported[0][0])
 
     def fill(self, number: int, repeat: bool) -> bool:
         """Whether to pass on a message. A first sending that the channel has doubled is passed on twice."""
@@ -195,16 +195,16 @@ class _Gaps(Timer):
             lost = [number for number in range(first, end) if number in self._missing]
             if lost:
                 if len(lost) < BURST:  # a burst is a fault of this link alone
-                    port.layer.warn(_WARNING_HOPS)
+                    port.link_repair.warn(_WARNING_HOPS)
                 port.send(LossReport(lost[0] & _NUMBERS, lost[-1] + 1 - lost[0], 0))
         if unreported:
-            port.layer.runtime.set_timer(self, unreported[0][0])
+            port.link_repair.runtime.set_timer(self, unreported[0][0])
 
 
 def _distance(start: i64, number: i64) -> i64:
     """How far a number lies ahead of another, on the circle of those that a tag can hold. Negative if behind."""
-    end_role = _NUMBERS >> 1
-    return (number - start + end_role & _NUMBERS) - end_role
+    half_circle = _NUMBERS >> 1
+    return (number - start + half_circle & _NUMBERS) - half_circle
 
 
 def _decisive(message: LinkMessage) -> bool:

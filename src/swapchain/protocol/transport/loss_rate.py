@@ -22,7 +22,7 @@ _LEFT_IF_DECISIVE: Final = 3e-6
 
 
 class LossRate:
-    """Every `sent` is the count of the link's messages in this life of the node."""
+    """Every `sent` is the count of the link's messages in this incarnation of the node."""
 
     def __init__(self, sent: i64) -> None:
         self.warned = False  # of loss nearby

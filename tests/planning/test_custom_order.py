@@ -69,12 +69,12 @@ def test_the_planner_takes_the_best_of_several_schedules(own):
         ("return (", "cannot be loaded: SyntaxError"),
     ],
 )
-def test_a_mistake_is_named_before_anything_runs(own, statement, words):
-    with pytest.raises(BadInput, match=f"protocol.order: own_order:order {words}"):
+def test_a_mistake_is_named_before_anything_runs(own, statement, text):
+    with pytest.raises(BadInput, match=f"protocol.order: own_order:order {text}"):
         offer(own(statement))
 
 
 @pytest.mark.parametrize(("name", "words"), [("own_order:other", "no attribute"), ("absent:f", "PYTHONPATH")])
-def test_a_missing_function_is_named(own, name, words):
-    with pytest.raises(BadInput, match=words):
+def test_a_missing_function_is_named(own, name, text):
+    with pytest.raises(BadInput, match=text):
         offer(own("pass", name))

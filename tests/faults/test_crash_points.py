@@ -16,16 +16,16 @@ def crash(node, keys, action="kill", for_ms=5):
     ("node", "action"), [("r1", "kill"), *((n, a) for n in "ab" for a in ("kill", "wipe"))]
 )
 def test_a_crash_between_any_two_effects_costs_only_time(tmp_path, node, action, kind):
-    first_lives = []
+    records_before_crash = []
     for nth in range(1, 100):
         fault = crash(node, f'when = "mid_step", nth = {nth}', action)
         run = audited(network(line(1), *SURE, requests=one(1, kind=kind), faults=[fault]), tmp_path)
         assert run.summary.delivered == 1
         if not run.summary.faults_fired:
             break
-        first_lives.append(list(run.records(node)["kind"]).index(records.BOOT, 1))
-    # Every record of an undisturbed life, bar its seal, was once the last before a crash or the first one lost.
-    assert set(first_lives) >= set(range(1, len(run.records(node)) - 1))
+        records_before_crash.append(list(run.records(node)["kind"]).index(records.BOOT, 1))
+    # Every record of an undisturbed incarnation, bar its seal, was once the last before a crash or the first one lost.
+    assert set(records_before_crash) >= set(range(1, len(run.records(node)) - 1))
 
 
 @pytest.mark.parametrize(("commit", "one_sided"), [("leased", 1), ("confirmed", 0)])
@@ -57,7 +57,7 @@ def test_either_end_may_die_while_a_wiped_one_reconciles(tmp_path, victim):
         assert run.summary.delivered == 2
         if run.summary.faults_fired == 1:
             break
-    assert 4 < nth < 99  # a fetch, a write, its record and the era, at the least
+    assert 4 < nth < 99  # a fetch, a write, its record and the epoch, at the least
 
 
 @pytest.mark.parametrize(
@@ -69,8 +69,8 @@ def test_either_end_may_die_while_a_wiped_one_reconciles(tmp_path, victim):
         ("a", 'when = "mid_step", in_flight = 2', "in_flight: needs when"),
     ],
 )
-def test_a_moment_that_cannot_come_is_bad_input(node, keys, words):
-    with pytest.raises(BadInput, match=words):
+def test_a_moment_that_cannot_come_is_bad_input(node, keys, text):
+    with pytest.raises(BadInput, match=text):
         network(line(1), faults=[crash(node, keys)])
 
 

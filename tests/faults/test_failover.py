@@ -8,7 +8,7 @@ from swapchain.formats.entries import CONFIRMED, GRADES
 from swapchain.formats.scenario_model import Ask
 
 STRICT = "protocol.commit=confirmed"
-# The chain takes the upper row. The lower one is far dearer, but a message can cross it in time.
+# The chain takes the upper line. The lower one is far dearer, but a message can cross it in time.
 LADDER = ["a r1 1", "r1 r2 1", "r2 r3 1", "r3 b 1", "a r4 4", "r4 r2 4", "r2 r5 4", "r5 b 4", "r4 r5 4"]
 # The quickest way from a to b is by r2. A chain would rather take r1, whose delays are even.
 LOPSIDED = ["a r1 3", "r1 b 3", "a r2 0.5 20", "r2 b 0.5 20"]
@@ -106,9 +106,9 @@ def test_a_query_saves_a_pair_when_the_relay_is_back_in_time(tmp_path):
     assert (summary.faults_fired, summary.pairs_delivered, summary.pairs_one_sided) == (1, 1, 0)
 
 
-# The chain takes the first row. A second commit goes from r2 to each end by r4 and r6 or, failing those, by r5 and r7.
-SPARES = ["a r1 1", "r1 r2 1", "r2 r3 1", "r3 b 1"]
-SPARES += [
+# The chain takes the first line. A second commit goes from r2 to each end by r4 and r6 or, failing those, by r5 and r7.
+SECOND_ROUTES = ["a r1 1", "r1 r2 1", "r2 r3 1", "r3 b 1"]
+SECOND_ROUTES += [
     "a r4 5 1",
     "r4 r2 5 1.5",
     "a r5 5 1",
@@ -133,5 +133,7 @@ def test_second_routes_are_planned_again_when_a_relay_dies_or_returns(
     if heals:  # the third route dies too late to be noticed
         faults.append(f'at_ms = 1000, do = "kill", nodes = ["{third}"], for_ms = 100')
     settings = (*SURE, "protocol.commit=leased", "hardware.fade_ms=12", "duration_ms=1100")
-    summary = audited(network(SPARES, *settings, clients=[(Ask(A, B), 1)], faults=faults), tmp_path).summary
+    summary = audited(
+        network(SECOND_ROUTES, *settings, clients=[(Ask(A, B), 1)], faults=faults), tmp_path
+    ).summary
     assert (summary.faults_fired, summary.pairs_one_sided) == (len(faults), 0)

@@ -1,8 +1,8 @@
-"""Two ledgers, letter by letter. A crossing takes 4 ms and a write 2 ms. a[0:2] is a's first two entries."""
+"""Two ledgers, update by update. A crossing takes 4 ms and a write 2 ms. a[0:2] is a's first two entries."""
 
 from ledger.ends import once
 
-# Two disks before any word
+# Two disks before any answer
 
 
 def test_an_entry_leaves_only_once_it_is_on_its_authors_disk(a):
@@ -51,7 +51,7 @@ def test_a_restarted_end_asks_and_then_marks_its_epoch(ends, a, b):
         "  0 a: ASKING, has b[0:1]",
         "  4 b: READY, has a[0:1]",
         "  8 a: MARKING, has b[0:1]",
-        " 10 a: MARKING, has b[0:1], sends era@13 at 1",
+        " 10 a: MARKING, has b[0:1], sends epoch@13 at 1",
         " 16 b: READY, has a[0:2]",
         " 20 a: READY, has b[0:1]",
     ]
@@ -68,8 +68,8 @@ def test_two_ends_restart_together(ends, a, b):
         "  4 a: ASKING, has b[0:1]",
         "  8 a: RESTORING, has b[0:1]",
         "  8 b: RESTORING, has a[0:1]",
-        " 14 b: MARKING, has a[0:1], sends era@14 at 1",
-        " 14 a: MARKING, has b[0:1], sends era@13 at 1",
+        " 14 b: MARKING, has a[0:1], sends epoch@14 at 1",
+        " 14 a: MARKING, has b[0:1], sends epoch@13 at 1",
         " 20 a: MARKING, has b[0:2]",
         " 20 b: MARKING, has a[0:2]",
         " 24 b: READY, has a[0:2]",
@@ -80,7 +80,7 @@ def test_two_ends_restart_together(ends, a, b):
 def test_an_end_is_not_ready_until_its_epoch_is_on_both_disks(a, b):
     a.restart()
     a.take(b.take(a.says("ASKING, has b[0:0]")).says("READY, has a[0:0]"))
-    b.take(a.sync().says("MARKING, has b[0:0], sends era@1 at 0"))
+    b.take(a.sync().says("MARKING, has b[0:0], sends epoch@1 at 0"))
     assert a.stage == "MARKING"
     a.take(b.sync().says("READY, has a[0:1]"))
     assert a.stage == "READY"
@@ -90,7 +90,7 @@ def test_a_wiped_end_takes_back_its_own_stream_before_it_marks(ends, a):
     a.append("x")
     ends.run()
     a.wipe()
-    assert ends.settle() == ("x era@13", "")
+    assert ends.settle() == ("x epoch@13", "")
 
 
 def test_a_wiped_end_takes_back_the_other_stream_before_it_marks(ends, a, b):
@@ -98,7 +98,7 @@ def test_a_wiped_end_takes_back_the_other_stream_before_it_marks(ends, a, b):
     ends.run()
     a.wipe().take(b.take(a.send()).send())
     a.take(b.take(a.says("RESTORING, has b[0:0], fetches b[0:1]")).send())
-    assert a.streams() == ("era@13", "y")
+    assert a.streams() == ("epoch@13", "y")
 
 
 def test_an_end_gets_what_the_other_has_restored_and_not_yet_stored(ends, a, b):
@@ -110,10 +110,10 @@ def test_an_end_gets_what_the_other_has_restored_and_not_yet_stored(ends, a, b):
     a.wipe()
     while a.stage != "MARKING":
         a.take(b.take(a.send()).send())
-    assert a.streams() == ("x era@14", "y")
+    assert a.streams() == ("x epoch@14", "y")
 
 
-def test_an_old_disk_does_not_bring_back_an_entry_that_a_later_life_answered_without(ends, a):
+def test_an_old_disk_does_not_bring_back_an_entry_that_a_later_incarnation_answered_without(ends, a):
     a.append("unsent").sync()
     old = a.backup()
     a.wipe()
@@ -126,12 +126,12 @@ def test_on_a_fork_the_copy_wins_over_a_later_epoch_that_never_left_its_disk(end
     a.append("x").sync()
     with_x = a.backup()
     a.wipe().take(b.take(a.send()).send()).sync()
-    assert a.streams() == ("era@2", "")
+    assert a.streams() == ("epoch@2", "")
     with_epoch = a.backup()
     a.restart(with_x)
-    assert ends.settle() == ("x era@4", "")
+    assert ends.settle() == ("x epoch@4", "")
     a.restart(with_epoch)
-    assert ends.settle()[0].startswith("x era@4")
+    assert ends.settle()[0].startswith("x epoch@4")
 
 
 def test_an_epoch_that_was_never_agreed_does_not_beat_the_copy_when_both_ends_restart(ends, a, b):
@@ -140,48 +140,48 @@ def test_an_epoch_that_was_never_agreed_does_not_beat_the_copy_when_both_ends_re
     a.wipe().take(b.take(a.send()).send()).sync()
     with_epoch = a.backup()
     a.restart(with_x).take(b.take(a.send()).send())
-    b.take(a.says("MARKING, has b[0:0], sends x at 0")).sync()  # x is on both disks, but the new era is not
+    b.take(a.says("MARKING, has b[0:0], sends x at 0")).sync()  # x is on both disks, but the new epoch is not
     a.restart(with_epoch), b.restart()
-    assert ends.settle()[0].startswith("x era@")
+    assert ends.settle()[0].startswith("x epoch@")
 
 
 # and fence.
 
 
-def test_an_update_from_an_earlier_life_does_not_land_on_a_reused_place(ends, a, b):
+def test_an_update_from_an_earlier_incarnation_does_not_land_on_a_reused_place(ends, a, b):
     late = a.append("old").sync().says("READY, has b[0:0], sends old at 0")
     b.take(a.wipe().says("ASKING, has b[0:0]"))
     assert b.take(late).streams() == ("", "")
-    assert ends.settle() == ("era@1", "")
+    assert ends.settle() == ("epoch@1", "")
 
 
-def test_an_answer_to_an_earlier_life_does_not_pass_for_an_answer_to_this_one(ends, a, b):
+def test_an_answer_to_an_earlier_incarnation_does_not_pass_for_an_answer_to_this_one(ends, a, b):
     late = b.take(a.restart().send()).says("READY, has a[0:0]")
     ends.run()
     a.append("x")
     ends.run()
     a.wipe().take(late)  # it says that b holds nothing of a's
     assert a.stage == "ASKING"
-    assert ends.settle()[0].startswith("era@1 x era@")
+    assert ends.settle()[0].startswith("epoch@1 x epoch@")
 
 
-def test_what_an_earlier_life_acknowledged_does_not_count(ends, a, b):
+def test_what_an_earlier_incarnation_acknowledged_does_not_count(ends, a, b):
     a.append("x")
     ends.run()
     a.take(b.wipe().says("ASKING, has a[0:0]"))
     assert a.ledger.agreed() < 1
 
 
-def test_an_earlier_lifes_entry_that_waited_for_a_gap_is_dropped(ends, a, b):
+def test_an_earlier_incarnations_entry_that_waited_for_a_gap_is_dropped(ends, a, b):
     a.append("lost").sync().send()
     b.take(a.append("old").sync().says("READY, has b[0:0], sends old at 1"))
     a.wipe()
     ends.run()
     a.append("new")
-    assert ends.settle() == ("era@1 new", "")
+    assert ends.settle() == ("epoch@1 new", "")
 
 
-def test_an_earlier_lifes_fetch_is_not_answered(ends, a, b):
+def test_an_earlier_incarnations_fetch_is_not_answered(ends, a, b):
     a.append("x")
     ends.run()
     a.wipe().take(b.take(a.send()).send())
@@ -195,7 +195,7 @@ def test_an_end_stops_fetching_what_the_peer_has_lost_meanwhile(ends, a, b):
     a.wipe().take(b.take(a.send()).send())
     a.says("RESTORING, has b[0:0], fetches a[0:1]")
     b.wipe()
-    assert ends.settle() == ("era@13", "era@14")
+    assert ends.settle() == ("epoch@13", "epoch@14")
 
 
 # After both disks were lost
@@ -260,7 +260,7 @@ def test_a_copy_that_has_aligned_is_followed_even_by_an_author_with_a_later_epoc
     b.take(a.take(b.send()).send())
     assert b.stage == "RESTORING"
     a.restart(new)
-    assert ends.settle()[0].startswith("old older oldest era@")
+    assert ends.settle()[0].startswith("old older oldest epoch@")
 
 
 def test_an_end_takes_no_target_from_a_peer_that_may_yet_cut_its_streams(ends, a, b):
@@ -292,7 +292,7 @@ def test_a_wiped_end_fetches_both_streams_in_one_round_trip(ends, a, b):
         " 12 b: READY, has a[0:600], returns b[0:256]",
         " 12 b: READY, has a[0:600], returns b[256:512]",
         " 12 b: READY, has a[0:600], returns b[512:700]",
-        " 20 a: MARKING, has b[0:700], sends era@25 at 600",
+        " 20 a: MARKING, has b[0:700], sends epoch@25 at 600",
         " 26 b: READY, has a[0:601]",
         " 30 a: READY, has b[0:700]",
     ]
@@ -305,7 +305,7 @@ def test_a_lost_chunk_alone_is_fetched_again_a_round_trip_later(ends, a, b):
     assert lines[9:12] == [
         " 21 a: RESTORING, has b[0:700], fetches a[256:512], again",  # 8 ms, and 5 of grace, after the first
         " 25 b: READY, has a[0:600], returns a[256:512]",
-        " 31 a: MARKING, has b[0:700], sends era@25 at 600",
+        " 31 a: MARKING, has b[0:700], sends epoch@25 at 600",
     ]
 
 

@@ -124,7 +124,7 @@ def test_a_burst_is_sent_again_and_leads_to_no_repeats():
     assert link.copies(100) == 1
 
 
-def test_what_is_older_than_a_beat_is_not_sent_again():
+def test_what_is_older_than_a_base_timeout_is_not_sent_again():
     link = Link()
     burst(link, [*range(10, 15), *range(50, 150)])
     link.send(200)
