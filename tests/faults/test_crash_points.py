@@ -61,7 +61,7 @@ def test_either_end_may_die_while_a_wiped_one_reconciles(tmp_path, victim):
 
 
 @pytest.mark.parametrize(
-    ("node", "keys", "words"),
+    ("node", "keys", "text"),
     [
         ("r1", 'when = "mid_sync"', "only endpoints keep ledgers"),
         ("a", 'when = "between_commits"', "only relays swap"),

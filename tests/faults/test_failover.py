@@ -46,16 +46,16 @@ def test_a_second_confirm_saves_a_pair_from_a_dead_relay_off_its_chain(tmp_path,
     assert (summary.pairs_confirmed, summary.pairs_one_sided) == (1, one_sided)
 
 
-@pytest.mark.parametrize("deaf", ["a", "b"])
-def test_a_pair_whose_confirm_is_lost_is_delivered_as_leased(tmp_path, drop_incoming):
+@pytest.mark.parametrize("receiver", ["a", "b"])
+def test_a_pair_whose_confirm_is_lost_is_delivered_as_leased(tmp_path, receiver):
     """Whether the sequencer falls back or the follower, the ledger has the lower grade."""
-    other = "b" if drop_incoming == "a" else "a"
-    links = ["a r1 3", "r1 b 3", f"{other} r2 0.5 20", f"r2 {drop_incoming} 0.5 20"]
+    other = "b" if receiver == "a" else "a"
+    links = ["a r1 3", "r1 b 3", f"{other} r2 0.5 20", f"r2 {receiver} 0.5 20"]
     kill = 'at_ms = 0, do = "kill", nodes = ["r2"], for_ms = 5000'
     run = audited(
         network(links, *SURE, "protocol.second_route=never", requests=one(), faults=[kill]), tmp_path
     )
-    grades = [GRADES[run.records(name, records.OPEN)["flags"].item() >> 2] for name in (drop_incoming, other)]
+    grades = [GRADES[run.records(name, records.OPEN)["flags"].item() >> 2] for name in (receiver, other)]
     assert grades == ["leased", "confirmed"]
     assert (run.summary.pairs_leased, run.summary.pairs_confirmed, run.summary.pairs_one_sided) == (1, 0, 0)
 

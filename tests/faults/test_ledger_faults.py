@@ -10,7 +10,7 @@ from swapchain.formats import records
 from swapchain.formats.entries import UNREACHABLE, Delivered, Epoch, Frame, Request
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Ask
-from swapchain.protocol.interfaces import RunContext
+from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.packed_entry import pack
 from swapchain.sim.simulation import simulate
@@ -42,7 +42,7 @@ def test_a_rollback_reaches_back_past_a_wipe(tmp_path):
 
 
 def test_a_stream_takes_entries_in_any_order_and_any_number_of_times():
-    stream, entries = Stream(RunContext(), B, 0, {}), [Epoch(boot) for boot in range(6)]
+    stream, entries = Stream(Runtime(), B, 0, {}), [Epoch(boot) for boot in range(6)]
     for first, end in ((4, 6), (2, 5), (4, 6), (0, 1), (0, 2), (1, 3)):
         stream.accept(first, [pack(entry) for entry in entries[first:end]])
     assert stream.between(0, stream.length) == entries

@@ -24,7 +24,7 @@ def restore(test, where, snippet, replacement):
 
 
 GUARDS = {
-    # Two disks before any answer.
+    # Two disks before any word.
     "send only what is durable": scripted(
         "an_entry_leaves_only_once_it_is_on_its_authors_disk",
         LedgerReplica.next_update, "+ window, self.own.durable)", "+ window, self.own.length)",

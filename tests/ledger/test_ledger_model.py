@@ -25,7 +25,7 @@ def test_the_properties_hold_in_every_state(tmp_path, bounds):
 @pytest.mark.parametrize(
     ("switches", "broken"),
     [
-        # Two disks before any answer.
+        # Two disks before any word.
         ("ACK_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
         ("SEND_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
         # Reconcile,

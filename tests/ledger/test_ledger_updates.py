@@ -2,7 +2,7 @@
 
 from ledger.ends import once
 
-# Two disks before any answer
+# Two disks before any word
 
 
 def test_an_entry_leaves_only_once_it_is_on_its_authors_disk(a):

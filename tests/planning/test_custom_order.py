@@ -54,7 +54,7 @@ def test_the_planner_takes_the_best_of_several_schedules(own):
 
 
 @pytest.mark.parametrize(
-    ("statement", "words"),
+    ("statement", "text"),
     [
         ("pass", "must return a Schedule or a list of them, not None"),
         ("return []", r"must return a Schedule or a list of them, not \[\]"),
@@ -74,7 +74,7 @@ def test_a_mistake_is_named_before_anything_runs(own, statement, text):
         offer(own(statement))
 
 
-@pytest.mark.parametrize(("name", "words"), [("own_order:other", "no attribute"), ("absent:f", "PYTHONPATH")])
+@pytest.mark.parametrize(("name", "text"), [("own_order:other", "no attribute"), ("absent:f", "PYTHONPATH")])
 def test_a_missing_function_is_named(own, name, text):
     with pytest.raises(BadInput, match=text):
         offer(own("pass", name))

@@ -21,7 +21,7 @@ def plan(command):
 
 
 @pytest.mark.parametrize(
-    ("command", "words"),
+    ("command", "text"),
     [
         ("skew12 west east", "west to east: leased It cannot be confirmed as well"),
         ("skew12 WEST East", "12 hops, 44.0 ms out, 12.0 ms back"),
@@ -71,7 +71,7 @@ def test_each_end_accounts_for_the_whole_lifetime_of_its_memory():
 
 
 @pytest.mark.parametrize(
-    ("command", "words"),
+    ("command", "text"),
     [
         ("skew12 wset east", "did you mean 'west'"),
         ("skew12 r01 east", "a relay, not a site"),
