@@ -19,7 +19,7 @@ from typing import Final
 
 import msgspec
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 
 from swapchain.audit.context import RunContext
 from swapchain.audit.exchange import FileExchange
@@ -43,8 +43,8 @@ class Checkpoint(Struct):
     rounds: int
     until: int
     buckets: Buckets
-    surveys: list[TraceState]
-    tally: PartialResult
+    surveys: list[TraceState] = field(name="surveys")
+    tally: PartialResult = field(name="tally")
 
     @classmethod
     def first(cls, context: RunContext, shared: bool = False) -> "Checkpoint":
