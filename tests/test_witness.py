@@ -158,11 +158,11 @@ def witness(*arguments):
 
 
 def test_an_honest_record_passes_every_check():
-    assert {verdict.word for verdict in judge(numbered(honest().values())).values()} == {"held"}
+    assert {verdict.status for verdict in judge(numbered(honest().values())).values()} == {"held"}
 
 
 def test_an_empty_record_passes_no_check():
-    assert {verdict.word for verdict in judge([]).values()} == {"UNTESTED"}
+    assert {verdict.status for verdict in judge([]).values()} == {"UNTESTED"}
 
 
 @pytest.mark.parametrize(("check", "words", "labels", "change"), FORGERIES)
@@ -171,7 +171,7 @@ def test_a_doctored_record_fails(check, words, labels, change):
 
 
 def test_a_lossy_run_does_not_count_as_a_calm():
-    assert judge(doctored("calm", {"excuse": "the channel loses messages"}))["calm"].word == "excused"
+    assert judge(doctored("calm", {"excuse": "the channel loses messages"}))["calm"].status == "excused"
 
 
 def test_every_check_has_a_forgery():

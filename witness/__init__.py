@@ -1,1 +1,1 @@
-"""Holds swapchain to its promises from outside. It knows the manual and imports nothing from the package."""
+"""Checks swapchain's promises from outside. It knows the manual and imports nothing from the package."""

@@ -1,4 +1,4 @@
-"""Records what outside clients see of a failing cluster, and holds that record against each promise."""
+"""Records what outside clients see of a failing cluster, and checks that record against each promise."""
 
 import argparse
 import asyncio
@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 from witness import record
-from witness.cluster import Trouble
+from witness.cluster import RunFailed
 from witness.judge import judge, show
 from witness.session import observe
 
@@ -36,7 +36,7 @@ def _arguments() -> argparse.Namespace:
 def _holds(path: Path) -> bool:
     verdicts = judge(record.load(path))
     show(verdicts)
-    return all(verdict.word in ("held", "excused") for verdict in verdicts.values())
+    return all(verdict.status in ("held", "excused") for verdict in verdicts.values())
 
 
 def main() -> int:
@@ -52,8 +52,8 @@ def main() -> int:
                 folder, arguments.seed, arguments.seconds, arguments.hosts, arguments.speed, arguments.loss
             )
         )
-    except Trouble as trouble:
-        print(f"witness: {trouble}", file=sys.stderr)
+    except RunFailed as error:
+        print(f"witness: {error}", file=sys.stderr)
         return 3
     held = _holds(folder / "record.jsonl")
     violations = sum(summary["violations"].values())

@@ -19,10 +19,10 @@ from witness.record import Message
 
 COMMAND = str(Path(sys.executable).with_name("swapchain"))
 PORTS_PER_HOST = 32
-PATIENCE_S = 90
+TIMEOUT_S = 90
 
 
-class Trouble(Exception):
+class RunFailed(Exception):
     """The run could not be carried out."""
 
 
@@ -30,7 +30,7 @@ class Cluster:
     def __init__(self, folder: Path, hosts: int, speed: str) -> None:
         self.folder, self.count, self.speed = folder, hosts, speed
         self.out = folder / "run"
-        self.homes = [self.out] if hosts == 1 else [self.out / f"host-{rank}" for rank in range(hosts)]
+        self.host_folders = [self.out] if hosts == 1 else [self.out / f"host-{rank}" for rank in range(hosts)]
         self.hosts: dict[int, subprocess.Popen[bytes]] = {}
         if hosts > 1:
             first = _free_ports(hosts * PORTS_PER_HOST)
@@ -40,16 +40,16 @@ class Cluster:
             (folder / "run.key").write_text(secrets.token_hex(32))
 
     def address(self, site: str) -> Message:
-        for home in self.homes:
+        for host_folder in self.host_folders:
             with suppress(FileNotFoundError):
-                return dict(json.loads((home / "gateways" / f"{site}.json").read_text()))
+                return dict(json.loads((host_folder / "gateways" / f"{site}.json").read_text()))
         raise FileNotFoundError(site)
 
     async def _run(self, *words: object, allowed: tuple[int, ...] = (0,)) -> str:
         argv = [COMMAND, *map(str, words)]
         done = await asyncio.to_thread(subprocess.run, argv, capture_output=True, text=True, timeout=600)
         if done.returncode not in allowed:
-            raise Trouble(f"{' '.join(argv)} exited with {done.returncode}: {done.stdout}{done.stderr}")
+            raise RunFailed(f"{' '.join(argv)} exited with {done.returncode}: {done.stdout}{done.stderr}")
         return done.stdout
 
     async def up(self) -> None:
@@ -63,24 +63,24 @@ class Cluster:
             with (self.folder / f"host-{rank}.log").open("a") as log:
                 argv = [COMMAND, "host", str(scenario), "--rank", str(rank), *options]
                 self.hosts[rank] = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        give_up = time.monotonic() + PATIENCE_S
+        give_up = time.monotonic() + TIMEOUT_S
         while time.monotonic() < give_up and all(host.poll() is None for host in self.hosts.values()):
-            with suppress(Trouble):
+            with suppress(RunFailed):
                 if list((await self.status())["machines"].values()) == ["running"] * self.count:
                     return
-        raise Trouble(f"the hosts did not come up; see {self.folder}/host-*.log")
+        raise RunFailed(f"the hosts did not come up; see {self.folder}/host-*.log")
 
     async def status(self) -> Message:
-        return dict(json.loads(await self._run("status", self.homes[0], "--json")))
+        return dict(json.loads(await self._run("status", self.host_folders[0], "--json")))
 
     async def fault(self, *words: object) -> None:
-        await self._run("fault", self.homes[0], *words)
+        await self._run("fault", self.host_folders[0], *words)
 
     async def down(self) -> Message:
-        await self._run("down", self.homes[0], allowed=(0, 1))
+        await self._run("down", self.host_folders[0], allowed=(0, 1))
         for host in self.hosts.values():
-            await asyncio.to_thread(host.wait, PATIENCE_S)
-        return dict(json.loads((self.homes[0] / "summary.json").read_text()))
+            await asyncio.to_thread(host.wait, TIMEOUT_S)
+        return dict(json.loads((self.host_folders[0] / "summary.json").read_text()))
 
     async def kill_host(self, rank: int, lose_disk: bool) -> None:
         host = self.hosts.pop(rank)
@@ -88,7 +88,7 @@ class Cluster:
         host.wait()
         await asyncio.sleep(0.5)  # the kernel ends its nodes
         if lose_disk:
-            shutil.rmtree(self.homes[rank])
+            shutil.rmtree(self.host_folders[rank])
 
     def kill(self) -> None:
         """Sends SIGKILL to every process of this cluster, and waits until they are gone."""

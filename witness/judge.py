@@ -1,4 +1,4 @@
-"""Holds a record, and nothing else, against every promise."""
+"""Checks a record, and nothing else, against every promise."""
 
 from witness import pairs, requests, rules, streams
 from witness.record import History, Line
@@ -38,7 +38,7 @@ def judge(lines: list[Line]) -> dict[str, Verdict]:
 def show(verdicts: dict[str, Verdict]) -> None:
     for check in CHECKS:
         verdict = verdicts[check.__name__]
-        print(f"{verdict.word:9}{check.__name__:12}{check.__doc__}")
+        print(f"{verdict.status:9}{check.__name__:12}{check.__doc__}")
         cases = ", ".join(f"{count:,} {case}" for case, count in verdict.counts.most_common())
         print(" " * 21 + (verdict.excuse or cases))
         for breach in verdict.breaches[:SHOWN]:

@@ -71,11 +71,11 @@ class Program:
     async def stay_connected(self) -> None:
         while True:
             with suppress(OSError):
-                await self._converse()
+                await self._run_connection()
             self.hang_up()
             await asyncio.sleep(self.rng.uniform(0.01, 0.15))
 
-    async def _converse(self) -> None:
+    async def _run_connection(self) -> None:
         address = self.address(self.site)
         reader, writer = await asyncio.open_connection(address["host"], address["port"])
         self.writer, self.connection = writer, next(self.recorder.serials)
@@ -142,14 +142,14 @@ class Program:
             use |= {"type": "teleport", "bit": self.rng.randrange(2)}
         elif self.rng.random() < 0.1:
             use["basis"] = self.rng.choice("XYZ")
-        mischief = self.rng.random()
-        if mischief < 0.05:
+        draw = self.rng.random()
+        if draw < 0.05:
             self.neighbour.send(use)
-        if mischief > 0.85:  # near the end of the lease, or after it
+        if draw > 0.85:  # near the end of the lease, or after it
             asyncio.get_running_loop().call_later(self.rng.uniform(0, 0.2), self.send, use)
         else:
             self.send(use)
-        if 0.05 < mischief < 0.1:
+        if 0.05 < draw < 0.1:
             self.send(use)
 
     async def work(self) -> None:
@@ -209,7 +209,7 @@ class Program:
             terms = {"kind": kind, "pairs": 1, "deadline_ms": 10_000}
             self.send({"type": "submit", "peer": peer, "key": PROBE_KEY} | terms)
 
-    def recall(self) -> None:
+    def reread_history(self) -> None:
         self.hang_up(rewind=1, what="recall")
         for command in self.submitted.values():
             self.send(command)

@@ -9,7 +9,7 @@ from typing import Any, Literal, NamedTuple
 
 Message = dict[str, Any]
 # `recall` closes a connection just before the last blackout. Unlike `closed`, it excuses no missing answer.
-# A `note` is the witness's own word on the faults, and belongs to no site.
+# A `note` is the witness's own remark on the faults, and belongs to no site.
 What = Literal["sent", "got", "closed", "recall", "note"]
 EVENTS = ("accepted", "opened", "delivered", "void", "ended")
 PROBE_KEY = "calm"  # of the requests that are made once every fault has been undone

@@ -7,11 +7,11 @@ from collections.abc import Awaitable
 from pathlib import Path
 
 from witness import record
-from witness.cluster import PATIENCE_S, Cluster, adopt_orphans
+from witness.cluster import TIMEOUT_S, Cluster, adopt_orphans
+from witness.faults import FaultDriver
 from witness.network import SITES, write_scenario
 from witness.program import Program, Recorder
 from witness.record import Message
-from witness.storm import Storm
 
 APPS = ("red", "blue")
 
@@ -34,14 +34,14 @@ async def observe(
     try:
         await cluster.up()
         listening += [asyncio.create_task(program.stay_connected()) for program in programs]
-        storm = Storm(cluster, {site: both[0] for site, both in at.items()}, recorder, seed)
+        driver = FaultDriver(cluster, {site: both[0] for site, both in at.items()}, recorder, seed)
         await _under_load(programs, asyncio.sleep(max(seconds / 4, 3)))
         late = (await cluster.status())["late_share"]
         excuse = "the channel loses messages" if loss else f"{late:.3%} of messages were late" if late else ""
         recorder.note("calm", excuse=excuse)
-        await _under_load(programs, storm.rage(seconds))
-        await _probe_and_recall(storm, programs)
-        print("Faults:", ", ".join(f"{count} {kind}" for kind, count in sorted(storm.counts.items())))
+        await _under_load(programs, driver.inject_for(seconds))
+        await _probe_and_reread(driver, programs)
+        print("Faults:", ", ".join(f"{count} {kind}" for kind, count in sorted(driver.counts.items())))
         _stop(listening)
         return await cluster.down()
     finally:
@@ -58,20 +58,20 @@ async def _under_load(programs: list[Program], meanwhile: Awaitable[None]) -> No
     await _settle(programs)
 
 
-async def _probe_and_recall(storm: Storm, programs: list[Program]) -> None:
+async def _probe_and_reread(driver: FaultDriver, programs: list[Program]) -> None:
     for program in programs:
         program.probe()
     await _settle(programs)
     for program in programs:
-        program.recall()
-    await storm.blackout()  # kills before it yields, so no program reconnects to the old processes
+        program.reread_history()
+    await driver.blackout()  # kills before it yields, so no program reconnects to the old processes
     await _settle(programs)
 
 
 async def _settle(programs: list[Program]) -> None:
     """Waits until all is quiet for a second. If it never is, the checks will say what is missing."""
     quiet_since = started = time.monotonic()
-    while (now := time.monotonic()) < started + PATIENCE_S:
+    while (now := time.monotonic()) < started + TIMEOUT_S:
         heard = {(p.app, p.site, peer): cursor for p in programs for peer, cursor in p.cursors.items()}
         level = all(cursor == heard[app, peer, site] for (app, site, peer), cursor in heard.items())
         if not (level and all(program.settled for program in programs)):

@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from witness.cluster import PATIENCE_S, Cluster, Trouble
+from witness.cluster import TIMEOUT_S, Cluster, RunFailed
 
 
 class Signals:
@@ -44,9 +44,9 @@ class Signals:
 
     async def _pids(self, nodes: list[str], but_not: list[int] | None = None) -> list[int]:
         """Waits until all these nodes are up. The list is empty if they never are, or if a host has ended."""
-        give_up = time.monotonic() + PATIENCE_S
+        give_up = time.monotonic() + TIMEOUT_S
         while time.monotonic() < give_up and self.cluster.hosts_alive():
-            with suppress(Trouble):
+            with suppress(RunFailed):
                 status = await self.cluster.status()
                 views = [status["nodes"].get(node, {}) for node in nodes]
                 running = set(status["machines"].values()) == {"running"}

@@ -15,7 +15,7 @@ class Verdict:
             self.breaches.append("\n      ".join([otherwise, *map(str, evidence)]))
 
     @property
-    def word(self) -> str:
+    def status(self) -> str:
         if self.excuse:
             return "excused"
         return "BROKEN" if self.breaches else "held" if self.counts.total() else "UNTESTED"

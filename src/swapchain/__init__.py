@@ -9,7 +9,7 @@ from typing import Any
 
 __version__ = "0.1.0"
 
-_HOMES = {
+_MODULES = {
     "BadInput": "errors",
     "RunFailed": "errors",
     "Scenario": "formats.scenario_model",
@@ -23,14 +23,14 @@ _HOMES = {
     "intervals": "sweep.table",
     "plot_sweep": "sweep.plot",
 }
-__all__ = list(_HOMES)
+__all__ = list(_MODULES)
 
 
 def __getattr__(name: str) -> Any:
-    if name not in _HOMES:
+    if name not in _MODULES:
         raise AttributeError(f"module 'swapchain' has no attribute {name!r}")
-    return getattr(import_module(f"swapchain.{_HOMES[name]}"), name)
+    return getattr(import_module(f"swapchain.{_MODULES[name]}"), name)
 
 
 def __dir__() -> list[str]:
-    return [*_HOMES, "__version__"]
+    return [*_MODULES, "__version__"]

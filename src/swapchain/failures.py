@@ -1,4 +1,4 @@
-"""Plain words for the failures that are no fault of swapchain's: bad input, a full disk, a limit of the machine."""
+"""Plain messages for the failures that are no fault of swapchain's: bad input, a full disk, a limit of the machine."""
 
 import errno
 import resource
@@ -28,7 +28,7 @@ def explain(error: BaseException) -> str | None:
 
 
 def describe(error: BaseException) -> str:
-    """The plain words, or else the traceback."""
+    """The plain message, or else the traceback."""
     return explain(error) or "".join(traceback.format_exception(error))
 
 
@@ -37,8 +37,8 @@ def _explain_system(error: OSError) -> str:
         return _too_many_processes()
     if error.errno == errno.EMFILE:
         return f"too many files are open: the limit is {_limit(resource.RLIMIT_NOFILE)}; raise `ulimit -Hn`"
-    words = "the disk is full" if error.errno == errno.ENOSPC else error.strerror or str(error)
-    return f"{error.filename}: {words}" if error.filename else words
+    message = "the disk is full" if error.errno == errno.ENOSPC else error.strerror or str(error)
+    return f"{error.filename}: {message}" if error.filename else message
 
 
 def _too_many_processes() -> str:

@@ -52,9 +52,9 @@ def test_several_processes(rough):
 
 
 def test_two_machines_that_each_have_half_of_the_traces(rough, tmp_path):
-    """They share only the buckets' files, and the surveys and tallies as bytes."""
+    """They share only the buckets' files, and the trace states and partial results as bytes."""
     nodes, buckets = range(len(rough.scenario().nodes)), Buckets(chains=5, ledgers=3)
-    machines, surveys, total = [], [], PartialResult()
+    machines, trace_states, total = [], [], PartialResult()
 
     def sent(value, kind):
         return msgspec.msgpack.decode(msgspec.msgpack.encode(value), type=kind)
@@ -65,15 +65,15 @@ def test_two_machines_that_each_have_half_of_the_traces(rough, tmp_path):
             folder.trace(node).unlink()
             folder.disk(node).unlink(missing_ok=True)
         machines.append(Auditor(RunContext(folder), FileExchange(tmp_path / "buckets"), buckets))
-        share, tally = machines[me].map_nodes([TraceState(node) for node in nodes[me::2]])
-        surveys += sent(share, list[TraceState])
-        total.merge(sent(tally, PartialResult))
-    surveys.sort(key=lambda survey: survey.node)
+        share, totals = machines[me].map_nodes([TraceState(node) for node in nodes[me::2]])
+        trace_states += sent(share, list[TraceState])
+        total.merge(sent(totals, PartialResult))
+    trace_states.sort(key=lambda trace_state: trace_state.node)
     for bucket in range(buckets.chains):
-        total.merge(sent(machines[bucket % 2].reduce_chains(bucket, surveys), PartialResult))
+        total.merge(sent(machines[bucket % 2].reduce_chains(bucket, trace_states), PartialResult))
     for bucket in range(buckets.ledgers):
-        total.merge(sent(machines[bucket % 2].reduce_ledgers(bucket, surveys), PartialResult))
-    summary = summarise(machines[0].context, surveys, total, 0)
+        total.merge(sent(machines[bucket % 2].reduce_ledgers(bucket, trace_states), PartialResult))
+    summary = summarise(machines[0].context, trace_states, total, 0)
     assert msgspec.structs.replace(summary, wall_s=0) == result(rough)[0]
 
 

@@ -43,7 +43,7 @@ def test_pages_lost_from_within_a_trace_are_unchecked(run, node, first):
     assert f"until {records['time'][first + 256] / 1000:.3f} ms" in only_unchecked(run)
 
 
-def test_a_gap_that_hides_an_ends_half_does_not_make_its_spare_try_the_half(demo):
+def test_a_gap_that_hides_an_ends_half_does_not_make_its_unused_try_the_half(demo):
     run = demo("hardware.link_success=0.6")
     records = run.read("beech")
     kind, chain, worked = records["kind"], records["id"], records["flags"] == 1

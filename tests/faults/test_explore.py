@@ -90,7 +90,7 @@ import sys
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
 failures = (failure for seed in range(400) for failure in judge(draw_case(seed), cpu_s=3).failures)
-sys.exit(not any(failure.kind in sys.argv[2:] and sys.argv[1] in failure.words for failure in failures))
+sys.exit(not any(failure.kind in sys.argv[2:] and sys.argv[1] in failure.message for failure in failures))
 """
 
 
@@ -150,7 +150,7 @@ def test_a_failure_is_shrunk_to_a_case_that_replays_it(tmp_path, name):
 def test_the_command_lists_rare_paths_and_rejects_bad_input(tmp_path):
     result = swapchain("explore", "--schedules", 3, "--set", "protocol.scheduler=greedy", cwd=tmp_path)
     assert (result.returncode, result.stderr) == (0, "")
-    assert "ledger: dead branch cut off" in result.stdout and "3 schedules" in result.stdout
+    assert "ledger: divergent suffix cut off" in result.stdout and "3 cases" in result.stdout
     assert not list(tmp_path.iterdir())
     assert swapchain("explore", "--set", "protocol.shceduler=greedy").returncode == 2
     write_case(Case(network(line(1)), Script((ClientStep(1, "r1"),))), tmp_path / "relay")

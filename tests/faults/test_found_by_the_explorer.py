@@ -65,7 +65,7 @@ def test_a_pair_with_no_hold_and_no_slack_is_refused_or_delivered(tmp_path):
     assert outcomes == {(1, 0), (0, 1)}
 
 
-def test_duplicated_updates_do_not_set_off_a_storm(tmp_path):
+def test_duplicated_updates_do_not_multiply(tmp_path):
     restart = 'at_ms = 1, do = "kill", nodes = ["a", "b"], for_ms = 1'
     run = audited(network(line(7), "channel.duplicate=0.5", "duration_ms=10", faults=[restart]), tmp_path)
     assert run.folder.facts().messages < 3000

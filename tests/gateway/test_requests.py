@@ -4,7 +4,7 @@ from swapchain.client_protocol import messages
 from swapchain.formats.records import OUTSIDE
 
 
-def test_both_sites_hear_one_story_and_the_auditor_agrees(lab):
+def test_both_sites_hear_one_history_and_the_auditor_agrees(lab):
     here, there = lab.connect("aspen"), lab.connect("fern")
     status = here.call("submit", peer="fern", key="k", kind="measure", pairs=20)
     ends = here.nth("ended"), there.nth("ended")
@@ -12,11 +12,11 @@ def test_both_sites_hear_one_story_and_the_auditor_agrees(lab):
     assert [(end["outcome"], end["delivered"]) for end in ends] == [("delivered", 20)] * 2
     accepted = there.nth("accepted")
     assert (accepted["request"], accepted["key"], accepted["incoming"]) == (status["request"], "k", True)
-    stories = [[(e["pair"], e["position"], e["cursor"]) for e in c.all("delivered")] for c in (here, there)]
-    assert stories[0] == stories[1]
+    histories = [[(e["pair"], e["position"], e["cursor"]) for e in c.all("delivered")] for c in (here, there)]
+    assert histories[0] == histories[1]
     tables = lab.finish()
     ours = tables.pairs[tables.pairs["request"] == int(status["request"])]
-    assert {(str(p["chain"]), p["position"]) for p in ours} == {story[:2] for story in stories[0]}
+    assert {(str(p["chain"]), p["position"]) for p in ours} == {history[:2] for history in histories[0]}
     assert (tables.requests["client"] == OUTSIDE).sum() == 1
 
 

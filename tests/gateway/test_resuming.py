@@ -24,7 +24,7 @@ def resume(lab, client, site, peer):
     return again
 
 
-def story(client):
+def history(client):
     return [(e["cursor"], e["type"], e.get("pair"), e.get("position")) for e in client.all(*VERDICTS)]
 
 
@@ -45,11 +45,11 @@ def test_both_sites_end_with_the_same_verdicts_after_a_restart(make_lab, do, mor
         client.nth("ended", 4)
 
     assert 0 < before < 302
-    assert story(clients["aspen"]) == story(clients["fern"])
-    assert all(verdict[0] == n for verdict, n in zip(story(clients[victim]), count(1), strict=False))
+    assert history(clients["aspen"]) == history(clients["fern"])
+    assert all(verdict[0] == n for verdict, n in zip(history(clients[victim]), count(1), strict=False))
     pairs = [event["pair"] for event in clients[victim].all("delivered")]
     assert len(pairs) == len(set(pairs)) == 302
-    assert story(lab.connect(victim)) == story(clients[victim])
+    assert history(lab.connect(victim)) == history(clients[victim])
     lab.finish()
 
 
@@ -79,7 +79,7 @@ def test_a_late_client_reads_a_long_history_and_then_the_present(lab):
     there = lab.connect("beech")
     here.nth("ended", 2), there.nth("ended", 2)
 
-    assert story(there) == story(here)
+    assert history(there) == history(here)
     assert [accepted["key"] for accepted in there.all("accepted")] == ["old", "new"]
     assert there.heard[1]["type"] == "accepted"
 

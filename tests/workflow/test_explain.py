@@ -1,4 +1,4 @@
-"""One pair's story and diagram, held against the auditor's own account of it."""
+"""One pair's explanation and diagram, checked against the auditor's row for it."""
 
 import re
 
@@ -20,16 +20,16 @@ def some(run, **like):
     return [(pair, PairTimeline.read(run.folder, pair["pair"])) for pair in pairs]
 
 
-def test_a_life_has_every_record_and_the_audited_route(rough):
+def test_a_timeline_has_every_record_and_the_audited_route(rough):
     names = [node.name for node in rough.scenario.nodes]
-    for pair, life in some(rough, status="delivered") + some(rough, one_sided=True):
-        assert len(life.acts) == len(chain_records(rough.folder, pair["pair"]))
-        assert (life.status, life.final_grade, len(life.route) - 1) == (
+    for pair, timeline in some(rough, status="delivered") + some(rough, one_sided=True):
+        assert len(timeline.acts) == len(chain_records(rough.folder, pair["pair"]))
+        assert (timeline.status, timeline.final_grade, len(timeline.route) - 1) == (
             pair["status"],
             pair["grade"],
             pair["hops"],
         )
-        assert {names[life.route[0]], names[life.route[-1]]} == {pair["a"], pair["b"]}
+        assert {names[timeline.route[0]], names[timeline.route[-1]]} == {pair["a"], pair["b"]}
 
 
 @pytest.mark.parametrize("order", ["auto", "nested", "sequential"])
@@ -38,8 +38,8 @@ def test_drawn_commits_end_where_the_ends_recorded_them(order):
     run = swapchain.simulate(
         "skew12", {"duration_ms": 1500, "protocol.order": order, "hardware.fade_ms": 150}
     )
-    for _, life in some(run, status="delivered"):
-        strokes = Strokes(life).by_label
+    for _, timeline in some(run, status="delivered"):
+        strokes = Strokes(timeline).by_label
         arrivals = [stroke[1] for stroke in strokes["commit"] if stroke[1][1] in (0, 12)]
         learnt = [stroke[0] for stroke in strokes["commit learnt"]]
         assert np.allclose(sorted(arrivals), sorted(learnt), atol=0.002)
@@ -48,11 +48,11 @@ def test_drawn_commits_end_where_the_ends_recorded_them(order):
 
 
 def test_a_void_pair_shows_the_message_that_went_missing(rough):
-    for pair, life in some(rough, one_sided=True):
-        strokes = Strokes(life).by_label
+    for pair, timeline in some(rough, one_sided=True):
+        strokes = Strokes(timeline).by_label
         assert len(strokes["window open"]) == 1 and strokes["not seen to arrive"]
         left_out = pair["a"] if pair["opened_a_ms"] is None else pair["b"]
-        (line,) = (line for line in pair_text.account(life) if line.startswith(f"{left_out} leased"))
+        (line,) = (line for line in pair_text.explanation(timeline) if line.startswith(f"{left_out} leased"))
         assert "did not open it" in line or "never saw the pair" in line
 
 
@@ -62,16 +62,16 @@ def test_aborted_and_stranded_chains_can_be_drawn(rough):
     swaps = trace[(trace["kind"] == records.SWAP) & (trace["c"] == 1)]
     died = rough.folder.faults()[0].time
     stranded = PairTimeline.read(rough.folder, int(swaps[swaps["time"] <= died]["id"][-1]))
-    assert stranded.status == "never opened" and "kill of n3" in " ".join(pair_text.account(stranded))
+    assert stranded.status == "never opened" and "kill of n3" in " ".join(pair_text.explanation(stranded))
     assert Strokes(stranded).by_label["fault"]
     aborted = set(trace[trace["kind"] == records.ABORT]["id"]) & set(
         trace[trace["kind"] == records.LOAD]["id"]
     )
     assert aborted
     for chain in sorted(aborted)[:10]:
-        life = PairTimeline.read(rough.folder, int(chain))
-        assert "aborted it" in pair_text.account(life)[0]
-        assert "abort" in spacetime(life).axes[0].get_legend_handles_labels()[1]
+        timeline = PairTimeline.read(rough.folder, int(chain))
+        assert "aborted it" in pair_text.explanation(timeline)[0]
+        assert "abort" in spacetime(timeline).axes[0].get_legend_handles_labels()[1]
 
 
 def test_a_user_finds_a_void_pair_and_draws_it(command, copy, rough):
@@ -102,7 +102,7 @@ def test_a_wrong_choice_is_named(command, copy, arguments, cause):
     assert status == 2 and cause in said
 
 
-def test_a_pair_has_one_status_in_the_list_and_in_its_story(command, copy, rough):
+def test_a_pair_has_one_status_in_the_list_and_in_its_explanation(command, copy, rough):
     """The ledgers say void, though the traces have lost every sign of an application's part in it."""
     pair, folder = rough.pairs.filter(status="void")["pair"][0], swapchain.Run(copy).folder
     for node in range(len(rough.scenario.nodes)):

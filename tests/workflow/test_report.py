@@ -43,7 +43,7 @@ def view(browser):
 
 
 @in_browser
-def test_the_page_tells_the_run(command, copy, rough, view):
+def test_the_page_describes_the_run(command, copy, rough, view):
     assert command("report", copy, "--figures", "pdf") == (0, f"Wrote {copy / 'report.html'}\n")
     page = view(copy / "report.html")
     assert page.locator("h2").first.inner_text() == "All five promises held"

@@ -1,1 +1,1 @@
-"""The auditor: holds the files of a run against the five promises, with no logic from the protocol."""
+"""The auditor: checks the files of a run against the five promises, with no logic from the protocol."""

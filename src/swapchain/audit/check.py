@@ -59,8 +59,8 @@ def _audit(folder: RunFolder, workers: int | None, keep_rows: bool) -> Tables:
             stack.callback(gc.enable)
         np.empty(_LARGE_BLOCK, np.uint8)  # once glibc has freed one so large, it keeps smaller ones for reuse
         earlier = stack.enter_context(checkpoint_of(context))
-        surveys, tally = earlier.surveys, earlier.tally
-        records = sum(survey.read + unread(folder, survey) for survey in surveys)
+        trace_states, totals = earlier.trace_states, earlier.totals
+        records = sum(trace_state.read + unread(folder, trace_state) for trace_state in trace_states)
         if context.facts and context.facts.disk_full and records <= _IN_MEMORY:
             workers = workers or 1  # several would need files for their rows
         workers = workers or default_workers(records)
@@ -75,18 +75,18 @@ def _audit(folder: RunFolder, workers: int | None, keep_rows: bool) -> Tables:
                 else Auditor(context, FileExchange(path), buckets)
             )
         auditor.keep_rows = keep_rows
-        surveys = run_phases(auditor, surveys, tally, workers)
+        trace_states = run_phases(auditor, trace_states, totals, workers)
     if context.live and RunContext(folder).disk_faults != context.disk_faults:
         return _audit(folder, workers, keep_rows)  # a disk changed under the reader
-    summary = summarise(context, surveys, tally, monotonic() - started)
+    summary = summarise(context, trace_states, totals, monotonic() - started)
     summary.audited_live_until_ms = earlier.until / 1000 if earlier.rounds else None
-    requests = np.frombuffer(b"".join(tally.requests), REQUEST)
-    pairs = np.frombuffer(b"".join(tally.pairs), PAIR)
+    requests = np.frombuffer(b"".join(totals.requests), REQUEST)
+    pairs = np.frombuffer(b"".join(totals.pairs), PAIR)
     return Tables(
         summary,
         requests.take(np.argsort(requests["id"])),
         pairs.take(np.argsort(pairs["chain"])),
-        np.array([survey.busy for survey in surveys]),
+        np.array([trace_state.busy for trace_state in trace_states]),
     )
 
 
@@ -96,9 +96,9 @@ def _scratch(context: RunContext) -> TemporaryDirectory[str]:
     return TemporaryDirectory(prefix=".audit-", dir=context.folder.path if allowed else None)
 
 
-def unread(folder: RunFolder, survey: TraceState) -> int:
-    trace = folder.trace(survey.node)
-    return max(trace.stat().st_size // SIZE - survey.read, 0) if trace.exists() else 0
+def unread(folder: RunFolder, trace_state: TraceState) -> int:
+    trace = folder.trace(trace_state.node)
+    return max(trace.stat().st_size // SIZE - trace_state.read, 0) if trace.exists() else 0
 
 
 def default_workers(records: int) -> int:
@@ -106,37 +106,37 @@ def default_workers(records: int) -> int:
 
 
 def run_phases(
-    auditor: Auditor, surveys: list[TraceState], tally: PartialResult, workers: int
+    auditor: Auditor, trace_states: list[TraceState], totals: PartialResult, workers: int
 ) -> list[TraceState]:
-    """Adds what the phases find to `tally`, and returns the surveys as they then stand."""
-    surveys = map_phase(auditor, surveys, tally, workers)
+    """Adds what the phases find to `totals`, and returns the trace states as they then stand."""
+    trace_states = map_phase(auditor, trace_states, totals, workers)
     for phase, buckets in auditor.reducers():
-        reduce_phase(phase, range(buckets), surveys, tally, workers)
-    return surveys
+        reduce_phase(phase, range(buckets), trace_states, totals, workers)
+    return trace_states
 
 
 def map_phase(
-    auditor: Auditor, surveys: list[TraceState], tally: PartialResult, workers: int
+    auditor: Auditor, trace_states: list[TraceState], totals: PartialResult, workers: int
 ) -> list[TraceState]:
-    largest_first = sorted(surveys, key=lambda survey: -unread(auditor.context.folder, survey))
-    shares = min(workers, len(surveys))
+    largest_first = sorted(trace_states, key=lambda trace_state: -unread(auditor.context.folder, trace_state))
+    shares = min(workers, len(trace_states))
     mapped = _call(auditor.map_nodes, [(largest_first[i::shares],) for i in range(shares)], workers)
-    surveys = []
+    trace_states = []
     for share, found in mapped:
-        surveys += share
-        tally.merge(found)
-    return sorted(surveys, key=lambda survey: survey.node)
+        trace_states += share
+        totals.merge(found)
+    return sorted(trace_states, key=lambda trace_state: trace_state.node)
 
 
 def reduce_phase(
     phase: Callable[[int, list[TraceState]], PartialResult],
     buckets: range,
-    surveys: list[TraceState],
-    tally: PartialResult,
+    trace_states: list[TraceState],
+    totals: PartialResult,
     workers: int,
 ) -> None:
-    for found in _call(phase, [(bucket, surveys) for bucket in buckets], workers):
-        tally.merge(found)
+    for found in _call(phase, [(bucket, trace_states) for bucket in buckets], workers):
+        totals.merge(found)
 
 
 _work: tuple[Callable[..., Any], Sequence[tuple[Any, ...]]]

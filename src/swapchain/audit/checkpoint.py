@@ -6,8 +6,8 @@ wait for the next round. A ledger can tell of a pair any time later, so the thir
     audit/checkpoint   where each trace has been read to, and what was found so far
     audit/N/           round N's `told`, `ends` and `misses`, packed, and, for the latest round, its waiting chains
 
-On many machines the checkpoint is *shared*. Each machine has the same one, and the rows of its own nodes. Their surveys
-are in the latest round's `surveys-RANK`, so the machines' folders can be copied into one.
+On many machines the checkpoint is *shared*. Each machine has the same one, and the rows of its own nodes. Their
+trace states are in the latest round's `trace_states-RANK`, so the machines' folders can be copied into one.
 """
 
 import fcntl
@@ -43,16 +43,16 @@ class Checkpoint(Struct):
     rounds: int
     until: int
     buckets: Buckets
-    surveys: list[TraceState] = field(name="surveys")
-    tally: PartialResult = field(name="tally")
+    trace_states: list[TraceState] = field(name="surveys")
+    totals: PartialResult = field(name="tally")
 
     @classmethod
     def first(cls, context: RunContext, shared: bool = False) -> "Checkpoint":
         # The run's length is not known yet, so the network's size decides the buckets.
         nodes, endpoints = len(context.names), int(context.endpoint.sum())
         buckets = Buckets(chains=1 + nodes // 16, ledgers=2 * endpoints)
-        surveys = [] if shared else [TraceState(node) for node in range(nodes)]
-        return cls(SHARED_FORMAT if shared else FORMAT, 0, -NEVER, buckets, surveys, PartialResult())
+        trace_states = [] if shared else [TraceState(node) for node in range(nodes)]
+        return cls(SHARED_FORMAT if shared else FORMAT, 0, -NEVER, buckets, trace_states, PartialResult())
 
 
 def audit_folder(context: RunContext) -> Path:
@@ -72,40 +72,43 @@ def checkpoint_of(context: RunContext, exclusive: bool = False) -> Iterator[Chec
                     f"{file}: has format {checkpoint.format}, newer than this swapchain's; upgrade"
                 )
             if checkpoint.format == SHARED_FORMAT:
-                kept = kept_surveys(context.folder, checkpoint)
+                kept = kept_trace_states(context.folder, checkpoint)
                 nodes = range(len(context.names))
-                checkpoint.surveys = [
-                    kept.get(n) or _lost_survey(context, n, checkpoint.until) for n in nodes
+                checkpoint.trace_states = [
+                    kept.get(n) or _lost_trace_state(context, n, checkpoint.until) for n in nodes
                 ]
             yield checkpoint
         else:
             yield Checkpoint.first(context)
 
 
-def save_surveys(path: Path, rank: int, until: int, surveys: list[TraceState]) -> None:
+def save_trace_states(path: Path, rank: int, until: int, trace_states: list[TraceState]) -> None:
     path.mkdir(parents=True, exist_ok=True)
-    (path / f"surveys-{rank}").write_bytes(msgspec.msgpack.encode((until, surveys)))
+    (path / f"surveys-{rank}").write_bytes(msgspec.msgpack.encode((until, trace_states)))
 
 
-def kept_surveys(folder: RunFolder, checkpoint: Checkpoint) -> dict[int, TraceState]:
+def kept_trace_states(folder: RunFolder, checkpoint: Checkpoint) -> dict[int, TraceState]:
     """By node, those that this folder has of a shared checkpoint."""
     files = folder.path.glob(f"audit/{checkpoint.rounds - 1}/surveys-*")
     parts = [msgspec.msgpack.decode(file.read_bytes(), type=tuple[int, list[TraceState]]) for file in files]
     return {
-        survey.node: survey for until, surveys in parts if until == checkpoint.until for survey in surveys
+        trace_state.node: trace_state
+        for until, trace_states in parts
+        if until == checkpoint.until
+        for trace_state in trace_states
     }
 
 
-def _lost_survey(context: RunContext, node: int, until: int) -> TraceState:
+def _lost_trace_state(context: RunContext, node: int, until: int) -> TraceState:
     """The node's machine has lost its part of the audit so far. What its trace has of that time is left out."""
-    survey = TraceState(node)
+    trace_state = TraceState(node)
     for first, chunk in read_chunks(context.folder.trace(node)):
         if chunk["time"][0] >= until:
             break
-        survey.read = first + int(np.searchsorted(chunk["time"], until))
-    if survey.read:
-        survey.note_hole(until)
-    return survey
+        trace_state.read = first + int(np.searchsorted(chunk["time"], until))
+    if trace_state.read:
+        trace_state.note_hole(until)
+    return trace_state
 
 
 def pack(exchange: FileExchange, table: str, bucket: int, source: str) -> None:
@@ -157,9 +160,9 @@ class Round(Auditor):
     def reducers(self) -> list[tuple[Callable[[int, list[TraceState]], PartialResult], int]]:
         return super().reducers()[: None if self.until == NEVER else 1]
 
-    def chain_rows(self, bucket: int, tally: PartialResult) -> tuple[Rows, Rows]:
-        halves, acts = super().chain_rows(bucket, tally)
-        tally.findings.skip(
+    def chain_rows(self, bucket: int, totals: PartialResult) -> tuple[Rows, Rows]:
+        halves, acts = super().chain_rows(bucket, totals)
+        totals.findings.skip(
             "chains that loaded a memory after they had been audited",
             len(np.unique(halves["chain"][halves["chain"] // ID_NODES < self._settled_before])),
         )

@@ -33,7 +33,7 @@ class RunContext:
         self.header = folder.header()
         # Format 1 predates the rules on verdicts, on faults that fire twice and on the scenario's least fidelity.
         self.strict = (self.header.first_format or self.header.format) >= 2
-        self.recalls_leases = (
+        self.recovers_leases = (
             self.header.first_format or self.header.format
         ) >= 3  # for a restarted sequencer
         self.scenario = scenario = folder.scenario()
@@ -65,14 +65,14 @@ class RunContext:
         """Each node's side of its link to its peer, or -1 if they are not neighbours."""
         return self._sides.take(self._side_index.find(nodes.astype(np.int64) * ID_NODES + peers))
 
-    def window(self, surveys: list[TraceState]) -> tuple[int, int]:
-        """From the end of the warm-up until the built-in clients stop asking, or else the run stops.
+    def window(self, trace_states: list[TraceState]) -> tuple[int, int]:
+        """The measurement window: from the end of the warm-up until the built-in clients, or else the run, stop.
 
         It is empty if the run stopped during its warm-up.
         """
         scenario, facts = self.scenario, self.facts
         start, stop = micros(scenario.warmup_ms), micros(scenario.duration_ms)
-        end = facts.end if facts else max(survey.last_time for survey in surveys)
+        end = facts.end if facts else max(trace_state.last_time for trace_state in trace_states)
         if not (scenario.demand or scenario.arrivals):
             stop = end
         elif not self.drained or self.header.engine == "run":

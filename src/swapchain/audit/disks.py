@@ -66,12 +66,12 @@ class Copies:
         return held(ends[0], ends[1].node), held(ends[1], ends[0].node)
 
 
-def read_disk(path: Path, survey: TraceState) -> Iterator[list[Frame]]:
-    """The disk in batches, so that its size does not matter. The survey notes if it is gone or damaged."""
-    survey.disk = path.exists()
-    if not survey.disk:
+def read_disk(path: Path, trace_state: TraceState) -> Iterator[list[Frame]]:
+    """The disk in batches, so that its size does not matter. The trace state notes if it is gone or damaged."""
+    trace_state.disk = path.exists()
+    if not trace_state.disk:
         return
-    logged = _write_log(path.parent).read_site(survey.node)
+    logged = _write_log(path.parent).read_site(trace_state.node)
     try:
         with closing(Store(path, read_only=True, logged=logged)) as store:
             streams: dict[int, list[Frame]] = defaultdict(list)
@@ -86,7 +86,7 @@ def read_disk(path: Path, survey: TraceState) -> Iterator[list[Frame]]:
                     yield [frame for key in list(streams) for frame in streams.pop(key)]
             yield [frame for joined in streams.values() for frame in joined]
     except (sqlite3.DatabaseError, msgspec.DecodeError):
-        survey.disk = False
+        trace_state.disk = False
 
 
 @lru_cache(1)  # so that the log is gone through once, and not for each site

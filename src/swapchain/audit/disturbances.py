@@ -31,9 +31,8 @@ def machine_trouble(context: RunContext) -> str:
         return ""  # only a logged pause makes a message late there
     if facts is None or facts.late_messages:
         return "the machine handled messages late"
-    unlogged = (
-        facts.machines > 1 and not context.strict
-    )  # later formats log every loss between machines as a fault
+    # Later formats log every loss between machines as a fault.
+    unlogged = facts.machines > 1 and not context.strict
     return "the network between the machines may have lost messages" if unlogged else ""
 
 

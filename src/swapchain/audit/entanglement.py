@@ -24,7 +24,7 @@ class Paths:
     hops: Rows
     correction: Rows
     werner: Rows  # of the links and the relays' storage; the two ends' storage is left out
-    news: Rows  # the earliest time at which the first half's node can know of every swap
+    known_at: Rows  # the earliest time at which the first half's node can know of every swap
 
 
 class Chains:
@@ -48,14 +48,14 @@ class Chains:
         self.halves = halves.take(order)
         self._keys, self.rank, self.side = keys.take(order), rank.take(order), sides.take(order)
         # The fields that are read most, since NumPy is slow on those of packed rows.
-        self.node, self._loaded, self._ended, self._fate = (
-            self.halves[field].copy() for field in ("node", "loaded", "ended", "fate")
+        self.node, self._loaded, self._ended, self._ended_by = (
+            self.halves[field].copy() for field in ("node", "loaded", "ended", "ended_by")
         )
 
         facing = self._keys[:-1] ^ 1 == self._keys[1:]
         together, succeeded = (
             abs(np.diff(self._loaded)) <= 2 * context.clock_error,
-            self.halves["lucky"].copy(),
+            self.halves["succeeds"].copy(),
         )
         made = np.flatnonzero(facing & together & succeeded[:-1] & succeeded[1:])
         self.across = np.full(len(order), -1)
@@ -81,19 +81,19 @@ class Chains:
         start, stop = np.searchsorted(self.rank, [rank, rank + 1])
         return self.halves[start:stop]
 
-    def has_trace_gap(self, surveys: list[TraceState]) -> Rows:
+    def has_trace_gap(self, trace_states: list[TraceState]) -> Rows:
         """For each chain: did it touch a node at a time that the node's trace leaves out?"""
-        has_trace_gap = np.zeros(len(self.ids), bool)
-        gaps = [(survey.node, *gap) for survey in surveys for gap in survey.gaps]
+        gapped = np.zeros(len(self.ids), bool)
+        gaps = [(trace_state.node, *gap) for trace_state in trace_states for gap in trace_state.gaps]
         nodes, starts, stops = np.array(gaps, np.int64).reshape(-1, 3).T
         # A node's gaps are taken as one, which can only leave more unchecked.
-        start, stop = np.full(len(surveys), NEVER), np.full(len(surveys), -NEVER)
+        start, stop = np.full(len(trace_states), NEVER), np.full(len(trace_states), -NEVER)
         np.minimum.at(start, nodes, starts - 2 * self.context.fade)
         np.maximum.at(stop, nodes, stops + self.context.fade)
         for who in ("node", "peer") if gaps else ():
             node, loaded = self.halves[who], self.halves["loaded"]
-            has_trace_gap[self.rank[(start[node] <= loaded) & (loaded <= stop[node])]] = True
-        return has_trace_gap
+            gapped[self.rank[(start[node] <= loaded) & (loaded <= stop[node])]] = True
+        return gapped
 
     def check_identities(self) -> None:
         halves = self.halves
@@ -108,15 +108,14 @@ class Chains:
         # One identity is one path: two links at a relay and one at an endpoint, with one swap a relay.
         visit = self.rank << 16 | self.node
         on_link = np.cumsum(firsts(self._keys >> 17)) - 1
-        visits = np.full(
-            2 * (on_link[-1] + 1 if len(halves) else 0), -1
-        )  # of each side of each link of a chain
+        # Of each side of each link of a chain.
+        visits = np.full(2 * (on_link[-1] + 1 if len(halves) else 0), -1)
         visits[2 * on_link + (self.side & 1)] = visit
         links = _sorted(pick(visits, visits >= 0))
         at_ends = pick(links, self.context.endpoint.take(links & 0xFFFF))
         self._reused(_repeated(links, 3), "on more than two links of")
         self._reused(_repeated(at_ends, 2), "on two links of")
-        self._reused(_repeated(_sorted(pick(visit, self._fate == r.SWAP)), 3), "for two swaps at")
+        self._reused(_repeated(_sorted(pick(visit, self._ended_by == r.SWAP)), 3), "for two swaps at")
         self._reused(at_ends[2:][at_ends[2:] >> 16 == at_ends[:-2] >> 16], "at a third endpoint,")
 
     def _reused(self, visits: Rows, how: str) -> None:
@@ -135,7 +134,7 @@ class Chains:
 
         A lease that `rode` the herald claims no such thing. Its end may learn from the commit, which `Ends` checks.
         """
-        consumed = np.where(_CONSUMES.take(self._fate), self._ended, NEVER)
+        consumed = np.where(_CONSUMES.take(self._ended_by), self._ended, NEVER)
         acted = np.minimum(consumed, np.where(rode, NEVER, leased))
         heralded = self._loaded.take(self.across) + self.context.delay_in.take(self.side)
         self._findings.flag(
@@ -154,21 +153,23 @@ class Chains:
             ),
         )
 
-    def walk(self, starts: Rows, reach: MinDelays) -> Paths:
+    def walk(self, starts: Rows, min_delays: MinDelays) -> Paths:
         """Follow links and swaps from each start."""
         halves, context, count = self.halves, self.context, len(starts)
         node, across, result = self.node, self.across, halves["result"].copy()
-        partner, joined_by_swap = np.full(len(halves), -1), np.flatnonzero(halves["spliced"])
+        partner, joined_by_swap = np.full(len(halves), -1), np.flatnonzero(halves["joined_by_swap"])
         partner[joined_by_swap] = self.locate(
             *(
                 values.take(joined_by_swap)
-                for values in (self.rank, node, halves["mate_peer"], halves["mate_attempt"])
+                for values in (self.rank, node, halves["partner_peer"], halves["partner_attempt"])
             )
         )
         stored, ends = self._ended - self._loaded, node[starts]
-        hops, correction, news = np.zeros((3, count), np.int64)
-        paths = Paths(starts.copy(), np.zeros(count, bool), hops, correction, np.ones(count), news - NEVER)
-        going = np.flatnonzero(self._fate[starts] != r.SWAP)
+        hops, correction, known_at = np.zeros((3, count), np.int64)
+        paths = Paths(
+            starts.copy(), np.zeros(count, bool), hops, correction, np.ones(count), known_at - NEVER
+        )
+        going = np.flatnonzero(self._ended_by[starts] != r.SWAP)
         here = starts[going]
         for _ in context.names:  # no path is longer, unless a reused identity has tied it into a loop
             onward = np.flatnonzero((here := across.take(here)) >= 0)
@@ -178,14 +179,16 @@ class Chains:
             paths.last[going] = here
             paths.hops[going] += 1
             paths.werner[going] *= context.werner.take(self.side.take(here))
-            paths.whole[going] = context.endpoint.take(node.take(here)) & (self._fate.take(here) != r.SWAP)
+            paths.whole[going] = context.endpoint.take(node.take(here)) & (
+                self._ended_by.take(here) != r.SWAP
+            )
             onward = np.flatnonzero(partner.take(here) >= 0)
             going, swapped = going.take(onward), here.take(onward)
             paths.last[going] = here = partner.take(swapped)
             paths.correction[going] ^= result.take(swapped)
             paths.werner[going] *= np.exp(-(stored.take(swapped) + stored.take(here)) / context.coherence)
-            heard = self._ended.take(swapped) + reach.delays(node.take(swapped), ends.take(going))
-            paths.news[going] = np.maximum(paths.news.take(going), heard)
+            heard = self._ended.take(swapped) + min_delays.delays(node.take(swapped), ends.take(going))
+            paths.known_at[going] = np.maximum(paths.known_at.take(going), heard)
         return paths
 
     def stranded(self, committed: Rows) -> list[tuple[int, int, int]]:

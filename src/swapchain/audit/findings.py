@@ -22,15 +22,15 @@ class Findings(Struct):
     examples: dict[Heading, list[tuple[int, str]]] = {}  # the earliest, with their times
     unchecked: dict[str, int] = {}  # what could not be checked and why, with how many of them
 
-    def add(self, heading: Heading, time: int, words: str) -> None:
-        self._take(heading, 1, [(time, words)])
+    def add(self, heading: Heading, time: int, message: str) -> None:
+        self._take(heading, 1, [(time, message)])
 
-    def flag(self, heading: Heading, wrong: Rows, times: Rows, words: Callable[[int], str]) -> None:
-        """One violation for each row where `wrong` is true. `words` is given the row's number."""
+    def flag(self, heading: Heading, wrong: Rows, times: Rows, message: Callable[[int], str]) -> None:
+        """One violation for each row where `wrong` is true. `message` is given the row's number."""
         if wrong.any():
             rows = np.flatnonzero(wrong)
             earliest = rows[np.argsort(times[rows], kind="stable")[:SHOWN]]
-            self._take(heading, len(rows), [(int(times[row]), words(row)) for row in earliest])
+            self._take(heading, len(rows), [(int(times[row]), message(row)) for row in earliest])
 
     def skip(self, what: str, count: int = 1) -> None:
         if count:

@@ -1,4 +1,4 @@
-"""Holds what the ends leased, opened and used against what their halves really were: the first promise."""
+"""Checks what the ends leased, opened and used against what their halves really were: the first promise."""
 
 from collections.abc import Callable
 
@@ -22,7 +22,7 @@ def _rides(leases: Rows, loaded: Rows) -> Rows:
     return rides
 
 
-def _spare_tries(chains: Chains, acts: Rows, held: Rows) -> Rows:
+def _unused_tries(chains: Chains, acts: Rows, held: Rows) -> Rows:
     """Of the leases that rode a herald, those on tries that are not their end's half of the chain.
 
     That half is the try that the end opened or, failing that, its first that made a link pair.
@@ -44,7 +44,7 @@ class Ends:
     """One row for each half that was leased or opened. `acts` are LEASE, COMMIT and OPEN records."""
 
     def __init__(
-        self, chains: Chains, acts: Rows, reach: MinDelays, has_trace_gap: Rows, findings: Findings
+        self, chains: Chains, acts: Rows, min_delays: MinDelays, has_trace_gap: Rows, findings: Findings
     ) -> None:
         self._chains, self._context, self._findings = chains, chains.context, findings
         acts = acts.take(stable_order(acts["time"]))
@@ -52,7 +52,7 @@ class Ends:
         rank = chains.ranks.find(acts["id"].copy())
         held = chains.locate(rank, acts["node"], acts["peer"], acts["attempt"])
         claims = (acts["kind"] != r.COMMIT) & (held >= 0)
-        claims[_spare_tries(chains, acts, held)] = False
+        claims[_unused_tries(chains, acts, held)] = False
         self.at = at = np.flatnonzero(np.bincount(held[claims]))
         self.half = chains.halves.take(at)
         self.lease = self._once(acts, held, claims & (acts["kind"] == r.LEASE), "leased")
@@ -66,15 +66,15 @@ class Ends:
         self.opened = self.open["time"] < NEVER
         self.measured = (self.lease["flags"] == MEASURED) & ~self.opened
         self.far = np.where(self.opened, self.open["b"], self.lease["b"])
-        consumed = (self.half["fate"] == r.MEASURE) | (self.half["fate"] == r.TELEPORT)
+        consumed = (self.half["ended_by"] == r.MEASURE) | (self.half["ended_by"] == r.TELEPORT)
         self.used = np.where(consumed, self.half["ended"], NEVER)
         self.clear = ~has_trace_gap[chains.rank[at]]
 
-        self.paths = chains.walk(at, reach)
+        self.paths = chains.walk(at, min_delays)
         self.other = chains.halves.take(self.paths.last)
         self.joined = self.paths.whole & (self.other["node"] == self.far)
-        self._twin = np.where(self.joined, find(at, self.paths.last), -1)
-        self._crossing = reach.delays(self.other["node"], self.half["node"])
+        self._other_end = np.where(self.joined, find(at, self.paths.last), -1)
+        self._crossing = min_delays.delays(self.other["node"], self.half["node"])
 
     def _once(self, acts: Rows, held: Rows, chosen: Rows, verb: str) -> Rows:
         acts, held = pick(acts, chosen), held[chosen]
@@ -94,7 +94,7 @@ class Ends:
 
     def _far(self, values: Rows, missing: int = NEVER) -> Rows:
         """The values at each half's true other end."""
-        return np.where(self._twin >= 0, values[self._twin], missing)
+        return np.where(self._other_end >= 0, values[self._other_end], missing)
 
     def _flag(self, heading: Heading, wrong: Rows, verb: str, times: Rows, but: Callable[[int], str]) -> None:
         name = self._context.name
@@ -108,14 +108,14 @@ class Ends:
             ),
         )
 
-    def check(self, surveys: list[TraceState]) -> None:
+    def check(self, trace_states: list[TraceState]) -> None:
         self._findings.skip(
             "both ends' hold on, and the correction and fidelity of, pairs that cross a gap in a trace",
             self._pairs_with_trace_gaps(),
         )
         self._check_opens()
         self._check_uses()
-        self._check_leases_kept(surveys)
+        self._check_leases_kept(trace_states)
         self._check_physics()
 
     def _pairs_with_trace_gaps(self) -> int:
@@ -172,9 +172,9 @@ class Ends:
     def _loss(half: np.void) -> str:
         if half["fades"] <= half["ended"]:
             return "faded"
-        return {r.RELEASE: "was released", r.LOAD: "was loaded over"}.get(half["fate"], "was consumed")
+        return {r.RELEASE: "was released", r.LOAD: "was loaded over"}.get(half["ended_by"], "was consumed")
 
-    def _check_leases_kept(self, surveys: list[TraceState]) -> None:
+    def _check_leases_kept(self, trace_states: list[TraceState]) -> None:
         half, expiry = self.half, self.lease["value"]
         committed = np.minimum(self.commit["time"], self._far(self.commit["time"])) < NEVER
         leased = (self.lease["time"] < NEVER) & ~self.measured
@@ -187,11 +187,11 @@ class Ends:
         )
         keeps, lost = leased & (self.used == NEVER), half["ended"]
         # A gap may hide the try that the end kept, and the other tries that rode its herald are rightly released.
-        keeps &= self.clear | ~self.rode | (half["fate"] != r.RELEASE)
+        keeps &= self.clear | ~self.rode | (half["ended_by"] != r.RELEASE)
         for i in np.flatnonzero(
-            keeps & (half["fate"] == r.LOAD) & (lost < np.minimum(expiry, half["fades"]))
+            keeps & (half["ended_by"] == r.LOAD) & (lost < np.minimum(expiry, half["fades"]))
         ):
-            keeps[i] = self._relied_on(int(i), surveys)
+            keeps[i] = self._relied_on(int(i), trace_states)
         self._flag(
             "use",
             keeps & committed & (lost < np.minimum(expiry, half["fades"])),
@@ -201,19 +201,19 @@ class Ends:
         )
         self._flag(
             "memory",
-            keeps & (half["fate"] == r.LOAD) & (half["ended"] < np.minimum(expiry, half["fades"])),
+            keeps & (half["ended_by"] == r.LOAD) & (half["ended"] < np.minimum(expiry, half["fades"])),
             "loaded over",
             half["ended"],
             lambda i: f"had leased it until {ms(expiry[i])}",
         )
 
-    def _relied_on(self, i: int, surveys: list[TraceState]) -> bool:
+    def _relied_on(self, i: int, trace_states: list[TraceState]) -> bool:
         """As a restarted end loaded over a leased half: did the other end have, or later take, a lease on the chain?"""
         rank, lost = self._chains.rank[self.at], self.half["ended"][i]
         for far in range(*np.searchsorted(rank, [rank[i], rank[i] + 1])):
             half, lease = self.half[far], self.lease[far]
             if half["node"] == self.far[i] and lease["time"] < NEVER:
-                crashed = any(lease["time"] <= boot <= lost for boot in surveys[half["node"]].boots[1:])
+                crashed = any(lease["time"] <= boot <= lost for boot in trace_states[half["node"]].boots[1:])
                 if not crashed and lost < min(half["ended"], lease["value"]):
                     return True
         return False
@@ -222,15 +222,19 @@ class Ends:
         known, truth = self.clear & self.joined, self.paths.correction
         heard = np.minimum(self.commit["time"], self.open["time"])
         far_lease = self._far(self.lease["time"])
-        news = np.maximum(self.paths.news, np.where(far_lease < NEVER, far_lease + self._crossing, -NEVER))
+        known_at = np.maximum(
+            self.paths.known_at, np.where(far_lease < NEVER, far_lease + self._crossing, -NEVER)
+        )
         # The other end can pass on what it knows, which may be quicker than any path through relays alone.
-        news = np.minimum(news, self._far(heard) + self._crossing)
+        known_at = np.minimum(known_at, self._far(heard) + self._crossing)
         self._flag(
             "physics",
-            known & (heard < news),
+            known & (heard < known_at),
             "knew of",
             heard,
-            lambda i: f"news of its swaps and of the other lease could not arrive before {ms(news[i])}",
+            lambda i: (
+                f"messages about its swaps and the other lease could not arrive before {ms(known_at[i])}"
+            ),
         )
         told = np.where(self.opened, self.open["flags"], self.commit["flags"]) & 3
         self._flag(
@@ -293,7 +297,7 @@ class Ends:
         return np.array(rows, MISS)
 
     def truth(self) -> Rows:
-        """`END` rows, to hold the ledgers against."""
+        """`END` rows, to check the ledgers against."""
         half, ends = self.half, np.zeros(len(self.at), END)
         for field in ("chain", "node", "loaded"):
             ends[field] = half[field]
@@ -301,7 +305,7 @@ class Ends:
         ends["grade"] = np.where(self.opened, self.open["flags"] >> 2, MEASURED)
         ends["joined"], ends["opened"] = self.joined & self.clear, self.open["time"]
         ends["hops"], ends["correction"] = self.paths.hops * self.joined, self.paths.correction
-        measured = half["fate"] == r.MEASURE
+        measured = half["ended_by"] == r.MEASURE
         ends["basis"], ends["bit"] = half["basis"] * measured, half["result"] * measured
         # A half that no application used counts as stored until the pair opened.
         opened = np.minimum(self.open["time"], self._far(self.open["time"]))

@@ -31,7 +31,7 @@ class MergedLedger:
         syncs: Rows,
         findings: Findings,
     ) -> None:
-        self.context, self.surveys, self._findings = context, ends, findings
+        self.context, self.trace_states, self._findings = context, ends, findings
         self.nodes = ends[0].node, ends[1].node
         self._disks = disks
         self._syncs = [Syncs(pick(syncs, syncs["node"] == self.nodes[end]), end) for end in (0, 1)]
@@ -40,16 +40,16 @@ class MergedLedger:
         self.agreed = self._agreed(0), self._agreed(1)  # for each entry, when it had been on both disks
         self.lost_at = self._lost_at()
 
-    def report(self, heading: Heading, time: int, words: str) -> None:
+    def report(self, heading: Heading, time: int, message: str) -> None:
         a, b = (self.context.name(node) for node in self.nodes)
-        self._findings.add(heading, time, f"ledger of {a} and {b}: {words}")
+        self._findings.add(heading, time, f"ledger of {a} and {b}: {message}")
 
-    def report_unfinished(self, heading: Heading, time: int, words: str) -> None:
+    def report_unfinished(self, heading: Heading, time: int, message: str) -> None:
         """Something that more time could have put right. It is a violation only if the drain had its chance."""
         if trouble := drain_trouble(self.context):
             self._findings.skip(f"what was still unfinished when the drain gave up, because {trouble}")
         else:
-            self.report(heading, time, words)
+            self.report(heading, time, message)
 
     def skip(self, what: str, count: int = 1) -> None:
         a, b = (self.context.name(node) for node in self.nodes)
@@ -62,7 +62,7 @@ class MergedLedger:
         if author[:shared] == reader[:shared]:
             self._equal[stream] = len(author) == len(reader)
             return max(author, reader, key=len)
-        # A rolled-back disk can hold a branch that its author has since replaced, in a later era.
+        # A rolled-back disk can hold a suffix that its author has since replaced, in a later epoch.
         return max(
             author, reader, key=lambda es: max((e.boot for e in es if isinstance(e, Epoch)), default=0)
         )
@@ -80,7 +80,7 @@ class MergedLedger:
             stored[known:held] = times[first:stop][most.searchsorted(np.arange(known, held), "right")]
             if stop == len(times):
                 break
-            stored[place:] = NEVER  # what was in these places before the era began was lost
+            stored[place:] = NEVER  # what was in these places before the epoch began was lost
             known, first = min(held, place), stop
         return stored
 
@@ -89,14 +89,19 @@ class MergedLedger:
         epochs = [(entry.boot - error, i) for i, entry in enumerate(entries) if type(entry) is Epoch]
         stored = [self._stored(end, stream, epochs) for end in (0, 1)]
         # An entry may have reached a disk during a gap in its trace, unless it was written after the gap.
-        for end, survey in enumerate(self.surveys):
-            for start, stop in survey.gaps:
+        for end, trace_state in enumerate(self.trace_states):
+            for start, stop in trace_state.gaps:
                 # A live disk may have been written since it was read.
-                intact = survey.disk and not self.context.live and not self.context.disk_losses(survey.node)
+                intact = (
+                    trace_state.disk
+                    and not self.context.live
+                    and not self.context.disk_losses(trace_state.node)
+                )
                 holds = len(self._disks[end][stream]) if intact else len(entries)
                 mine, theirs = stored[end][:holds], stored[1 - end][:holds]
                 mine[
-                    (mine > start) & ((theirs <= stop) | (end == stream or bool(self.surveys[1 - end].gaps)))
+                    (mine > start)
+                    & ((theirs <= stop) | (end == stream or bool(self.trace_states[1 - end].gaps)))
                 ] = start
         agreed: list[int] = np.maximum(stored[0], stored[1]).tolist()
         return agreed
@@ -104,8 +109,8 @@ class MergedLedger:
     def _lost_at(self) -> int:
         """When one end last lost its disk while the other had yet to recover from losing its own."""
         losses = [
-            self.context.disk_losses(survey.node) + ([] if survey.disk else [NEVER])
-            for survey in self.surveys
+            self.context.disk_losses(trace_state.node) + ([] if trace_state.disk else [NEVER])
+            for trace_state in self.trace_states
         ]
         return max(
             (
@@ -123,8 +128,8 @@ class MergedLedger:
         syncs = self._syncs[end]
         after = np.flatnonzero((lost < syncs.times) & (syncs.times <= by))
         if any(time < lost for node in self.nodes for time in self.context.disk_losses(node)):
-            # The disk that it starts with may hold a dead branch, whose length proves nothing.
-            after = after[~np.isin(syncs.times[after], self.surveys[end].boots)]
+            # The disk that it starts with may hold a divergent suffix, whose length proves nothing.
+            after = after[~np.isin(syncs.times[after], self.trace_states[end].boots)]
         return all(
             min(self._most_held(end, stream, lost), self._most_held(1 - end, stream, by))
             <= (int(syncs.counts[stream][after[-1]]) if len(after) else 0)
@@ -132,25 +137,25 @@ class MergedLedger:
         )
 
     def _most_held(self, end: int, stream: int, by: int) -> int:
-        if any(start <= by for start, _ in self.surveys[end].gaps):
+        if any(start <= by for start, _ in self.trace_states[end].gaps):
             return NEVER
         syncs = self._syncs[end]
         return int(syncs.counts[stream][syncs.times <= by].max(initial=0))
 
     def check_disks(self, drained: bool) -> None:
-        for end, survey in enumerate(self.surveys):
+        for end, trace_state in enumerate(self.trace_states):
             syncs = self._syncs[end]
-            if not (len(syncs.times) and survey.disk) or survey.gaps:
+            if not (len(syncs.times) and trace_state.disk) or trace_state.gaps:
                 continue
             last = int(syncs.times[-1])
-            if any(time >= last for time in self.context.disk_losses(survey.node)):
+            if any(time >= last for time in self.context.disk_losses(trace_state.node)):
                 continue
             for stream in (0, 1):
                 synced, found = int(syncs.counts[stream][-1]), len(self._disks[end][stream])
                 if drained and found < synced:
-                    words = f"{self.context.name(survey.node)} had synced {synced} entries of stream {stream}"
-                    self.report("outcome", last, f"{words}, but its disk holds {found}")
-        if drained and all(survey.disk for survey in self.surveys):
+                    message = f"{self.context.name(trace_state.node)} had synced {synced} entries of stream {stream}"
+                    self.report("outcome", last, f"{message}, but its disk holds {found}")
+        if drained and all(trace_state.disk for trace_state in self.trace_states):
             for stream in (0, 1):
                 self._check_equal(stream)
 
@@ -159,13 +164,13 @@ class MergedLedger:
         if self._equal[stream]:
             return
         place = next((i for i, (a, b) in enumerate(zip(ours, theirs, strict=False)) if a != b), None)
-        # One copy may merely be behind, or hold a branch that reconciling would have cut off.
+        # One copy may merely be behind, or hold a suffix that reconciling would have cut off.
         curable = place is None or any(self.context.disk_losses(node) for node in self.nodes)
         place = min(len(ours), len(theirs)) if place is None else place
         one, other = (entries[place] if place < len(entries) else "nothing" for entries in (ours, theirs))
         reordered = len(ours) == len(theirs) and all(entry in theirs for entry in ours[place:])
         (self.report_unfinished if curable else self.report)(
             "order" if reordered else "outcome",
-            self.surveys[0].last_time,
+            self.trace_states[0].last_time,
             f"the two disks differ at entry {place} of stream {stream}: {one} against {other}",
         )

@@ -38,15 +38,19 @@ def advance(folder: RunFolder, until: int, drop: bool = True, workers: int | Non
     context = RunContext(folder)
     with checkpoint_of(context, exclusive=True) as checkpoint:
         if until > checkpoint.until:
-            workers = workers or default_workers(sum(unread(folder, survey) for survey in checkpoint.surveys))
+            workers = workers or default_workers(
+                sum(unread(folder, trace_state) for trace_state in checkpoint.trace_states)
+            )
             with next_round(context, checkpoint, "rows", list(range(len(context.names)))) as path:
                 this_round = Round(context, checkpoint, RoundExchange(folder, path, checkpoint.rounds), until)
-                checkpoint.surveys = run_phases(this_round, checkpoint.surveys, checkpoint.tally, workers)
+                checkpoint.trace_states = run_phases(
+                    this_round, checkpoint.trace_states, checkpoint.totals, workers
+                )
             checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
             save(folder, checkpoint)
         if drop:
-            drop_traces(folder, checkpoint.surveys)
-        return checkpoint.tally.findings
+            drop_traces(folder, checkpoint.trace_states)
+        return checkpoint.totals.findings
 
 
 @contextmanager
@@ -82,9 +86,9 @@ def save(folder: RunFolder, checkpoint: Checkpoint) -> None:
             rmtree(table) if table.is_dir() else table.unlink()
 
 
-def drop_traces(folder: RunFolder, surveys: list[TraceState]) -> None:
-    for survey in surveys:
-        _drop(folder.trace(survey.node), survey.read)
+def drop_traces(folder: RunFolder, trace_states: list[TraceState]) -> None:
+    for trace_state in trace_states:
+        _drop(folder.trace(trace_state.node), trace_state.read)
 
 
 def _drop(trace: Path, records: int) -> None:

@@ -1,6 +1,6 @@
-"""Follows one node's memories through a stretch of its trace: who held each, and what became of each half.
+"""Follows one node's memories through a chunk of its trace: who held each, and what became of each half.
 
-Every stretch starts with one LOAD for each memory, carried over from the stretch before. Sorted by memory,
+Every chunk starts with one LOAD for each memory, carried over from the chunk before. Sorted by memory,
 the records that name a memory then fall into runs, one for each half, each led by its LOAD.
 """
 
@@ -37,21 +37,21 @@ _UNKNOWN: Final = 16  # the real LOAD is lost in a hole in the trace
 
 
 class TraceChunk:
-    def __init__(self, context: RunContext, survey: TraceState, chunk: Rows, findings: Findings) -> None:
-        self._context, self._survey, self._findings = context, survey, findings
-        self._count = context.scenario.nodes[survey.node].memories
-        self._sort(join([self._carried(), self._within_bank(chunk)]))
+    def __init__(self, context: RunContext, trace_state: TraceState, chunk: Rows, findings: Findings) -> None:
+        self._context, self._trace_state, self._findings = context, trace_state, findings
+        self._count = context.scenario.nodes[trace_state.node].memories
+        self._sort(join([self._carried(), self._within_memories(chunk)]))
         self._follow()
 
     def _carried(self) -> Rows:
-        if self._survey.memories:
-            return np.frombuffer(self._survey.memories, RECORD)
+        if self._trace_state.memories:
+            return np.frombuffer(self._trace_state.memories, RECORD)
         empty = np.zeros(self._count, RECORD)
         empty["kind"], empty["a"] = r.LOAD, np.arange(self._count)
-        empty["flags"] = _REPORTED | _EMPTIED | (_UNKNOWN if self._survey.gaps else 0)
+        empty["flags"] = _REPORTED | _EMPTIED | (_UNKNOWN if self._trace_state.gaps else 0)
         return empty
 
-    def _within_bank(self, chunk: Rows) -> Rows:
+    def _within_memories(self, chunk: Rows) -> Rows:
         kinds = chunk["kind"].copy()
         memory = np.maximum(chunk["a"], chunk["b"] * (kinds == r.SWAP))
         if memory.max(initial=0) < self._count:
@@ -99,7 +99,9 @@ class TraceChunk:
         self._fresh = touches["time"] < loads["value"].take(half)
         self._own = touches["id"] == loads["id"].take(half)
         self._last = np.append(loads["a"][1:] != loads["a"][:-1], True)
-        self._born = np.searchsorted(self._boots, self._at.take(starts)) - (loads["flags"] & _INHERITED > 0)
+        self._loaded_in = np.searchsorted(self._boots, self._at.take(starts)) - (
+            loads["flags"] & _INHERITED > 0
+        )
 
     def check(self) -> None:
         kind, present, fresh, own = self._kind, self._present, self._fresh, self._own
@@ -118,7 +120,7 @@ class TraceChunk:
         held = ~self._emptied[:-1] & ~self._last[:-1] & (loads["time"][1:] < loads["value"][:-1])
         self._findings.flag(
             "memory",
-            held & (self._born[1:] == self._born[:-1]),
+            held & (self._loaded_in[1:] == self._loaded_in[:-1]),
             loads["time"][1:],
             lambda i: (
                 f"{self._act(loads[i + 1], loads['a'][i])}, but it still held chain {loads['id'][i]}, "
@@ -127,7 +129,7 @@ class TraceChunk:
         )
 
     def _flag(self, heading: Heading, wrong: Rows, but: str) -> None:
-        def words(i: int) -> str:
+        def message(i: int) -> str:
             load = self._loads[self._half[i]]
             held = f"chain {load['id']}" if self._present[i] else "nothing"
             cause = but.format(held=held, fades=ms(load["value"]))
@@ -135,10 +137,10 @@ class TraceChunk:
 
         if wrong.any():
             known = (self._loads["flags"] & _UNKNOWN == 0)[self._half]
-            self._findings.flag(heading, wrong & known, self._touches["time"], words)
+            self._findings.flag(heading, wrong & known, self._touches["time"], message)
 
     def _act(self, record: np.void, memory: int) -> str:
-        who = self._context.name(self._survey.node)
+        who = self._context.name(self._trace_state.node)
         return (
             f"{who} {_VERBS[record['kind']]} memory {memory} for chain {record['id']} at {ms(record['time'])}"
         )
@@ -146,35 +148,37 @@ class TraceChunk:
     def claims(self) -> Rows:
         """Each LEASE and OPEN, with the half that it is about."""
         at = np.flatnonzero(_CLAIMS.take(self._kind) & self._own)
-        claims = as_acts(self._touches.take(at), self._survey.node)
+        claims = as_acts(self._touches.take(at), self._trace_state.node)
         claims["peer"], claims["attempt"] = self._loads["b"][self._half[at]], self._loads["c"][self._half[at]]
         return claims
 
     def close(self, faded_by: int) -> Rows:
-        """The halves that have ended, or that faded before `faded_by`. The rest wait for the next stretch."""
+        """The halves that have ended, or that faded before `faded_by`. The rest wait for the next chunk."""
         halves, loads = self._halves(), self._loads
-        over = (halves["fate"] > 0) | (halves["fades"] < faded_by)
+        over = (halves["ended_by"] > 0) | (halves["fades"] < faded_by)
         carried = pick(loads, self._last)
-        flags = over * _REPORTED | self._emptied * _EMPTIED | (self._born < len(self._boots)) * _INHERITED
+        flags = (
+            over * _REPORTED | self._emptied * _EMPTIED | (self._loaded_in < len(self._boots)) * _INHERITED
+        )
         carried["flags"] |= flags[self._last].astype(np.uint8)
-        self._survey.memories = carried.tobytes()
+        self._trace_state.memories = carried.tobytes()
         halves = pick(halves, over & (loads["flags"] & _REPORTED == 0))
-        self._survey.busy += int((np.minimum(halves["ended"], halves["fades"]) - halves["loaded"]).sum())
+        self._trace_state.busy += int((np.minimum(halves["ended"], halves["fades"]) - halves["loaded"]).sum())
         return halves
 
     def _halves(self) -> Rows:
         loads, touches, half = self._loads, self._touches, self._half
         halves = np.zeros(len(loads), HALF)
         halves["chain"], halves["loaded"], halves["fades"] = loads["id"], loads["time"], loads["value"]
-        halves["node"], halves["peer"], halves["attempt"] = self._survey.node, loads["b"], loads["c"]
-        halves["lucky"] = loads["flags"] & 1
+        halves["node"], halves["peer"], halves["attempt"] = self._trace_state.node, loads["b"], loads["c"]
+        halves["succeeds"] = loads["flags"] & 1
         # A half ends at the touch that empties it, or else at the next LOAD of its memory, if there is one.
         at = np.append(self._starts[1:], 0)
         at[self._ended] = self._endings
         endings, held = touches.take(at), self._last.copy()
         held[self._ended] = False
         endings["time"][held], endings["kind"][held] = NEVER, 0
-        for field, source in (("ended", "time"), ("fate", "kind"), ("result", "flags"), ("basis", "b")):
+        for field, source in (("ended", "time"), ("ended_by", "kind"), ("result", "flags"), ("basis", "b")):
             halves[field] = endings[source]
 
         sound = self._present & self._fresh & self._own
@@ -182,6 +186,6 @@ class TraceChunk:
         worked = sound[left] & sound[right] & (touches["c"][left] > 0)
         left, right = half[left[worked]], half[right[worked]]
         for one, other in ((left, right), (right, left)):
-            halves["spliced"][one] = True
-            halves["mate_peer"][one], halves["mate_attempt"][one] = loads["b"][other], loads["c"][other]
+            halves["joined_by_swap"][one] = True
+            halves["partner_peer"][one], halves["partner_attempt"][one] = loads["b"][other], loads["c"][other]
         return halves

@@ -16,7 +16,7 @@ from swapchain.audit.context import RunContext
 from swapchain.audit.rows import RowIndex, Rows
 from swapchain.formats.entries import ID_NODES
 
-REACH: Final = np.dtype([("key", "<i8"), ("delay", "<i4")])  # an end and a node, and the delay to the end
+MIN_DELAY: Final = np.dtype([("key", "<i8"), ("delay", "<i4")])  # an end and a node, and the delay to the end
 UNREACHABLE: Final = (1 << 31) - 1
 _NOT_SEARCHED: Final = -1
 _BEYOND: Final = 1.25  # times the delay from the farthest peer
@@ -32,14 +32,14 @@ def delays_from(context: RunContext, end: int) -> Rows:
 
 
 def delays_near(context: RunContext, end: int, peers: Collection[int]) -> Rows:
-    """`REACH` rows for an end's peers, and for the relays that do not lie well beyond all of them."""
+    """`MIN_DELAY` rows for an end's peers, and for the relays that do not lie well beyond all of them."""
     from_peers: dict[int, list[tuple[int, int]]] = {}
     for peer in peers:
         if peer < len(context.names) and context.endpoint[peer]:
             for near, delay in context.receivers[peer]:
                 from_peers.setdefault(near, []).append((peer, delay))
     found = _search(context, context.sending_relays, end, from_peers, set(peers))
-    return np.array([(end * ID_NODES + node, delay) for node, delay in found.items()], REACH)
+    return np.array([(end * ID_NODES + node, delay) for node, delay in found.items()], MIN_DELAY)
 
 
 def _search(

@@ -1,4 +1,4 @@
-"""Holds what the two ends' applications were told against their ledger: the last three promises."""
+"""Checks what the two ends' applications were told against their ledger: the last three promises."""
 
 from collections import Counter
 from collections.abc import Iterable
@@ -15,7 +15,7 @@ Act = tuple[int, int, int, int, int, int, int, int, int, int, int, int]
 TIME: Final = 0
 KIND: Final = 7
 NODE: Final = 8
-LIFE: Final = 9
+INCARNATION: Final = 9
 
 
 def corrected(bits: tuple[int, int], bases: tuple[int, int], correction: int) -> tuple[int, int]:
@@ -28,12 +28,13 @@ class Notifications:
         """`acts` are the submissions, and then all that each end was told, in its order."""
         self._histories, self._ledger = histories, histories.ledger
         self._requests, self._clock_error = histories.requests, histories.ledger.context.clock_error
-        self._handed: list[set[int]] = [set(), set()]
+        self._delivered: list[set[int]] = [set(), set()]
         self.voided: list[dict[int, int]] = [{}, {}]  # when each end was first told
         self.gone: set[int] = set()  # requests and pairs that were told of, and then lost with both disks
-        self._places = [(0, -1), (0, -1)]  # each end's life, and the last position that it was told in it
+        # Each end's incarnation, and the last position that it was told in it.
+        self._places = [(0, -1), (0, -1)]
         self._heard_until = [-NEVER, -NEVER]  # when the last outcome that each end was told was agreed
-        self._retellings: Counter[tuple[int, int, int]] = Counter()
+        self._repeated_outcomes: Counter[tuple[int, int, int]] = Counter()
         follower = self._ledger.nodes[1]
         for act in acts:
             kind, end = act[KIND], 1 if act[NODE] == follower else 0
@@ -85,11 +86,11 @@ class Notifications:
             history.measure = history.measure if history.entry is not None else act[6] & 1 == 1
         else:
             history.repeats += 1
-        history.submit_life = act[LIFE]
+        history.submit_incarnation = act[INCARNATION]
 
     def _refuse(self, act: Act, end: int) -> None:
         history, reason = self._history(act[1], end), act[5]
-        if history.submit_life > act[LIFE]:
+        if history.submit_incarnation > act[INCARNATION]:
             return  # the site died as it refused, so its client asked again
         if history.entry and history.accepted < NEVER:
             self._wrong("outcome", act, f"request {history.id} was refused", "it is in the ledger")
@@ -100,14 +101,14 @@ class Notifications:
 
     def _accept(self, act: Act, end: int) -> None:
         history = self._history(act[1], self._origin(act[1]))
-        history.accept_life[end] = act[LIFE]
+        history.accept_incarnation[end] = act[INCARNATION]
         if self._is_gone(history, act):
             history.accepted = min(history.accepted, act[TIME])
         if act[TIME] < history.accepted:
             self._wrong("outcome", act, f"request {history.id} was accepted", self._early(history.accepted))
 
     def _outcome(self, act: Act, end: int) -> None:
-        time, request, _, _, _, reason, outcome, _, _, life, _, _ = act
+        time, request, _, _, _, reason, outcome, _, _, incarnation, _, _ = act
         history = self._history(request, self._origin(request))
         if self._is_gone(history, act):
             history.outcome, history.reason, history.settled = outcome, reason, min(history.settled, time)
@@ -116,9 +117,11 @@ class Notifications:
             but = f"the ledger has it {_outcome(history.outcome, history.reason)}"
         elif time < history.settled:
             but = self._early(history.settled)
-        elif history.outcome_life[end] == life:
-            self._retellings[request, end, life] += 1
-            if self._retellings[request, end, life] > (history.repeats if end == history.origin else 0):
+        elif history.outcome_incarnation[end] == incarnation:
+            self._repeated_outcomes[request, end, incarnation] += 1
+            if self._repeated_outcomes[request, end, incarnation] > (
+                history.repeats if end == history.origin else 0
+            ):
                 but = f"it had been told so at {ms(history.told[end])}, and had not asked again"
         elif outcome == e.EXPIRED and history.entry and time + self._clock_error < history.entry.deadline:
             but = f"its deadline was {ms(history.entry.deadline)}"
@@ -126,33 +129,35 @@ class Notifications:
             self._wrong("outcome", act, f"request {request} was {_outcome(outcome, reason)}", but)
         if history.settled < NEVER:
             self._heard_until[end] = max(self._heard_until[end], history.settled)
-        history.outcome_life[end], history.told[end] = life, min(history.told[end], time)
+        history.outcome_incarnation[end], history.told[end] = incarnation, min(history.told[end], time)
 
     def _deliver(self, act: Act, end: int) -> None:
-        time, chain, request, low, _, high, flags, _, _, life, _, _ = act
-        position, placed = low + (high << 16), self._histories.delivered.get(chain)
-        history, handed = self._requests.get(request), self._handed[end]
-        asked_again = history is not None and history.repeats > 0 and chain in handed
-        last_life, last = self._places[end]
-        follows = life == last_life and (position == last + 1 or self._only_lost_between(last, position))
+        time, chain, request, low, _, high, flags, _, _, incarnation, _, _ = act
+        position, delivery = low + (high << 16), self._histories.delivered.get(chain)
+        history, delivered = self._requests.get(request), self._delivered[end]
+        asked_again = history is not None and history.repeats > 0 and chain in delivered
+        last_incarnation, last = self._places[end]
+        follows = incarnation == last_incarnation and (
+            position == last + 1 or self._only_lost_between(last, position)
+        )
         if follows or not asked_again:
-            self._places[end] = life, position
-            if life == last_life and not follows:
+            self._places[end] = incarnation, position
+            if incarnation == last_incarnation and not follows:
                 self._wrong_pair("order", act, position, f"the one before was at place {last}")
-        handed.add(chain)
-        if placed is None or placed.request != request:
+        delivered.add(chain)
+        if delivery is None or delivery.request != request:
             self._wrong_pair("outcome", act, position, f"the ledger has no such pair for request {request}")
-        elif position != placed.position:
-            self._wrong_pair("order", act, position, f"the ledger has it at place {placed.position}")
-        elif time < placed.agreed:
-            self._wrong_pair("outcome", act, position, self._early(placed.agreed))
-        elif history is not None and history.outcome_life[end] == life and not history.repeats:
+        elif position != delivery.position:
+            self._wrong_pair("order", act, position, f"the ledger has it at place {delivery.position}")
+        elif time < delivery.agreed:
+            self._wrong_pair("outcome", act, position, self._early(delivery.agreed))
+        elif history is not None and history.outcome_incarnation[end] == incarnation and not history.repeats:
             but = f"had been told at {ms(history.told[end])} that its request had ended"
             self._wrong_pair("outcome", act, position, but)
-        elif placed.grade == e.MEASURED:
+        elif delivery.grade == e.MEASURED:
             bases, bits = (
-                placed.entry.bases,
-                corrected(placed.entry.bits, placed.entry.bases, placed.entry.correction),
+                delivery.entry.bases,
+                corrected(delivery.entry.bits, delivery.entry.bases, delivery.entry.correction),
             )
             basis, bit = (bases[1], bits[1]) if end else (bases[0], bits[0])
             if flags != bit + 2 * basis:
@@ -185,34 +190,34 @@ class Notifications:
             if history.entry is None:
                 self._check_answered(history)
             elif history.settled == NEVER:
-                words = (
+                message = (
                     f"request {history.id}, accepted at {ms(history.accepted)}, has no outcome on both disks"
                 )
                 ledger.report_unfinished(
-                    "outcome" if history.accepted < NEVER else "dropped", history.accepted, words
+                    "outcome" if history.accepted < NEVER else "dropped", history.accepted, message
                 )
             else:
                 self._check_told(history)
-        self._check_handed()
+        self._check_deliveries()
 
-    def _check_handed(self) -> None:
+    def _check_deliveries(self) -> None:
         ledger = self._ledger
-        for end, survey in enumerate(ledger.surveys):
-            since = survey.boots[-1] if len(survey.boots) > 1 else -NEVER
-            for chain in () if survey.gaps else self._histories.delivered.keys() - self._handed[end]:
-                placed = self._histories.delivered[chain]
-                history = self._requests.get(placed.request)
+        for end, trace_state in enumerate(ledger.trace_states):
+            since = trace_state.boots[-1] if len(trace_state.boots) > 1 else -NEVER
+            for chain in () if trace_state.gaps else self._histories.delivered.keys() - self._delivered[end]:
+                delivery = self._histories.delivered[chain]
+                history = self._requests.get(delivery.request)
                 if history and self._listening(history, end) and since < history.submitted < NEVER:
-                    who = ledger.context.name(survey.node)
+                    who = ledger.context.name(trace_state.node)
                     self.report_untold(
-                        "order", end, placed.agreed, f"{who} was never told of delivered pair {chain}"
+                        "order", end, delivery.agreed, f"{who} was never told of delivered pair {chain}"
                     )
 
-    def report_untold(self, heading: Heading, end: int, agreed: int, words: str) -> None:
+    def report_untold(self, heading: Heading, end: int, agreed: int, message: str) -> None:
         """An end hears the sequencer's entries in order, so once it has heard a later one, no more time would help."""
         ledger = self._ledger
         (ledger.report if agreed < self._heard_until[end] else ledger.report_unfinished)(
-            heading, agreed, words
+            heading, agreed, message
         )
 
     def _lost(self, history: RequestHistory) -> bool:
@@ -223,38 +228,38 @@ class Notifications:
 
     def _listening(self, history: RequestHistory, end: int) -> bool:
         """An end that restarts is not told what it missed, unless it has been told of the request since."""
-        life = len(self._ledger.surveys[end].boots)
-        asked = end == history.origin and history.submit_life == life
-        return life <= 1 or asked or history.accept_life[end] == life
+        incarnation = len(self._ledger.trace_states[end].boots)
+        asked = end == history.origin and history.submit_incarnation == incarnation
+        return incarnation <= 1 or asked or history.accept_incarnation[end] == incarnation
 
     def _check_answered(self, history: RequestHistory) -> None:
-        survey = self._ledger.surveys[history.origin]
-        if history.submitted == NEVER or any(stop >= history.submitted for _, stop in survey.gaps):
+        trace_state = self._ledger.trace_states[history.origin]
+        if history.submitted == NEVER or any(stop >= history.submitted for _, stop in trace_state.gaps):
             return
-        if history.submit_life < len(survey.boots):
-            stopped = any(history.submitted <= seal <= survey.boots[-1] for seal in survey.seals)
+        if history.submit_incarnation < len(trace_state.boots):
+            stopped = any(history.submitted <= seal <= trace_state.boots[-1] for seal in trace_state.seals)
             if history.client == r.OUTSIDE or stopped:
                 return  # the client's connection broke, so it was not left waiting
-        who = self._ledger.context.name(survey.node)
-        words = (
+        who = self._ledger.context.name(trace_state.node)
+        message = (
             f"{who} neither refused nor entered request {history.id}, submitted at {ms(history.submitted)}"
         )
-        self._ledger.report_unfinished("dropped", history.submitted, words)
+        self._ledger.report_unfinished("dropped", history.submitted, message)
 
     def _check_told(self, history: RequestHistory) -> None:
         for end in range(2):
-            accept, outcome = history.accept_life[end], history.outcome_life[end]
+            accept, outcome = history.accept_incarnation[end], history.outcome_incarnation[end]
             if (
                 not (accept and outcome)
-                and not self._ledger.surveys[end].gaps
+                and not self._ledger.trace_states[end].gaps
                 and self._listening(history, end)
             ):
                 what = "accepted" if outcome else _outcome(history.outcome, history.reason)
                 who = self._ledger.context.name(self._ledger.nodes[end])
-                words = f"{who} was never told that request {history.id} was {what}"
-                self.report_untold("outcome", end, history.settled, words)
+                message = f"{who} was never told that request {history.id} was {what}"
+                self.report_untold("outcome", end, history.settled, message)
 
 
 def _outcome(outcome: int, reason: int) -> str:
-    words = e.OUTCOMES[outcome] if outcome < len(e.OUTCOMES) else f"outcome {outcome}"
-    return f"{words} ({e.REASONS[reason]})" if 0 < reason < len(e.REASONS) else words
+    message = e.OUTCOMES[outcome] if outcome < len(e.OUTCOMES) else f"outcome {outcome}"
+    return f"{message} ({e.REASONS[reason]})" if 0 < reason < len(e.REASONS) else message

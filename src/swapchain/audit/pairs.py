@@ -1,4 +1,4 @@
-"""Holds one ledger's pairs against what the hardware did, and lays out its requests and pairs as rows."""
+"""Checks one ledger's pairs against what the hardware did, and lays out its requests and pairs as rows."""
 
 from math import nan
 from typing import Final
@@ -12,7 +12,6 @@ from swapchain.audit.rows import END, NEVER, NONE, PAIR, REFUSED, REQUEST, layou
 from swapchain.audit.verdicts import Verdicts
 from swapchain.formats import entries as e
 
-_BASES: Final = {number: name for name, number in e.BASES.items()}
 _unpack_ends: Final = layout(END).iter_unpack
 _pack_pair: Final = layout(PAIR).pack
 _pack_request: Final = layout(REQUEST).pack
@@ -39,16 +38,16 @@ class PairCheck:
         rows = []
         for chain in sorted(self._chains):
             first, second = self._ends[0].get(chain, UNSEEN), self._ends[1].get(chain, UNSEEN)
-            placed = self._histories.delivered.get(chain)
+            delivery = self._histories.delivered.get(chain)
             for side in range(2):
                 end = second if side else first
                 if end.opened < NEVER and end.opened > self._ledger.lost_at:
-                    self._check_open(end, side, must_void=drained and placed is None)
-                if placed is not None:
-                    self._check_delivered(placed, end, side, first if side else second)
-            if placed is None and self._strict:
+                    self._check_open(end, side, must_void=drained and delivery is None)
+                if delivery is not None:
+                    self._check_delivered(delivery, end, side, first if side else second)
+            if delivery is None and self._strict:
                 verdicts.check(chain, (first, second))
-            rows.append(self._row(chain, first, second, placed))
+            rows.append(self._row(chain, first, second, delivery))
         return b"".join(rows)
 
     def _check_open(self, end: End, side: int, must_void: bool) -> None:
@@ -70,11 +69,11 @@ class PairCheck:
         elif history.measure or (end.grade != e.CONFIRMED and history.entry.confirmed):
             self._wrong_open("use", end, f"that does not take a {e.GRADES[end.grade]} pair")
         if must_void and end.chain not in self._notifications.voided[side]:
-            survey = self._ledger.surveys[side]
-            if not survey.gaps and survey.boots[-1] <= end.opened:
-                words = self._of_open(end, "was told neither that it was delivered nor that it was void")
+            trace_state = self._ledger.trace_states[side]
+            if not trace_state.gaps and trace_state.boots[-1] <= end.opened:
+                message = self._of_open(end, "was told neither that it was delivered nor that it was void")
                 self._notifications.report_untold(
-                    "outcome", side, self._histories.voided_at(end.chain), words
+                    "outcome", side, self._histories.voided_at(end.chain), message
                 )
 
     def _wrong_open(self, heading: Heading, end: End, but: str) -> None:
@@ -84,30 +83,32 @@ class PairCheck:
         what = f"{self._ledger.context.name(end.node)} opened pair {end.chain} at {ms(end.opened)}"
         return f"{what} for request {end.request}, but {but}"
 
-    def _check_delivered(self, placed: DeliveredEntry, end: End, side: int, far: End) -> None:
-        if (wrong := self._fault_in(placed, end, side, far)) is not None:
+    def _check_delivered(self, delivery: DeliveredEntry, end: End, side: int, far: End) -> None:
+        if (wrong := self._fault_in(delivery, end, side, far)) is not None:
             who = self._ledger.context.name(self._ledger.nodes[side])
-            words = f"pair {placed.entry.chain} is delivered, but at {who} {wrong[1]}"
-            self._ledger.report(wrong[0], min(placed.agreed, end.opened), words)
+            message = f"pair {delivery.entry.chain} is delivered, but at {who} {wrong[1]}"
+            self._ledger.report(wrong[0], min(delivery.agreed, end.opened), message)
 
-    def _fault_in(self, placed: DeliveredEntry, end: End, side: int, far: End) -> tuple[Heading, str] | None:
-        entry, measured = placed.entry, placed.grade == e.MEASURED
-        history = self._histories.requests.get(placed.request)
+    def _fault_in(
+        self, delivery: DeliveredEntry, end: End, side: int, far: End
+    ) -> tuple[Heading, str] | None:
+        entry, measured = delivery.entry, delivery.grade == e.MEASURED
+        history = self._histories.requests.get(delivery.request)
         asked = None if history is None else history.entry
         if end is UNSEEN:
             but = "no half joined to the other end was measured" if measured else "it never opened"
-            return None if self._ledger.surveys[side].gaps else ("use", but)
+            return None if self._ledger.trace_states[side].gaps else ("use", but)
         # A pair is `confirmed` only if it opened so at both ends.
         far_fell_back = end.grade == e.CONFIRMED and (far is UNSEEN or far.grade == e.LEASED)
-        allowed = end.grade == placed.grade or (far_fell_back and placed.grade == e.LEASED)
-        if not allowed or (not measured and end.request != placed.request):
+        allowed = end.grade == delivery.grade or (far_fell_back and delivery.grade == e.LEASED)
+        if not allowed or (not measured and end.request != delivery.request):
             return "outcome", f"it was a {e.GRADES[end.grade]} pair for request {end.request}"
         if measured and (end.basis != entry.bases[side] or end.bit != entry.bits[side]):
             return "physics", f"the hardware gave bit {end.bit} in basis {end.basis}, against {entry}"
         if (
             measured
             and asked is not None
-            and not (asked.measure and _BASES.get(end.basis, "?") in asked.bases)
+            and not (asked.measure and e.BASIS_NAMES.get(end.basis, "?") in asked.bases)
         ):
             return "outcome", f"it was measured in basis {end.basis}, which its request did not ask for"
         if not end.joined or (side and not self._strict):
@@ -119,18 +120,19 @@ class PairCheck:
         if least > end.ceiling or (
             side == 0 and entry.fidelity > end.ceiling
         ):  # the claim is the sequencer's
-            words = f"{entry.fidelity:.5f} was claimed and {least:.5f} asked for"
-            return "physics", f"its fidelity was at most {end.ceiling:.5f}, where {words}"
+            message = f"{entry.fidelity:.5f} was claimed and {least:.5f} asked for"
+            return "physics", f"its fidelity was at most {end.ceiling:.5f}, where {message}"
         return None
 
-    def _row(self, chain: int, first: End, second: End, placed: DeliveredEntry | None) -> bytes:
+    def _row(self, chain: int, first: End, second: End, delivery: DeliveredEntry | None) -> bytes:
         seen, ledger, void = (
             second if first is UNSEEN else first,
             self._ledger,
             self._histories.voided.get(chain),
         )
         one_sided = (first.opened == NEVER) != (second.opened == NEVER) and not (
-            (first is UNSEEN and ledger.surveys[0].gaps) or (second is UNSEEN and ledger.surveys[1].gaps)
+            (first is UNSEEN and ledger.trace_states[0].gaps)
+            or (second is UNSEEN and ledger.trace_states[1].gaps)
         )
         request, grade, correction = (
             seen.request if void is None else void.request,
@@ -139,11 +141,11 @@ class PairCheck:
         )
         bases, bits = (first.basis, second.basis), (first.bit, second.bit)
         position, agreed, claimed = NONE, NONE, nan
-        if placed is not None and placed.agreed < NEVER:
-            entry, position, agreed = placed.entry, placed.position, placed.agreed
+        if delivery is not None and delivery.agreed < NEVER:
+            entry, position, agreed = delivery.entry, delivery.position, delivery.agreed
             request, grade, correction, claimed = (
-                placed.request,
-                placed.grade,
+                delivery.request,
+                delivery.grade,
                 entry.correction,
                 entry.fidelity,
             )

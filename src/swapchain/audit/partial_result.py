@@ -1,4 +1,4 @@
-"""What a bucket adds to the audit's result. Tallies merge in any order, and encode with msgspec."""
+"""What a bucket adds to the audit's result. Partial results merge in any order, and encode with msgspec."""
 
 from collections import Counter
 from typing import Final
@@ -10,7 +10,7 @@ from swapchain.audit.findings import Findings
 from swapchain.audit.rows import NONE, OUTCOMES, REFUSED, Rows, pick
 from swapchain.formats import entries as e
 
-# One for each accepted request that was submitted in the window. Exact percentiles need them all.
+# One for each accepted request that was submitted in the measurement window. Exact percentiles need them all.
 WAIT: Final = np.dtype([("ms", "<f4"), ("hops", "<u2"), ("measure", "?")])
 
 
@@ -18,7 +18,7 @@ class PartialResult(Struct):
     findings: Findings = field(default_factory=Findings)
     # Keyed by a name in `Summary`, or by "what/which", such as "reason/too_far" or "delivered/keep/3".
     sums: dict[str, float] = {}
-    clients: dict[int, int] = {}  # each closed-loop client's deliveries in the window
+    clients: dict[int, int] = {}  # each closed-loop client's deliveries in the measurement window
     turned_away: set[int] = set()  # closed-loop clients that were refused for good
     waits: list[bytes] = []
     stranded: list[tuple[int, int, int]] = []

@@ -1,10 +1,11 @@
 """The audit's three phases. Within a phase, calls are independent: any process on any machine may make one.
 
-    map_nodes       reads some nodes' traces and disks   writes  halves, acts | told, disks | reach
-    reduce_chains   reads halves, acts and reach         writes  ends, misses
+    map_nodes       reads some nodes' traces and disks   writes  halves, acts | told, disks | min_delays
+    reduce_chains   reads halves, acts and min_delays    writes  ends, misses
     reduce_ledgers  reads told, disks, ends and misses
 
-`halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger; `reach` has one bucket.
+`halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger. `min_delays` has one
+bucket. An act is a trace record with its node, and `told` has the acts that concern a ledger or its clients.
 Both reducers also need every node's `TraceState`, which the first phase returns.
 """
 
@@ -26,7 +27,7 @@ from swapchain.audit.findings import Findings
 from swapchain.audit.leases import Ends
 from swapchain.audit.ledgers import MergedLedger
 from swapchain.audit.memories import TraceChunk
-from swapchain.audit.min_delays import REACH, MinDelays, delays_near
+from swapchain.audit.min_delays import MIN_DELAY, MinDelays, delays_near
 from swapchain.audit.notifications import Notifications
 from swapchain.audit.pairs import PairCheck, request_rows
 from swapchain.audit.partial_result import PartialResult
@@ -95,29 +96,29 @@ class Auditor:
         self.context, self.exchange, self.buckets = context, exchange, buckets
         self._faults = FaultMap(context)
         self.until = NEVER  # no later record is read; only the audit of a live run sets it
-        self.keep_rows = False  # whether tallies carry the tables of requests and pairs
+        self.keep_rows = False  # whether partial results carry the tables of requests and pairs
 
-    def map_nodes(self, surveys: list[TraceState]) -> tuple[list[TraceState], PartialResult]:
-        """Read on from where each survey stands; `TraceState(node)` starts at the beginning."""
-        tally, source = PartialResult(), str(surveys[0].node)
+    def map_nodes(self, trace_states: list[TraceState]) -> tuple[list[TraceState], PartialResult]:
+        """Read on from where each trace state stands; `TraceState(node)` starts at the beginning."""
+        totals, source = PartialResult(), str(trace_states[0].node)
         out = {table: Scatter(self.exchange, table, source) for table in ("halves", "acts", "told")}
-        for survey in surveys:
-            peers = self._map_trace(survey, out, tally.findings)
-            if self.context.endpoint[survey.node]:
-                reach = delays_near(self.context, survey.node, peers)
-                self.exchange.write("reach", 0, source, reach.tobytes())
+        for trace_state in trace_states:
+            peers = self._map_trace(trace_state, out, totals.findings)
+            if self.context.endpoint[trace_state.node]:
+                min_delays = delays_near(self.context, trace_state.node, peers)
+                self.exchange.write("min_delays", 0, source, min_delays.tobytes())
                 if self.until == NEVER:
-                    self._map_disk(survey, source)
+                    self._map_disk(trace_state, source)
         for scatter in out.values():
             scatter.flush()
-        return surveys, tally
+        return trace_states, totals
 
-    def _map_trace(self, survey: TraceState, out: dict[str, Scatter], findings: Findings) -> set[int]:
+    def _map_trace(self, trace_state: TraceState, out: dict[str, Scatter], findings: Findings) -> set[int]:
         """Returns the far ends of the node's leases."""
         peers: set[int] = set()
 
         def follow(chunk: Rows, faded_by: int) -> None:
-            trace_chunk = TraceChunk(self.context, survey, chunk, findings)
+            trace_chunk = TraceChunk(self.context, trace_state, chunk, findings)
             trace_chunk.check()
             claims, halves = trace_chunk.claims(), trace_chunk.close(faded_by)
             peers.update(np.flatnonzero(np.bincount(claims["b"])).tolist())
@@ -126,79 +127,82 @@ class Auditor:
 
         last = np.zeros(0, RECORD)
         until = min(self.until, NEVER - 1) if self.context.live else self.until
-        for first, chunk in read_chunks(self.context.folder.trace(survey.node), survey.read, until):
-            if first > survey.read:
+        for first, chunk in read_chunks(self.context.folder.trace(trace_state.node), trace_state.read, until):
+            if first > trace_state.read:
                 follow(last, NEVER)
-                survey.note_hole(int(chunk["time"][0]))
+                trace_state.note_hole(int(chunk["time"][0]))
             elif len(last):
                 follow(last, -NEVER)
-            if self.context.endpoint[survey.node]:
-                self._map_words(survey, chunk, out)
-            survey.note(chunk)
-            last, survey.read = chunk, first + len(chunk)
+            if self.context.endpoint[trace_state.node]:
+                self._map_endpoint_records(trace_state, chunk, out)
+            trace_state.note(chunk)
+            last, trace_state.read = chunk, first + len(chunk)
         follow(last, self.until - self.context.fade)
-        if self.until == NEVER and not survey.sealed:
-            survey.gaps.append((survey.last_time, NEVER))
+        if self.until == NEVER and not trace_state.sealed:
+            trace_state.gaps.append((trace_state.last_time, NEVER))
         return peers
 
-    def _map_words(self, survey: TraceState, chunk: Rows, out: dict[str, Scatter]) -> None:
+    def _map_endpoint_records(self, trace_state: TraceState, chunk: Rows, out: dict[str, Scatter]) -> None:
         kinds = chunk["kind"].copy()
-        commits = as_acts(pick(chunk, kinds == r.COMMIT), survey.node)
+        commits = as_acts(pick(chunk, kinds == r.COMMIT), trace_state.node)
         out["acts"].add(commits, self.buckets.of_chains(commits["id"]))
         chosen = np.flatnonzero(_TOLD.take(kinds))
-        told = as_acts(chunk.take(chosen), survey.node)
-        told["life"] = len(survey.boots) + np.searchsorted(np.flatnonzero(kinds == r.BOOT), chosen)
+        told = as_acts(chunk.take(chosen), trace_state.node)
+        told["life"] = len(trace_state.boots) + np.searchsorted(np.flatnonzero(kinds == r.BOOT), chosen)
         out["told"].add(told, self.buckets.of_ledgers(told["node"], told["b"]))
 
-    def _map_disk(self, survey: TraceState, source: str) -> None:
+    def _map_disk(self, trace_state: TraceState, source: str) -> None:
         if self.context.facts is None and self.context.header.engine == "sim":
-            survey.disk = False  # a simulated disk is saved in batches, so a killed `sim` leaves it behind
+            # A simulated disk is saved in batches, so a killed `sim` leaves it behind.
+            trace_state.disk = False
             return
         # One write for each bucket, since a file is opened for each.
-        for frames in read_disk(self.context.folder.disk(survey.node), survey):
-            buckets = self.buckets.of_ledgers(np.array(survey.node), np.array([f.peer for f in frames], int))
+        for frames in read_disk(self.context.folder.disk(trace_state.node), trace_state):
+            buckets = self.buckets.of_ledgers(
+                np.array(trace_state.node), np.array([f.peer for f in frames], int)
+            )
             for bucket in np.unique(buckets).tolist():
                 data = b"".join(
-                    encode_frame(survey.node, frames[i]) for i in np.flatnonzero(buckets == bucket)
+                    encode_frame(trace_state.node, frames[i]) for i in np.flatnonzero(buckets == bucket)
                 )
                 self.exchange.write("disks", bucket, source, data)
 
     @cached_property
-    def _reach(self) -> MinDelays:
-        return MinDelays(self.context, self.exchange.rows("reach", 0, REACH))
+    def _min_delays(self) -> MinDelays:
+        return MinDelays(self.context, self.exchange.rows("min_delays", 0, MIN_DELAY))
 
     def reducers(self) -> list[tuple[Callable[[int, list[TraceState]], PartialResult], int]]:
         """The phases that follow `map_nodes`, in order, each with its number of buckets."""
         return [(self.reduce_chains, self.buckets.chains), (self.reduce_ledgers, self.buckets.ledgers)]
 
-    def chain_rows(self, bucket: int, tally: PartialResult) -> tuple[Rows, Rows]:
+    def chain_rows(self, bucket: int, totals: PartialResult) -> tuple[Rows, Rows]:
         return self.exchange.rows("halves", bucket, HALF), self.exchange.rows("acts", bucket, ACT)
 
-    def reduce_chains(self, bucket: int, surveys: list[TraceState]) -> PartialResult:
-        tally = PartialResult()
-        halves, acts = self.chain_rows(bucket, tally)
-        chains = Chains(self.context, halves, tally.findings)
-        has_trace_gap = chains.has_trace_gap(surveys)
-        ends = Ends(chains, acts, self._reach, has_trace_gap, tally.findings)
+    def reduce_chains(self, bucket: int, trace_states: list[TraceState]) -> PartialResult:
+        totals = PartialResult()
+        halves, acts = self.chain_rows(bucket, totals)
+        chains = Chains(self.context, halves, totals.findings)
+        has_trace_gap = chains.has_trace_gap(trace_states)
+        ends = Ends(chains, acts, self._min_delays, has_trace_gap, totals.findings)
         chains.check_identities()
         chains.check_heralds(
             ends.spread(ends.lease["time"], NEVER), ends.spread(ends.rode, False), has_trace_gap
         )
-        ends.check(surveys)
-        tally.add("uses_before_result", ends.uses_before_result())
-        tally.stranded = chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
+        ends.check(trace_states)
+        totals.add("uses_before_result", ends.uses_before_result())
+        totals.stranded = chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
         self._to_ledgers("ends", ends.truth())
         if self.context.strict:
             self._to_ledgers("misses", ends.misses(self._faults))
-        return tally
+        return totals
 
     def _to_ledgers(self, table: str, rows: Rows) -> None:
         out = Scatter(self.exchange, table, str(os.getpid()))  # making a file costs more than adding to one
         out.add(rows, self.buckets.of_ledgers(rows["node"], rows["far"]))
         out.flush()
 
-    def reduce_ledgers(self, bucket: int, surveys: list[TraceState]) -> PartialResult:
-        tally, requests, pairs, context = PartialResult(), [], [], self.context
+    def reduce_ledgers(self, bucket: int, trace_states: list[TraceState]) -> PartialResult:
+        totals, requests, pairs, context = PartialResult(), [], [], self.context
         told = self.exchange.rows("told", bucket, ACT)
         synced, submitted = told["kind"] == r.SYNC, told["kind"] == r.SUBMIT
         syncs = _by_ledger(pick(told, synced), "b")
@@ -206,15 +210,15 @@ class Auditor:
         ends = _by_ledger(self.exchange.rows("ends", bucket, END), "far")
         misses = _by_ledger(self.exchange.rows("misses", bucket, MISS), "far")
         copies = Copies(self.exchange.read("disks", bucket))
-        resumed = max((seal for s in surveys for seal in s.seals if seal < s.last_time), default=-NEVER)
-        vanished = frozenset(survey.node for survey in surveys if not survey.sealed)
+        resumed = max((seal for s in trace_states for seal in s.seals if seal < s.last_time), default=-NEVER)
+        vanished = frozenset(trace_state.node for trace_state in trace_states if not trace_state.sealed)
         for key in sorted(copies.keys().union(syncs, acts, ends)):
             low, high = divmod(key, ID_NODES)
             both, drained = (
-                (surveys[low], surveys[high]),
+                (trace_states[low], trace_states[high]),
                 context.drained and not context.separated(low, high, vanished),
             )
-            ledger = MergedLedger(context, both, copies.streams(both), syncs[key], tally.findings)
+            ledger = MergedLedger(context, both, copies.streams(both), syncs[key], totals.findings)
             ledger.check_disks(drained)
             histories = RequestHistories(ledger)
             notifications = Notifications(histories, _unpack_acts(acts[key].tobytes()))
@@ -226,12 +230,12 @@ class Auditor:
             pairs.append(PairCheck(histories, notifications, ends[key].tobytes()).check(drained, verdicts))
             requests.append(request_rows(histories))
             ledger.skip("requests and pairs that were lost with both ends' disks", len(notifications.gone))
-        all_requests, all_pairs, window = b"".join(requests), b"".join(pairs), context.window(surveys)
-        tally.count_requests(np.frombuffer(all_requests, REQUEST), window)
-        tally.count_pairs(np.frombuffer(all_pairs, PAIR), window)
+        all_requests, all_pairs, window = b"".join(requests), b"".join(pairs), context.window(trace_states)
+        totals.count_requests(np.frombuffer(all_requests, REQUEST), window)
+        totals.count_pairs(np.frombuffer(all_pairs, PAIR), window)
         if self.keep_rows:
-            tally.requests, tally.pairs = [all_requests], [all_pairs]
-        return tally
+            totals.requests, totals.pairs = [all_requests], [all_pairs]
+        return totals
 
 
 def _by_ledger(rows: Rows, peer: str) -> dict[int, Rows]:

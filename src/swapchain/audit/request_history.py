@@ -1,4 +1,4 @@
-"""Reads one ledger's entries into the story of each request, and checks that they make sense together."""
+"""Reads one ledger's entries into the history of each request, and checks that they make sense together."""
 
 from swapchain.audit.findings import ms
 from swapchain.audit.ledgers import MergedLedger
@@ -28,11 +28,11 @@ class RequestHistory:
         self.client = OUTSIDE
         self.measure = entry is not None and entry.measure
         self.submitted = NEVER
-        self.submit_life = 0  # the origin's life at the last SUBMIT
+        self.submit_incarnation = 0  # the origin's incarnation at the last SUBMIT
         self.repeats = 0
         self.refused = NEVER
-        self.accept_life = [0, 0]  # the last in which each end was told
-        self.outcome_life = [0, 0]
+        self.accept_incarnation = [0, 0]  # the last in which each end was told
+        self.outcome_incarnation = [0, 0]
         self.told = [NEVER, NEVER]  # its outcome, for the first time
 
 
@@ -100,20 +100,20 @@ class RequestHistories:
                     "outcome", agreed, f"{what} names request {request}, which it does not hold"
                 )
         elif history.outcome != e.OPEN:
-            words = f"{what} follows request {request}'s end as {e.OUTCOMES[history.outcome]}"
-            self.ledger.report("outcome", agreed, f"{words} at {ms(history.settled)}")
+            message = f"{what} follows request {request}'s end as {e.OUTCOMES[history.outcome]}"
+            self.ledger.report("outcome", agreed, f"{message} at {ms(history.settled)}")
             return None
         return history
 
-    def _delivered(self, placed: DeliveredEntry, index: int) -> None:
-        chain = placed.entry.chain
-        if self.delivered.setdefault(chain, placed) is not placed:
-            self.ledger.report("order", placed.agreed, f"pair {chain} is delivered at two places")
-        history = self._open(placed.request, placed.agreed, "a delivered pair")
+    def _delivered(self, delivery: DeliveredEntry, index: int) -> None:
+        chain = delivery.entry.chain
+        if self.delivered.setdefault(chain, delivery) is not delivery:
+            self.ledger.report("order", delivery.agreed, f"pair {chain} is delivered at two places")
+        history = self._open(delivery.request, delivery.agreed, "a delivered pair")
         if history is not None and history.entry is not None:
             history.pairs += 1
             if history.pairs == history.entry.pairs:
-                history.outcome, history.settled, history.last_entry = e.DELIVERED, placed.agreed, index
+                history.outcome, history.settled, history.last_entry = e.DELIVERED, delivery.agreed, index
 
     def _ended(self, entry: e.Ended, agreed: int, index: int) -> None:
         history = self._open(entry.request, agreed, "a second outcome")

@@ -21,7 +21,7 @@ NONE: Final = -1
 _RECORD: Final = list(zip(records.FIELDS, ["<i8"] * 3 + ["<u2"] * 3 + ["u1"] * 2, strict=True))
 RECORD: Final = np.dtype(_RECORD)
 
-# A record, with its node, the number of BOOTs so far, and the half that was in the memory that it names.
+# A record, with its node, the number of BOOTs so far (`life`), and the half that was in the memory that it names.
 ACT: Final = np.dtype([*_RECORD, ("node", "<u2"), ("life", "<u2"), ("peer", "<u2"), ("attempt", "<u2")])
 
 # What became of one LOAD. A half's identity is (chain, node, peer, attempt).
@@ -34,11 +34,11 @@ HALF: Final = np.dtype(
         ("node", "<u2"),
         ("peer", "<u2"),
         ("attempt", "<u2"),
-        ("mate_peer", "<u2"),  # with `mate_attempt`, the half that it was swapped with
-        ("mate_attempt", "<u2"),
-        ("lucky", "?"),  # the try succeeds if both sides load
-        ("fate", "u1"),  # the kind of record that ended it: LOAD if it was loaded over, 0 if nothing did
-        ("spliced", "?"),  # its swap succeeded, on two live halves of one chain
+        ("partner_peer", "<u2"),  # with `partner_attempt`, the half that it was swapped with
+        ("partner_attempt", "<u2"),
+        ("succeeds", "?"),  # the try succeeds if both sides load
+        ("ended_by", "u1"),  # the kind of record that ended it: LOAD if it was loaded over, 0 if nothing did
+        ("joined_by_swap", "?"),  # its swap succeeded, on two live halves of one chain
         ("basis", "u1"),
         ("result", "u1"),  # a swap's Pauli bits, or a measured bit; like `basis`, it means nothing otherwise
     ]

@@ -121,19 +121,19 @@ def write_summary(folder: RunFolder, summary: Summary, started: float | None = N
 
 
 def summarise(
-    context: RunContext, surveys: list[TraceState], tally: PartialResult, audit_wall_s: float
+    context: RunContext, trace_states: list[TraceState], totals: PartialResult, audit_wall_s: float
 ) -> Summary:
     facts = context.facts or EngineFacts(processes=0, speed=0, end=0)
-    start, stop = window = context.window(surveys)
+    start, stop = window = context.window(trace_states)
     seconds = max(stop - start, 1) / 1e6
-    counts: dict[str, Any] = {name: int(tally.sums.get(name, 0)) for name in _COUNTS}
-    waits = np.frombuffer(b"".join(tally.waits), WAIT)
-    by_hops, by_kind = _shares(tally, waits)
+    counts: dict[str, Any] = {name: int(totals.sums.get(name, 0)) for name in _COUNTS}
+    waits = np.frombuffer(b"".join(totals.waits), WAIT)
+    by_hops, by_kind = _shares(totals, waits)
     rate = sum(share.delivered for share in by_kind.values()) / seconds
-    served = _served(context, surveys, tally, window)
+    served = _served(context, trace_states, totals, window)
     late_share = facts.late_messages / max(facts.messages, 1)
     findings = Findings()
-    findings.merge(tally.findings)
+    findings.merge(totals.findings)
     check_faults_fired_once(context, findings)
     real_faults = len({event.fault for event in context.faults if event.fault < 0})
     # A pause makes messages late, and the count does not say which. So any pause excuses all lateness.
@@ -151,9 +151,9 @@ def summarise(
         cpu_s=facts.cpu_s,
         peak_memory_mb=facts.peak_memory_mb,
         **counts,
-        reasons={key[7:]: int(n) for key, n in sorted(tally.sums.items()) if key.startswith("reason/")},
+        reasons={key[7:]: int(n) for key, n in sorted(totals.sums.items()) if key.startswith("reason/")},
         refusal_notes=facts.refusal_notes,
-        peak_stranded_endpoints=_peak(tally.stranded),
+        peak_stranded_endpoints=_peak(totals.stranded),
         window_ms=(start / 1000, stop / 1000) if start < stop else None,
         delivered_per_sim_s=rate if start < stop else None,
         delivered_per_wall_s=rate * facts.speed if start < stop else None,
@@ -172,13 +172,13 @@ def summarise(
         faults_fired=len({event.fault for event in context.faults if event.fault >= 0 and not event.undone}),
         node_crashes=facts.node_crashes,
         node_errors=facts.node_errors or None,
-        records_audited=sum(survey.read for survey in surveys),
+        records_audited=sum(trace_state.read for trace_state in trace_states),
         violations={heading: findings.counts.get(heading, 0) for heading in HEADINGS},
         findings={
-            h: [words for _, words in findings.examples[h]] for h in HEADINGS if h in findings.examples
+            h: [message for _, message in findings.examples[h]] for h in HEADINGS if h in findings.examples
         },
         unchecked=_unfinished(context, counts["unsettled"])
-        + ([] if context.live else _gaps(context, surveys))
+        + ([] if context.live else _gaps(context, trace_states))
         + [f"{what} ({n})" for what, n in sorted(findings.unchecked.items())],
     )
 
@@ -188,9 +188,9 @@ def _percentile(values: Rows, percent: int) -> float | None:
     return round(float(np.percentile(values, percent, method="inverted_cdf")), 3) if len(values) else None
 
 
-def _shares(tally: PartialResult, waits: Rows) -> tuple[dict[str, HopShare], dict[str, Share]]:
+def _shares(totals: PartialResult, waits: Rows) -> tuple[dict[str, HopShare], dict[str, Share]]:
     sums: dict[tuple[str, str], float] = defaultdict(float)
-    for key, amount in sorted(tally.sums.items()):
+    for key, amount in sorted(totals.sums.items()):
         if key.count("/") == 2:
             what, kind, hops = key.split("/")
             for group in (kind, hops, f"{kind}/{hops}"):
@@ -213,9 +213,9 @@ def _shares(tally: PartialResult, waits: Rows) -> tuple[dict[str, HopShare], dic
 
 
 def _served(
-    context: RunContext, surveys: list[TraceState], tally: PartialResult, window: tuple[int, int]
+    context: RunContext, trace_states: list[TraceState], totals: PartialResult, window: tuple[int, int]
 ) -> Rows:
-    """Deliveries in the window for each closed-loop client that asked in it and was not refused for good.
+    """Deliveries in the measurement window for each closed-loop client that asked in it and was not refused for good.
 
     Only its own site's trace names a client, so a gap in that leaves it out.
     """
@@ -223,11 +223,11 @@ def _served(
     demand = context.scenario.demand
     asking = [
         max(micros(row.start_ms), start) < min(NEVER if row.stop_ms is None else micros(row.stop_ms), stop)
-        and not any(since < stop and start < until for since, until in surveys[row.ask.src].gaps)
+        and not any(since < stop and start < until for since, until in trace_states[row.ask.src].gaps)
         for row in demand
     ]
     clients = np.flatnonzero(np.repeat(asking, [row.clients for row in demand])).tolist() if demand else []
-    return np.array([tally.clients.get(client, 0) for client in clients if client not in tally.turned_away])
+    return np.array([totals.clients.get(client, 0) for client in clients if client not in totals.turned_away])
 
 
 def _peak(spans: list[tuple[int, int, int]]) -> int:
@@ -252,17 +252,17 @@ def _unfinished(context: RunContext, unsettled: int) -> list[str]:
     return []
 
 
-def _gaps(context: RunContext, surveys: list[TraceState]) -> list[str]:
+def _gaps(context: RunContext, trace_states: list[TraceState]) -> list[str]:
     lines = []
-    for survey in surveys:
-        name = context.name(survey.node)
+    for trace_state in trace_states:
+        name = context.name(trace_state.node)
         subject = f"{name}'s memories" + (
-            " and what its clients were told" * bool(context.endpoint[survey.node])
+            " and what its clients were told" * bool(context.endpoint[trace_state.node])
         )
-        for start, stop in survey.gaps:
+        for start, stop in trace_state.gaps:
             span = "" if start == -NEVER else f" after {ms(start)}"
             span += "" if stop == NEVER else f" until {ms(stop)}"
             lines.append(f"{subject}{span}: its trace is {'cut short' if span else 'missing'}")
-        if not survey.disk and survey.synced:
+        if not trace_state.disk and trace_state.synced:
             lines.append(f"{name}'s copies of its ledgers: its disk is missing, damaged or unsaved")
     return lines

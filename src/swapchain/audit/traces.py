@@ -1,4 +1,4 @@
-"""Reading traces, and noting where one is silent about what its node did."""
+"""Reads traces, and notes the gaps in them."""
 
 import os
 from collections.abc import Iterator
@@ -32,7 +32,7 @@ class TraceState(Struct):
     memories: bytes = b""  # the last LOAD of each memory
 
     def note_hole(self, until: int) -> None:
-        """Records are missing. The node may have restarted among them, so this counts as a new life."""
+        """Records are missing. The node may have restarted among them, so this counts as a new incarnation."""
         self.gaps.append((self.last_time, until))
         self.boots.append(until)
         self.memories = b""
@@ -76,12 +76,17 @@ def _read(file: int, first: int, count: int) -> Rows:
     return np.frombuffer(data, RECORD, len(data) // r.SIZE)
 
 
+def read_chain(path: Path, chain: int) -> Iterator[Rows]:
+    """The records of one trace that name this chain, a chunk at a time."""
+    for _, chunk in read_chunks(path):
+        named = pick(chunk, chunk["id"] == chain)
+        yield pick(named, _NAMES_A_CHAIN[named["kind"]])
+
+
 def chain_records(folder: RunFolder, chain: int) -> Rows:
     """Every record that names this chain, as `ACT` rows in order of time."""
     found = [np.zeros(0, ACT)]
     for node in range(len(folder.scenario().nodes)):
-        for _, chunk in read_chunks(folder.trace(node)):
-            named = pick(chunk, chunk["id"] == chain)
-            found.append(as_acts(pick(named, _NAMES_A_CHAIN[named["kind"]]), node))
+        found += [as_acts(rows, node) for rows in read_chain(folder.trace(node), chain)]
     acts = np.concatenate(found)
     return acts[np.argsort(acts["time"], kind="stable")]

@@ -1,4 +1,4 @@
-"""Holds a ledger's undelivered pairs to two rules: the ends never differ by choice, and each pair gets a verdict."""
+"""Checks a ledger's undelivered pairs: the ends never differ by choice, and each pair gets a verdict."""
 
 from typing import Final, NamedTuple
 
@@ -57,14 +57,14 @@ class Verdicts:
         if history and history.last_entry < NEVER:
             self._check_verdict(chain, both, planned, history, void)
 
-    def _report(self, heading: Heading, chain: int, time: int, words: str) -> None:
-        self._ledger.report(heading, time, f"pair {chain} {words}")
+    def _report(self, heading: Heading, chain: int, time: int, message: str) -> None:
+        self._ledger.report(heading, time, f"pair {chain} {message}")
 
     def _restarted(self, side: int, after: int, by: int = NEVER) -> bool:
         """Whether this end may have lost what it had in memory in that time."""
-        survey = self._ledger.surveys[side]
-        lost = any(start <= by and after <= stop for start, stop in survey.gaps)
-        return lost or any(after <= boot <= by for boot in survey.boots[1:])
+        trace_state = self._ledger.trace_states[side]
+        lost = any(start <= by and after <= stop for start, stop in trace_state.gaps)
+        return lost or any(after <= boot <= by for boot in trace_state.boots[1:])
 
     def _check_miss(self, miss: Miss, planned: int, happened: str) -> None:
         lossy = self._context.scenario.channel.loss > 0 and not miss.heard
@@ -80,7 +80,7 @@ class Verdicts:
         """Both ends heard enough, or neither did."""
         since = [planned if end.opened == NEVER else end.opened for end in both]
         # After a gap in a trace, an entry may have been agreed later than is assumed.
-        by = NEVER if any(survey.gaps for survey in self._ledger.surveys) else void.agreed
+        by = NEVER if any(trace_state.gaps for trace_state in self._ledger.trace_states) else void.agreed
         if any(self._restarted(side, since[side], by) for side in (0, 1)):
             return
         if both[0].opened < NEVER:
@@ -110,7 +110,7 @@ class Verdicts:
             forgotten = all(
                 self._restarted(side, end.opened) for side, end in enumerate(both) if end.opened < NEVER
             )
-            if self._context.recalls_leases and both[1].opened == NEVER:
+            if self._context.recovers_leases and both[1].opened == NEVER:
                 forgotten = forgotten and self._restarted(1, planned)
             if not forgotten:
                 self._report(

@@ -1,4 +1,4 @@
-"""`swapchain check`."""
+"""`swapchain check`: audits a run folder again."""
 
 import typer
 

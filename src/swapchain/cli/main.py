@@ -70,12 +70,12 @@ def main() -> None:
     try:
         app(prog_name="swapchain")
     except Exception as error:
-        words = explain(error)
+        message = explain(error)
         with suppress(OSError):  # standard error may be a file on the disk that is full
-            if words is None:
+            if message is None:
                 traceback.print_exc()
             else:
-                typer.echo(f"swapchain: {words}", err=True)
+                typer.echo(f"swapchain: {message}", err=True)
         # Python's own status for a crash, 1, would read as a broken promise.
         too_long = isinstance(error, OSError) and error.errno == errno.ENAMETOOLONG
         sys.exit(2 if too_long or isinstance(error, BadInput) else 3)

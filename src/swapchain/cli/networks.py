@@ -125,12 +125,12 @@ def import_network(
     graph = read_graph(source)
     choices = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
     reading = {"length": length, "unit": unit, "delay_unit": delay_unit, "positions": positions, "km": km}
-    account: list[str] = []
+    notes: list[str] = []
     try:
-        scenario = _convert(graph, choices | reading | {"sites": _sites(sites), "log": account.append})
+        scenario = _convert(graph, choices | reading | {"sites": _sites(sites), "log": notes.append})
     except BadInput as error:
         raise BadInput(f"{source}: {error}") from None
-    _write(scenario, out, overrides, account)
+    _write(scenario, out, overrides, notes)
 
 
 def _sites(text: str | None) -> Any:
@@ -148,7 +148,7 @@ def _convert(graph: Any, choices: dict[str, Any]) -> "Scenario":
 
 
 def _write(
-    scenario: "Scenario", out: Path | None, overrides: list[str] | None, account: Sequence[str] = ()
+    scenario: "Scenario", out: Path | None, overrides: list[str] | None, notes: Sequence[str] = ()
 ) -> None:
     from msgspec.structs import replace
 
@@ -166,7 +166,7 @@ def _write(
         f"{len(scenario.links):,} links of {min(delays):g} to {max(delays):g} ms, "
         f"{sum(row.clients for row in scenario.demand):,} clients."
     )
-    for lines in account:
+    for lines in notes:
         typer.echo(lines)
     typer.echo(
         f"Sites: {', '.join(sites[:12])}{', ...' if len(sites) > 12 else ''}\n"

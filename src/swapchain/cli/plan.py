@@ -1,4 +1,4 @@
-"""`swapchain plan`."""
+"""`swapchain plan`: shows a scenario's routes and timetables without running it."""
 
 from typing import Annotated, Literal
 

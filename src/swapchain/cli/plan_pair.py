@@ -58,14 +58,14 @@ def _site(network: Network, name: str) -> int:
 
 def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet) -> str:
     if not offer.plans:
-        words = f"Refused as {REASONS[offer.reason]}: {offer.note}."
+        message = f"Refused as {REASONS[offer.reason]}: {offer.note}."
         if (
             offer.reason == TOO_FAR
             and not need.measure
             and planner.offer(src, dst, need._replace(measure=True)).plans
         ):
-            words += " A measure request would be served."
-        return words
+            message += " A measure request would be served."
+        return message
     grade = offer.plans[0].table.grade
     if grade == MEASURED:
         return "Each end measures its half once it is heralded, so no memory has to outlast a crossing."
@@ -144,8 +144,8 @@ def _budget(network: Network, plan: Plan, timing: Timing) -> Table:
     for load, ready, commit in zip(
         (timing.loads[0], timing.loads[-1]), (timing.ready[0], timing.ready[-1]), timing.commits, strict=True
     ):
-        doubt = 6 * network.clock_error + fade - network.lifetime
-        spent = [ready - load, commit - ready, heard - commit, plan.table.hold, doubt]
+        uncertainty = 6 * network.clock_error + fade - network.lifetime
+        spent = [ready - load, commit - ready, heard - commit, plan.table.hold, uncertainty]
         ends.append([*spent, fade - sum(spent) - 1])  # a half is given up just before it fades
     table = columns(f"Where the {fade / 1000:g} ms go", network.names[nodes[0]], network.names[nodes[-1]])
     for title, *times in zip(titles, *ends, strict=True):

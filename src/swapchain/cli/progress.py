@@ -43,27 +43,27 @@ class ProgressLine:
 
     def show_hosts(self, statuses: "list[HostStatus]") -> None:
         first = min(statuses, key=lambda status: status.phase in ("gathering", "starting", "ready"))
-        words = f"{sum(status.delivered for status in statuses):,} delivered"
+        text = f"{sum(status.delivered for status in statuses):,} delivered"
         if first.phase in ("running", "draining"):
             late = sum(status.late for status in statuses) / max(
                 sum(status.messages for status in statuses), 1
             )
-            words += f", speed {first.speed:.3g}, {late:.2%} late"
+            text += f", speed {first.speed:.3g}, {late:.2%} late"
         elif first.phase != "auditing":
-            words = f"{sum(s.up for s in statuses):,} of {sum(s.nodes for s in statuses):,} nodes up"
+            text = f"{sum(s.up for s in statuses):,} of {sum(s.nodes for s in statuses):,} nodes up"
         if first.phase != "running":
-            words += f"; {first.phase}"
+            text += f"; {first.phase}"
         if reason := waiting_for(statuses):
-            words += f", waiting for {reason}"
-        self.show(first.now, words)
+            text += f", waiting for {reason}"
+        self.show(first.now, text)
 
-    def show(self, time: int, words: str) -> None:
+    def show(self, time: int, text: str) -> None:
         """`time` is in simulated microseconds."""
         if monotonic() < self._due:
             return
-        words = f"{time / 1e6:.2f} s simulated, {words}"
+        text = f"{time / 1e6:.2f} s simulated, {text}"
         if self._console.is_terminal:
-            self._bar.update(self._task, completed=time / 1000, description=words, refresh=True)
+            self._bar.update(self._task, completed=time / 1000, description=text, refresh=True)
         else:
-            self._console.print(words, soft_wrap=True)
+            self._console.print(text, soft_wrap=True)
         self._due = monotonic() + (_EVERY if self._console.is_terminal else _EVERY_IN_A_LOG)

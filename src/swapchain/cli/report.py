@@ -1,4 +1,4 @@
-"""`swapchain report` and `swapchain explain`."""
+"""`swapchain report` and `swapchain explain`: the pages for a run and for one pair."""
 
 import atexit
 import gc
@@ -37,7 +37,7 @@ def report(
     browse: Open = False,
 ) -> None:
     """Write a run's report: one page that works offline."""
-    spare_overheads()
+    cut_overheads()
     from swapchain.report.pages import write_report
     from swapchain.report.run import Run
 
@@ -73,7 +73,7 @@ def explain(
     browse: Open = False,
 ) -> None:
     """Tell what became of one pair, and draw it in space and time."""
-    spare_overheads()
+    cut_overheads()
     from swapchain.report import pair_text, select_pairs
     from swapchain.report.run import Run
 
@@ -81,13 +81,13 @@ def explain(
     if pair is None:
         _list(select_pairs.drawable(run, between), folder)
         return
-    life = select_pairs.life_of(run, select_pairs.identity(run, pair, between))
+    timeline = select_pairs.timeline_of(run, select_pairs.identity(run, pair, between))
 
     from swapchain.report.pages import write_pair
 
-    typer.echo(f"Pair {life.pair}: {pair_text.headline(life)}")
-    typer.echo("".join(f"  {line}\n" for line in pair_text.account(life)), nl=False)
-    _done(write_pair(life, out or folder / f"pair-{life.pair}.html"), browse)
+    typer.echo(f"Pair {timeline.pair}: {pair_text.headline(timeline)}")
+    typer.echo("".join(f"  {line}\n" for line in pair_text.explanation(timeline)), nl=False)
+    _done(write_pair(timeline, out or folder / f"pair-{timeline.pair}.html"), browse)
 
 
 def _list(pairs: "pl.DataFrame", folder: Path) -> None:
@@ -109,7 +109,7 @@ def _list(pairs: "pl.DataFrame", folder: Path) -> None:
     typer.echo(f"To draw one: swapchain explain {shlex.quote(str(folder))} {rows[1][0]}")
 
 
-def spare_overheads() -> None:
+def cut_overheads() -> None:
     """Call before importing NumPy, Polars and Matplotlib."""
     gc.set_threshold(100_000)
     atexit.register(gc.freeze)  # or leaving Python would walk all those objects once more

@@ -1,4 +1,4 @@
-"""`swapchain sim`."""
+"""`swapchain sim`: runs a scenario in one process, and audits it."""
 
 from time import monotonic
 

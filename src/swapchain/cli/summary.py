@@ -56,8 +56,8 @@ def show(summary: Summary, console: Console) -> None:
     if summary.audited_live_until_ms is not None:
         console.print(f"Traces up to {summary.audited_live_until_ms:,.0f} ms were audited during the run.")
     errors = summary.node_errors or []
-    for words in errors[:_ERRORS_SHOWN]:
-        console.print(words, style="red", soft_wrap=True)
+    for text in errors[:_ERRORS_SHOWN]:
+        console.print(text, style="red", soft_wrap=True)
     if len(errors) > _ERRORS_SHOWN:
         console.print(f"... and {len(errors) - _ERRORS_SHOWN:,} more nodes' errors, in summary.json")
     if summary.compiled is False:
@@ -67,8 +67,8 @@ def show(summary: Summary, console: Console) -> None:
             soft_wrap=True,
         )
     if summary.interrupted:
-        words = "The run is not over, or was stopped before it had drained; open requests count as unsettled."
-        console.print(words, soft_wrap=True)
+        text = "The run is not over, or was stopped before it had drained; open requests count as unsettled."
+        console.print(text, soft_wrap=True)
     if not summary.rates_trusted and summary.delivered_per_sim_s is not None:
         console.print(
             f"Do not trust the rates and waits: {summary.real_faults:,} crashes, stops or silences of machines were "
@@ -91,10 +91,10 @@ def _verdict(summary: Summary, console: Console) -> None:
         held = ("held where checked", "yellow") if summary.unchecked else ("held", "green")
         verdict = (f"BROKEN {count:,} time{'s' * (count > 1)}", "bold red") if count else held
         console.print(Text.assemble(f"  {heading:<8} {promise:<50}", verdict), soft_wrap=True)
-        for words in summary.findings.get(heading, []):
-            console.print(f"    {words}", style="red", soft_wrap=True)
-    for words in summary.unchecked[:_UNCHECKED_SHOWN]:
-        console.print(Text.assemble(("  Unchecked: ", "yellow"), words), soft_wrap=True)
+        for text in summary.findings.get(heading, []):
+            console.print(f"    {text}", style="red", soft_wrap=True)
+    for text in summary.unchecked[:_UNCHECKED_SHOWN]:
+        console.print(Text.assemble(("  Unchecked: ", "yellow"), text), soft_wrap=True)
     if len(summary.unchecked) > _UNCHECKED_SHOWN:
         console.print(f"  ... and {len(summary.unchecked) - _UNCHECKED_SHOWN:,} more, in summary.json")
 

@@ -1,4 +1,4 @@
-"""`swapchain sweep`."""
+"""`swapchain sweep`: simulates a scenario over a grid of settings and seeds."""
 
 import shlex
 import sys
@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from swapchain.cli.options import ScenarioArgument, SetOption, out_folder
-from swapchain.cli.report import FigureFormat, echo_table, spare_overheads
+from swapchain.cli.report import FigureFormat, cut_overheads, echo_table
 
 if TYPE_CHECKING:
     import polars as pl
@@ -64,7 +64,7 @@ def sweep(
     figures: Annotated[FigureFormat, typer.Option(help="The format of the plot.")] = FigureFormat.svg,
 ) -> None:
     """Simulate and audit every combination of some keys' values, with several seeds each."""
-    spare_overheads()
+    cut_overheads()
     from swapchain.sweep.axes import parse_axes
     from swapchain.sweep.grid import make_grid
     from swapchain.sweep.result_log import EARLIER, ResultLog

@@ -40,10 +40,10 @@ class Site:
         """The names of the other sites."""
         return self._link.peers
 
-    async def submit(self, peer: str, key: str | None = None, **terms: Unpack[RequestOptions]) -> Status:
+    async def submit(self, peer: str, key: str | None = None, **options: Unpack[RequestOptions]) -> Status:
         """Ask for pairs, and wait until both sites have accepted. A known key gives its first request."""
         return await self._link.call(
-            messages.Submit(peer, uuid4().hex if key is None else key, **terms), Status
+            messages.Submit(peer, uuid4().hex if key is None else key, **options), Status
         )
 
     async def accept(self, peer: str | None = None, key: str | None = None) -> Accepted:

@@ -32,9 +32,9 @@ class Site:
         """The names of the other sites."""
         return self._site.peers
 
-    def submit(self, peer: str, key: str | None = None, **terms: Unpack[aio.RequestOptions]) -> Status:
+    def submit(self, peer: str, key: str | None = None, **options: Unpack[aio.RequestOptions]) -> Status:
         """Ask for pairs, and wait until both sites have accepted. A known key gives its first request."""
-        return self._wait(self._site.submit(peer, key, **terms))
+        return self._wait(self._site.submit(peer, key, **options))
 
     def accept(self, peer: str | None = None, key: str | None = None) -> Accepted:
         """Take the oldest request that another site has made to this one, or wait for one."""

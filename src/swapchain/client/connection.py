@@ -1,4 +1,4 @@
-"""A connection to one site that mends itself: it dials again, resumes the events and repeats what is safe to."""
+"""A connection to one site that reconnects by itself, resumes the events and repeats what is safe to."""
 
 import asyncio
 from collections.abc import Callable
@@ -42,7 +42,7 @@ class ReconnectingConnection:
         self._calls: dict[int, Command] = {}  # by ref, until they are answered
         self._answers: dict[int, asyncio.Future[Answer]] = {}
         self._refs = count(1)
-        self._news: dict[str | None, asyncio.Event] = {}  # by the request that is awaited, or None for any
+        self._arrived: dict[str | None, asyncio.Event] = {}  # by the request that is awaited, or None for any
         self._failure: Exception | None = None
         self._task = asyncio.create_task(self._run())
 
@@ -55,11 +55,11 @@ class ReconnectingConnection:
         self._fail(ConnectionError(f"the connection to {self._site} was closed"))
 
     async def until(self, look: Callable[[], T | None], request: str | None = None) -> T:
-        """Look again after all news, or all news of one request, until something is found."""
+        """Look again after each message, or each message about one request, until something is found."""
         while (found := look()) is None:
             if self._failure:
                 raise self._failure
-            await self._news.setdefault(request, asyncio.Event()).wait()
+            await self._arrived.setdefault(request, asyncio.Event()).wait()
         return found
 
     async def call(self, command: Command, expected: type[T]) -> T:
@@ -89,7 +89,7 @@ class ReconnectingConnection:
         try:
             while True:
                 with suppress(OSError, EOFError):
-                    await self._converse(max(give_up_at - clock(), 1))
+                    await self._run_connection(max(give_up_at - clock(), 1))
                 if self._writer:
                     self._writer, give_up_at = None, clock() + self._reconnect_s
                     self._give_up_uses()
@@ -102,11 +102,11 @@ class ReconnectingConnection:
         except Exception as error:
             self._fail(error)
 
-    async def _converse(self, patience_s: float) -> None:
+    async def _run_connection(self, timeout_s: float) -> None:
         """One connection, until it breaks."""
         address = read_address(self._folder, self._site)
         with ExitStack() as cleanup:
-            async with asyncio.timeout(patience_s):
+            async with asyncio.timeout(timeout_s):
                 reader, writer = await asyncio.open_connection(address.host, address.port, limit=MOST_UNREAD)
                 cleanup.callback(writer.transport.abort)
                 writer.write(_encode_lines([Hello(address.token, self._app, self._inbox.cursors)]))
@@ -128,8 +128,8 @@ class ReconnectingConnection:
 
     def _wake(self, *requests: str | None) -> None:
         for request in requests:
-            if news := self._news.pop(request, None):
-                news.set()
+            if arrived := self._arrived.pop(request, None):
+                arrived.set()
 
     def _answer(self, ref: int, answer: Answer) -> None:
         if self._calls.pop(ref, None) is not None and not self._answers[ref].done():
@@ -145,7 +145,7 @@ class ReconnectingConnection:
 
     def _fail(self, error: Exception) -> None:
         self._failure, self._writer = error, None
-        self._wake(*self._news)
+        self._wake(*self._arrived)
         for answered in self._answers.values():
             if not answered.done():
                 answered.set_exception(error)

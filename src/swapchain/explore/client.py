@@ -1,6 +1,6 @@
 """An outside client under `sim`. It speaks the client protocol to the site's real gateway, and records what it gets.
 
-It runs on an alarm of the site, so it takes no simulated time. The socket is a Unix one, which delivers at once, so
+It runs on a timer of the site, so it takes no simulated time. The socket is a Unix one, which delivers at once, so
 a case gives the same record every time.
 """
 
@@ -57,7 +57,7 @@ class ScriptedClient:
         self._names: dict[str, tuple[str, str, bool]] = {}  # of each request: peer, key and incoming
         self._pairs: set[str] = set()
         self._seen: Counter[tuple[str, str, bool]] = Counter()  # pairs, by their request's name
-        self._lives = 0
+        self._boots = 0
         self._connection: _ClientConnection | None = None
         for step in steps:
             self._plan(micros(step.at_ms), step)
@@ -75,8 +75,8 @@ class ScriptedClient:
 
     def attach(self, runtime: NodeRuntime) -> None:
         self._connection = _ClientConnection(runtime, self._folder, self._on_timer)
-        self._lives += 1
-        if self._lives % 3 == 0:
+        self._boots += 1
+        if self._boots % 3 == 0:
             self._cursors.clear()
 
     def detach(self) -> None:
@@ -97,7 +97,7 @@ class ScriptedClient:
         for _ in range(_TURNS):
             while self._due and self._due[0][0] <= runtime.now:
                 self._act(connection, heappop(self._due)[2])
-            if connection.connection is None:
+            if connection.sock is None:
                 self._connect(connection)
             connection.gateway.serve(now)
             for message in connection.receive():
@@ -140,8 +140,8 @@ class ScriptedClient:
         connection.send(replace(command, ref=ref))
 
     def _expect(self, now: int, command: messages.AnyCommand) -> None:
-        patience = micros(command.deadline_ms) if isinstance(command, messages.Submit) else 0
-        self.busy_until = max(self.busy_until, now + patience)
+        timeout = micros(command.deadline_ms) if isinstance(command, messages.Submit) else 0
+        self.busy_until = max(self.busy_until, now + timeout)
 
     def _hear(self, runtime: NodeRuntime, message: messages.Answer | messages.Event) -> None:
         now, action = runtime.now, self.unanswered.pop(getattr(message, "ref", None) or 0, None)
@@ -175,11 +175,11 @@ class ScriptedClient:
     def _plan_use(self, now: int, opened: messages.Opened) -> None:
         """Both ends draw the basis from the pair's identity. Each uses its half at once, late or never."""
         basis = cast(messages.Basis, "XYZ"[(int(opened.pair) >> 16) % 3])
-        dice = Random(f"{opened.pair} {self.site}")
+        rng = Random(f"{opened.pair} {self.site}")
         use: Use = messages.Measure(opened.pair, basis)
-        if self.site < opened.peer and dice.random() < 0.2:
-            use = messages.Teleport(opened.pair, basis, dice.randrange(2))
-        share = dice.choice((0, 0, 0, 0, dice.random(), 0.999, 1.1))  # of the window
+        if self.site < opened.peer and rng.random() < 0.2:
+            use = messages.Teleport(opened.pair, basis, rng.randrange(2))
+        share = rng.choice((0, 0, 0, 0, rng.random(), 0.999, 1.1))  # of the window
         self._plan(now + int(share * micros(opened.closes_ms - opened.at_ms)), use)
 
 
@@ -199,7 +199,7 @@ def _name(step: ClientStep) -> tuple[str, str, bool]:
 
 
 class _ClientConnection:
-    """The gateway of one life of the site, and the client's connection to it."""
+    """The gateway of one incarnation of the site, and the client's connection to it."""
 
     def __init__(self, runtime: NodeRuntime, folder: Path, on_timer: Callable[[int], None]) -> None:
         assert runtime.site is not None
@@ -207,7 +207,7 @@ class _ClientConnection:
         server.bind("")  # the kernel picks a name
         server.listen()
         self.runtime = runtime
-        self.connection: socket.socket | None = None
+        self.sock: socket.socket | None = None
         self.pause = 1
         self._address, self._token = server.getsockname(), token_hex()
         self.gateway = Gateway(folder, runtime, (server, self._token))
@@ -216,40 +216,40 @@ class _ClientConnection:
         self._poll.register(self.gateway, POLLIN)
         self._unsent = bytearray()
         self._unread = b""
-        runtime.site.listener = cast(Listener, _Waker(self))
+        runtime.site.listener = cast(Listener, _ForwardingListener(self))
         self.set_timer_by(runtime.clock())
 
     def set_timer_by(self, at: int) -> None:
         self.runtime.set_timer_by(self._timer, at)
 
     def busy(self) -> bool:
-        return self.connection is None or bool(self._unsent or self._poll.poll(0))
+        return self.sock is None or bool(self._unsent or self._poll.poll(0))
 
     def connect(self, cursors: dict[str, int]) -> None:
-        self.connection = socket.socket(socket.AF_UNIX)
-        self.connection.connect(self._address)
-        self.connection.setblocking(False)
+        self.sock = socket.socket(socket.AF_UNIX)
+        self.sock.connect(self._address)
+        self.sock.setblocking(False)
         self.send(messages.Hello(self._token, after=cursors))
 
     def disconnect(self) -> None:
-        if self.connection is not None:
-            self.connection.close()
-        self.connection, self._unsent, self._unread = None, bytearray(), b""
+        if self.sock is not None:
+            self.sock.close()
+        self.sock, self._unsent, self._unread = None, bytearray(), b""
 
     def send(self, command: messages.AnyCommand) -> None:
-        if self.connection is not None:
+        if self.sock is not None:
             self._unsent += msgspec.json.encode(command) + b"\n"
 
     def receive(self) -> list[messages.Answer | messages.Event]:
         """Also sends what the socket takes."""
-        if self.connection is None:
+        if self.sock is None:
             return []
         with suppress(BlockingIOError, ConnectionError):
             if self._unsent:
-                del self._unsent[: self.connection.send(self._unsent)]
+                del self._unsent[: self.sock.send(self._unsent)]
         closed = True
         try:
-            while data := self.connection.recv(1 << 16):
+            while data := self.sock.recv(1 << 16):
                 self._unread += data
         except OSError as error:
             closed = not isinstance(error, BlockingIOError)
@@ -263,7 +263,7 @@ class _ClientConnection:
         self.gateway.close()
 
 
-class _Waker:
+class _ForwardingListener:
     """Passes all that the site tells on to the gateway, and has the client look at its socket afterwards."""
 
     def __init__(self, connection: _ClientConnection) -> None:

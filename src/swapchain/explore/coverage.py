@@ -29,7 +29,7 @@ PATHS: Final = (
     "request: expired",
     "request: expired with some of its pairs",
     "request: sent again after a crash",
-    "request: delivered after the calm",
+    "request: delivered after all faults had healed",
     "client: used a pair",
     "client: too late to use a pair",
     "client: cancelled its own request under way",
@@ -44,7 +44,7 @@ PATHS: Final = (
     "restart: an end loaded before its old halves had faded",
     "ledger: both ends lost their disks, in turn",
     "ledger: entries restored from the other end",
-    "ledger: dead branch cut off",
+    "ledger: divergent suffix cut off",
     "ledger: lost with both disks",
 )
 
@@ -75,7 +75,9 @@ def _in_tables(tables: Tables, duration_ms: float) -> Iterator[str]:
         "request: expired with some of its pairs": requests["pairs"][
             requests["outcome"] == entries.EXPIRED
         ].sum(),
-        "request: delivered after the calm": (late & (requests["outcome"] == entries.DELIVERED)).sum(),
+        "request: delivered after all faults had healed": (
+            late & (requests["outcome"] == entries.DELIVERED)
+        ).sum(),
         "ledger: lost with both disks": len(summary.unchecked),
     }
     yield from (path for path, count in counts.items() if count)
@@ -123,13 +125,15 @@ def _in_a_sites_trace(trace: Rows) -> Iterator[str]:
     submits = trace[["id", "time"]][kind == records.SUBMIT].tolist()
     if len(submitted := dict(submits)) < len(submits):
         yield "request: sent again after a crash"
-    first_life, *later_lives = np.split(trace, np.flatnonzero(kind == records.BOOT)[1:])
-    overloaded = (first_life["kind"] == records.REFUSE) & (first_life["c"] == entries.OVERLOADED)
-    if any(refusal["time"] > submitted[refusal["id"]] for refusal in first_life[overloaded]):
+    first_incarnation, *later_incarnations = np.split(trace, np.flatnonzero(kind == records.BOOT)[1:])
+    overloaded = (first_incarnation["kind"] == records.REFUSE) & (
+        first_incarnation["c"] == entries.OVERLOADED
+    )
+    if any(refusal["time"] > submitted[refusal["id"]] for refusal in first_incarnation[overloaded]):
         yield "request: refused after a wait for admission"
-    for life in later_lives:
-        old_halves = trace["value"][(kind == records.LOAD) & (time < life["time"][0])]
-        if (life["time"][life["kind"] == records.LOAD] < old_halves.max(initial=0)).any():
+    for incarnation in later_incarnations:
+        old_halves = trace["value"][(kind == records.LOAD) & (time < incarnation["time"][0])]
+        if (incarnation["time"][incarnation["kind"] == records.LOAD] < old_halves.max(initial=0)).any():
             yield "restart: an end loaded before its old halves had faded"
 
 
@@ -138,7 +142,7 @@ def _on_disk(folder: RunFolder, node: int) -> Iterator[str]:
     with closing(Store(folder.disk(node))) as store:
         for frame in store.frames():
             if frame.first < lengths.get((frame.peer, frame.stream), 0):
-                yield "ledger: dead branch cut off"
+                yield "ledger: divergent suffix cut off"
             lengths[frame.peer, frame.stream] = frame.first + len(frame.entries)
             own = frame.stream == (node > frame.peer)
             if own and any(isinstance(entry, entries.Epoch) for entry in frame.entries[1:]):

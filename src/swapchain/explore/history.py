@@ -92,7 +92,7 @@ class History:
             for each in self.outages
         )
 
-    def longest_calm(self, start: int, end: int) -> int:
+    def longest_fault_free(self, start: int, end: int) -> int:
         """The longest time in this span during which no fault held and no disk was full."""
         spans = [(each.start, each.end) for each in self.outages]
         spans += [(micros(full.at_ms), micros(full.at_ms + full.for_ms)) for full in self.script.full_disks]

@@ -9,41 +9,46 @@ from msgspec.structs import replace
 
 from swapchain.explore.case import ClientStep
 from swapchain.explore.random_clients import submit
-from swapchain.explore.random_networks import draw_ask, tidy
+from swapchain.explore.random_networks import draw_ask, round_ms
 from swapchain.formats.scenario_model import Fault, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner, need_of
 
 
-def with_long_leases(dice: Random, world: Scenario) -> Scenario:
-    fade = tidy(
-        max(10 * sum(k.delay_ab_ms + k.delay_ba_ms + 2 * world.channel.jitter_ms for k in world.links), 2)
+def with_long_leases(rng: Random, scenario: Scenario) -> Scenario:
+    fade = round_ms(
+        max(
+            10 * sum(k.delay_ab_ms + k.delay_ba_ms + 2 * scenario.channel.jitter_ms for k in scenario.links),
+            2,
+        )
     )
     return replace(
-        world,
-        hardware=replace(world.hardware, fade_ms=fade, fade_spread_ms=0, clock_error_ms=tidy(fade / 500)),
-        channel=replace(world.channel, loss=0.0),
-        protocol=replace(world.protocol, scheduler="calendar", commit=dice.choice(("leased", "confirmed"))),
+        scenario,
+        hardware=replace(
+            scenario.hardware, fade_ms=fade, fade_spread_ms=0, clock_error_ms=round_ms(fade / 500)
+        ),
+        channel=replace(scenario.channel, loss=0.0),
+        protocol=replace(scenario.protocol, scheduler="calendar", commit=rng.choice(("leased", "confirmed"))),
     )
 
 
-def draw_lost_commits(dice: Random, world: Scenario) -> tuple[tuple[Fault, ...], list[ClientStep]]:
+def draw_lost_commits(rng: Random, scenario: Scenario) -> tuple[tuple[Fault, ...], list[ClientStep]]:
     """Requests, each with a cut that starts while its first pairs are made, and ends early or late in their leases."""
-    planner, hardware = Planner(Network(world)), world.hardware
+    planner, hardware = Planner(Network(scenario)), scenario.hardware
     base_timeout = planner.network.base_timeout / 1000
     hold, gap = (
-        tidy(min(hardware.fade_ms / 2, 2 * base_timeout)),
+        round_ms(min(hardware.fade_ms / 2, 2 * base_timeout)),
         2 * hardware.fade_ms + 10 * (base_timeout + hardware.disk_ms),
     )
     faults, steps = [], []
     for number in range(12):
-        at = tidy(gap * number)  # by then, links that the last cut took down are in use again
-        ask = replace(draw_ask(dice, world), kind="keep", pairs=4, deadline_ms=tidy(gap), hold_ms=hold)
+        at = round_ms(gap * number)  # by then, links that the last cut took down are in use again
+        ask = replace(draw_ask(rng, scenario), kind="keep", pairs=4, deadline_ms=round_ms(gap), hold_ms=hold)
         ask = replace(ask, min_fidelity=0)
-        steps.append(ClientStep(at, world.nodes[ask.src].name, submit(world, ask, f"k{number}")))
+        steps.append(ClientStep(at, scenario.nodes[ask.src].name, submit(scenario, ask, f"k{number}")))
         for plan in planner.offer(ask.src, ask.dst, need_of(ask)).plans[:1]:
-            cut = at + hardware.disk_ms + (plan.lead + plan.table.opens * dice.uniform(0.3, 1.2)) / 1000
-            lasts = dice.choice((plan.table.opens / 1000, hardware.fade_ms * dice.uniform(0.5, 0.9)))
-            site = dice.choice((ask.src, ask.dst))
-            faults.append(Fault(round(cut, 3), "partition", (site,), for_ms=tidy(lasts)))
+            cut = at + hardware.disk_ms + (plan.lead + plan.table.opens * rng.uniform(0.3, 1.2)) / 1000
+            lasts = rng.choice((plan.table.opens / 1000, hardware.fade_ms * rng.uniform(0.5, 0.9)))
+            site = rng.choice((ask.src, ask.dst))
+            faults.append(Fault(round(cut, 3), "partition", (site,), for_ms=round_ms(lasts)))
     return tuple(faults), steps

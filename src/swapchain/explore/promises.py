@@ -1,4 +1,4 @@
-"""Holds the clients' history against what the manual promises them. Each check yields what it finds wrong."""
+"""Checks the clients' history against what the manual promises them. Each check yields what it finds wrong."""
 
 from collections.abc import Iterator
 
@@ -8,7 +8,7 @@ from swapchain.audit.findings import ms
 from swapchain.client_protocol import messages
 from swapchain.explore.history import History
 
-_TERMS = ("kind", "pairs", "confirmed")
+_OPTIONS = ("kind", "pairs", "confirmed")
 _OWN = ("peer", "basis", "bit")  # the fields of an event in which the two sites may differ
 
 
@@ -27,19 +27,19 @@ def keys(history: History) -> Iterator[str]:
             known = told.get((site, command.peer, command.key, getattr(command, "incoming", False)))
             if known is None:
                 continue
-            same = all(getattr(command, term, value) == value for term, value in _terms(known).items())
+            same = all(getattr(command, option, value) == value for option, value in _options(known).items())
             reason = message.reason if isinstance(message, messages.Refused) else None
             if reason != (None if same else "key_conflict"):
                 answer = f"refused it as {reason}" if reason else "took it with other terms"
                 yield f"{site} had accepted the key {command.key!r}, and at {ms(time)} {answer}"
 
 
-def _terms(request: messages.Request) -> dict[str, object]:
-    return {term: getattr(request, term) for term in _TERMS}
+def _options(request: messages.Request) -> dict[str, object]:
+    return {option: getattr(request, option) for option in _OPTIONS}
 
 
 def events(history: History) -> Iterator[str]:
-    """A cursor means one event, at both sites and in every life, and both sites get every one."""
+    """A cursor means one event, at both sites and in every incarnation, and both sites get every one."""
     told: dict[tuple[str, str, int], dict[str, object]] = {}
     for time, site, message, _ in history.lines:
         if isinstance(message, messages.Verdict) and frozenset((site, message.peer)) not in history.lost:

@@ -1,7 +1,7 @@
-"""Draws a case: a network with clients, a phase of faults, and then a calm that tests recovery.
+"""Draws a case: a network with clients, a phase of faults, and then a fault-free period that tests recovery.
 
-Every fault is undone. After the calm, *probes* ask for one pair between the sites that had built-in clients. Their
-deadlines are all but endless.
+Every fault is undone. After that period, *probes* ask for one pair between the sites that had built-in clients.
+Their deadlines are all but endless.
 """
 
 from random import Random
@@ -15,55 +15,56 @@ from swapchain.explore.held_pairs import draw_held_pairs
 from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
-from swapchain.explore.random_networks import draw_load, draw_network, tidy, time_scale, usually
+from swapchain.explore.random_networks import draw_load, draw_network, round_ms, time_scale, usually
 from swapchain.formats.scenario_model import Fault, Scenario
 from swapchain.scenario.load import with_overrides
 
+# With their shares of the cases.
 _KINDS: Final = {
     "mixed faults": 0.67,
     "held pairs": 0.08,
     "no fault": 0.15,
     "lost commits": 0.1,
-}  # with their shares of the cases
-# In units of the scenario's tempo.
-_CALM: Final = 30
-_PATIENCE: Final = 1000
+}
+# In units of the scenario's `time_scale`.
+_RECOVERY: Final = 30
+_PROBE_DEADLINE: Final = 1000
 
 
-def calm_ms(scenario: Scenario) -> float:
+def recovery_ms(scenario: Scenario) -> float:
     """How long the network gets to recover. A restarted node first waits for its old halves to fade."""
-    return _CALM * time_scale(scenario) + scenario.hardware.fade_ms + scenario.hardware.fade_spread_ms
+    return _RECOVERY * time_scale(scenario) + scenario.hardware.fade_ms + scenario.hardware.fade_spread_ms
 
 
 def draw_case(seed: int) -> Case:
-    dice = Random(seed)
-    world, (kind,) = draw_network(dice), dice.choices(list(_KINDS), list(_KINDS.values()))
+    rng = Random(seed)
+    base, (kind,) = draw_network(rng), rng.choices(list(_KINDS), list(_KINDS.values()))
     if kind == "no fault":
         # The two ends of a `leased` pair open it at different times, so a cancel can fall between.
-        protocol = usually(dice, world.protocol, replace(world.protocol, commit="leased"), share=0.5)
-        world = replace(world, channel=replace(world.channel, loss=0.0), protocol=protocol)
+        protocol = usually(rng, base.protocol, replace(base.protocol, commit="leased"), share=0.5)
+        base = replace(base, channel=replace(base.channel, loss=0.0), protocol=protocol)
     elif kind == "lost commits":
-        world = with_long_leases(dice, world)
+        base = with_long_leases(rng, base)
     elif kind == "held pairs":
-        world = replace(with_long_leases(dice, world), channel=world.channel)
-    duration = tidy(time_scale(world) * dice.choice((4, 8, 16)))
-    demand, arrivals = draw_load(dice, world, duration)
+        base = replace(with_long_leases(rng, base), channel=base.channel)
+    duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
+    demand, arrivals = draw_load(rng, base, duration)
     faults: tuple[Fault, ...] = ()
     steps: list[ClientStep] = []
     script = Script()
     if kind == "lost commits":
-        faults, steps = draw_lost_commits(dice, world)
+        faults, steps = draw_lost_commits(rng, base)
     elif kind == "held pairs":
-        faults, steps = draw_held_pairs(dice, world)
+        faults, steps = draw_held_pairs(rng, base)
     elif kind == "mixed faults":
-        mix = FaultMix(dice, world, duration, [row.ask for row in demand])
+        mix = FaultMix(rng, base, duration, [row.ask for row in demand])
         faults, script = mix.faults(), Script(full_disks=mix.full_disks())
     ends = [fault.at_ms + (fault.for_ms or 0) + fault.by_ms for fault in faults]
     ends += [full.at_ms + full.for_ms for full in script.full_disks]
     healed = max([duration, *ends, *(step.at_ms for step in steps)])
-    steps = steps or draw_steps(dice, world, duration, healed, dice.choice((0, 2, 4, 8)) if faults else 12)
+    steps = steps or draw_steps(rng, base, duration, healed, rng.choice((0, 2, 4, 8)) if faults else 12)
     scenario = replace(
-        world, name=f"schedule-{seed}", seed=seed, duration_ms=duration, demand=tuple(demand),
+        base, name=f"schedule-{seed}", seed=seed, duration_ms=duration, demand=tuple(demand),
         arrivals=tuple(arrivals), faults=faults,
     )  # fmt: skip
     script = replace(script, steps=(*steps, *_probes(scenario, steps, healed)))
@@ -75,12 +76,14 @@ def _probes(scenario: Scenario, steps: list[ClientStep], healed: float) -> list[
     deadlines = [row.ask.deadline_ms for row in scenario.demand]
     deadlines += [row.ask.deadline_ms for row in scenario.arrivals]
     deadlines += [step.command.deadline_ms for step in steps if isinstance(step.command, Submit)]
-    calm_at = tidy(1.01 * (healed + max(deadlines) + calm_ms(scenario) + 10 * unit))
+    probe_at = round_ms(1.01 * (healed + max(deadlines) + recovery_ms(scenario) + 10 * unit))
     # A lost message can cost a whole lease, and greedy chains may block each other until they fade.
     unit += fade / 10 * (scenario.protocol.scheduler == "greedy")
-    patience = tidy(_PATIENCE * (unit + min(fade, 200) * (scenario.channel.loss > 0)))
-    asks = [replace(row.ask, pairs=1, deadline_ms=patience) for row in scenario.demand]
+    deadline = round_ms(_PROBE_DEADLINE * (unit + min(fade, 200) * (scenario.channel.loss > 0)))
+    asks = [replace(row.ask, pairs=1, deadline_ms=deadline) for row in scenario.demand]
     return [
-        ClientStep(calm_at, scenario.nodes[ask.src].name, submit(scenario, ask, f"probe{number}"), probe=True)
+        ClientStep(
+            probe_at, scenario.nodes[ask.src].name, submit(scenario, ask, f"probe{number}"), probe=True
+        )
         for number, ask in enumerate(asks)
     ]

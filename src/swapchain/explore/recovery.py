@@ -1,4 +1,4 @@
-"""A request that is made in the calm after the last fault must be delivered, if any route fits it."""
+"""Checks recovery: a request that is made well after the last fault must be delivered, if any route fits it."""
 
 from collections.abc import Iterator
 from math import pow
@@ -6,7 +6,7 @@ from typing import Final
 
 from swapchain.client_protocol import messages
 from swapchain.explore.history import History
-from swapchain.explore.random_cases import calm_ms
+from swapchain.explore.random_cases import recovery_ms
 from swapchain.formats.entries import PERMANENT, REASONS
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import Network
@@ -19,17 +19,17 @@ _FOR_GOOD: Final = [REASONS[reason] for reason in PERMANENT]
 
 def failed_probes(history: History, planner: Planner) -> Iterator[str]:
     scenario = history.scenario
-    calm_from = max([micros(scenario.duration_ms), *(outage.end for outage in history.outages)])
+    healed_at = max([micros(scenario.duration_ms), *(outage.end for outage in history.outages)])
     for step in history.script.steps:
-        if step.probe and micros(step.at_ms) >= calm_from + micros(calm_ms(scenario)):
+        if step.probe and micros(step.at_ms) >= healed_at + micros(recovery_ms(scenario)):
             assert isinstance(step.command, messages.Submit)
-            if fate := _fate(history, planner, step.site, step.command):
+            if fate := _wrong_outcome(history, planner, step.site, step.command):
                 sites = f"from {step.site} to {step.command.peer}"
                 yield f"after all had healed, a request {sites} at {step.at_ms:g} ms was {fate}"
 
 
-def _fate(history: History, planner: Planner, site: str, probe: messages.Submit) -> str:
-    """What became of a probe, if that is wrong. Loss can look like a cut, but not for the whole of its patience."""
+def _wrong_outcome(history: History, planner: Planner, site: str, probe: messages.Submit) -> str:
+    """What became of a probe, if that is wrong. Loss can look like a cut, but not for the whole of its deadline."""
     answers = [
         line.message
         for line in history.lines
@@ -57,7 +57,7 @@ def _fate(history: History, planner: Planner, site: str, probe: messages.Submit)
 
 
 def _behind_an_unlikely_probe(history: History, planner: Planner, site: str, probe: messages.Submit) -> bool:
-    """Whether the same ledger took another probe, which may have kept it busy for most of this one's patience."""
+    """Whether the same ledger took another probe, which may have kept it busy for most of this one's deadline."""
     keys = {step.command.key for step in history.script.steps if step.probe and step.command}
     return any(
         isinstance(line.message, messages.Status)

@@ -1,4 +1,4 @@
-"""Holds a case against the protocol's Rules. Each check yields what it finds wrong.
+"""Checks a case against the protocol's Rules. Each check yields what it finds wrong.
 
 A pair that opens at one end only, or is void, breaks no promise. It does need a cause, and these checks look for it
 among the faults.
@@ -15,7 +15,7 @@ from swapchain.audit.findings import ms
 from swapchain.audit.rows import RECORD, Rows
 from swapchain.client_protocol import messages
 from swapchain.explore.history import History, PairHistory
-from swapchain.explore.random_cases import calm_ms
+from swapchain.explore.random_cases import recovery_ms
 from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
@@ -64,10 +64,10 @@ class Rules:
             and max(commits[0], time + 2 * error) < closes
         ):
             return f"which had the commit at {ms(commits[0])}, before the window closed"
-        calm = history.longest_calm(time, closes)
+        fault_free = history.longest_fault_free(time, closes)
         to_ask = max(closes - time, 0) // 4 + 2 * self._any_round_trip() + self._network.late_after
-        if self._lossless and calm > to_ask and not history.stopped(peer, planned, closes):
-            return f"although no fault held for {ms(calm)} of the window"
+        if self._lossless and fault_free > to_ask and not history.stopped(peer, planned, closes):
+            return f"although no fault held for {ms(fault_free)} of the window"
         return ""
 
     def every_pair_has_a_verdict(self) -> Iterator[str]:
@@ -89,20 +89,20 @@ class Rules:
                 yield f"pair {identity} was void, with no fault and no loss"
 
     def one_copy_is_restored_at_once(self) -> Iterator[str]:
-        """A site that has lost its disk has each ledger back within a few round trips of calm."""
+        """A site that has lost its disk has each ledger back within a few fault-free round trips."""
         network = self._network
         exchange = self._any_round_trip() + 2 * (network.disk + network.commit_gap + network.late_after)
-        # The answer may wait behind a request, for which a new life has no identity until clock error has passed.
+        # The answer may wait behind a request, and a restarted site has no identity until clock error has passed.
         allowed = _EXCHANGES * exchange + 4 * network.clock_error
         for site, peer in permutations(network.endpoints, 2) if self._lossless else ():
             if not self._router.fastest(site, peer):
                 continue
             for lost, back in self._history.restorations(network.names[site], network.names[peer]):
-                calm = self._history.longest_calm(lost, back)
-                if calm > allowed:
+                fault_free = self._history.longest_fault_free(lost, back)
+                if fault_free > allowed:
                     yield (
                         f"{network.names[site]} lost its disk at {ms(lost)}, and had its ledger with "
-                        f"{network.names[peer]} back at {ms(back)}, although no fault held for {ms(calm)}"
+                        f"{network.names[peer]} back at {ms(back)}, although no fault held for {ms(fault_free)}"
                     )
 
     def faults_strike_once(self) -> Iterator[str]:
@@ -131,7 +131,7 @@ class Rules:
         return min((line.time for line in lines.values()), default=NEVER)
 
     def _without_cause(self, pair: str, until: int) -> bool:
-        since = self._planned(pair) - micros(calm_ms(self._history.scenario))
+        since = self._planned(pair) - micros(recovery_ms(self._history.scenario))
         return self._lossless and not self._history.disturbed(since, until)
 
     def _any_round_trip(self) -> int:

@@ -23,13 +23,13 @@ _STUCK_S: Final = 900
 
 @dataclass
 class SearchResult:
-    schedules: int = 0
+    cases: int = 0
     requests: int = 0  # delivered
-    reached: Counter[str] = field(default_factory=Counter)  # schedules that took each rare path
+    reached: Counter[str] = field(default_factory=Counter)  # cases that took each rare path
     failures: dict[int, Failure] = field(default_factory=dict)  # by seed
 
 
-def schedule(seed: int, overrides: Sequence[str] = ()) -> Case:
+def case_for_seed(seed: int, overrides: Sequence[str] = ()) -> Case:
     case = draw_case(seed)
     return case._replace(scenario=with_overrides(case.scenario, overrides)) if overrides else case
 
@@ -44,7 +44,7 @@ def search(
     try:
         verdicts = pool.map(partial(_judge_seed, overrides), seeds, chunksize=min(len(seeds) // 500 + 1, 20))
         for seed, verdict in zip(seeds, verdicts, strict=True):
-            found.schedules += 1
+            found.cases += 1
             found.requests += verdict.requests
             found.reached.update(verdict.reached)
             if verdict.failures:
@@ -54,7 +54,7 @@ def search(
             if found.failures and not keep_going:
                 break
     except BrokenProcessPool:
-        raise RunFailed(f"a worker died or hung, at seed {seeds[found.schedules]} or soon after") from None
+        raise RunFailed(f"a worker died or hung, at seed {seeds[found.cases]} or soon after") from None
     finally:
         pool.shutdown(cancel_futures=True)
     return found
@@ -64,6 +64,6 @@ def _judge_seed(overrides: Sequence[str], seed: int) -> CaseResult:
     # Only this can end a loop in compiled code that never lets simulated time pass.
     faulthandler.dump_traceback_later(_STUCK_S, exit=True, file=sys.stderr)
     try:
-        return judge(schedule(seed, overrides))
+        return judge(case_for_seed(seed, overrides))
     finally:
         faulthandler.cancel_dump_traceback_later()

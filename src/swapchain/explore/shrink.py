@@ -8,7 +8,7 @@ from msgspec.structs import asdict, replace
 
 from swapchain.errors import BadInput
 from swapchain.explore.case import Case
-from swapchain.explore.random_networks import tidy
+from swapchain.explore.random_networks import round_ms
 from swapchain.explore.trial import Failure, judge
 from swapchain.formats.scenario_model import Ask, Fault, Scenario
 from swapchain.scenario.load import with_overrides
@@ -55,7 +55,7 @@ def _simpler(scenario: Scenario) -> Iterator[Scenario]:
             yield from (replace(smaller, seed=seed) for seed in dict.fromkeys((scenario.seed, 1, 2)))
     yield from (replace(scenario, links=fewer) for fewer in _fewer(scenario.links) if fewer)
     if scenario.demand and scenario.duration_ms > 0.01:
-        yield replace(scenario, duration_ms=tidy(scenario.duration_ms * 0.6))
+        yield replace(scenario, duration_ms=round_ms(scenario.duration_ms * 0.6))
     for section in ("channel", "protocol", "hardware"):
         values = getattr(scenario, section)
         for key, usual in asdict(type(values)()).items():

@@ -26,7 +26,7 @@ _IN_MEMORY: Final = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
 
 class Failure(NamedTuple):
     kind: str  # one of the audit's headings, or of those in docs/explore.md
-    words: str
+    message: str
 
 
 class CaseResult(NamedTuple):
@@ -74,8 +74,8 @@ def _judge(case: Case, simulation: ScriptedSimulation, cpu_s: float) -> CaseResu
         raise KeyboardInterrupt
     history = History(*case, folder.faults(), simulation.lines())
     for kind, findings in _checks(simulation, tables, history).items():
-        if words := next(findings, None):
-            failures.append(Failure(kind, words))
+        if message := next(findings, None):
+            failures.append(Failure(kind, message))
     return CaseResult(tuple(failures), rare_paths(folder, tables, history), tables.summary.delivered)
 
 

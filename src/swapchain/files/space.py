@@ -119,9 +119,9 @@ def with_reserve(write: Callable[[], _T]) -> _T:
         part *= 2
 
 
-def log(words: str) -> None:
+def log(message: str) -> None:
     """Write a line to standard error, which for a host is `host.log`. It never fails."""
-    rest = f"{time.strftime('%F %T')} {words}\n".encode(errors="backslashreplace")
+    rest = f"{time.strftime('%F %T')} {message}\n".encode(errors="backslashreplace")
     with suppress(OSError):
         while rest:
             rest = rest[with_reserve(partial(os.write, 2, rest)) :]

@@ -41,6 +41,7 @@ PERMANENT: Final = (TOO_FAR, NO_ROUTE, LOW_FIDELITY)
 
 # A basis, a Pauli correction and a qubit's hidden bits all use two bits: 1 for X and 2 for Z.
 BASES: Final = {"X": 1, "Z": 2, "Y": 3}
+BASIS_NAMES: Final = {number: name for name, number in BASES.items()}
 
 # What a pair is, as a number in entries and records.
 GRADES: Final = ("leased", "confirmed", "measured")

@@ -52,7 +52,7 @@ class EngineFacts(Struct):
     peak_memory_mb: float = 0.0
     interrupted: bool = False  # stopped by the user before it had drained
     load_stopped: int | None = None  # when `down` stopped the load, which also ends the window
-    refusal_notes: dict[str, str] = {}  # for each reason, one refusal in words
+    refusal_notes: dict[str, str] = {}  # for each reason, one refusal's text
     node_crashes: int = 0  # deaths of node processes that no injected fault caused
     node_errors: list[str] = []  # for each node that failed with an error of its own, the first traceback
     machines: int = 1

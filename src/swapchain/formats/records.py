@@ -28,7 +28,7 @@ with SEAL is incomplete.
 
 SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. The chain in those records is the one
 that the command named, not necessarily the one that the memory held. After a BOOT, memories hold what the
-node's last life left in them until that fades.
+node's last incarnation left in them until that fades.
 
 LEASE: the end sent its lease. Its expiry is a clock reading, the same number at both ends. A lease that rides
 the herald has one record for each try that it covers, at the time of that try's LOAD. DECIDE: the

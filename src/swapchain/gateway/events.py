@@ -1,6 +1,6 @@
-"""Turns what a site is told of outside requests into events: into the history, and out to the readers."""
+"""Turns what a site is told of outside requests into events: for the request index and the subscriptions."""
 
-from typing import Final, cast
+from typing import cast
 
 from swapchain.client_protocol.messages import (
     Basis,
@@ -14,7 +14,7 @@ from swapchain.client_protocol.messages import (
     Void,
 )
 from swapchain.formats import entries
-from swapchain.formats.entries import BASES, GRADES, ID_NODES, MEASURED, OUTCOMES, REASONS
+from swapchain.formats.entries import BASIS_NAMES, GRADES, ID_NODES, MEASURED, OUTCOMES, REASONS
 from swapchain.gateway.connection import Connection
 from swapchain.gateway.pairs import PAULI_CORRECTIONS
 from swapchain.gateway.request_index import RequestIndex, Topic
@@ -22,8 +22,6 @@ from swapchain.gateway.subscription import Subscription
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.identities import stamp_of
 from swapchain.runtime.applications import result
-
-_BASIS_NAMES: Final = {number: cast(Basis, name) for name, number in BASES.items()}
 
 
 def describe(request: entries.Request, peer: str, me: int) -> tuple[Topic, Status]:
@@ -44,16 +42,16 @@ def describe(request: entries.Request, peer: str, me: int) -> tuple[Topic, Statu
 
 
 class EventPublisher:
-    def __init__(self, history: RequestIndex) -> None:
-        self.history = history
+    def __init__(self, index: RequestIndex) -> None:
+        self.index = index
         self.subscriptions: dict[Connection, Subscription] = {}
 
     def accepted(self, topic: Topic, status: Status) -> None:
-        self.history.add_request(topic, status)
+        self.index.add_request(topic, status)
         self._publish(topic, status, None)
 
     def opened(self, now: int, pair: Pair) -> None:
-        topic, status = self.history.unfinished[str(pair.job.id)]
+        topic, status = self.index.unfinished[str(pair.job.id)]
         event = Opened(
             status.request, status.peer, str(pair.chain), GRADES[pair.grade], now / 1000,
             pair.closes / 1000, PAULI_CORRECTIONS[pair.correction], pair.fidelity,
@@ -69,34 +67,34 @@ class EventPublisher:
         )
         if pair.grade == MEASURED:
             basis, event.bit = result(pair, follower)
-            event.basis = _BASIS_NAMES[basis]
+            event.basis = cast(Basis, BASIS_NAMES[basis])
         self._settle(topic, status, event)
 
     def voided(self, request: int, chain: int) -> None:
         """A request's end has already voided whatever it left undelivered."""
-        if str(request) in self.history.unfinished:
+        if str(request) in self.index.unfinished:
             topic, status = self._next_verdict(request)
             self._settle(topic, status, Void(status.request, status.peer, status.cursor, str(chain)))
 
     def ended(self, request: int, outcome: int, reason: int) -> None:
         topic, status = self._next_verdict(request)
         status.outcome, status.reason = OUTCOMES[outcome], REASONS[reason]
-        self.history.finish(status.request)
+        self.index.finish(status.request)
         event = Ended(
             status.request, status.peer, status.cursor, status.outcome, status.reason, status.delivered
         )
         self._settle(topic, status, event)
 
     def _next_verdict(self, request: int) -> tuple[Topic, Status]:
-        topic, status = self.history.unfinished[str(request)]
-        status.cursor = self.history.last_cursor(topic) + 1
+        topic, status = self.index.unfinished[str(request)]
+        status.cursor = self.index.last_cursor(topic) + 1
         return topic, status
 
     def _settle(self, topic: Topic, status: Status, verdict: Verdict) -> None:
-        self.history.add_verdict(topic, verdict)
+        self.index.add_verdict(topic, verdict)
         self._publish(topic, status, verdict)
 
     def _publish(self, topic: Topic, status: Status, event: Event | None) -> None:
         for connection, subscription in self.subscriptions.items():
             if connection.app == topic.app and not connection.closed:
-                subscription.hear(status, event)
+                subscription.on_event(status, event)

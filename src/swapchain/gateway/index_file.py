@@ -1,4 +1,4 @@
-"""The nameless SQLite file behind a site's history. No write to it can meet a full disk.
+"""The nameless SQLite file behind a site's request index. No write to it can meet a full disk.
 
 It holds one transaction that never ends, so SQLite writes a page only when its cache overflows. The file is
 allocated ahead of those writes, and for as long as that fails, the cache may grow instead.

@@ -1,7 +1,7 @@
 """After a restart, tells the site once more what a reconciled ledger holds of outside requests.
 
-Some of that was settled while the node was down, so no life has been told it. It goes through the site, like
-live news, so that it is in the trace before any client can hear it.
+Some of that was settled while the node was down, so the site has never been told it. It goes through the site,
+like a live event, so that it is in the trace before any client can hear it.
 """
 
 import os
@@ -23,7 +23,7 @@ class ReplayPositions:
 
     def __init__(self, path: Path, nodes: int) -> None:
         self._file = os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
-        extend(self._file, 8 * nodes)  # so that no bookmark meets a full disk
+        extend(self._file, 8 * nodes)  # so that no later write meets a full disk
 
     def get(self, peer: int) -> int:
         return int.from_bytes(os.pread(self._file, 8, 8 * peer))
@@ -36,11 +36,11 @@ class ReplayPositions:
 
 
 def replay_ledger(
-    now: int, peer_state: PeerState, site: SiteApplications, publisher: EventPublisher, bookmark: int
+    now: int, peer_state: PeerState, site: SiteApplications, publisher: EventPublisher, last_chain: int
 ) -> None:
-    """Call this when the account has just `caught_up`. It reads the ledger from the disk, a part at a time."""
+    """Call this when the peer state has just `caught_up`. It reads the ledger from the disk, a part at a time."""
     peer, ledger, me = peer_state.peer, peer_state.ledger, peer_state.me
-    told = _pairs_told(ledger.own if me < peer else ledger.copy, bookmark)
+    told = _pairs_told(ledger.own if me < peer else ledger.copy, last_chain)
     jobs: dict[int, Job] = {}  # the open ones, and the pairs that each is owed
     owed: dict[int, int] = {}
     position, telling = 0, False
@@ -72,9 +72,11 @@ def replay_ledger(
         position += isinstance(entry, Delivered)
 
 
-def _pairs_told(verdicts: Stream, bookmark: int) -> int:
-    """The number of pairs up to and including the bookmark's."""
+def _pairs_told(verdicts: Stream, last_chain: int) -> int:
+    """The number of pairs up to and including that chain's."""
     pairs = (entry for entry in verdicts.scan(verdicts.told) if isinstance(entry, Delivered))
     return (
-        next((count for count, pair in enumerate(pairs, 1) if pair.chain == bookmark), 0) if bookmark else 0
+        next((count for count, pair in enumerate(pairs, 1) if pair.chain == last_chain), 0)
+        if last_chain
+        else 0
     )

@@ -1,6 +1,6 @@
 """The outside requests of one site and their verdicts, indexed for clients that ask again or resume.
 
-It is only a view of the ledgers, and each life of the node builds it anew. SQLite keeps it in a nameless
+It is only a view of the ledgers, and each incarnation of the node builds it anew. SQLite keeps it in a nameless
 file in the run folder, behind a small cache, so it neither grows the process nor waits for the disk.
 """
 

@@ -1,7 +1,7 @@
 """Takes outside clients' requests to the endpoint, and answers `submit`, `ask` and `cancel`.
 
 A command is answered from agreed history only. So it waits while its ledger is unreconciled, and while the
-request that it names is on its way to the two disks; then it goes back to its reader, to be tried again.
+request that it names is on its way to the two disks; then it goes back to its subscription, to be tried again.
 """
 
 from typing import Final
@@ -34,22 +34,21 @@ _CLOSING_RETRY_MS: Final = 1000.0
 
 
 class RequestHandler:
-    def __init__(self, endpoint: Endpoint, history: RequestIndex) -> None:
+    def __init__(self, endpoint: Endpoint, index: RequestIndex) -> None:
         self.peers = {
             endpoint.network.names[node]: node for node in endpoint.network.endpoints if node != endpoint.me
         }
         self.stalled = False  # time stands still for lack of room, so the endpoint must be left alone
         self._closing = False  # the run could never end if new requests kept coming
         self._endpoint = endpoint
-        self._history = history
+        self._index = index
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
         self._waiting: dict[tuple[int, str], list[tuple[Subscription, Submit | Ask]]] = {}
         self._unanswered: dict[tuple[int, str], int] = {}  # the identities of those requests
         self._open: dict[str, set[int]] = {}  # by application: the unfinished requests that it submitted here
         self._cancelled: set[int] = set()
-        self._unrecalled = set(
-            self.peers.values() if endpoint.boot else ()
-        )  # whose ledgers the history still lacks
+        # Whose ledgers the index still lacks.
+        self._not_replayed = set(self.peers.values() if endpoint.boot else ())
 
     def close(self, now: int) -> None:
         """Refuse new requests from now on, and those that wait for admission."""
@@ -59,7 +58,7 @@ class RequestHandler:
     def reconciled(self, peer: str) -> bool:
         peer_state = self._endpoint.peer_states.get(self.peers[peer])
         return peer_state is None or (
-            peer_state.ready and not (self.stalled and peer_state.peer in self._unrecalled)
+            peer_state.ready and not (self.stalled and peer_state.peer in self._not_replayed)
         )
 
     def disk_full(self) -> Refusal:
@@ -79,7 +78,7 @@ class RequestHandler:
         key, incoming = f"{app}/{command.key}", isinstance(command, Ask) and command.incoming
         if not self.reconciled(command.peer):
             self._wait(peer, _RECONCILING, subscription, command)
-        elif status := self._history.find(Topic(app, command.peer), incoming, command.key):
+        elif status := self._index.find(Topic(app, command.peer), incoming, command.key):
             self._answer(now, subscription, command, status)
         elif not incoming and (peer, key) in self._waiting:
             self._wait(peer, key, subscription, command)
@@ -112,7 +111,7 @@ class RequestHandler:
             del self._open[app]
 
     def on_reconciled(self, peer: int) -> None:
-        self._unrecalled.discard(peer)
+        self._not_replayed.discard(peer)
         self._release(self._waiting.pop((peer, _RECONCILING), []))
 
     def forget(self, subscription: Subscription) -> None:
@@ -129,7 +128,7 @@ class RequestHandler:
             message = f"an application may have {MOST_OPEN} unfinished requests at a site"
             raise Refusal("too_many_requests", message, endpoint.network.base_timeout / 1000)
         if now < endpoint.identities.available_at():
-            subscription.errands.appendleft(command)
+            subscription.retries.appendleft(command)
             return
         self._wait(peer, key, subscription, command)
         identity, measure = endpoint.identities.take(now), command.kind == "measure"
@@ -154,9 +153,9 @@ class RequestHandler:
         )
 
     def _answer(self, now: int, subscription: Subscription, command: Submit | Ask, status: Status) -> None:
-        if isinstance(command, Submit) and (terms := _differences(command, status)):
+        if isinstance(command, Submit) and (options := _differences(command, status)):
             raise Refusal(
-                "key_conflict", f"the key {command.key!r} names a request with other {', '.join(terms)}"
+                "key_conflict", f"the key {command.key!r} names a request with other {', '.join(options)}"
             )
         identity = int(status.request)
         if isinstance(command, Cancel) and status.outcome == "open" and identity not in self._cancelled:
@@ -180,16 +179,16 @@ class RequestHandler:
     def _release(waiting: list[tuple[Subscription, Submit | Ask]]) -> None:
         for subscription, command in waiting:
             subscription.waiting -= 1
-            subscription.errands.append(command)
+            subscription.retries.append(command)
             subscription.connection.ask_for_turn()
 
 
 def _differences(command: Submit, first: Status) -> list[str]:
-    """A term that is left for the site to choose matches whatever it chose."""
-    terms = ("kind", "pairs", "confirmed", "min_fidelity", "bases", "deadline_ms", "hold_ms")
-    given = ((term, getattr(command, term), getattr(first, term)) for term in terms)
+    """An option that is left for the site to choose matches whatever it chose."""
+    options = ("kind", "pairs", "confirmed", "min_fidelity", "bases", "deadline_ms", "hold_ms")
+    given = ((option, getattr(command, option), getattr(first, option)) for option in options)
     return [
-        term
-        for term, now, then in given
-        if now is not None and (micros(now) != micros(then) if term.endswith("_ms") else now != then)
+        option
+        for option, now, then in given
+        if now is not None and (micros(now) != micros(then) if option.endswith("_ms") else now != then)
     ]

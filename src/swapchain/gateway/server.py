@@ -62,7 +62,7 @@ class Gateway:
         self._positions = when_there_is_room(
             lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names))
         )
-        self._handler = RequestHandler(endpoint, self._publisher.history)
+        self._handler = RequestHandler(endpoint, self._publisher.index)
         self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
         self._server, self._token = listening or when_there_is_room(
@@ -91,7 +91,7 @@ class Gateway:
                 if events & EVENT_READ and not connection.closed:
                     connection.receive()
                 connection.flush()
-        self._sweep()
+        self._remove_closed()
 
     def serve_stalled(self) -> None:
         """While time stands still for lack of room, even in mid-event: answer what needs nothing of the endpoint."""
@@ -108,7 +108,7 @@ class Gateway:
         self._server.close()
         self._selector.close()
         self._positions.close()
-        self._publisher.history.close()
+        self._publisher.index.close()
 
     # What the site is told
 
@@ -153,14 +153,14 @@ class Gateway:
             connection = Connection(self._server.accept()[0], self._selector)
         except OSError:  # the client has gone already
             return
-        self._sweep()
+        self._remove_closed()
         self._connections.append(connection)
         if len(self._connections) > messages.MOST_CLIENTS:
             # Those that have not shown the token make room, oldest first, so silence cannot lock others out.
             oldest = next(other for other in self._connections if not other.app)
             oldest.dismiss(Refusal("too_many_clients", f"a site takes {messages.MOST_CLIENTS} connections"))
 
-    def _sweep(self) -> None:
+    def _remove_closed(self) -> None:
         for connection in [connection for connection in self._connections if connection.closed]:
             self._connections.remove(connection)
             if subscription := self._publisher.subscriptions.pop(connection, None):
@@ -174,7 +174,7 @@ class Gateway:
                 self._handle_commands(now, subscription)
                 connection.flush()
                 connection.busy = subscription.catch_up(self._handler.reconciled) or bool(
-                    subscription.errands
+                    subscription.retries
                 )
         except Refusal as refusal:
             connection.dismiss(refusal)
@@ -189,7 +189,7 @@ class Gateway:
             self._handler.number(peer)
         connection.app = hello.app
         cursors = dict.fromkeys(self._handler.peers, 0) | hello.after
-        self._publisher.subscriptions[connection] = Subscription(connection, self._publisher.history, cursors)
+        self._publisher.subscriptions[connection] = Subscription(connection, self._publisher.index, cursors)
         connection.send(
             Welcome(self._names[self._me], list(self._handler.peers), messages.VERSION, hello.ref)
         )
@@ -197,9 +197,9 @@ class Gateway:
     def _handle_commands(self, now: int, subscription: Subscription) -> None:
         connection = subscription.connection
         for _ in range(_PER_TURN):
-            if connection.closed or not (subscription.errands or connection.lines):
+            if connection.closed or not (subscription.retries or connection.lines):
                 return
-            next_up = subscription.errands.popleft() if subscription.errands else connection.lines.popleft()
+            next_up = subscription.retries.popleft() if subscription.retries else connection.lines.popleft()
             try:
                 self._carry_out(now, subscription, _parse(next_up) if isinstance(next_up, bytes) else next_up)
             except Refusal as refusal:

@@ -1,6 +1,6 @@
 """One client's place in its application's events.
 
-With each peer, a reader is either *behind*, and fed from the history as fast as it reads, or *level*, and
+With each peer, a subscription is either *behind*, and fed from the index as fast as it reads, or *live*, and
 sent each event as it happens. Either way a request is introduced, with `accepted`, before its other events.
 """
 
@@ -18,15 +18,15 @@ _PER_TURN: Final = 128  # verdicts
 
 
 class Subscription:
-    def __init__(self, connection: Connection, history: RequestIndex, cursors: dict[str, int]) -> None:
+    def __init__(self, connection: Connection, index: RequestIndex, cursors: dict[str, int]) -> None:
         self.connection = connection
-        self.errands: deque[Submit | Ask] = deque()  # commands that had to wait, and can now be tried again
+        self.retries: deque[Submit | Ask] = deque()  # commands that had to wait, and can now be tried again
         self.waiting = 0  # commands that still wait
-        self._history = history
+        self._index = index
         self._behind = cursors
         self._introduced: set[str] = set()  # and not ended yet
 
-    def hear(self, status: Status, event: Event | None) -> None:
+    def on_event(self, status: Status, event: Event | None) -> None:
         """An event has just happened to this request; None stands for its acceptance."""
         if status.peer in self._behind and not isinstance(event, Opened):
             return
@@ -54,28 +54,28 @@ class Subscription:
         return False
 
     def _resend(self, topic: Topic, most: int) -> int:
-        history, peer = self._history, topic.peer
-        rows = history.verdicts(topic, self._behind[peer], most)
+        index, peer = self._index, topic.peer
+        rows = index.verdicts(topic, self._behind[peer], most)
         for cursor, request, line in rows:
-            status = history.status(request)
+            status = index.status(request)
             self._introduce(status)
             self.connection.send_line(line)
             self._behind[peer] = cursor
             if status.outcome != "open" and cursor == status.cursor:
                 self._introduced.discard(request)
         if len(rows) < most:
-            self._draw_level(topic)
+            self._go_live(topic)
         return len(rows)
 
-    def _draw_level(self, topic: Topic) -> None:
-        cursor, last = self._behind.pop(topic.peer), self._history.last_cursor(topic)
+    def _go_live(self, topic: Topic) -> None:
+        cursor, last = self._behind.pop(topic.peer), self._index.last_cursor(topic)
         if cursor > last:
             raise Refusal(
                 "history_lost",
                 f"the cursor for {topic.peer} is {cursor}, but the ledger ends at {last}: it is from another "
                 "run or application, or both sites have lost their disks",
             )
-        for status in self._history.unfinished_of(topic):
+        for status in self._index.unfinished_of(topic):
             self._introduce(status)
 
     def _introduce(self, status: Status) -> None:

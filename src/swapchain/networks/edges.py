@@ -73,7 +73,7 @@ class EdgeReader:
     def read(
         self, edge: Attributes, direct_km: float | None, forward: bool, directed: bool, ordered: bool
     ) -> EdgeValues:
-        """`forward` is whether the edge starts at the span's first name, and `ordered` whether that is known."""
+        """`forward` is whether the edge starts at the link's first name, and `ordered` whether that is known."""
         km = self._km(edge, direct_km)
         both, ab, ba = (
             self._ms(edge, way, direct_km if km is None else km) for way in (_DELAY, _DELAY_AB, _DELAY_BA)

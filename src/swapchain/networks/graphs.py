@@ -63,7 +63,7 @@ def from_networkx(
     """
     rng = Random(SEED.at("seed", seed))
     topology = Topology(graph, length, unit, delay_unit, positions, km)
-    if not topology.spans:
+    if not topology.link_values:
         raise BadInput("the network has no links")
     builder = _Builder(topology, Number(1, 1000).at("lopsided", lopsided), SPAN.at("hop_ms", hop_ms), rng)
     hosts = _hosts(topology, sites)
@@ -83,17 +83,17 @@ def from_networkx(
         pinned=tuple((column, tuple(rows)) for column, rows in builder.given.items()),
     )
     if log:
-        log("\n".join(_account(builder, len(hosts))))
+        log("\n".join(_describe_import(builder, len(hosts))))
     return with_overrides(scenario)
 
 
-def _account(builder: _Builder, added_sites: int) -> list[str]:
+def _describe_import(builder: _Builder, added_sites: int) -> list[str]:
     topology = builder.topology
-    provenance, spans = topology.provenance, topology.spans.values()
+    provenance, link_values = topology.provenance, topology.link_values.values()
     roles = sorted({_role(node) for node in topology.nodes.values()} - {"endpoint", "relay"})
     provenance.dropped += [f"the role {shown(role)} (taken as relay)" for role in roles[:3]]
-    if untimed := sum(not span.timed for span in spans):
-        which = "every link" if untimed == len(spans) else counted(untimed, "link")
+    if untimed := sum(not values.timed for values in link_values):
+        which = "every link" if untimed == len(link_values) else counted(untimed, "link")
         skew = f", one way up to {builder.lopsided:g} times that" * (builder.lopsided > 1)
         provenance.made_up.append(f"the delays of {which} ({builder.hop_ms:g} ms plus fibre{skew})")
     if added_sites:
@@ -101,7 +101,7 @@ def _account(builder: _Builder, added_sites: int) -> list[str]:
     defaults = [
         column.partition(".")[2]
         for column, rows in builder.given.items()
-        if len(rows) < len(topology.nodes if column.startswith("nodes") else spans)
+        if len(rows) < len(topology.nodes if column.startswith("nodes") else link_values)
     ]
     provenance.made_up += ["the demand", *([f"{', '.join(defaults)} where not given"] if defaults else [])]
     return provenance.lines()
@@ -116,7 +116,7 @@ def _hosts(topology: Topology, sites: Sites) -> list[str]:
     nodes = topology.nodes
     relays = [name for name in nodes if _role(nodes[name]) != "endpoint"]
     own = len(nodes) - len(relays)
-    degree = Counter(name for ends in topology.spans for name in ends)
+    degree = Counter(name for ends in topology.link_values for name in ends)
     places = [name for name in relays if not is_junction(nodes[name])]
     if sites is None:
         sites = 0 if own else min(USUAL_SITES, sum(degree[name] > 0 for name in places))
@@ -145,11 +145,12 @@ class _Builder:
         memories = [node.number(_MEMORIES) for node in topology.nodes.values()]
         self.nodes = {at: self._node(name, memories[at]) for name, at in self.numbers.items()}
         self.links = [
-            self._link(self.numbers[a], self.numbers[b], span) for (a, b), span in topology.spans.items()
+            self._link(self.numbers[a], self.numbers[b], values)
+            for (a, b), values in topology.link_values.items()
         ]
         columns = {
-            "links.link_success": [span.success for span in topology.spans.values()],
-            "links.link_fidelity": [span.fidelity for span in topology.spans.values()],
+            "links.link_success": [values.success for values in topology.link_values.values()],
+            "links.link_fidelity": [values.fidelity for values in topology.link_values.values()],
             "nodes.memories": memories,
         }
         # The rows with a value of the graph's own, which stays put when its default is overridden.
@@ -175,15 +176,15 @@ class _Builder:
         place = (round(km, 1) for km in self.topology.places.get(name, ()))
         return Node(name, endpoint, int(memories or usual), *place)
 
-    def _link(self, a: int, b: int, span: EdgeValues) -> Link:
-        success = span.success or self.hardware.link_success
-        fidelity = span.fidelity or self.hardware.link_fidelity
-        return Link(a, b, *self._delays(span), success, fidelity, span.km and float(f"{span.km:.5g}"))
+    def _link(self, a: int, b: int, values: EdgeValues) -> Link:
+        success = values.success or self.hardware.link_success
+        fidelity = values.fidelity or self.hardware.link_fidelity
+        return Link(a, b, *self._delays(values), success, fidelity, values.km and float(f"{values.km:.5g}"))
 
-    def _delays(self, span: EdgeValues) -> tuple[float, float]:
-        if given := [delay for delay in (span.there_ms, span.back_ms) if delay is not None]:
+    def _delays(self, values: EdgeValues) -> tuple[float, float]:
+        if given := [delay for delay in (values.there_ms, values.back_ms) if delay is not None]:
             return given[0], given[-1]
-        quick = self.hop_ms + FIBRE_MS_PER_KM * (span.km or 0)
+        quick = self.hop_ms + FIBRE_MS_PER_KM * (values.km or 0)
         slow = quick * self.lopsided ** (self.rng.random() ** 3)  # mostly mild, now and then near the limit
         quick, slow = (float(f"{delay:.3g}") for delay in (quick, slow))
         return (quick, slow) if self.rng.random() < 0.5 else (slow, quick)

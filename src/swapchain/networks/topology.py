@@ -1,4 +1,4 @@
-"""A NetworkX graph in one regular form: a name for each node, and a span with a length for each linked pair."""
+"""A NetworkX graph in one regular form: a name for each node, and one edge with a length for each linked pair."""
 
 from __future__ import annotations
 
@@ -59,9 +59,11 @@ class Topology:
             attributes.place = f"node {shown(name)}"
         self._geometry = Geometry(self.nodes, positions)
         self._unread: dict[Ends, list[str]] = {}  # attributes that may hold a link's length
-        self.spans = self._read_spans(graph, length, EdgeReader(length, unit, delay_unit))
+        self.link_values = self._read_links(graph, length, EdgeReader(length, unit, delay_unit))
         self._fill_lengths(None if km is None else LENGTH.at("km", km))
-        self.places = self._geometry.drawing({ends: span.km or USUAL_KM for ends, span in self.spans.items()})
+        self.places = self._geometry.drawing(
+            {ends: values.km or USUAL_KM for ends, values in self.link_values.items()}
+        )
         settings = {fold(key) for section in ("hardware", "channel") for key in SECTIONS[section]}
         self.provenance.dropped += [
             f"the graph's {name}"
@@ -69,11 +71,11 @@ class Topology:
             if fold(str(name)) in settings or (name == "demands" and value)
         ]
 
-    def _read_spans(
+    def _read_links(
         self, graph: nx.Graph[Any], length: str | None, reader: EdgeReader
     ) -> dict[Ends, EdgeValues]:
         directed = graph.is_directed() and bool(graph.graph.get("directed", True))
-        spans: dict[Ends, EdgeValues] = {}
+        link_values: dict[Ends, EdgeValues] = {}
         kept, given = set[Ends](), set[str]()
         for source, target, data in graph.edges(data=True):
             a, b = self.names[source], self.names[target]
@@ -81,11 +83,11 @@ class Topology:
                 continue
             ends = min(a, b), max(a, b)
             edge = Attributes(f"link {a!r} to {b!r}", data, self.provenance.edges)
-            span = reader.read(edge, self._geometry.distance_km(a, b), a < b, directed, graph.is_directed())
-            spans[ends] = spans[ends].merged(span) if ends in spans else span
+            values = reader.read(edge, self._geometry.distance_km(a, b), a < b, directed, graph.is_directed())
+            link_values[ends] = link_values[ends].merged(values) if ends in link_values else values
             kept.add((a, b) if directed else ends)
             given.update(edge.names.values())
-            if span.km is None and (
+            if values.km is None and (
                 names := [n for key, n in edge.names.items() if _MAY_BE_LENGTH.search(key)]
             ):
                 self._unread[ends] = names
@@ -94,7 +96,7 @@ class Topology:
         loops = nx.number_of_selfloops(graph)
         surplus = (loops, "loop"), (graph.number_of_edges() - loops - len(kept), "parallel link")
         self.provenance.dropped += [counted(count, thing) for count, thing in surplus if count]
-        lengths = {ends: span.km or 0 for ends, span in spans.items()}
+        lengths = {ends: values.km or 0 for ends, values in link_values.items()}
         if reader.assumed_km and self._geometry.look_like_metres(lengths):
             raise BadInput(
                 "its lengths are a thousand times what its positions give; if they are in metres, add --unit m"
@@ -102,38 +104,44 @@ class Topology:
         if length is None and self._geometry.are_misread_sketch(lengths):
             why = "it was worked out as if the positions were degrees, which they cannot be"
             self.provenance.edges.rejected |= dict.fromkeys(sorted(reader.length_names), why)
-            for span in spans.values():
-                span.km = None
-        return dict(sorted(spans.items()))
+            for values in link_values.values():
+                values.km = None
+        return dict(sorted(link_values.items()))
 
     def _fill_lengths(self, km: float | None) -> None:
         """From positions where there are any. A link with a delay of its own needs no length."""
-        self._measure(list(self.spans), 0)
-        missing = [ends for ends, span in self.spans.items() if span.km is None and not span.timed]
+        self._measure(list(self.link_values), 0)
+        missing = [
+            ends for ends, values in self.link_values.items() if values.km is None and not values.timed
+        ]
         if km is None and missing:
             self._refuse_to_guess(missing)
-        known = [span.km for span in self.spans.values() if span.km]
+        known = [values.km for values in self.link_values.values() if values.km]
         made_up = self.provenance.made_up
-        if placed := self._geometry.place_the_rest(self.spans):
+        if placed := self._geometry.place_the_rest(self.link_values):
             measured = self._measure(missing, _SAME_PLACE_KM) if km is None else 0
             lengths = f", and so the length of {counted(measured, 'link')}" * bool(measured)
             made_up.append(f"the position of {counted(placed, 'node')}, among their neighbours{lengths}")
         rest = [
-            span for span in self.spans.values() if span.km is None and (km is not None or not span.timed)
+            values
+            for values in self.link_values.values()
+            if values.km is None and (km is not None or not values.timed)
         ]
         usual = km if km is not None else float(f"{median(known):.3g}") if known else USUAL_KM
-        for span in rest:
-            span.km = usual
+        for values in rest:
+            values.km = usual
         if rest:
-            which = "every link" if len(rest) == len(self.spans) else counted(len(rest), "link")
+            which = "every link" if len(rest) == len(self.link_values) else counted(len(rest), "link")
             made_up.append(f"a length of {usual:,g} km for {which} (--km)")
 
     def _measure(self, links: list[Ends], least_km: float) -> int:
         """Gives those that lack a length the distance between their ends. Returns how many got one."""
-        distances = {ends: self._geometry.distance_km(*ends) for ends in links if self.spans[ends].km is None}
+        distances = {
+            ends: self._geometry.distance_km(*ends) for ends in links if self.link_values[ends].km is None
+        }
         found = {ends: km for ends, km in distances.items() if km is not None and km >= least_km}
         for ends, km in found.items():
-            self.spans[ends].km = km
+            self.link_values[ends].km = km
         return len(found)
 
     def _refuse_to_guess(self, missing: list[Ends]) -> None:

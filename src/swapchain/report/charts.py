@@ -63,25 +63,25 @@ def _mark_time(axes: Axes, run: RunResults, faults: Sequence[FaultInterval]) -> 
     start, stop = run.window_ms
     for outside in ((0, start), (stop, max(stop, run.end_ms))):
         axes.axvspan(*outside, color=GREY, alpha=0.12, lw=0)
-    for spell in faults[:MOST_FAULTS]:
-        axes.axvspan(spell.start_ms, min(spell.stop_ms, run.end_ms), color=RED, alpha=0.1, lw=0)
-        axes.axvline(spell.start_ms, color=RED, lw=0.8)
+    for interval in faults[:MOST_FAULTS]:
+        axes.axvspan(interval.start_ms, min(interval.stop_ms, run.end_ms), color=RED, alpha=0.1, lw=0)
+        axes.axvline(interval.start_ms, color=RED, lw=0.8)
 
 
 def _label_faults(axes: Axes, run: RunResults, faults: Sequence[FaultInterval]) -> None:
     """Each with its number in the page's table of faults, as far as there is room."""
-    starts = [spell.start_ms for spell in faults[:MOST_FAULTS]]
-    letter_ms, free_from = 0.0065 * run.end_ms, 0.0
-    for number, (spell, following) in enumerate(zip(faults, [*starts[1:], run.end_ms], strict=False), 1):
-        if spell.start_ms >= free_from:
-            label = f"{number} {spell.kind}"
-            label = label if spell.start_ms + letter_ms * (len(label) + 1) <= following else str(number)
-            axes.text(spell.start_ms, 1.01, label, transform=axes.get_xaxis_transform(), color=RED, size=8)
-            free_from = spell.start_ms + letter_ms * (len(label) + 1)
+    starts = [interval.start_ms for interval in faults[:MOST_FAULTS]]
+    character_ms, free_from = 0.0065 * run.end_ms, 0.0
+    for number, (interval, following) in enumerate(zip(faults, [*starts[1:], run.end_ms], strict=False), 1):
+        if interval.start_ms >= free_from:
+            label = f"{number} {interval.kind}"
+            label = label if interval.start_ms + character_ms * (len(label) + 1) <= following else str(number)
+            axes.text(interval.start_ms, 1.01, label, transform=axes.get_xaxis_transform(), color=RED, size=8)
+            free_from = interval.start_ms + character_ms * (len(label) + 1)
 
 
 def by_hops(run: RunResults) -> Figure:
-    """Over the window, like the summary's `by_hops`."""
+    """Over the measurement window, like the summary's `by_hops`."""
     figure = Figure((11, 3.2))
     grid = {"left": 0.07, "right": 0.985, "top": 0.9, "bottom": 0.15, "wspace": 0.24}
     counts, waits, fidelity = figure.subplots(1, 3, sharex=True, gridspec_kw=grid)

@@ -1,4 +1,4 @@
-"""The fault log as spells: each fault from when it took hold until it let go."""
+"""Turns the fault log into intervals: each fault from its start until it was undone."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -42,11 +42,11 @@ class FaultInterval:
         return f"{self.kind} of {self.targets(names)}, from {self.start_ms:,.1f} ms {until}"
 
 
-def _few(words: Sequence[str]) -> str:
-    return ", ".join(words[:4]) + (f" and {len(words) - 4:,} more" if len(words) > 4 else "")
+def _few(labels: Sequence[str]) -> str:
+    return ", ".join(labels[:4]) + (f" and {len(labels) - 4:,} more" if len(labels) > 4 else "")
 
 
-def spells(events: Sequence[FaultEvent]) -> list[FaultInterval]:
+def fault_intervals(events: Sequence[FaultEvent]) -> list[FaultInterval]:
     found: list[FaultInterval] = []
     holding: dict[tuple[object, ...], FaultInterval] = {}
     for event in events:

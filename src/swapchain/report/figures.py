@@ -1,4 +1,4 @@
-"""The look that all figures share, and the ways out for one: a file, or SVG to put in a page."""
+"""The style that all figures share, and their output as a file or as SVG for a page."""
 
 import re
 import warnings

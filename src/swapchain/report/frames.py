@@ -20,9 +20,9 @@ def request_frame(scenario: Scenario, rows: Rows) -> pl.DataFrame:
             "src": names.gather(_column(rows["src"])),
             "dst": names.gather(_column(rows["dst"])),
             "client": _column(rows["client"], absent=rows["client"] < 0),
-            "kind": _words(("keep", "measure"), rows["measure"]),
-            "outcome": _words(OUTCOMES, rows["outcome"]).replace("open", "unsettled"),
-            "reason": _words(REASONS, rows["reason"]),
+            "kind": _labels(("keep", "measure"), rows["measure"]),
+            "outcome": _labels(OUTCOMES, rows["outcome"]).replace("open", "unsettled"),
+            "reason": _labels(REASONS, rows["reason"]),
             "pairs_asked": _column(rows["asked"], absent=rows["asked"] == 0),
             "pairs_delivered": _column(rows["pairs"]),
             "hops": _column(rows["hops"], absent=rows["hops"] == 0),
@@ -39,8 +39,8 @@ def pair_frame(scenario: Scenario, rows: Rows) -> pl.DataFrame:
         "request": _column(rows["request"]),
         "a": names.gather(_column(rows["ends"][:, 0])),
         "b": names.gather(_column(rows["ends"][:, 1])),
-        "status": _words(("delivered", "void", "unsettled"), status),
-        "grade": _words(GRADES, rows["grade"]),
+        "status": _labels(("delivered", "void", "unsettled"), status),
+        "grade": _labels(GRADES, rows["grade"]),
         "hops": _column(rows["hops"], absent=rows["hops"] == 0),
         "position": _column(rows["position"], absent=~delivered),
         "fidelity": pl.Series(rows["fidelity"].copy(), nan_to_null=True),
@@ -53,7 +53,7 @@ def pair_frame(scenario: Scenario, rows: Rows) -> pl.DataFrame:
         columns |= {
             f"loaded_{end}_ms": _ms(rows["loaded"][:, side]),
             f"opened_{end}_ms": _ms(rows["opened"][:, side]),
-            f"basis_{end}": _words(_BASIS_NAMES, rows["bases"][:, side]),
+            f"basis_{end}": _labels(_BASIS_NAMES, rows["bases"][:, side]),
             f"bit_{end}": _column(rows["bits"][:, side], absent=rows["bases"][:, side] == 0),
         }
     return pl.DataFrame(columns)
@@ -88,5 +88,5 @@ def _ms(times: Rows) -> pl.Series:
     return _column(times, absent=times == NONE) / 1000
 
 
-def _words(words: Sequence[str], numbers: Rows) -> pl.Series:
-    return pl.Series([word or None for word in words]).gather(_column(numbers))
+def _labels(labels: Sequence[str], numbers: Rows) -> pl.Series:
+    return pl.Series([word or None for word in labels]).gather(_column(numbers))

@@ -14,7 +14,7 @@ from swapchain import __version__
 from swapchain.audit.context import RunContext
 from swapchain.errors import BadInput
 from swapchain.report import charts, pair_text, select_pairs
-from swapchain.report.fault_intervals import spells
+from swapchain.report.fault_intervals import fault_intervals
 from swapchain.report.figures import FORMATS, inline, save, styled
 from swapchain.report.layout import positions
 from swapchain.report.netmap import network_map, with_tooltips
@@ -37,17 +37,19 @@ def write_report(run: RunResults, out: Path, figure_format: str | None = None) -
         )
     prefix = "" if out.name == "report.html" else f"{out.stem}-"
     summary, context = run.summary, RunContext(run.folder)
-    faults, pairs = spells(context.faults), select_pairs.drawable(run)
+    faults, pairs = fault_intervals(context.faults), select_pairs.drawable(run)
     points, own_positions = positions(run.scenario)
     chosen = select_pairs.examples(pairs, _VOIDS_DRAWN).select("pair", "status").rows()
-    lives = [life for pair, status in chosen if (life := PairTimeline.find(context, pair, status))]
+    timelines = [
+        timeline for pair, status in chosen if (timeline := PairTimeline.find(context, pair, status))
+    ]
     voids = select_pairs.voids(pairs)
     with styled():
         figures = {
             "map": network_map(run, points),
             "time": charts.over_time(run, faults),
             "hops": charts.by_hops(run),
-            **{f"pair-{life.pair}": spacetime(life) for life in lives},
+            **{f"pair-{timeline.pair}": spacetime(timeline) for timeline in timelines},
         }
         for name, figure in figures.items() if figure_format else ():
             save(figure, out.parent / "figures" / f"{prefix}{name}.{figure_format}")
@@ -74,7 +76,9 @@ def write_report(run: RunResults, out: Path, figure_format: str | None = None) -
             most_faults=charts.MOST_FAULTS,
             hops=Markup(inline(figures["hops"])),
             reasons=_reasons(run),
-            lives=[_told(life, figures[f"pair-{life.pair}"]) for life in lives],
+            timelines=[
+                _template_values(timeline, figures[f"pair-{timeline.pair}"]) for timeline in timelines
+            ],
             void_count=voids.height,
             void_rows=select_pairs.listing(voids.head(_VOIDS_LISTED)),
             listed=select_pairs.LISTED,
@@ -82,31 +86,36 @@ def write_report(run: RunResults, out: Path, figure_format: str | None = None) -
         )
 
 
-def write_pair(life: PairTimeline, out: Path) -> Path:
+def write_pair(timeline: PairTimeline, out: Path) -> Path:
     suffix = out.suffix[1:].lower()
     if suffix not in ("html", *FORMATS):
         raise BadInput(f"{out}: the name must end in .html, .svg, .pdf or .png")
     with styled():
-        figure = spacetime(life)
+        figure = spacetime(timeline)
         if suffix == "html":
-            return _write("pair.html", out, life=_told(life, figure), scenario=life.context.scenario)
+            return _write(
+                "pair.html",
+                out,
+                timeline=_template_values(timeline, figure),
+                scenario=timeline.context.scenario,
+            )
         save(figure, out)
     return out
 
 
-def _told(life: PairTimeline, figure: Figure) -> dict[str, Any]:
+def _template_values(timeline: PairTimeline, figure: Figure) -> dict[str, Any]:
     return {
-        "pair": life.pair,
-        "status": life.status,
-        "headline": pair_text.headline(life),
-        "account": pair_text.account(life),
-        "events": pair_text.events(life),
+        "pair": timeline.pair,
+        "status": timeline.status,
+        "headline": pair_text.headline(timeline),
+        "explanation": pair_text.explanation(timeline),
+        "events": pair_text.events(timeline),
         "diagram": Markup(inline(figure)),
     }
 
 
 def _waits(run: RunResults) -> dict[str, Any]:
-    """The summary's waits are of the window. These say what that leaves out."""
+    """The summary's waits are of the measurement window. These say what that leaves out."""
     waited = pl.col("accepted_ms").is_not_null() & pl.col("wait_ms").is_not_null()
     inside = pl.col("submitted_ms").is_between(*run.window_ms, closed="left").fill_null(False)
     counts = run.requests.select(

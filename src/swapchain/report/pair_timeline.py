@@ -1,4 +1,4 @@
-"""The life of one pair, gathered from the traces of the nodes on its route."""
+"""The timeline of one pair, gathered from the traces of the nodes on its route."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -10,17 +10,15 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from swapchain.audit.context import RunContext
-from swapchain.audit.rows import one_of, pick
-from swapchain.audit.traces import read_chunks
+from swapchain.audit.traces import read_chain
 from swapchain.errors import BadInput
 from swapchain.formats import records as r
 from swapchain.formats.entries import GRADES, ID_NODES
 from swapchain.formats.folder import RunFolder
-from swapchain.report.fault_intervals import FaultInterval, spells
+from swapchain.report.fault_intervals import FaultInterval, fault_intervals
 
 USES: Final = (r.MEASURE, r.TELEPORT)
 _EMPTIES: Final = (*USES, r.SWAP, r.RELEASE)
-_NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID)
 
 
 class Record(NamedTuple):
@@ -60,8 +58,8 @@ class PairTimeline:
 
     @classmethod
     def read(cls, folder: RunFolder, pair: int, verdict: str | None = None) -> "PairTimeline":
-        if life := cls.find(RunContext(folder), pair, verdict):
-            return life
+        if timeline := cls.find(RunContext(folder), pair, verdict):
+            return timeline
         dropped = " (the earlier ones were dropped during the run)" * (folder.path / "audit").exists()
         if verdict:
             raise BadInput(
@@ -172,27 +170,26 @@ class PairTimeline:
         return float(self.context.delay_in[side]) / 1000 if side >= 0 else None
 
     @cached_property
-    def spells(self) -> list[FaultInterval]:
-        """The faults that held anything at some time in the pair's life."""
+    def fault_intervals(self) -> list[FaultInterval]:
+        """The faults that held anything at some time in the pair's timeline."""
         start, stop = self.span_ms
         stop = max(stop, self.acts[-1].ms)
-        return [s for s in spells(self.context.faults) if s.start_ms <= stop and s.stop_ms >= start]
+        return [s for s in fault_intervals(self.context.faults) if s.start_ms <= stop and s.stop_ms >= start]
 
     @property
     def faults(self) -> list[FaultInterval]:
         """Those that held a node or a link of its route."""
-        return [spell for spell in self.spells if self.hit(spell)]
+        return [interval for interval in self.fault_intervals if self.hit(interval)]
 
-    def hit(self, spell: FaultInterval) -> list[tuple[int, int]]:
+    def hit(self, interval: FaultInterval) -> list[tuple[int, int]]:
         """What a fault held of the route, by place on it: (i, i) for a node, and (i, i + 1) for a link."""
-        if spell.event.links:
-            links = {frozenset(link) for link in spell.event.links}
+        if interval.event.links:
+            links = {frozenset(link) for link in interval.event.links}
             return [(i, i + 1) for i, link in enumerate(pairwise(self.route)) if frozenset(link) in links]
-        return [(i, i) for i, node in enumerate(self.route) if node in spell.event.nodes]
+        return [(i, i) for i, node in enumerate(self.route) if node in interval.event.nodes]
 
 
 def _acts(folder: RunFolder, node: int, pair: int) -> Iterator[Record]:
-    for _, chunk in read_chunks(folder.trace(node)):
-        named = pick(chunk, chunk["id"] == pair)
-        for time, _, value, a, b, c, flags, kind in pick(named, _NAMES_A_CHAIN[named["kind"]]).tolist():
+    for rows in read_chain(folder.trace(node), pair):
+        for time, _, value, a, b, c, flags, kind in rows.tolist():
             yield Record(time / 1000, node, kind, value, a, b, c, flags)

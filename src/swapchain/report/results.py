@@ -39,7 +39,7 @@ class RunResults:
 
     @property
     def window_ms(self) -> tuple[float, float]:
-        """The measured window. It is empty if the run ended during its warm-up."""
+        """The measurement window. It is empty if the run ended during its warm-up."""
         return self.summary.window_ms or (0.0, 0.0)
 
     @cached_property

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from swapchain.report.results import RunResults
-from swapchain.report.select_pairs import life_of
+from swapchain.report.select_pairs import timeline_of
 
 
 class Run(RunResults):
@@ -19,4 +19,4 @@ class Run(RunResults):
         """Draws one pair, as an .html page or an .svg, .pdf or .png figure, and returns the file's path."""
         from swapchain.report.pages import write_pair
 
-        return write_pair(life_of(self, pair), Path(out or self.path / f"pair-{pair}.html"))
+        return write_pair(timeline_of(self, pair), Path(out or self.path / f"pair-{pair}.html"))

@@ -1,4 +1,4 @@
-"""Choosing, among a run's pairs, those worth a look."""
+"""Selects the pairs of a run to list and to draw."""
 
 from typing import Final
 
@@ -46,7 +46,7 @@ def identity(run: RunResults, word: str, between: tuple[str, str] | None) -> int
     return int(found[0])
 
 
-def life_of(run: RunResults, pair: int) -> PairTimeline:
+def timeline_of(run: RunResults, pair: int) -> PairTimeline:
     """With the status that the pair has in every list."""
     listed: list[str] = run.pairs.filter(pair=pair)["status"].to_list() if 0 <= pair < 1 << 63 else []
     return PairTimeline.read(run.folder, pair, listed[0] if listed else None)

@@ -52,22 +52,22 @@ _GAP: Final = (float("nan"), float("nan"))
 _LEGEND_INCHES: Final = 1.25
 
 
-def spacetime(life: PairTimeline) -> Figure:
-    height = _LEGEND_INCHES + 0.42 * max(len(life.route), 5)
+def spacetime(timeline: PairTimeline) -> Figure:
+    height = _LEGEND_INCHES + 0.42 * max(len(timeline.route), 5)
     figure = Figure((11, height))
-    names = [short(life.context.names[node]) for node in life.route]
+    names = [short(timeline.context.names[node]) for node in timeline.route]
     left = (0.35 + 0.085 * max(map(len, names))) / 11
     axes = figure.add_axes((left, _LEGEND_INCHES / height, 0.985 - left, 0.99 - _LEGEND_INCHES / height))
-    strokes = Strokes(life).by_label
+    strokes = Strokes(timeline).by_label
     for label, style in _STYLES.items():
         if points := [point for stroke in strokes[label] for point in (*stroke, _GAP)]:
             axes.plot(*zip(*points, strict=True), label=label, **style)
-    start, stop = life.span_ms
+    start, stop = timeline.span_ms
     margin = 0.02 * (stop - start) or 1
     axes.set(xlim=(start - margin, stop + margin), ylim=(len(names) - 0.4, -0.6), xlabel="simulated ms")
     axes.set_yticks(range(len(names)), names)
-    for node, tick in zip(life.route, axes.get_yticklabels(), strict=True):
-        tick.set_fontweight("bold" if node in life.ends else "normal")
+    for node, tick in zip(timeline.route, axes.get_yticklabels(), strict=True):
+        tick.set_fontweight("bold" if node in timeline.ends else "normal")
     axes.spines["left"].set_visible(False)
     axes.tick_params(axis="y", length=0)
     legend = figure.legend(loc="lower center", ncols=6, fontsize=8.5, columnspacing=1.6)
@@ -79,66 +79,68 @@ def spacetime(life: PairTimeline) -> Figure:
 class Strokes:
     """What to draw under each label, as lists of (time, row) points."""
 
-    def __init__(self, life: PairTimeline) -> None:
+    def __init__(self, timeline: PairTimeline) -> None:
         self.by_label: dict[str, list[list[Point]]] = {label: [] for label in _STYLES}
-        self._life = life
-        self._row = {node: row for row, node in enumerate(life.route)}
+        self._timeline = timeline
+        self._row = {node: row for row, node in enumerate(timeline.route)}
         self._marks()
         self._halves()
-        for end in life.ends:
+        for end in timeline.ends:
             self._window(end)
-            self._lease(life.route if end == life.route[0] else life.route[::-1])
-        if life.grade == "confirmed" and len(life.ends) == 2:
-            self._confirm(*life.ends)
-            self._confirm(*life.ends[::-1])
-        for spell in life.faults:
-            start, stop = max(spell.start_ms, 0), min(spell.stop_ms, 2 * life.span_ms[1])
-            for row in ((above + below) / 2 for above, below in life.hit(spell)):
+            self._lease(timeline.route if end == timeline.route[0] else timeline.route[::-1])
+        if timeline.grade == "confirmed" and len(timeline.ends) == 2:
+            self._confirm(*timeline.ends)
+            self._confirm(*timeline.ends[::-1])
+        for interval in timeline.faults:
+            start, stop = max(interval.start_ms, 0), min(interval.stop_ms, 2 * timeline.span_ms[1])
+            for row in ((above + below) / 2 for above, below in timeline.hit(interval)):
                 self._add("fault", (start, row), (stop, row))
 
     def _add(self, label: str, *points: Point) -> None:
         self.by_label[label].append(list(points))
 
     def _marks(self) -> None:
-        for act in self._life.acts:
+        for act in self._timeline.acts:
             label = ("swap" if act.c else "failed swap") if act.kind == r.SWAP else _MARKS.get(act.kind)
             if label and act.node in self._row:
                 self._add(label, (act.ms, self._row[act.node]))
 
     def _halves(self) -> None:
-        life = self._life
-        for half in life.halves:
+        timeline = self._timeline
+        for half in timeline.halves:
             load = half.load
             row, towards = self._row[load.node], self._row[load.b]
             # A relay's two halves lie on either side of its row, each towards its own link.
-            level = row if load.node in life.ends else row + (0.07 if towards > row else -0.07)
-            spare = half not in life.kept and half.end is not None and half.end.kind == r.RELEASE
+            level = row if load.node in timeline.ends else row + (0.07 if towards > row else -0.07)
+            spare = half not in timeline.kept and half.end is not None and half.end.kind == r.RELEASE
             label = "spare or failed try" if spare else "half in memory"
             self._add(label, (load.ms, level), (half.until_ms, level))
-            self._add("herald", (load.ms, row), (load.ms + (life.delay_ms(load.node, load.b) or 0), towards))
-            if half in life.kept:
+            self._add(
+                "herald", (load.ms, row), (load.ms + (timeline.delay_ms(load.node, load.b) or 0), towards)
+            )
+            if half in timeline.kept:
                 self._add("fade", (half.fades_ms, level))
 
     def _window(self, end: int) -> None:
-        life, row = self._life, self._row[end]
-        lease = life.lease(end)
-        if lease is None or life.grade == "measured":
+        timeline, row = self._timeline, self._row[end]
+        lease = timeline.lease(end)
+        if lease is None or timeline.grade == "measured":
             return
         self._add("lease held", (lease.ms, row), (lease.value / 1000, row))
-        if opened := life.first(end, r.OPEN):
+        if opened := timeline.first(end, r.OPEN):
             self._add("window open", (opened.ms, row), (lease.value / 1000, row))
 
     def _lease(self, route: list[int]) -> None:
         """One end's lease goes inward as far as the commit relay, and the commit goes on from there."""
-        life = self._life
-        lease, learnt = life.lease(route[0]), life.first(route[-1], r.COMMIT)
+        timeline = self._timeline
+        lease, learnt = timeline.lease(route[0]), timeline.first(route[-1], r.COMMIT)
         if lease is None:
             return
-        decisions = {node: act.ms for node in route if (act := life.first(node, r.DECIDE))}
+        decisions = {node: act.ms for node in route if (act := timeline.first(node, r.DECIDE))}
         commit_point = max(map(route.index, decisions), default=len(route) - 1 if learnt else 0)
         now = lease.ms
         for place, (here, there) in enumerate(pairwise(route)):
-            delay, swap = life.delay_ms(here, there), life.first(there, r.SWAP)
+            delay, swap = timeline.delay_ms(here, there), timeline.first(there, r.SWAP)
             if delay is None:
                 return
             label = (
@@ -154,8 +156,8 @@ class Strokes:
             now = waits
 
     def _confirm(self, sender: int, receiver: int) -> None:
-        life = self._life
-        if commit := life.first(sender, r.COMMIT):
-            arrives = commit.ms + delays_to(life.context, receiver)[sender] / 1000
-            label = "confirm" if life.first(receiver, r.OPEN) else "not seen to arrive"
+        timeline = self._timeline
+        if commit := timeline.first(sender, r.COMMIT):
+            arrives = commit.ms + delays_to(timeline.context, receiver)[sender] / 1000
+            label = "confirm" if timeline.first(receiver, r.OPEN) else "not seen to arrive"
             self._add(label, (commit.ms, self._row[sender]), (arrives, self._row[receiver]))

@@ -1,4 +1,4 @@
-"""A site's applications, as the endpoint sees them: the built-in load, and any outside clients.
+"""A site's applications, as the endpoint sees them: the built-in clients, and any outside clients.
 
 All that they send and are told goes into the trace first, for the auditor.
 """
@@ -18,7 +18,7 @@ from swapchain.runtime.workload import Workload
 
 
 class Listener(Protocol):
-    """Outside clients' stand-in. It hears what `Applications` are told of requests with serial 0."""
+    """Acts for the outside clients. It hears what `Applications` are told of requests with serial 0."""
 
     def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None: ...
     def accepted(self, now: int, peer: int, request: Request) -> None: ...
@@ -37,25 +37,25 @@ def result(pair: Delivered, follower: bool) -> tuple[int, int]:
 
 
 class SiteApplications(Applications):
-    def __init__(self, me: int, trace: Trace, load: Workload) -> None:
+    def __init__(self, me: int, trace: Trace, workload: Workload) -> None:
         self.listener: Listener | None = None
         self.refusal_notes: dict[str, str] = {}
-        self.delivered_requests = 0  # submitted here, in this life
+        self.delivered_requests = 0  # submitted here, in this incarnation
         self._me = me
         self._trace: Final = trace
-        self.load: Final = load
+        self.workload: Final = workload
 
     def attach(self, runtime: Runtime, endpoint: Endpoint) -> None:
-        self.load.start(runtime, endpoint)
+        self.workload.start(runtime, endpoint)
 
     def settled(self) -> bool:
-        return self.load.settled()
+        return self.workload.settled()
 
     def refused(self, now: int, peer: int, request: Request, reason: int, retry: int, note: str) -> None:
         self._trace.record(records.REFUSE, request.id, retry, 0, peer, reason)
         self.refusal_notes[REASONS[reason]] = note
         if request.serial:
-            self.load.on_answer(now, request.id, retry if retry else -1)
+            self.workload.on_answer(now, request.id, retry if retry else -1)
         elif self.listener is not None:
             self.listener.refused(now, peer, request, reason, retry, note)
 
@@ -68,7 +68,7 @@ class SiteApplications(Applications):
         claim, flags = int(pair.fidelity * records.FIDELITY_UNIT), pair.correction + 4 * pair.grade
         self._trace.record(records.OPEN, pair.chain, pair.job.id, pair.memory, pair.peer, claim, flags)
         if pair.job.serial:
-            self.load.use(now, pair)
+            self.workload.use(now, pair)
         elif self.listener is not None:
             self.listener.opened(now, pair)
 
@@ -91,7 +91,7 @@ class SiteApplications(Applications):
         if job.outcome == DELIVERED and job.mine:
             self.delivered_requests += 1
         if job.serial and job.mine:
-            self.load.on_answer(now, job.id, 0)
+            self.workload.on_answer(now, job.id, 0)
         elif not job.serial and self.listener is not None:
             self.listener.ended(now, job.peer, job.request, job.outcome, job.reason)
 

@@ -1,4 +1,4 @@
-"""An alarm for interpreted code, which cannot subclass the compiled `Timer`."""
+"""A timer for interpreted code, which cannot subclass the compiled `Timer`."""
 
 from collections.abc import Callable
 

@@ -1,7 +1,7 @@
 """Faults with a `when`: they wait inside a node for a bad moment, and raise `InjectedCrash` there.
 
-An *effect* is anything that the rest of the world can notice: a message, a disk write or a trace record. A trap
-sees each effect before it happens, so a crash can fall between any two of one step.
+An *effect* is anything that can be noticed outside the node: a message, a disk write or a trace record. A crash
+point sees each effect before it happens, so a crash can fall between any two of one step.
 """
 
 from swapchain.formats import records
@@ -18,7 +18,7 @@ class InjectedCrash(Exception):
 
 
 class CrashPoint(Observer):
-    """Springs at the nth of the moments that a subclass counts."""
+    """Fires at the nth of the moments that a subclass counts."""
 
     def __init__(self, nth: int) -> None:
         self._left = nth
@@ -26,7 +26,7 @@ class CrashPoint(Observer):
     def before_effect(self) -> None:
         pass
 
-    def lets_out(self, message: LinkMessage) -> bool:
+    def allows_send(self, message: LinkMessage) -> bool:
         self.before_effect()
         return True
 
@@ -43,33 +43,33 @@ class CrashPoint(Observer):
 
 
 class CrashPoints(CrashPoint):
-    """All that wait in one life of a node, by their faults' numbers. Each sees every moment."""
+    """All that wait in one incarnation of a node, by their faults' numbers. Each sees every moment."""
 
     def __init__(self, waiting: dict[int, CrashPoint]) -> None:
         super().__init__(0)
         self.waiting = waiting
-        self.asked = -1  # after `InjectedCrash`, the fault that fired
+        self.current = -1  # after `InjectedCrash`, the fault that fired
 
     def before_effect(self) -> None:
         for number, crash_point in self.waiting.items():
-            self.asked = number
+            self.current = number
             crash_point.before_effect()
 
-    def lets_out(self, message: LinkMessage) -> bool:
+    def allows_send(self, message: LinkMessage) -> bool:
         out = True
         for number, crash_point in self.waiting.items():
-            self.asked = number
-            out = crash_point.lets_out(message) and out
+            self.current = number
+            out = crash_point.allows_send(message) and out
         return out
 
     def before_sync(self) -> None:
         for number, crash_point in self.waiting.items():
-            self.asked = number
+            self.current = number
             crash_point.before_sync()
 
     def after_step(self) -> None:
         for number, crash_point in self.waiting.items():
-            self.asked = number
+            self.current = number
             crash_point.after_step()
 
 
@@ -81,7 +81,7 @@ class AfterSwap(CrashPoint):
         self._device = device
         self._enough = device.swaps + swaps
 
-    def lets_out(self, message: LinkMessage) -> bool:
+    def allows_send(self, message: LinkMessage) -> bool:
         failed_swap = isinstance(message, Abort) and message.cause == records.SWAP_FAILED
         return not (failed_swap or isinstance(message, Lease))
 
@@ -95,13 +95,13 @@ class BetweenCommits(CrashPoint):
 
     def __init__(self, nth: int) -> None:
         super().__init__(nth)
-        self._half_told: set[int] = set()
+        self._sent_one_way: set[int] = set()
 
-    def lets_out(self, message: LinkMessage) -> bool:
+    def allows_send(self, message: LinkMessage) -> bool:
         if isinstance(message, Lease):
-            if message.chain in self._half_told:
+            if message.chain in self._sent_one_way:
                 self._count()
-            self._half_told.add(message.chain)
+            self._sent_one_way.add(message.chain)
         return True
 
 

@@ -1,7 +1,7 @@
 """A node's event queue: a binary heap in one array of machine words.
 
 With 920 nodes taking turns, every object that an event touches is a cache miss. `heapq` touches a tuple and
-an integer at each comparison; this touches only the array, and never looks at a cancelled alarm again.
+an integer at each comparison; this touches only the array, and never looks at a cancelled timer again.
 """
 
 from typing import Final
@@ -13,7 +13,7 @@ from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Event
 from swapchain.protocol.transport.link_repair import TAG_BITS
 
-OWN: Final = -1  # the sender of an alarm
+OWN: Final = -1  # the sender of a timer
 
 # An entry is two words: its due time, then a ticket of its sender, a serial number and its slot. So events of equal
 # time are taken by sender, and each sender's in order, however they happened to arrive. A message's

@@ -1,4 +1,4 @@
-"""Which faults hold which nodes and links. Faults may overlap: a thing works when none holds it."""
+"""Which faults are active on which nodes and links, and when. Faults may overlap."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -25,7 +25,7 @@ class ActiveFaults:
     def change(
         self, time: int, number: int, fault: Fault, undo: bool, nodes: tuple[int, ...] | None = None
     ) -> FaultEvent:
-        """Take hold or let go, of all the fault's nodes unless some are named. The event lists what that touched."""
+        """Apply or undo a fault, on all the fault's nodes unless some are named. The event lists what that touched."""
         sign = -1 if undo else 1
         if not on_links(fault):
             nodes = fault.nodes if nodes is None else nodes
@@ -47,7 +47,7 @@ class ActiveFaults:
         return self._paused[node] > 0
 
     def link(self, node: int, neighbour: int) -> tuple[bool, bool, int]:
-        """The arguments of `NodeRuntime.set_link`: mute, deaf and slowed."""
+        """For `NodeRuntime.set_link`: whether to drop outgoing and incoming messages, and the extra delay."""
         return self._cut[node, neighbour] > 0, self._cut[neighbour, node] > 0, self._slowed[node, neighbour]
 
     def links_of(self, fault: Fault) -> tuple[tuple[int, int], ...]:
@@ -101,7 +101,7 @@ class Drain:
 
 
 def arm(runtime: NodeRuntime, faults: dict[int, Fault]) -> None:
-    """From now on these `when` faults wait in the station. Those that already did keep their counts."""
+    """From now on these `when` faults wait in the node. Those that already did keep their counts."""
     before = runtime.crash_point.waiting if isinstance(runtime.crash_point, CrashPoints) else {}
     waiting: dict[int, CrashPoint] = {}
     for number, fault in sorted(faults.items()):
@@ -113,9 +113,9 @@ def arm(runtime: NodeRuntime, faults: dict[int, Fault]) -> None:
 
 
 def fired_in(runtime: NodeRuntime) -> int:
-    """The fault for which the station has raised `InjectedCrash`."""
+    """The fault for which the node has raised `InjectedCrash`."""
     assert isinstance(runtime.crash_point, CrashPoints)
-    return runtime.crash_point.asked
+    return runtime.crash_point.current
 
 
 def on_links(fault: Fault) -> bool:
@@ -134,7 +134,7 @@ def disk_kept_until(fault: Fault) -> int | None:
 
 
 def asking_ends(scenario: Scenario) -> int:
-    """When the built-in load has made its last request."""
+    """When the built-in clients have made their last request."""
     return micros(max([scenario.duration_ms, *(arrival.at_ms for arrival in scenario.arrivals)]))
 
 
@@ -145,7 +145,7 @@ def drain_allowance(network: Network) -> int:
         row.ask.deadline_ms for row in scenario.arrivals
     ]
     longest = max([span.out for spans in network.spans for span in spans.values()], default=0)
-    # The chance that a letter gets there and back.
+    # The chance that a ledger update gets there and back.
     answered = max((1 - scenario.channel.loss) ** (2 * min(len(network.spans), 16)), 0.001)
     one_try = network.base_timeout + network.disk + longest + network.jitter + network.clock_error
     return micros(max(deadlines, default=0)) + round(100 * one_try / answered)

@@ -1,4 +1,4 @@
-"""One life of one node, as both engines drive it: its event queue, its clock error and its ends of the links.
+"""One incarnation of one node, as both engines drive it: its event queue, its clock error and its ends of the links.
 
 Events are handled in the order of their stamps, and what an event causes is stamped from that event, not from
 the host's clock. Stamps are true simulated time in microseconds; the protocol is told its own clock's reading.
@@ -26,7 +26,7 @@ from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.crash_points import CrashPoint, make_crash_point
 from swapchain.runtime.event_queue import OWN, EventQueue
 
-_CLOCK: Final = 101  # salts for chance
+_CLOCK: Final = 101  # salts for the random streams
 _CHANNEL: Final = 102
 
 
@@ -45,7 +45,7 @@ class ClassicalChannel(NumberedPort):
 
     def send(self, message: LinkMessage) -> None:
         crash_point = self.runtime.crash_point
-        if crash_point is None or crash_point.lets_out(message):
+        if crash_point is None or crash_point.allows_send(message):
             super().send(message)
 
     def transmit(self, message: LinkMessage, tag: i64) -> None:
@@ -101,7 +101,7 @@ class NodeRuntime(Runtime):
         self.site: SiteApplications | None = None
         self._planner = planner
         self._count: i64 = 0
-        self._chance = hash_wide(hash32(seed, _CHANNEL), boot)
+        self._channel_seed = hash_wide(hash32(seed, _CHANNEL), boot)
         self._duplicate: i64 = threshold(scenario.channel.duplicate)
         self._jitter: i64 = network.jitter
         self._noisy = scenario.channel.loss > 0 or self._duplicate + self._jitter > 0
@@ -114,7 +114,7 @@ class NodeRuntime(Runtime):
         self.node = RelayNode(self._context)
 
     def make_endpoint(self, disk: Disk, site: SiteApplications) -> None:
-        """An endpoint's station is given its disk and its clients before the first event."""
+        """An endpoint's runtime is given its disk and its clients before the first event."""
         self._write = _Write(self, disk, self._planner.network.disk, self._planner.network.margin // 2)
         self.site = site
         self.node = self._write.endpoint = Endpoint(self._context, self._planner, site)
@@ -182,7 +182,7 @@ class NodeRuntime(Runtime):
         """Arm a fault with a `when`. From now on, any call into the node may raise `InjectedCrash`."""
         self.crash_point = self.trace.observer = make_crash_point(fault, self.node, self._device)
 
-    # The protocol's world
+    # The protocol's `Runtime` interface
 
     def port(self, neighbour: int) -> LinkPort:
         return self.channels[neighbour]
@@ -220,7 +220,7 @@ class NodeRuntime(Runtime):
 
     def _draw(self) -> i64:
         self._count += 1
-        return hash_wide(self._chance, self._count)
+        return hash_wide(self._channel_seed, self._count)
 
 
 class _Write(Timer):

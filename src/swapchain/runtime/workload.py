@@ -1,7 +1,7 @@
 """The built-in clients of one site. They run inside its process, but use it only as any application does.
 
-They are not part of the node, so they must outlive its crashes: each notes its open request in `notes`, which
-the engine keeps, and sends it again under the same key when the site is back.
+They are not part of the node, so they must outlive its crashes: each records its open request in
+`client_states`, which the engine keeps, and sends it again under the same key when the site is back.
 """
 
 from typing import Final
@@ -14,7 +14,7 @@ from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Runtime, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
 
-_IDLE: Final = 0  # a note holds one of these, or the identity of the open request
+_IDLE: Final = 0  # a client's state is one of these, or the identity of the open request
 _DONE: Final = -1
 
 
@@ -26,7 +26,7 @@ class BuiltInClient:
         self.peer: int = ask.dst
         self.measure: bool = ask.kind == "measure"
         self.pairs: int = ask.pairs
-        self.patience = micros(ask.deadline_ms)
+        self.timeout = micros(ask.deadline_ms)
         self.hold = micros(ask.hold_ms)
         self.min_fidelity: float = ask.min_fidelity
         self.start = start
@@ -54,25 +54,28 @@ def clients_by_site(scenario: Scenario) -> dict[int, list[BuiltInClient]]:
     return sites
 
 
-def forget_requests(clients: list[BuiltInClient], notes: memoryview, now: int) -> None:
-    """For notes that may be out of date: no request is sent again, and no row whose time has passed is sent."""
+def forget_requests(clients: list[BuiltInClient], client_states: memoryview, now: int) -> None:
+    """For states that may be out of date: no request is sent again, and no row whose time has passed is sent."""
     for index, client in enumerate(clients):
-        notes[index] = _DONE if client.number < 0 and client.start < now else _IDLE
+        client_states[index] = _DONE if client.number < 0 and client.start < now else _IDLE
 
 
 class Workload(Timer):
-    """`notes` has a 64-bit cell for each client, all zero at first. Client times are true, so `skew` is needed."""
+    """`client_states` has a 64-bit cell for each client, all zero at first.
 
-    def __init__(self, clients: list[BuiltInClient], notes: memoryview, skew: int) -> None:
+    Client times are true times, so `skew` is needed.
+    """
+
+    def __init__(self, clients: list[BuiltInClient], client_states: memoryview, skew: int) -> None:
         super().__init__()
         self._clients = clients
-        self._notes = notes
+        self._client_states = client_states
         self._skew = skew
         self._runtime: Runtime | None = None
         self._endpoint: Endpoint | None = None
-        self._begun = 0  # clients before this one have had their first turn in this life
+        self._begun = 0  # clients before this one have had their first turn in this incarnation
         self._open: Final = IdentityMap[BuiltInClient]()  # by the identity of the request
-        self._resting = 0
+        self._waiting = 0
         self._last_turn = 0  # identities come one a microsecond, so those who wait for one take turns
         self._stopped = False
 
@@ -85,7 +88,7 @@ class Workload(Timer):
         self._stopped = True
 
     def settled(self) -> bool:
-        return not self._open and (self._stopped or (self._begun == len(self._clients) and not self._resting))
+        return not self._open and (self._stopped or (self._begun == len(self._clients) and not self._waiting))
 
     def on_timer(self, now: int) -> None:
         clients = self._clients
@@ -97,22 +100,22 @@ class Workload(Timer):
 
     def ask(self, now: int, index: int) -> None:
         endpoint, client = self._attached(), self._clients[index]
-        identity: int = self._notes[index]
+        identity: int = self._client_states[index]
         if identity == _IDLE and (self._stopped or now - self._skew >= client.stop):
             return
         if identity == _IDLE:
             if now < endpoint.identities.available_at():
                 self._last_turn = max(self._last_turn + 1, endpoint.identities.available_at())
-                self._rest(index, self._last_turn)
+                self._ask_later(index, self._last_turn)
                 return
-            identity = self._notes[index] = endpoint.identities.take(now)
+            identity = self._client_states[index] = endpoint.identities.take(now)
         if identity != _DONE:
             self._open[identity], client.index = client, index
             endpoint.trace.record(
                 records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
             )
             request = Request(
-                identity, client.key, identity, client.measure, client.pairs, now + client.patience,
+                identity, client.key, identity, client.measure, client.pairs, now + client.timeout,
                 client.hold, False, client.min_fidelity,
             )  # fmt: skip
             endpoint.submit(now, client.peer, request)
@@ -124,9 +127,9 @@ class Workload(Timer):
             return
         index = client.index
         once = pause < 0 or client.number < 0
-        self._notes[index] = _DONE if once else _IDLE
+        self._client_states[index] = _DONE if once else _IDLE
         if pause > 0 and not once:
-            self._rest(index, min(now + pause, max(now, client.stop + self._skew)))
+            self._ask_later(index, min(now + pause, max(now, client.stop + self._skew)))
         elif not once:
             self.ask(now, index)
         elif pause == 0:
@@ -136,13 +139,13 @@ class Workload(Timer):
         """Measure at once, in a basis that both ends derive from the identity, so that errors can be counted."""
         self._attached().measure(now, pair.chain, 1 + (pair.chain >> 16) % 3)
 
-    def wake_client(self, now: int, index: int) -> None:
-        self._resting -= 1
+    def on_retry_timer(self, now: int, index: int) -> None:
+        self._waiting -= 1
         self.ask(now, index)
 
-    def _rest(self, index: int, until: int) -> None:
-        self._resting += 1
-        self._set_timer(_Rest(self, index), until)
+    def _ask_later(self, index: int, until: int) -> None:
+        self._waiting += 1
+        self._set_timer(_RetryTimer(self, index), until)
 
     def _set_timer(self, timer: Timer, at: int) -> None:
         assert self._runtime is not None
@@ -153,11 +156,11 @@ class Workload(Timer):
         return self._endpoint
 
 
-class _Rest(Timer):
-    def __init__(self, load: Workload, index: int) -> None:
+class _RetryTimer(Timer):
+    def __init__(self, workload: Workload, index: int) -> None:
         super().__init__()
-        self._load = load
+        self._workload = workload
         self._index = index
 
     def on_timer(self, now: int) -> None:
-        self._load.wake_client(now, self._index)
+        self._workload.on_retry_timer(now, self._index)

@@ -1,4 +1,4 @@
-"""Matches a table's headings to its columns. Only remarks and row numbers are skipped without a word."""
+"""Matches a table's headings to its columns. Only remarks and row numbers are skipped silently."""
 
 import re
 from typing import Final

@@ -25,9 +25,9 @@ def read_number(text: str, decimal: str | None, percent: bool = False) -> float:
     text = text.replace("\u2212", "-")
     if percent and text.endswith("%"):
         return float(Decimal(repr(read_number(text[:-1].strip(), decimal))) / 100)
-    if (doubt := TWO_READINGS.fullmatch(text)) and doubt[1] != decimal:
+    if (ambiguous := TWO_READINGS.fullmatch(text)) and ambiguous[1] != decimal:
         raise Unfit(
-            f"{text!r} has two readings; write {text.replace(doubt[1], '')} if {doubt[1]!r} marks thousands, "
+            f"{text!r} has two readings; write {text.replace(ambiguous[1], '')} if {ambiguous[1]!r} marks thousands, "
             f"or {text}0 if it marks decimals"
         )
     if not PLAIN.fullmatch(text):

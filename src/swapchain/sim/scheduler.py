@@ -1,4 +1,4 @@
-"""All the stations of a network in one process, in exact virtual time."""
+"""Schedules all the nodes of a network in one process, in exact virtual time."""
 
 from statistics import median_low
 from typing import Final
@@ -21,10 +21,10 @@ _MANY_LINKS: Final = 16  # with more, it costs too much to look for the slowest 
 
 
 class SimScheduler:
-    """Takes the station with the earliest event, and brings it a horizon further.
+    """Takes the node with the earliest event, and brings it a horizon further.
 
-    A station may run until a message could come from a neighbour, so that neighbour is brought forward first.
-    The stations of one district then take many turns in a row, while the processor's caches still hold them.
+    A node may run until a message could come from a neighbour, so that neighbour is brought forward first.
+    The nodes of one district then take many turns in a row, while the processor's caches still hold them.
     """
 
     def __init__(self, planner: Planner) -> None:

@@ -57,14 +57,16 @@ class Simulation:
         self._folder = folder
         self._now = 0
         self._facts = EngineFacts(processes=1, speed=0.0, end=0, compiled=is_compiled())
-        self._delivered = 0  # by lives that are over
+        self._delivered = 0  # by incarnations that are over
         self._scheduler = SimScheduler(planner)
-        self._holds = ActiveFaults(network)
+        self._active_faults = ActiveFaults(network)
         self._clients = clients_by_site(scenario)
-        self._notes = {site: memoryview(bytearray(8 * len(c))).cast("q") for site, c in self._clients.items()}
+        self._client_states = {
+            site: memoryview(bytearray(8 * len(c))).cast("q") for site, c in self._clients.items()
+        }
         self._disks = {site: SimDisk(folder.disk(site)) for site in network.endpoints}
         self._traces = [BufferedTrace(folder.trace(node)) for node in range(len(scenario.nodes))]
-        # For each node, the faults that wait for their moments, in any of its lives.
+        # For each node, the faults that wait for their moments, in any of its incarnations.
         self._armed: dict[int, dict[int, Fault]] = defaultdict(dict)
         self._events: list[FaultEvent] = []
         self._schedule = FaultSchedule(scenario.faults)
@@ -134,7 +136,7 @@ class Simulation:
     def _apply(self, number: int, undo: bool, nodes: tuple[int, ...]) -> None:
         fault = self._scenario.faults[number]
         if undo:
-            self._enforce(self._holds.change(self._now, number, fault, True, nodes))
+            self._enforce(self._active_faults.change(self._now, number, fault, True, nodes))
         elif fault.when is None:
             self._fire(number, nodes, self._now)
         else:
@@ -145,7 +147,7 @@ class Simulation:
 
     def _fire(self, number: int, nodes: tuple[int, ...], at: int) -> None:
         fault = self._scenario.faults[number]
-        self._enforce(self._holds.change(at, number, fault, False, nodes))
+        self._enforce(self._active_faults.change(at, number, fault, False, nodes))
         kept = disk_kept_until(fault)
         for node in nodes if fault.do in KILLS else ():
             if node in self._disks:
@@ -157,10 +159,10 @@ class Simulation:
     def _enforce(self, event: FaultEvent) -> None:
         """Bring the nodes and links that an event touched into line with the faults that now hold them."""
         self._events.append(event)
-        scheduler, holds = self._scheduler, self._holds
+        scheduler, active_faults = self._scheduler, self._active_faults
         for node in event.nodes:
-            scheduler.paused[node] = holds.paused(node)
-            if holds.dead(node):
+            scheduler.paused[node] = active_faults.paused(node)
+            if active_faults.dead(node):
                 self._kill(node)
             elif scheduler.paused[node]:
                 continue
@@ -172,7 +174,7 @@ class Simulation:
         for a, b in event.links:
             for node, neighbour in ((a, b), (b, a)):
                 if scheduler.runtimes[node] is not None:
-                    self._runtime(node).set_link(neighbour, *holds.link(node, neighbour))
+                    self._runtime(node).set_link(neighbour, *active_faults.link(node, neighbour))
 
     def _runtime(self, node: int) -> SimRuntime:
         runtime = self._scheduler.runtimes[node]
@@ -185,10 +187,10 @@ class Simulation:
             self._scheduler, self._planner, node, boot, trace
         )
         for neighbour in self._network.spans[node]:
-            runtime.set_link(neighbour, *self._holds.link(node, neighbour))
+            runtime.set_link(neighbour, *self._active_faults.link(node, neighbour))
         if node in self._disks:
-            load = Workload(self._clients[node], self._notes[node], runtime.skew)
-            runtime.make_endpoint(self._disks[node], SiteApplications(node, trace, load))
+            workload = Workload(self._clients[node], self._client_states[node], runtime.skew)
+            runtime.make_endpoint(self._disks[node], SiteApplications(node, trace, workload))
         arm(runtime, self._armed[node])
         self._scheduler.wake(node, runtime.next_due())
 

@@ -1,1 +1,1 @@
-"""The files that hold ledgers and traces."""
+"""The files that hold ledgers: each site's SQLite file, and a machine's write log."""

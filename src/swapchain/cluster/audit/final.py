@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, default_workers, map_phase, reduce_phase, unread
-from swapchain.audit.checkpoint import Checkpoint, Round, RoundExchange, checkpoint_of, kept_surveys
+from swapchain.audit.checkpoint import Checkpoint, Round, RoundExchange, checkpoint_of, kept_trace_states
 from swapchain.audit.context import RunContext
 from swapchain.audit.partial_result import PartialResult
 from swapchain.audit.phases import Auditor, Buckets
@@ -48,7 +48,7 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
     facts = _combine([of_host.facts for of_host in inputs], len(context.placement), len(context.hosts))
     faults = {rank: of_host.faults for rank, of_host in zip(ranks, inputs, strict=True)}
     earlier = latest_checkpoint([of_host.checkpoint for of_host in inputs])
-    checkpoint, totals = (msgpack.encode(earlier), earlier.tally) if earlier else (b"", PartialResult())
+    checkpoint, totals = (msgpack.encode(earlier), earlier.totals) if earlier else (b"", PartialResult())
     request = PhaseRequest(
         "map", token_hex(8), ranks, (buckets.chains, buckets.ledgers), facts, faults, b"", checkpoint
     )
@@ -129,13 +129,15 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     if request.phase == "map":
         # The first machine also stands in for those that are missing, and finds their traces missing.
         ranks = {context.config.rank} | (set() if place else set(context.placement) - set(request.ranks))
-        trace_states = [earlier.surveys[node] for node, rank in enumerate(context.placement) if rank in ranks]
+        trace_states = [
+            earlier.trace_states[node] for node, rank in enumerate(context.placement) if rank in ranks
+        ]
         workers = default_workers(sum(unread(folder, trace_state) for trace_state in trace_states))
         return map_phase(auditor, trace_states, totals, workers) if trace_states else [], totals
     trace_states = msgpack.decode(request.trace_states, type=list[TraceState])
     phase, count = auditor.reducers()[request.phase == "ledgers"]
     if request.phase == "chains":
-        exchange.prefetch("reach")
+        exchange.prefetch("min_delays")
     workers = default_workers(sum(trace_state.read for trace_state in trace_states) // len(request.ranks))
     reduce_phase(phase, range(place, count, len(request.ranks)), trace_states, totals, workers)
     return [], totals
@@ -151,7 +153,7 @@ def store_shared_inputs(context: HostContext, request: PhaseRequest) -> None:
             folder.fault_log(rank).unlink(missing_ok=True)
             folder.log_faults(events, rank)
     if checkpoint := latest_checkpoint([request.checkpoint]):
-        if not kept_surveys(
+        if not kept_trace_states(
             folder, checkpoint
         ):  # this machine has lost rounds, so its earlier ones must go too
             rmtree(folder.path / "audit", ignore_errors=True)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from swapchain.audit import live
 from swapchain.audit.check import default_workers, map_phase, reduce_phase, unread
-from swapchain.audit.checkpoint import WAITING, Checkpoint, Round, checkpoint_of, save_surveys
+from swapchain.audit.checkpoint import WAITING, Checkpoint, Round, checkpoint_of, save_trace_states
 from swapchain.audit.context import RunContext
 from swapchain.audit.exchange import FileExchange, Scatter
 from swapchain.audit.partial_result import PartialResult
@@ -62,12 +62,14 @@ def _lead(context: HostContext) -> None:
     request = PhaseRequest(
         "map", token_hex(8), ranks, (0, 0), None, faults, b"", msgpack.encode(checkpoint), until
     )
-    trace_states = run_phase(context, request, checkpoint.tally)
+    trace_states = run_phase(context, request, checkpoint.totals)
     request = replace(request, faults={}, checkpoint=b"")
     run_phase(
-        context, replace(request, phase="chains", trace_states=msgpack.encode(trace_states)), checkpoint.tally
+        context,
+        replace(request, phase="chains", trace_states=msgpack.encode(trace_states)),
+        checkpoint.totals,
     )
-    run_phase(context, replace(request, phase="keep"), checkpoint.tally)
+    run_phase(context, replace(request, phase="keep"), checkpoint.totals)
     checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
     run_phase(
         context, replace(request, phase="commit", checkpoint=msgpack.encode(checkpoint)), PartialResult()
@@ -81,16 +83,16 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
         store_shared_inputs(context, request)
     run_context = RunContext(folder)
     with checkpoint_of(run_context, exclusive=True) as checkpoint:
-        mine = [checkpoint.surveys[node] for node in context.places]
+        mine = [checkpoint.trace_states[node] for node in context.places]
         exchange = _RankExchange(context, request, checkpoint.rounds)
         this_round = Round(run_context, checkpoint, exchange, request.until)
         if request.phase == "map":
             workers = default_workers(sum(unread(folder, trace_state) for trace_state in mine))
             mine = map_phase(this_round, mine, totals, workers) if mine else []
-            save_surveys(scratch, rank, request.until, mine)
+            save_trace_states(scratch, rank, request.until, mine)
             return mine, totals
         if request.phase == "chains":
-            exchange.prefetch("reach")
+            exchange.prefetch("min_delays")
             buckets = range(rank, checkpoint.buckets.chains, len(request.ranks))
             trace_states = msgpack.decode(request.trace_states, type=list[TraceState])
             workers = default_workers(exchange.size() // HALF.itemsize)

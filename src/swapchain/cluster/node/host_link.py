@@ -33,7 +33,7 @@ class HostLink:
             if isinstance(command, Faults):
                 self.local_faults.plan(command.faults)
             elif isinstance(command, StopAsking) and self._runtime.site is not None:
-                self._runtime.site.load.stop()
+                self._runtime.site.workload.stop()
                 if self.clients is not None:
                     self.clients.cancel_soon()
 

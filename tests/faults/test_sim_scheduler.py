@@ -15,7 +15,7 @@ FAULTS = [
 NEVER_FIRES = 'at_ms = 0, do = "kill", nodes = ["r1"], when = "mid_step", nth = 1000000'
 
 
-def test_runtimes_that_run_far_apart_do_what_they_do_in_step(tmp_path):
+def test_nodes_that_run_far_apart_do_what_they_do_in_step(tmp_path):
     """While a fault waits for its moment, no node runs ahead of the others."""
     traces = []
     for name, faults in (("apart", FAULTS), ("in-step", [*FAULTS, NEVER_FIRES])):

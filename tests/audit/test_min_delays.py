@@ -22,5 +22,5 @@ def test_a_search_that_stops_early_gives_the_same_delays(tmp_path):
 
     near = delays_near(context, end, [next(node for node in nodes[20:] if context.endpoint[node])])
     assert 20 < len(near) < len(nodes) / 2
-    reach = MinDelays(context, near)
-    assert reach.delays(nodes, np.full(len(nodes), end)).tolist() == list(truth.values())
+    min_delays = MinDelays(context, near)
+    assert min_delays.delays(nodes, np.full(len(nodes), end)).tolist() == list(truth.values())

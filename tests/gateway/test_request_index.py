@@ -16,8 +16,8 @@ def no_file_can_grow():
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
-def test_the_history_is_whole_after_a_time_without_room_and_goes_back_to_its_file(lab):
-    history, topic = lab.gateways[0]._publisher.history, ("app", "beech")
+def test_the_index_is_whole_after_a_time_without_room_and_goes_back_to_its_file(lab):
+    history, topic = lab.gateways[0]._publisher.index, ("app", "beech")
 
     def add(cursors):
         for cursor in cursors:

@@ -8,7 +8,7 @@ from collections import Counter
 from contextlib import suppress
 from signal import SIGKILL, SIGSTOP
 
-from witness.cluster import PATIENCE_S, Cluster
+from witness.cluster import TIMEOUT_S, Cluster
 from witness.network import DISTANT, LINKS, RELAYS, SITES
 from witness.program import Program, Recorder
 from witness.signals import Signals
@@ -27,30 +27,28 @@ MOMENTS = {
 }
 
 
-class Storm:
+class FaultDriver:
     def __init__(self, cluster: Cluster, programs: dict[str, Program], recorder: Recorder, seed: int) -> None:
         self.cluster, self.programs, self.recorder = cluster, programs, recorder
         self.seed, self.rng = seed, random.Random(f"{seed} storm")
         self.counts: Counter[str] = Counter()
-        self.fragile: list[str] = []  # sites whose ledgers may be on their peers' disks alone
-        self.mending: asyncio.Task[None] | None = None
+        self.unrestored: list[str] = []  # sites whose ledgers may be on their peers' disks alone
+        self.restoring: asyncio.Task[None] | None = None
 
-    async def rage(self, seconds: float) -> None:
+    async def inject_for(self, seconds: float) -> None:
         """Even the shortest run has a real signal, and ends with wipes in sequence."""
         kinds = ROUND + SIGNALS + ["host", "host disk"] * (self.cluster.count > 1)
         rounds = (kind for _ in itertools.count() for kind in self.rng.sample(kinds, len(kinds)))
         until = time.monotonic() + seconds
         for kind in itertools.chain([self.rng.choice(SIGNALS)], rounds):
             # A generator for each fault, so that timing cannot shift the draws of later ones.
-            await self._strike(kind, random.Random(self.rng.random()))
+            await self._inject(kind, random.Random(self.rng.random()))
             await asyncio.sleep(self.rng.expovariate(2))
             if time.monotonic() > until:
                 break
         await self.cluster.fault("heal")
         with suppress(TimeoutError):  # a site has not reconciled, which the checks will report
-            await asyncio.wait_for(
-                self._wipe_in_sequence(random.Random(f"{self.seed} wipes")), 3 * PATIENCE_S
-            )
+            await asyncio.wait_for(self._wipe_in_sequence(random.Random(f"{self.seed} wipes")), 3 * TIMEOUT_S)
 
     async def _wipe_in_sequence(self, rng: random.Random) -> None:
         """Two sites of one host are wiped, each once the other is whole. Then that host is replaced."""
@@ -94,11 +92,12 @@ class Storm:
             await self.blackout()
 
     async def blackout(self) -> None:
+        """Kills every process of the cluster at once, and starts it again."""
         self._log("blackout")
         self.cluster.kill()
         await self.cluster.up()
 
-    async def _strike(self, kind: str, rng: random.Random) -> None:
+    async def _inject(self, kind: str, rng: random.Random) -> None:
         nodes = rng.sample(rng.choice([SITES, RELAYS, SITES + RELAYS]), rng.randint(1, 3))
         links = [node for link in rng.sample(LINKS, rng.randint(1, 5)) for node in link]
         one_way = ["--one-way"] * (rng.random() < 0.3)
@@ -120,29 +119,31 @@ class Storm:
             case "wipe" | "rollback":
                 site = rng.choice(SITES)
                 # Until it has reconciled, only the site that last lost its disk may lose one again.
-                if self._mended or len(self.fragile) == 1:
-                    site = site if self._mended else self.fragile[0]
+                if self._all_restored or len(self.unrestored) == 1:
+                    site = site if self._all_restored else self.unrestored[0]
                     await self._lose_disk(kind, site, lasting, rng)
-                    self._mend([site])
+                    self._await_restore([site])
             case "blackout":
                 await self.blackout()
             case _ if kind in SIGNALS:
                 await self._signal(kind, rng)
             case _:
-                await self._lose_host(rng.randrange(self.cluster.count), kind == "host disk" and self._mended)
+                await self._lose_host(
+                    rng.randrange(self.cluster.count), kind == "host disk" and self._all_restored
+                )
 
     @property
-    def _mended(self) -> bool:
-        return self.mending is None or self.mending.done()
+    def _all_restored(self) -> bool:
+        return self.restoring is None or self.restoring.done()
 
-    def _mend(self, sites: list[str]) -> None:
-        async def mend() -> None:
-            await asyncio.sleep(0.5)  # for the fault to take hold, so that the new life answers
+    def _await_restore(self, sites: list[str]) -> None:
+        async def wait() -> None:
+            await asyncio.sleep(0.5)  # for the fault to take hold, so that the restarted site answers
             await self._reconciled(sites)
 
-        if self.mending:
-            self.mending.cancel()
-        self.fragile, self.mending = sites, asyncio.create_task(mend())
+        if self.restoring:
+            self.restoring.cancel()
+        self.unrestored, self.restoring = sites, asyncio.create_task(wait())
 
     async def _lose_disk(self, kind: str, node: str, lasting: list[object], rng: random.Random) -> None:
         if kind == "rollback":
@@ -155,7 +156,7 @@ class Storm:
         await self.cluster.kill_host(rank, lose_disk)
         await self.cluster.up()
         if lose_disk:
-            self._mend(SITES)
+            self._await_restore(SITES)
 
     async def _fault(self, *words: object) -> None:
         self._log(*words)

@@ -45,29 +45,27 @@ class Program:
         return {message["request"] for message in self.heard if message["type"] == type}
 
 
-def storm(chance):
+def random_faults(rng):
     """Only one site ever loses its disk, so no ledger is lost."""
-    forgetful, faults = chance.choice(["aspen", "fern"]), []
+    forgetful, faults = rng.choice(["aspen", "fern"]), []
     for _ in range(5):
-        site, at_ms = chance.choice(["aspen", "fern"]), chance.randrange(50, 1500)
-        do = chance.choice(["kill", "pause", "partition", *["wipe", "rollback"] * (site == forgetful)])
-        more = f", to_ms={chance.randrange(at_ms)}" if do == "rollback" else ""
-        faults.append(
-            f"{{at_ms={at_ms}, do='{do}', nodes=['{site}'], for_ms={chance.randrange(5, 200)}{more}}}"
-        )
+        site, at_ms = rng.choice(["aspen", "fern"]), rng.randrange(50, 1500)
+        do = rng.choice(["kill", "pause", "partition", *["wipe", "rollback"] * (site == forgetful)])
+        more = f", to_ms={rng.randrange(at_ms)}" if do == "rollback" else ""
+        faults.append(f"{{at_ms={at_ms}, do='{do}', nodes=['{site}'], for_ms={rng.randrange(5, 200)}{more}}}")
     return f"fault=[{', '.join(faults)}]"
 
 
 @pytest.mark.parametrize("seed", [0, 1, 2, 3, 10, 28])
-def test_both_programs_end_with_one_story(make_lab, seed):
-    chance = random.Random(seed)
-    lab = make_lab(f"seed={seed}", "channel.loss=0.01", "channel.jitter_ms=0.3", storm(chance))
+def test_both_programs_end_with_one_history(make_lab, seed):
+    rng = random.Random(seed)
+    lab = make_lab(f"seed={seed}", "channel.loss=0.01", "channel.jitter_ms=0.3", random_faults(rng))
     programs = Program(lab, "aspen", "fern"), Program(lab, "fern", "aspen")
     while lab.now_ms < CALM_FROM_MS + 1500:
-        program, roll = chance.choice(programs), chance.random()
+        program, roll = rng.choice(programs), rng.random()
         if lab.now_ms < CALM_FROM_MS and roll < 0.05:
-            kind, pairs = chance.choice(["keep", "measure"]), chance.randrange(1, 20)
-            program.submit(str(lab.now_ms), kind=kind, pairs=pairs, deadline_ms=chance.randrange(100, 600))
+            kind, pairs = rng.choice(["keep", "measure"]), rng.randrange(1, 20)
+            program.submit(str(lab.now_ms), kind=kind, pairs=pairs, deadline_ms=rng.randrange(100, 600))
         elif roll < 0.07 and program.requests:
             program.send("cancel", peer=program.peer, key=list(program.requests)[-1])
         lab.wait(2)
