@@ -1,10 +1,10 @@
 """The audit's three phases. Within a phase, calls are independent: any process on any machine may make one.
 
-    map_nodes       reads some nodes' traces and disks   writes  halves, acts | told, disks | min_delays
-    reduce_chains   reads halves, acts and min_delays    writes  ends, misses
+    map_nodes       reads some nodes' traces and disks   writes  halves, acts | told, disks | min-delays
+    reduce_chains   reads halves, acts and min-delays    writes  ends, misses
     reduce_ledgers  reads told, disks, ends and misses
 
-`halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger. `min_delays` has one
+`halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger. `min-delays` has one
 bucket. An act is a trace record with its node, and `told` has the acts that concern a ledger or its clients.
 Both reducers also need every node's `TraceState`, which the first phase returns.
 """
@@ -106,7 +106,7 @@ class Auditor:
             peers = self._map_trace(trace_state, out, totals.findings)
             if self.context.endpoint[trace_state.node]:
                 min_delays = delays_near(self.context, trace_state.node, peers)
-                self.exchange.write("min_delays", 0, source, min_delays.tobytes())
+                self.exchange.write("min-delays", 0, source, min_delays.tobytes())
                 if self.until == NEVER:
                     self._map_disk(trace_state, source)
         for scatter in out.values():
@@ -169,7 +169,7 @@ class Auditor:
 
     @cached_property
     def _min_delays(self) -> MinDelays:
-        return MinDelays(self.context, self.exchange.rows("min_delays", 0, MIN_DELAY))
+        return MinDelays(self.context, self.exchange.rows("min-delays", 0, MIN_DELAY))
 
     def reducers(self) -> list[tuple[Callable[[int, list[TraceState]], PartialResult], int]]:
         """The phases that follow `map_nodes`, in order, each with its number of buckets."""

@@ -137,7 +137,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     trace_states = msgpack.decode(request.trace_states, type=list[TraceState])
     phase, count = auditor.reducers()[request.phase == "ledgers"]
     if request.phase == "chains":
-        exchange.prefetch("min_delays")
+        exchange.prefetch("min-delays")
     workers = default_workers(sum(trace_state.read for trace_state in trace_states) // len(request.ranks))
     reduce_phase(phase, range(place, count, len(request.ranks)), trace_states, totals, workers)
     return [], totals

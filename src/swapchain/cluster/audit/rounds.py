@@ -92,7 +92,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
             save_trace_states(scratch, rank, request.until, mine)
             return mine, totals
         if request.phase == "chains":
-            exchange.prefetch("min_delays")
+            exchange.prefetch("min-delays")
             buckets = range(rank, checkpoint.buckets.chains, len(request.ranks))
             trace_states = msgpack.decode(request.trace_states, type=list[TraceState])
             workers = default_workers(exchange.size() // HALF.itemsize)
