@@ -50,3 +50,9 @@ their site.
 A launcher starts its hosts through ssh, and none can attach to a running `run`. We did not use ssh on these machines. So this was measured with four hosts on three cores of one machine, by
 `benchmarks/machine_faults.py launcher continental`, at 645ca2f. The launcher and its logins were killed after the warm-up. The hosts
 finished by themselves, with nothing unchecked. The requests that do not touch the third host had a p99 wait of 582 ms, as under `sim`.
+
+## Twenty runs in a row
+
+After the last of these changes, 645ca2f ran `continental` twenty times back to back, with the seeds 101 to 120 and no fault. Every host of every
+run ended by itself with status 0, within 34 to 44 s. No run had a violation, a late message, or anything unsettled or unchecked. They
+delivered 25,701 to 25,798 requests per simulated second.
