@@ -21,6 +21,7 @@ from swapchain.sim import simulation
 from swapchain.sweep.collect import Executor, collect
 from swapchain.sweep.grid import make_grid
 from swapchain.sweep.result_log import ResultLog
+from swapchain.sweep.sources import Scenarios
 
 
 def simulate(scenario: Where = None, overrides: Overrides = (), *, out: str | Path | None = None) -> Run:
@@ -70,10 +71,11 @@ def run_cluster(
 
 
 def run_sweep(
-    scenario: Where,
-    vary: Mapping[str, Iterable[Any]],
+    scenario: Scenarios = None,
+    vary: Mapping[str, Iterable[Any]] | None = None,
     overrides: Overrides = (),
     *,
+    generate: str | None = None,
     seeds: int | Iterable[int] | None = None,
     out: str | Path | None = None,
     executor: Executor | None = None,
@@ -82,7 +84,9 @@ def run_sweep(
     """Simulates and audits every combination of values, as `swapchain sweep` does. Returns a row for each run.
 
     Args:
+        scenario: One scenario, a list of them, or a mapping from a label, such as a distance, to each.
         vary: Scenario keys and their values, such as `{"hardware.fade_ms": [30, 40, 50]}`.
+        generate: "chain", "grid" or "continental", in place of a scenario. Its options, such as `hops`, are keys.
         seeds: The seeds, or how many to take from the scenario's own up. By default, five.
         out: A folder that logs each finished run, so that another call does only what is missing.
         executor: Anything with a `submit` like that of `concurrent.futures`, such as a Dask client.
@@ -90,7 +94,7 @@ def run_sweep(
     """
     from swapchain.sweep.table import tabulate
 
-    points = make_grid(scenario, vary, seeds, as_texts(overrides))
+    points = make_grid(scenario, vary or {}, seeds, as_texts(overrides), generate)
     result_log = ResultLog(None if out is None else Path(out))
     for _ in collect(points, result_log, executor, jobs):
         pass

@@ -23,6 +23,7 @@ import typer
 
 from swapchain.cli.main import app
 from swapchain.scenario.source import Source
+from swapchain.sweep.sources import Sources
 
 ROOT = Path(__file__).parents[2]
 SHELLS = ("sh", "bash", "shell", "console")
@@ -84,7 +85,11 @@ def parse_shell(lines):
             stop = next((at for at, word in enumerate(words) if word and word[0] in ";&|<>)"), None)
             command, words = find_command(words[:stop])
             if not {"-h", "--help", "--version"} & set(words):
-                for override in command.make_context("swapchain", words).params.get("overrides") or ():
+                given = command.make_context("swapchain", words).params
+                overrides = given.get("overrides") or ()
+                if command.name == "sweep":
+                    _, overrides = Sources(None, given["generate"], overrides).split({})
+                for override in overrides:
                     if not re.match(r"fault[.\[]", override):
                         Source("", {}).override(override)
 

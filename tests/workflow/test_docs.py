@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pages
+import polars as pl
 import pytest
 
 PAGES = [pages.ROOT / "README.md", *sorted(pages.ROOT.glob("docs/*.md"))]
@@ -50,6 +51,12 @@ def test_its_blocks_run(page):
     assert status == 0, f"{output.rpartition('====')[2]}\n{pages.__doc__}"
     if page.name == "tutorial.md":
         assert re.search(r"Faults +1 fired", output) and Path("crash/report.html").exists()
+        assert len(re.findall(r"^(swapchain|cat) ", page.read_text(), re.MULTILINE)) <= 10
+        means = pl.read_csv("orders/means.csv").pivot(
+            "protocol.order", index="route_km", values="delivered_per_sim_s.low"
+        )
+        assert means.columns == ["route_km", "nested", "sequential"] and (means.to_numpy() > 0).sum() == 15
+        assert "Shortest fibre route (km)" in Path("orders/plot.svg").read_text()
 
 
 @pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)

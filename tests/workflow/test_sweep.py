@@ -2,6 +2,7 @@
 
 import csv
 import os
+import shlex
 import signal
 import subprocess
 import sys
@@ -12,9 +13,10 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 import pytest
+from matplotlib.text import Text
 
 import swapchain
-from swapchain.sweep import collect, grid, result_log, versions
+from swapchain.sweep import collect, grid, plot, result_log, sources, versions
 from swapchain.sweep.axes import parse_axes
 
 SHORT = ["duration_ms=300", "warmup_ms=100"]
@@ -47,6 +49,7 @@ def runs_done(*arguments, **options):
     [
         ("k=a, b", ["a", "b"]),
         ("k=0.1:0.3:0.1,7", ["0.1", "0.2", "0.3", "7"]),
+        ("k=2:4", ["2", "3", "4"]),
         ("k=10:35:10", ["10", "20", "30"]),
         ("k=mine:order,auto", ["mine:order", "auto"]),
         ('k=[],[{a=1, b=["x,]", "y"]}],"c,d"', ["[]", '[{a=1, b=["x,]", "y"]}]', '"c,d"']),
@@ -95,6 +98,22 @@ def test_the_command_writes_a_table_and_a_plot(command):
         (["--vary", "seed=1,2", "--seeds", "3"], "given twice"),
         (["--vary", "duration_ms=1000:9000:1", "--seeds", "9000"], "72,009,000 runs"),
         (["--seeds", "0"], "at least 1"),
+        (["--vary", "hops=2,3"], "sweep with --generate chain"),
+        (["--generate", "chian"], "did you mean 'chain'"),
+        (["--generate", "chain", "demo"], "not both"),
+        (["--generate", "chain", "--vary", "hop=2,3"], "did you mean 'hops'"),
+        (["--generate", "chain", "--vary", "distance=2"], "choose from hops, km, total_km"),
+        (["--generate", "chain", "--vary", "order=nested"], "did you mean 'protocol.order'"),
+        (["--generate", "chain", "--vary", "hops=2,2.5"], "whole number"),
+        (["--generate", "chain", "--vary", "km=5", "--set", "total_km=9"], "not both"),
+        (["demo", "lin8"], "did you mean 'line8'"),
+        (["demo", "--vary", "scenario=line8"], "given twice"),
+        (["demo", "--set", "scenario=line8"], "unknown key"),
+        (["--vary", "clients=2,3"], "goes with src and dst"),
+        (["--generate", "grid", "--vary", "dst=east1"], "--set src=NAME"),
+        (["--generate", "chain", "--vary", "dst=east,r1"], "'r1' is a relay"),
+        (["--generate", "chain", "--vary", "dst=east,west"], "two different sites"),
+        (["--vary", "hardware.fade_ms=30,40", "--x", "fade"], "did you mean 'hardware.fade_ms'"),
     ],
 )
 def test_a_mistake_stops_it_before_any_run(command, arguments, cause):
@@ -178,9 +197,9 @@ def test_intervals_are_students_and_are_what_is_plotted():
 def test_further_keys_give_lines_and_rows_of_panels():
     rows = [(a, n, b, 1, 0.5) for a in ("_x", "y") for n in (1, 10, 1000) for b in "pq"]
     figure = swapchain.plot_sweep(pl.DataFrame(rows, ["a", "k", "b", "seed", "v"], orient="row"), ["v"])
-    assert [axes.get_title("left") for axes in figure.axes] == ["v\nb = p", "v\nb = q"]
+    assert [axes.get_title("left") for axes in figure.axes] == ["b = p", "b = q"]
     assert [text.get_text().strip() for text in figure.legends[0].get_texts()] == ["_x", "y"]
-    assert (figure.axes[0].get_xlabel(), figure.axes[0].get_xscale()) == ("k", "log")
+    assert (figure.axes[-1].get_xlabel(), figure.axes[0].get_xscale()) == ("k", "log")
 
 
 def test_a_filtered_table_keeps_each_point_over_its_own_label():
@@ -220,7 +239,7 @@ def test_the_table_and_the_plot_show_the_share_served(command, tmp_path):
 
 def test_a_million_settings_are_not_loaded_before_the_first_run(monkeypatch):
     loads = []
-    monkeypatch.setattr(grid, "load", lambda *a, load=grid.load: loads.append(a) or load(*a))
+    monkeypatch.setattr(sources, "load", lambda *a, load=sources.load: loads.append(a) or load(*a))
 
     class Stopping:
         def submit(self, *call):
@@ -273,3 +292,141 @@ def test_an_earlier_run_stands_only_for_a_scenario_that_uses_no_later_key():
         for changes in ([], ["load.min_fidelity=0.5"], ["load.min_fidelity=0.9"])
     ]
     assert digests[0] == digests[1] != digests[2]
+
+
+@pytest.mark.parametrize(
+    ("shape", "key", "values", "fixed"),
+    [("grid", "columns", [1, 2], "rows=2"), ("continental", "scale", [0.01, 0.02], "clients=9")],
+)
+def test_each_row_of_a_generated_network_is_what_generate_and_sim_give(command, shape, key, values, fixed):
+    table = swapchain.run_sweep(
+        None, {key: values}, [*SHORT, fixed, "seed=4"], generate=shape, seeds=2, jobs=2
+    )
+    assert table.select(key, "seed").rows() == [(value, seed) for value in values for seed in (4, 5)]
+    for at, row in enumerate(table.iter_rows(named=True)):
+        options = [f"--{key}={row[key]}", f"--{fixed}", f"--seed={row['seed']}"]
+        assert command("generate", shape, *options, "--out", f"net{at}")[0] == 0
+        summary = swapchain.simulate(f"net{at}", SHORT).summary
+        assert (row["records_audited"], row["wait_ms.p99"]) == (summary.records_audited, summary.wait_ms.p99)
+
+
+def test_a_chain_has_its_length_and_the_same_demand_at_every_length():
+    points = grid.make_grid(
+        None, {"hops": [2, 8], "total_km": [80, 8000]}, 1, ["load.pairs=2"], "chain"
+    ).points()
+    for point in points:
+        scenario, hops = point.resolve(), int(point.setting["hops"])
+        assert [link.km for link in scenario.links] == [int(point.setting["total_km"]) / hops] * hops
+        ((ask, clients),) = ((row.ask, row.clients) for row in scenario.demand)
+        ends = [scenario.nodes[end].name for end in (ask.src, ask.dst)]
+        assert (ends, ask.kind, ask.pairs, clients) == (["west", "east"], "keep", 2, 128)
+
+
+def test_a_sweep_over_hops_goes_on_and_writes_the_numbers_that_it_plots(command):
+    chain = [*SWEEP, "--generate", "chain", "--set", "clients=8"]
+    assert command(*chain, "--vary", "hops=1,3", "--seeds", "2")[0] == 0
+    status, said = command(*chain, "--vary", "hops=1:3", "--seeds", "3", "--plot", "rate")
+    assert status == 2 and "9 runs, of which 5 to do" in said and "The runs are kept" in said
+    assert "of which 0 to do" in command(*chain, "--vary", "hops=1:3", "--seeds", "3")[1]
+    table, means = pl.read_csv("out/results.csv"), pl.read_csv("out/means.csv")
+    (bars,) = swapchain.plot_sweep(table, ["delivered_per_sim_s"]).axes[0].collections
+    drawn = [(x, low, high) for (x, low), (_, high) in bars.get_segments()]
+    assert np.allclose(drawn, means.select("hops", "delivered_per_sim_s.low", "delivered_per_sim_s.high"))
+    assert means["hops"].to_list() == [1, 2, 3] and means["fidelity.mean"].is_sorted(descending=True)
+
+
+def test_a_broken_run_of_a_generated_network_can_be_repeated(command):
+    arguments = [*SWEEP, "--generate", "chain", "--vary", "hops=3", "--vary", "seed=7", "--set", "clients=5"]
+    assert command(*arguments)[0] == 0
+    log = Path("out/runs.jsonl")
+    log.write_text(log.read_text().replace('"held":true', '"held":false'))
+    for _ in range(2):
+        status, said = command(*arguments)
+        assert status == 1
+    assert command(*shlex.split(said.partition("To see one: swapchain ")[2]), "--out", "again")[0] == 0
+    assert (
+        swapchain.Run("again").summary.records_audited
+        == pl.read_csv("out/results.csv")["records_audited"].item()
+    )
+
+
+def test_several_scenarios_are_one_sweep(command):
+    status, _ = command(*SWEEP, "demo", "line8", "--seeds", "1")
+    rows = pl.read_csv("out/results.csv").select("scenario", "records_audited").rows()
+    assert status == 0
+    assert rows == [
+        (name, swapchain.simulate(name, SHORT).summary.records_audited) for name in ("demo", "line8")
+    ]
+    line8 = swapchain.load("line8")
+    assert runs_done(["demo", Path("line8")], {}, seeds=1, out="out") == 0
+    for labels in ([10, 200], ["1.1", "1.10"]):
+        table = swapchain.run_sweep(
+            dict(zip(labels, ["demo", line8], strict=True)), {}, SHORT, seeds=1, out="out"
+        )
+        assert table["scenario"].to_list() == labels
+    with pytest.raises(swapchain.BadInput, match="two scenarios are called 'line8'"):
+        swapchain.run_sweep([line8, swapchain.load(line8, {"hardware.fade_ms": 9})])
+
+
+def test_two_sites_take_all_the_load_and_their_distance_goes_along_x():
+    Path("nodes.csv").write_text("name,role\na,endpoint\nb,endpoint\nc,endpoint\nr,relay\ns,relay\n")
+    links = "a,r,1,1,10\nr,b,1,1,5\nb,c,1,1,1\nr,s,1,1,20\ns,c,1,1,40\n"
+    Path("links.csv").write_text(f"a,b,delay_ab_ms,delay_ba_ms,km\n{links}")
+    Path("trace.csv").write_text("at_ms,src,dst\n150,b,c\n")
+    Path("lab.toml").write_text(
+        '[network]\nnodes="nodes.csv"\nlinks="links.csv"\n[load]\ntrace="trace.csv"\n'
+    )
+    vary = {"dst": ["c", "b"], "protocol.order": ["nested", "sequential"]}
+    table = swapchain.run_sweep("lab.toml", vary, [*SHORT, "src=a", "clients=3"], seeds=1, jobs=2)
+    assert table["route_km"].to_list() == [70, 70, 15, 15]  # no route passes through the site b
+    assert (table["by_hops.3.delivered"] > 0).to_list() == [True, True, False, False]
+    assert "by_hops.1.delivered" not in table.columns
+    figure = swapchain.plot_sweep(table, ["fidelity"])
+    assert [bars[0].get_xdata().tolist() for bars in figure.axes[0].containers] == [[15, 70]] * 2
+    assert len(swapchain.plot_sweep(table, ["fidelity"], x="dst").axes) == 1
+
+
+@pytest.mark.parametrize(("rates", "scale"), [([900.0, 30, 1, 0], "log"), ([900.0, 300, 100, 0], "linear")])
+def test_rates_that_span_decades_get_a_log_axis_which_loses_no_point(rates, scale):
+    table = pl.DataFrame({"hops": [1, 2, 3, 4], "seed": [1] * 4, "delivered_per_sim_s": rates})
+    figure = swapchain.plot_sweep(table, ["delivered_per_sim_s"])
+    figure.draw_without_rendering()
+    (axes,) = figure.axes
+    marked = [line for line in axes.lines if line.get_marker() == "o"]
+    places = np.concatenate([line.get_transform().transform(line.get_xydata()) for line in marked])
+    assert axes.get_yscale() == scale and sum(axes.bbox.padded(1).contains(*place) for place in places) == 4
+    assert ("are zero" in figure.get_supxlabel()) == (scale == "log")
+
+
+def test_each_line_keeps_its_colour_in_a_panel_that_lacks_another():
+    rows = [("p", "one", 1), ("q", "one", 1), ("q", "two", 1), ("q", "two", 2)]
+    table = pl.DataFrame(rows, ["line", "row", "k"], orient="row").with_columns(seed=1, v=1.0)
+    one, two = swapchain.plot_sweep(table, ["v"]).axes
+    colours = [
+        [bars[0].get_color() for bars in axes.containers if len(bars[0].get_xdata())] for axes in (one, two)
+    ]
+    assert colours[1] == colours[0][1:] != colours[0][:1]
+
+
+@pytest.mark.parametrize("x", ["hops", "scenario"])
+@pytest.mark.parametrize("figures", [["fidelity"], plot.USUAL])
+def test_a_plot_fits_a_column_with_no_text_cut_off_small_or_over_another(x, figures):
+    names = [f"networks/the-northern-backbone/variant-{number}" for number in range(7)]
+    rows = [(name, hops, seed, hops / 8) for name in names for hops in (2, 4, 8) for seed in (1, 2)]
+    table = pl.DataFrame(rows, ["scenario", "hops", "seed", "served_share"], orient="row")
+    table = table.with_columns(**{name: 0.9 ** pl.int_range(len(rows)) for name in plot.USUAL[1:]})
+    figure = swapchain.plot_sweep(table, figures, x=x)
+    figure.draw_without_rendering()
+    outside = {
+        id(tick.label1)
+        for axes in figure.axes
+        for axis in (axes.xaxis, axes.yaxis)
+        for tick in axis.majorTicks
+        if not min(axis.get_view_interval()) <= tick.get_loc() <= max(axis.get_view_interval())
+    }
+    texts = [t for t in figure.findobj(Text) if t.get_visible() and t.get_text() and id(t) not in outside]
+    boxes = [text.get_window_extent() for text in texts]
+    assert figure.get_figwidth() == 3.4 and min(text.get_size() for text in texts) >= 7
+    assert all(figure.bbox.contains(*corner) for box in boxes for corner in box.corners())
+    assert all(box.count_overlaps(boxes) == 1 for box in boxes)
+    assert {text.get_text()[-9:] for text in texts} >= {name[-9:] for name in names}

@@ -33,7 +33,10 @@ generate = typer.Typer(
 @generate.command()
 def chain(
     hops: Annotated[int, typer.Option(help="Links from west to east.")] = 4,
-    km: Km = 100,
+    km: Annotated[float | None, typer.Option(help="The length of each link. Default: 100.")] = None,
+    total_km: Annotated[
+        float | None, typer.Option(help="The whole chain's length, in place of --km.")
+    ] = None,
     lopsided: Lopsided = 3,
     hop_ms: HopMs = 1,
     clients: Clients = None,
@@ -44,8 +47,8 @@ def chain(
     """Two sites, west and east, with a line of relays between them."""
     from swapchain.networks import shapes
 
-    choices = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
-    _write(_convert(shapes.chain(hops, km), choices), out, overrides)
+    choices: dict[str, Any] = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
+    _write(shapes.generate("chain", hops=hops, km=km, total_km=total_km, **choices), out, overrides)
 
 
 @generate.command()
@@ -63,8 +66,8 @@ def grid(
     """A grid of relays, with a site at both ends of each row."""
     from swapchain.networks import shapes
 
-    choices = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
-    _write(_convert(shapes.grid(rows, columns, km), choices), out, overrides)
+    choices: dict[str, Any] = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
+    _write(shapes.generate("grid", rows=rows, columns=columns, km=km, **choices), out, overrides)
 
 
 @generate.command()
@@ -80,10 +83,8 @@ def continental(
     """An irregular mesh with uneven demand over 2 to 12 hops."""
     from swapchain.networks import shapes
 
-    graph = shapes.continental(scale, seed)
-    clients = round(shapes.CLIENTS * scale) if clients is None else clients
-    choices = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
-    _write(_convert(graph, choices), out, overrides)
+    choices: dict[str, Any] = {"lopsided": lopsided, "hop_ms": hop_ms, "clients": clients, "seed": seed}
+    _write(shapes.generate("continental", scale=scale, **choices), out, overrides)
 
 
 def import_network(

@@ -1,4 +1,4 @@
-"""`swapchain sweep`: simulates a scenario over a grid of settings and seeds."""
+"""`swapchain sweep`: simulates scenarios over a grid of settings and seeds."""
 
 import shlex
 import sys
@@ -11,13 +11,14 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from swapchain.cli.options import ScenarioArgument, SetOption, out_folder
+from swapchain.cli.options import SetOption, out_folder
 from swapchain.cli.report import FigureFormat, cut_overheads, echo_table
+from swapchain.errors import BadInput
 
 if TYPE_CHECKING:
     import polars as pl
 
-    from swapchain.sweep.grid import Grid
+    from swapchain.sweep.grid import Grid, Words
     from swapchain.sweep.result_log import ResultLog
 
 _SETTINGS_SHOWN = 40
@@ -30,13 +31,29 @@ class TableFormat(StrEnum):
 
 
 def sweep(
-    scenario: ScenarioArgument = None,
+    scenarios: Annotated[
+        list[str] | None,
+        typer.Argument(
+            metavar="[SCENARIO]...",
+            help="One or more scenarios, each as for sim. Default: the demo.",
+            show_default=False,
+        ),
+    ] = None,
+    generate: Annotated[
+        str | None,
+        typer.Option(
+            metavar="SHAPE",
+            help="chain, grid or continental, in place of a scenario. Its options are then keys, as in "
+            "--vary hops=2:10:2 --set total_km=500.",
+        ),
+    ] = None,
     vary: Annotated[
         list[str] | None,
         typer.Option(
             metavar="KEY=VALUES",
             help="A scenario key and its values, as in protocol.order=nested,sequential or "
-            "hardware.fade_ms=20:60:10. May be repeated; every combination is run.",
+            "hardware.fade_ms=20:60:10. The keys src, dst and clients put all the load between two sites. "
+            "May be repeated; every combination is run.",
         ),
     ] = None,
     seeds: Annotated[
@@ -61,57 +78,81 @@ def sweep(
             help="What to plot. May be repeated. Default: share served, rate, p99 wait and fidelity.",
         ),
     ] = None,
+    x: Annotated[
+        str | None,
+        typer.Option(metavar="KEY", help="The key along x. Default: the numeric one with the most values."),
+    ] = None,
     figures: Annotated[FigureFormat, typer.Option(help="The format of the plot.")] = FigureFormat.svg,
 ) -> None:
     """Simulate and audit every combination of some keys' values, with several seeds each."""
     cut_overheads()
+    from swapchain.scenario.rules import suggest
     from swapchain.sweep.axes import parse_axes
     from swapchain.sweep.grid import make_grid
     from swapchain.sweep.result_log import EARLIER, ResultLog
+    from swapchain.sweep.sources import ROUTE_KM
 
-    grid = make_grid(scenario, parse_axes(vary or ()), seeds, overrides or ())
+    given = scenarios[0] if scenarios and len(scenarios) == 1 else scenarios or None
+    grid = make_grid(given, parse_axes(vary or ()), seeds, overrides or (), generate)
+    if x is not None and x not in (keys := [*grid.axes, *[ROUTE_KM] * bool(grid.distances)]):
+        raise BadInput(f"--x: {x!r} is not varied{suggest(x, keys)}")
     out = out_folder(out, "sweep")
     result_log = ResultLog(out)
     _collect(grid, result_log, jobs, out)
 
-    from swapchain.sweep.plot import USUAL, TooManyPanels, plot_sweep
-    from swapchain.sweep.table import SERVED, tabulate, write_table
+    from swapchain.sweep.plot import USUAL, Unplottable, plot_sweep
+    from swapchain.sweep.table import SERVED, all_intervals, tabulate, write_table
 
-    results = tabulate(grid, result_log)
+    results, plotted = tabulate(grid, result_log), list(dict.fromkeys(plot or USUAL))
+    shown = list(dict.fromkeys([SERVED, *plotted]))
     write_table(results, out / f"results.{table}")
     typer.echo(f"Wrote {out / f'results.{table}'}")
     try:
-        plot_sweep(results, plot or USUAL, out / f"plot.{figures}")
+        write_table(all_intervals(results, shown), out / "means.csv")
+    except BadInput as error:
+        raise BadInput(f"--plot: {error}\nThe runs are kept. {_how_to_go_on(out)}") from None
+    typer.echo(f"Wrote {out / 'means.csv'}")
+    try:
+        plot_sweep(results, plotted, out / f"plot.{figures}", x=x)
         typer.echo(f"Wrote {out / f'plot.{figures}'}")
-    except TooManyPanels as error:
+    except Unplottable as error:
+        (out / f"plot.{figures}").unlink(missing_ok=True)  # it would show an earlier table
         typer.echo(f"No plot: {error}, and call swapchain.plot_sweep.")
-    _show(results, list(dict.fromkeys([SERVED, *(plot or USUAL)])))
+    _show(results, shown)
     if EARLIER in results.columns:
         typer.echo(
             f"{results[EARLIER].sum():,} runs were made by an earlier swapchain, whose figures may differ; the column "
             f"{EARLIER} marks them. To do them again, give a new --out."
         )
-    broken = [(words, seed) for words, seed, key in grid.visited() if not result_log.done[key]["held"]]
+    broken = [(words, seed, key) for words, seed, key in grid.visited() if not result_log.done[key]["held"]]
     if not broken:
         typer.echo(f"All five promises held in each of the {len(grid):,} runs.")
         return
-    words, seed = broken[0]
-    changes = [*(overrides or ()), *map("=".join, zip(grid.axes, words, strict=True)), f"seed={seed}"]
-    again = [
-        "swapchain",
-        "sim",
-        scenario or "demo",
-        *(word for change in changes for word in ("--set", change)),
-    ]
+    again = ["swapchain", "sim", *_sim_arguments(grid, *broken[0], out)]
     typer.echo(f"In {len(broken):,} runs a promise was BROKEN or unchecked. To see one: {shlex.join(again)}")
     raise typer.Exit(1)
+
+
+def _sim_arguments(grid: "Grid", words: "Words", seed: int, key: str, out: Path) -> list[str]:
+    """What repeats one run. A scenario that only a sweep can make is written into its folder."""
+    from swapchain.scenario.write import write_scenario
+
+    setting, folder = grid.setting(words), out / f"scenario-{key}"
+    arguments = grid.sources.sim_arguments(setting)
+    if arguments is None and not folder.exists():
+        write_scenario(grid.sources.load(setting, seed), folder)
+    return [*(arguments or [str(folder)]), "--set", f"seed={seed}"]
+
+
+def _how_to_go_on(out: Path) -> str:
+    return f"To go on, give the command with --out {shlex.quote(str(out))}"
 
 
 def _collect(grid: "Grid", result_log: "ResultLog", jobs: int | None, out: Path) -> None:
     from swapchain.sweep.collect import collect
 
     todo = ""
-    if grid.checked and len(grid) <= _MOST_COUNTED:
+    if grid.small and len(grid) <= _MOST_COUNTED:
         missing = {point.key for point in grid.points(result_log.earlier) if not result_log.holds(point)}
         todo = f", of which {len(missing):,} to do,"
     typer.echo(f"{len(grid):,} runs{todo} in {out}")
@@ -119,7 +160,7 @@ def _collect(grid: "Grid", result_log: "ResultLog", jobs: int | None, out: Path)
         with closing(collect(grid, result_log, jobs=jobs, meanwhile=_warm_up)) as runs:
             _show_progress(runs, len(grid))
     except KeyboardInterrupt:
-        typer.echo(f"Stopped. To go on, give the same command with --out {shlex.quote(str(out))}", err=True)
+        typer.echo(f"Stopped. {_how_to_go_on(out)}", err=True)
         raise typer.Exit(130) from None
 
 

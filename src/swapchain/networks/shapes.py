@@ -1,16 +1,22 @@
-"""Made-up networks, as graphs for `from_networkx`. Each marks its own sites."""
+"""Made-up networks, as graphs that mark their own sites, and as scenarios."""
 
 from __future__ import annotations
 
+import inspect
 import math
+from collections.abc import Callable
 from itertools import pairwise
 from random import Random
+from typing import Any
 
 import networkx as nx
 
+from swapchain.errors import BadInput
+from swapchain.formats.scenario_model import Scenario
 from swapchain.networks.geometry import LENGTH
+from swapchain.networks.graphs import from_networkx
 from swapchain.networks.topology import check_size
-from swapchain.scenario.rules import Number
+from swapchain.scenario.rules import Number, suggest
 
 COUNT = Number(1, 10**9, whole=True)
 RELAYS, SITES, CLIENTS = 800, 120, 5000  # of a continent at scale 1
@@ -20,10 +26,16 @@ LINKS_PER_RELAY = 2.2
 Cell = tuple[int, int]
 
 
-def chain(hops: int = 4, km: float = 100) -> nx.Graph[str]:
-    """Two sites, west and east, with a line of relays between them."""
-    check_size(COUNT.at("hops", hops) + 1, hops)
-    LENGTH.at("km", km)
+def chain(hops: int = 4, km: float | None = None, total_km: float | None = None) -> nx.Graph[str]:
+    """Two sites, west and east, with a line of relays between them. A link is 100 km unless a length is given."""
+    hops = COUNT.at("hops", hops)
+    check_size(hops + 1, hops)
+    if total_km is None:
+        km = LENGTH.at("km", 100 if km is None else km)
+    elif km is None:
+        km = LENGTH.at("total_km", total_km) / hops
+    else:
+        raise BadInput("give the length of each link or of the whole chain, not both")
     names = ["west", *_names("r", hops - 1), "east"]
     graph: nx.Graph[str] = nx.Graph(pairwise(names), name=f"chain{hops}")
     for at, name in enumerate(names):
@@ -33,7 +45,8 @@ def chain(hops: int = 4, km: float = 100) -> nx.Graph[str]:
 
 def grid(rows: int = 4, columns: int = 4, km: float = 100) -> nx.Graph[str]:
     """A grid of relays, with a site at both ends of each row."""
-    check_size(COUNT.at("rows", rows) * (COUNT.at("columns", columns) + 2), 0)
+    rows, columns = COUNT.at("rows", rows), COUNT.at("columns", columns)
+    check_size(rows * (columns + 2), 0)
     LENGTH.at("km", km)
     graph: nx.Graph[str] = nx.Graph(name=f"grid{rows}x{columns}")
     above: list[str] = []
@@ -67,6 +80,28 @@ def continental(scale: float = 1, seed: int = 1) -> nx.Graph[str]:
     for name, (x, y) in places.items():
         graph.add_node(name, x_km=x, y_km=y)
     return graph
+
+
+SHAPES: dict[str, Callable[..., nx.Graph[str]]] = {"chain": chain, "grid": grid, "continental": continental}
+
+
+def options(shape: str) -> list[str]:
+    """What `generate` takes for this shape, the seed aside."""
+    if shape not in SHAPES:
+        raise BadInput(f"there is no network {shape!r} to generate{suggest(shape, SHAPES)}")
+    own = [name for name in inspect.signature(SHAPES[shape]).parameters if name != "seed"]
+    return [*own, "lopsided", "hop_ms", "clients"]
+
+
+def generate(shape: str, *, seed: int = 1, **chosen: Any) -> Scenario:
+    """The scenario that `swapchain generate` writes. An option that is None has its default."""
+    given = {name: value for name, value in chosen.items() if value is not None}
+    common = {name: given.pop(name) for name in ("lopsided", "hop_ms", "clients") if name in given}
+    if shape != "continental":
+        return from_networkx(SHAPES[shape](**given), seed=seed, **common)
+    graph = continental(**given, seed=seed)
+    usual: dict[str, Any] = {"lopsided": 10, "clients": round(CLIENTS * given.get("scale", 1))}
+    return from_networkx(graph, seed=seed, **usual | common)
 
 
 def _mesh(cells: dict[Cell, str], places: dict[str, tuple[float, ...]], rng: Random) -> nx.Graph[str]:

@@ -14,7 +14,7 @@ _NUMBER: Final = r"\s*(\d{1,18}(?:\.\d{1,18})?)\s*"
 
 
 def parse_axes(texts: Iterable[str]) -> dict[str, list[str]]:
-    """Reads each `--vary KEY=A,B,C`, where a value may also be START:STOP:STEP."""
+    """Reads each `--vary KEY=A,B,C`, where a value may also be START:STOP:STEP, or START:STOP for steps of 1."""
     axes: dict[str, list[str]] = {}
     for text in texts:
         key, equals, words = (part.strip() for part in text.partition("="))
@@ -48,9 +48,9 @@ def _unfinished(word: str) -> bool:
 def _expand(key: str, word: str) -> list[str]:
     if not word:
         raise BadInput(f'--vary: {key}: has an empty value; write "" if that is meant')
-    if not (steps := re.fullmatch(":".join([_NUMBER] * 3), word)):
+    if not (steps := re.fullmatch(f"{_NUMBER}:{_NUMBER}(?::{_NUMBER})?", word)):
         return [word]
-    start, stop, step = map(Decimal, steps.groups())
+    start, stop, step = map(Decimal, steps.groups("1"))
     if not (step and 0 <= (stop - start) / step < MAX_RUNS):
         raise BadInput(f"--vary: {key}: {word} must rise from START to STOP, in at most {MAX_RUNS:,} steps")
     return [f"{start + n * step:f}" for n in range(int((stop - start) / step) + 1)]

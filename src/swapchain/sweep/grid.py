@@ -16,8 +16,9 @@ from swapchain.formats.scenario_model import Scenario
 from swapchain.planning.plugins import CustomOrder
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
-from swapchain.scenario.settings import Where, as_word, load
+from swapchain.scenario.settings import as_word
 from swapchain.sweep.axes import MAX_RUNS
+from swapchain.sweep.sources import ENDS, SCENARIO, Scenarios, Sources, route_km
 from swapchain.sweep.versions import THIS_VERSION, Version
 
 CHECKED_FIRST: Final = 200  # settings; loading one takes from 1 ms to seconds
@@ -52,32 +53,47 @@ class _Setting(NamedTuple):
 class Grid:
     """A sweep's runs. A small grid is loaded and checked at once; a large one as its runs come up."""
 
-    def __init__(
-        self, source: Where, overrides: Sequence[str], axes: dict[str, list[str]], seeds: Sequence[int]
-    ) -> None:
-        self._source, self._overrides, self._seeds, self.axes = source, overrides, seeds, axes
+    def __init__(self, sources: Sources, axes: dict[str, list[str]], seeds: Sequence[int]) -> None:
+        self.sources, self._seeds, self.axes = sources, seeds, axes
         self._settings = prod(map(len, axes.values()))
-        self.checked = self._settings <= CHECKED_FIRST
-        first = product(*axes.values()) if self.checked else self._sample()
+        self.distances: dict[Words, float | None] = {}  # between src and dst, if either is varied
+        first = product(*axes.values()) if self._settings <= CHECKED_FIRST else self._sample()
         self._loaded = {words: self._load(words) for words in first}
-        self._keys: dict[Words, tuple[str, Sequence[int]]] = {}
+        # Whether all its runs can be listed quickly. Each seed of a generated network takes a load of its own.
+        self.small = (len(self) if sources.shape else self._settings) <= CHECKED_FIRST
+        self._keys: list[tuple[Words, str, Sequence[int]]] = []
 
     def __len__(self) -> int:
         return self._settings * len(self._seeds)
 
     def points(self, earlier: Sequence[Version] = ()) -> Iterator[Point]:
+        self._keys = []
         for words in product(*self.axes.values()):
-            scenario, code, seeds = self._loaded.get(words) or self._load(words)
-            digest, *others = (version.digest(scenario, code) for version in (THIS_VERSION, *earlier))
-            self._keys[words] = digest, seeds
-            setting, encoded = dict(zip(self.axes, words, strict=True)), msgspec.msgpack.encode(scenario)
-            for seed in seeds:
-                yield Point(setting, seed, encoded, digest, tuple(others))
+            setting = self.setting(words)
+            for scenario, code, seeds in self._draws(words):
+                digest, *others = (version.digest(scenario, code) for version in (THIS_VERSION, *earlier))
+                self._keys.append((words, digest, seeds))
+                encoded = msgspec.msgpack.encode(scenario)
+                for seed in seeds:
+                    yield Point(setting, seed, encoded, digest, tuple(others))
 
     def visited(self) -> Iterator[tuple[Words, int, str]]:
         """The values, seed and key of each run that `points` has reached. This loads nothing."""
-        for words, (digest, seeds) in self._keys.items():
+        for words, digest, seeds in self._keys:
             yield from ((words, seed, run_key(digest, seed)) for seed in seeds)
+
+    def setting(self, words: Words) -> dict[str, str]:
+        return dict(zip(self.axes, words, strict=True))
+
+    def _draws(self, words: Words) -> Iterator[_Setting]:
+        """Each seed draws a generated network anew, so that an interval covers the draw too."""
+        loaded = self._loaded.get(words) or self._load(words)
+        if not self.sources.shape:
+            yield loaded
+            return
+        for seed in loaded.seeds:
+            scenario = self.sources.load(self.setting(words), seed)
+            yield _Setting(replace(scenario, seed=0), loaded.own_code, [seed])
 
     def _sample(self) -> Iterator[Words]:
         """Along each key, its first and last values and some between, with the other keys at their first."""
@@ -88,7 +104,10 @@ class Grid:
         yield tuple(values[-1] for values in self.axes.values())
 
     def _load(self, words: Words) -> _Setting:
-        scenario = _load(self._source, self._overrides, dict(zip(self.axes, words, strict=True)))
+        scenario = self.sources.load(self.setting(words))
+        if self.axes.keys() & ENDS:
+            # A generated continent's sites lie elsewhere with each seed.
+            self.distances[words] = None if self.sources.shape == "continental" else route_km(scenario)
         seedless, code, seeds = replace(scenario, seed=0), _own_code(scenario), self._seeds
         if isinstance(seeds, range):
             seeds = range(scenario.seed, scenario.seed + len(seeds))
@@ -100,13 +119,19 @@ def run_key(digest: str, seed: int) -> str:
 
 
 def make_grid(
-    source: Where,
+    scenarios: Scenarios,
     axes: Mapping[str, Iterable[Any]],
     seeds: int | Iterable[int] | None,
     overrides: Sequence[str],
+    shape: str | None = None,
 ) -> Grid:
     """`seeds` is a list, or how many to take from the scenario's own seed up. By default, five."""
     values = {key: list(each) if _is_list(each) else [each] for key, each in axes.items()}
+    sources = Sources(scenarios, shape, overrides)
+    if SCENARIO in values and scenarios is not None:
+        raise BadInput("scenarios are given twice: as arguments, and as a key to vary")
+    if sources.several:
+        values = {SCENARIO: list(sources.labelled)} | values
     if "seed" in values and seeds is not None:
         raise BadInput("seeds are given twice: as a count or list, and as a key to vary")
     chosen = _seeds(values.pop("seed", 5 if seeds is None else seeds))
@@ -114,7 +139,7 @@ def make_grid(
     runs = len(chosen) * prod(map(len, words.values()))
     if not 0 < runs <= MAX_RUNS:
         raise BadInput(f"the sweep has {runs:,} runs, and must have from 1 to {MAX_RUNS:,}")
-    return Grid(source, overrides, words, chosen)
+    return Grid(sources, words, chosen)
 
 
 def _is_list(values: object) -> bool:
@@ -126,16 +151,6 @@ def _seeds(seeds: int | Iterable[Any]) -> Sequence[int]:
         return range(Number(1, MAX_RUNS, whole=True).at("seeds", seeds))
     words = map(as_word, seeds)
     return list(dict.fromkeys(SEED.at("seed", int(word) if word.isdecimal() else word) for word in words))
-
-
-def _load(source: Where, overrides: Sequence[str], setting: dict[str, str]) -> Scenario:
-    changes = [f"{key}={word}" for key, word in setting.items()]
-    try:
-        return load(source, [*overrides, *changes])
-    except BadInput as error:
-        if not changes:
-            raise
-        raise BadInput(f"with {' and '.join(changes)}: {str(error).removeprefix('--set: ')}") from None
 
 
 def _own_code(scenario: Scenario) -> bytes:

@@ -1,80 +1,108 @@
-"""Plots a sweep's means and confidence intervals."""
+"""Plots a sweep's means and confidence intervals, in panels as wide as a paper's column."""
 
 from collections.abc import Sequence
-from itertools import cycle
+from math import ceil
 from pathlib import Path
+from textwrap import fill
 from typing import Any, Final
 
 import numpy as np
 import polars as pl
+from matplotlib import rc_context
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
-from matplotlib.ticker import PercentFormatter
+from matplotlib.lines import Line2D
+from matplotlib.ticker import MaxNLocator, NullFormatter, PercentFormatter
 
 from swapchain.errors import BadInput
-from swapchain.report.figures import inline, save, short, styled
+from swapchain.report.figures import inline, save, styled
+from swapchain.scenario.rules import suggest
+from swapchain.sweep.sources import ENDS, ROUTE_KM
 from swapchain.sweep.table import SERVED, intervals, varied
 
-USUAL: Final = (SERVED, "delivered_per_sim_s", "wait_ms.p99", "fidelity")
+RATE: Final = "delivered_per_sim_s"
+USUAL: Final = (SERVED, RATE, "wait_ms.p99", "fidelity")
 MOST_ROWS: Final = 24
+MOST_LINES: Final = 40  # beyond it, colours and markers repeat
 WELL_SERVED: Final = 0.99
-_TITLES: Final = {
+COLUMN_INCHES: Final = 3.4
+_LABELS: Final = {
     SERVED: "Share of clients served",
-    "delivered_per_sim_s": "Requests delivered per simulated second",
-    "wait_ms.p50": "Median wait in ms",
-    "wait_ms.p99": "p99 wait in ms",
+    RATE: "Requests delivered per simulated second",
+    "wait_ms.p50": "Median wait (ms)",
+    "wait_ms.p99": "p99 wait (ms)",
     "fidelity": "Mean true fidelity",
+    "protocol.order": "Swap order",
+    "hops": "Hops",
+    "km": "Link length (km)",
+    "total_km": "Total length (km)",
+    ROUTE_KM: "Shortest fibre route (km)",
 }
-_PANEL: Final = (3.8, 3.1)  # inches
-_POINTS: Final[dict[str, Any]] = {"ms": 4, "ls": "", "elinewidth": 0.9, "capsize": 2.5}
+_POINT_SIZE: Final = 8  # of all text
+_LINE_INCHES: Final = 0.17  # that a line of it takes
+_LETTERS: Final = 44  # that fit across a column
+_LOG_SPAN: Final = 50  # values that differ by this factor get a log axis
+_POINTS: Final[dict[str, Any]] = {"ls": "", "elinewidth": 0.8, "capsize": 2}
+_HOLLOW_POINTS: Final[dict[str, Any]] = {"ls": "", "mfc": "white", "zorder": 3}
+_HOLLOW: Final = f"Hollow points: under {WELL_SERVED:.0%} of the clients were served."
+_LEFT_OUT: Final = "Their wait and fidelity leave out the rest, so no line joins them."
+_ZEROS: Final = "Points on the lower edge of a log axis are zero."
 
 
-class TooManyPanels(BadInput):
+class Unplottable(BadInput):
     pass
 
 
-def plot_sweep(table: pl.DataFrame, figures: Sequence[str] = USUAL, out: str | Path | None = None) -> Figure:
+def plot_sweep(
+    table: pl.DataFrame,
+    figures: Sequence[str] = USUAL,
+    out: str | Path | None = None,
+    *,
+    x: str | None = None,
+) -> Figure:
     """A panel for each figure, with means over seeds and 95% confidence intervals.
 
-    Along x goes the numeric key with the most values. The first other key gives the lines, and any further
-    keys give rows of panels. A point is hollow where under 99% of the clients were served, since its figure
-    then describes only the rest. `out` is an .svg, .pdf or .png file.
+    Along x goes the key `x`, by default the numeric one with the most values. The first other key gives the
+    lines, and any further keys give rows of panels. A point is hollow where under 99% of the clients were
+    served, since its figure then describes only the rest. `out` is an .svg, .pdf or .png file.
     """
-    keys = [key for key in varied(table) if table[key].n_unique() > 1] or varied(table)[-1:]
-    x = max(reversed(keys), key=lambda k: (table[k].dtype.is_numeric(), table[k].n_unique()), default=None)
-    others = [key for key in keys if key != x]
-    lines, facets = others[:1], others[1:]
+    figures = [figures] if isinstance(figures, str) else figures
+    if table.is_empty() or not figures:
+        raise BadInput("there is nothing to plot")
+    x, others = _choose_keys(table, x)
+    line, facets = others[0] if others else None, others[1:]
+    names = table[line].unique(maintain_order=True).to_list() if line else [None]
     rows = table.select(facets).unique(maintain_order=True).to_dicts() if facets else [{}]
-    if len(rows) > MOST_ROWS:
-        raise TooManyPanels(f"the plot would have {len(rows):,} rows of panels; filter the table first")
+    for count, most, things in ((len(rows), MOST_ROWS, "rows of panels"), (len(names), MOST_LINES, "lines")):
+        if count > most:
+            raise Unplottable(f"the plot would have {count:,} {things}; filter the table first")
     served = intervals(table, SERVED)["mean"] if SERVED in table.columns else pl.lit(1.0)
-    with styled():
+    partial = (served < WELL_SERVED).fill_null(False)
+    means = [intervals(table, name).with_columns(partial=partial) for name in figures]
+    numeric = x is not None and table[x].dtype.is_numeric()
+    levels = table[x].unique(maintain_order=True).to_list() if x else []
+    place = pl.col(x) if x else pl.lit(0)
+    if x and not numeric:
+        place = place.replace_strict(levels, range(len(levels)))
+    with styled(), rc_context({"font.size": _POINT_SIZE}):
         figure, panels = _panels(len(rows), len(figures))
-        for column, name in enumerate(figures):
-            means = intervals(table, name).with_columns(partial=(served < WELL_SERVED).fill_null(False))
-            for axes, facet in zip(panels[:, column], rows, strict=True):
-                _draw(
-                    axes,
-                    means.filter(**facet) if facet else means,
-                    x,
-                    lines,
-                    "wait" in name or "fidelity" in name,
-                )
-                where = ", ".join(f"{key} = {short(str(value))}" for key, value in facet.items())
-                axes.set_title("\n".join(filter(None, [_TITLES.get(name, name), where])), size=9.5, y=1)
-            if name == SERVED:
-                panels[0, column].set_ylim(-0.03, 1.05)
-                panels[0, column].yaxis.set_major_formatter(PercentFormatter(1))
-        if figures and means["partial"].any():
-            note = f"Hollow points: under {WELL_SERVED:.0%} of the clients were served."
-            note += "\nTheir wait and fidelity leave out the refused, so no line joins them."
-            figure.text(
-                0.15 / figure.get_figwidth(), 0.08 / figure.get_figheight(), note, size=8, va="bottom"
-            )
-        if lines:
-            handles, labels = panels[0, 0].get_legend_handles_labels()
-            place: dict[str, Any] = {"loc": "upper center", "ncols": 2 * len(figures), "title": lines[0]}
-            figure.legend(handles, [label[1:] for label in labels], **place)
+        notes = [_HOLLOW, *[_LEFT_OUT] * any(map(_of_the_served, figures))] * means[0]["partial"].any()
+        for name, each, column in zip(figures, means, panels.T, strict=True):
+            for axes, facet in zip(column, rows, strict=True):
+                _y_axis(axes, name, each)
+                for number, value in enumerate(names):
+                    where = facet | ({line: value} if line else {})
+                    beside = 0 if numeric else 0.5 * ((number + 0.5) / len(names) - 0.5)
+                    points = (each.filter(**where) if where else each).with_columns(place=place + beside)
+                    _draw(axes, points, _look(number), _of_the_served(name), numeric)
+                title = ", ".join(f"{key} = {_elided(value)}" for key, value in facet.items())
+                axes.set_title(fill(title, _LETTERS - 6), size=_POINT_SIZE)
+            if column[0].get_yscale() == "log" and (each["mean"] == 0).any() and _ZEROS not in notes:
+                notes.append(_ZEROS)
+        for axes in figure.axes[-1 if len(rows) == 1 else -len(figures) :]:
+            axes.set_xlabel(_LABELS.get(x or "", x or ""))
+            (_numbers_along_x if numeric else _names_along_x)(axes, levels)
+        _add_key(figure, line, names, notes)
         if out is not None:
             save(figure, Path(out))
     return figure
@@ -89,51 +117,118 @@ def warm_up() -> None:
         inline(figure)
 
 
-def _panels(rows: int, columns: int) -> tuple[Figure, Any]:
-    """Margins are fixed, because an automatic layout would take as long again as the drawing."""
-    width, height = _PANEL[0] * columns, _PANEL[1] * rows + 1
-    figure = Figure((width, height))
-    grid = {
-        "left": 0.65 / width,
-        "right": 1 - 0.15 / width,
-        "bottom": 0.85 / height,
-        "top": 1 - 0.95 / height,
-    }
-    grid |= {"wspace": 0.22, "hspace": 0.45}
-    return figure, figure.subplots(rows, columns, sharey="col", squeeze=False, gridspec_kw=grid)
-
-
-def _draw(axes: Axes, means: pl.DataFrame, x: str | None, lines: list[str], of_the_served: bool) -> None:
-    numeric = x is not None and means[x].dtype.is_numeric()
-    levels = means[x].unique(maintain_order=True).to_list() if x else []
-    groups = means.partition_by(lines, as_dict=True) if lines else {("",): means}
-    for number, (((name,), group), marker) in enumerate(zip(groups.items(), cycle("osD^v"))):
-        if numeric:
-            group = group.sort(x)
-            places = group[str(x)].to_numpy()
-        else:
-            beside = 0.5 * ((number + 0.5) / len(groups) - 0.5)
-            places = beside + np.array([levels.index(level) for level in group[x]] if x else [0])
-        mean, low, high, partial = (group[column].to_numpy() for column in ("mean", "low", "high", "partial"))
-        # Matplotlib hides a label that starts with an underscore, so each gets a first letter to lose.
-        bars = axes.errorbar(
-            places,
-            mean,
-            np.abs([mean - low, high - mean]),
-            label=f" {short(str(name))}",
-            marker=marker,
-            **_POINTS,
+def _choose_keys(table: pl.DataFrame, x: str | None) -> tuple[str | None, list[str]]:
+    """The key along x, and the others that differ. A route's length and its two ends count as one."""
+    keys = [key for key in varied(table) if table[key].n_unique() > 1] or varied(table)[-1:]
+    if x is None and ROUTE_KM in keys:
+        x = ROUTE_KM
+    elif x is None:
+        x = max(
+            reversed(keys), key=lambda k: (table[k].dtype.is_numeric(), table[k].n_unique()), default=None
         )
-        colour = bars[0].get_color()
-        if numeric:  # a line between points of different clients would show a trend that no client sees
-            axes.plot(places, np.where(partial & of_the_served, np.nan, mean), color=colour, lw=1.3)
-        if partial.any():
-            axes.plot(places[partial], mean[partial], marker, color=colour, ms=5, mfc="white", zorder=3)
-    axes.set_xlabel(x or "")
-    axes.locator_params(nbins=5)
-    if not numeric:
-        axes.set_xticks(range(len(levels)), [short(str(level), 48 // len(levels) + 3) for level in levels])
-        axes.set_xlim(-0.5, max(len(levels), 1) - 0.5)
-    elif min(levels) > 0 and max(levels) >= 50 * min(levels) and np.median(levels) < max(levels) / 4:
+    elif x not in varied(table):
+        raise BadInput(f"x: {x!r} is not varied{suggest(x, varied(table))}")
+    return x, [key for key in keys if key not in (x, *(ENDS if x == ROUTE_KM else [ROUTE_KM]))]
+
+
+def _panels(rows: int, figures: int) -> tuple[Figure, Any]:
+    """Axes by row and figure. They stand in one column, unless there are several of both."""
+    down, across = (figures, 1) if rows == 1 else (rows, figures)
+    height = 0.45 + down * (1.9 if down == 1 or rows > 1 else 1.5)
+    figure = Figure((COLUMN_INCHES * across, height), layout="constrained")
+    panels = figure.subplots(down, across, sharex=True, sharey="col" if rows > 1 else False, squeeze=False)
+    return figure, panels.reshape(rows, figures)
+
+
+def _y_axis(axes: Axes, name: str, means: pl.DataFrame) -> None:
+    axes.set_ylabel(fill(_LABELS.get(name, name), 22))
+    values = means["mean"].drop_nulls().to_numpy()
+    positive = values[values > 0]
+    if name == SERVED:
+        axes.set_ylim(-0.05, 1.05)
+        axes.yaxis.set_major_formatter(PercentFormatter(1))
+    elif len(positive) and values.min() >= 0 and positive.max() >= _LOG_SPAN * positive.min():
+        floor = float(positive.min()) / 4
+        axes.set(yscale="log", ylim=(floor, 1.5 * np.nanmax([positive.max(), *means["high"].to_numpy()])))
+        axes.yaxis.set_major_formatter("{x:,g}")
+        axes.yaxis.set_minor_formatter(NullFormatter())
+    else:
+        axes.locator_params("y", nbins=6, steps=[1, 2, 5, 10])
+        if name == RATE:
+            axes.update_datalim([(0, 0)], updatex=False)
+
+
+def _numbers_along_x(axes: Axes, levels: list[Any]) -> None:
+    if min(levels) > 0 and max(levels) >= _LOG_SPAN * min(levels) and np.median(levels) < max(levels) / 4:
         axes.set_xscale("log")
-        axes.xaxis.set_major_formatter("{x:g}")
+        axes.xaxis.set_major_formatter("{x:,g}")
+    else:
+        whole = all(isinstance(level, int) for level in levels)
+        axes.xaxis.set_major_locator(MaxNLocator(6, steps=[1, 2, 5, 10], integer=whole, min_n_ticks=1))
+
+
+def _names_along_x(axes: Axes, levels: list[Any]) -> None:
+    """Names that would touch stand upright, and the figure grows by their length."""
+    step = ceil(len(levels) / 18) or 1
+    labels = [_elided(level) for level in levels[::step]]
+    longest = max(map(len, labels), default=0)
+    upright = len(labels) * (longest + 1) > 0.9 * _LETTERS
+    axes.set_xticks(range(0, len(levels), step), labels, rotation=90 * upright)
+    axes.set_xlim(-0.5, max(len(levels), 1) - 0.5)
+    if upright and (figure := axes.get_figure(root=True)) and axes is figure.axes[-1]:
+        figure.set_figheight(figure.get_figheight() + longest * COLUMN_INCHES / _LETTERS)
+
+
+def _draw(axes: Axes, means: pl.DataFrame, look: dict[str, Any], of_the_served: bool, joined: bool) -> None:
+    """One line's points. `means` has their `place` along x."""
+    columns = ("place", "mean", "low", "high", "partial")
+    places, mean, low, high, partial = (means.sort("place")[column].to_numpy() for column in columns)
+    zero = (mean == 0) & (axes.get_yscale() == "log")
+    if zero.any():
+        mean = np.where(zero, np.nan, mean)
+        edge = axes.get_xaxis_transform()
+        axes.plot(places[zero], [0] * zero.sum(), transform=edge, clip_on=False, **look | _HOLLOW_POINTS)
+    axes.errorbar(places, mean, np.abs([mean - low, high - mean]), **look, **_POINTS)
+    if joined:  # a line between points of different clients would show a trend that no client sees
+        axes.plot(places, np.where(partial & of_the_served, np.nan, mean), color=look["color"], lw=1.1)
+    if partial.any():
+        axes.plot(places[partial], mean[partial], **look | _HOLLOW_POINTS)
+
+
+def _of_the_served(figure: str) -> bool:
+    return "wait" in figure or "fidelity" in figure
+
+
+def _look(number: int) -> dict[str, Any]:
+    """Markers differ too, for print in grey. The first is the largest, so that it shows behind an equal point."""
+    return {"color": f"C{number}", "marker": "osD^v"[number % 5], "ms": 3.2 if number else 5}
+
+
+def _add_key(figure: Figure, line: str | None, names: list[Any], notes: list[str]) -> None:
+    """The key goes above the panels and the notes below. The figure grows by what they take."""
+    letters, text_lines = round(_LETTERS * figure.get_figwidth() / COLUMN_INCHES), 0
+    if line:
+        labels = [_elided(name) for name in names]
+        across = min(max(letters // (max(map(len, labels)) + 4), 1), len(labels))
+        handles = [Line2D([], [], lw=1.1, **_look(at)) for at in range(len(labels))]
+        spacing: dict[str, Any] = {
+            "handlelength": 1.4,
+            "handletextpad": 0.4,
+            "columnspacing": 1,
+            "borderpad": 0,
+        }
+        # Matplotlib hides a label that starts with an underscore, so each starts with a space.
+        labels, title = [f" {label}" for label in labels], _LABELS.get(line, line)
+        figure.legend(handles, labels, loc="outside upper center", ncols=across, title=title, **spacing)
+        text_lines += 1 + ceil(len(labels) / across)
+    if notes:
+        text = "\n".join(fill(note, round(1.25 * letters)) for note in notes)
+        figure.supxlabel(text, x=0.01, ha="left", size=_POINT_SIZE - 1)
+        text_lines += 1 + text.count("\n")
+    figure.set_figheight(figure.get_figheight() + _LINE_INCHES * text_lines)
+
+
+def _elided(value: object) -> str:
+    """Shortened in the middle, because names of scenarios often differ only at the end."""
+    text = f"{value:g}" if isinstance(value, float) and float(f"{value:g}") == value else str(value)
+    return text if len(text) <= 36 else f"{text[:14]}…{text[-21:]}"

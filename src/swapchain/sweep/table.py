@@ -1,5 +1,6 @@
 """A sweep's results as one table, and their means with confidence intervals."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from math import inf
 from pathlib import Path
@@ -13,6 +14,7 @@ from swapchain.errors import BadInput
 from swapchain.scenario.rules import suggest
 from swapchain.sweep.grid import Grid
 from swapchain.sweep.result_log import EARLIER, ResultLog
+from swapchain.sweep.sources import ROUTE_KM, SCENARIO
 
 SERVED: Final = "served_share"
 _FIRST: Final = (
@@ -35,6 +37,12 @@ def tabulate(grid: Grid, result_log: ResultLog) -> pl.DataFrame:
     rest = sorted((name for name in figures.columns if name not in _FIRST), key=_column_order)
     figures = figures.select(*_FIRST, *rest).cast({pl.Null: pl.Float64})
     settings = {key: _values([row[at] for row in words]) for at, key in enumerate(grid.axes)}
+    if SCENARIO in settings and len(set(settings[SCENARIO])) < len(
+        grid.axes[SCENARIO]
+    ):  # such as 1.1 and 1.10
+        settings[SCENARIO] = [grid.setting(row)[SCENARIO] for row in words]
+    if grid.distances and None not in grid.distances.values():
+        settings[ROUTE_KM] = [grid.distances[row] for row in words]
     runs = pl.DataFrame({**settings, "seed": seeds})
     return runs.hstack(figures.with_columns(pl.col(_COUNTS).fill_null(0)))
 
@@ -74,6 +82,13 @@ def intervals(table: pl.DataFrame, figure: str) -> pl.DataFrame:
     most = 1 if figure.endswith(("share", "fidelity")) or figure == "held" else inf
     low, high = (pl.col("mean") - reach).clip(least, inf), (pl.col("mean") + reach).clip(-inf, most)
     return means.with_columns(low=low, high=high).drop("error")
+
+
+def all_intervals(table: pl.DataFrame, figures: Sequence[str]) -> pl.DataFrame:
+    """For each setting, the `intervals` of several figures, in columns such as `fidelity.mean`."""
+    keys, each = varied(table), {figure: intervals(table, figure) for figure in figures}
+    columns = [means.select(pl.exclude(keys).name.prefix(f"{figure}.")) for figure, means in each.items()]
+    return pl.DataFrame([column for part in (each[figures[0]].select(keys), *columns) for column in part])
 
 
 def write_table(table: pl.DataFrame, path: Path) -> None:

@@ -1,0 +1,168 @@
+"""The scenario of each setting: one of those given, or a generated one, with the setting's keys applied."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import Path
+from typing import Final
+
+from msgspec.structs import asdict, replace
+
+from swapchain.errors import BadInput
+from swapchain.formats.scenario_model import Ask, Demand, Scenario
+from swapchain.scenario.rules import NodeName, Number, nearest, suggest
+from swapchain.scenario.schema import MAX_CLIENTS, RULES
+from swapchain.scenario.settings import Where, as_word, load
+
+SCENARIO: Final = "scenario"  # the key that chooses among several scenarios
+ENDS: Final = ("src", "dst")  # the keys that put all the load between two sites
+ROUTE_KM: Final = "route_km"  # a column that follows from them
+_CLIENTS: Final = "clients"
+_USUAL_CLIENTS: Final = 128  # enough that a route's memories, at their defaults, limit its rate
+_NETWORKS_KEPT: Final = 256
+
+Scenarios = Where | Iterable[Where] | Mapping[object, Where]
+
+
+class Sources:
+    def __init__(self, scenarios: Scenarios, shape: str | None, overrides: Sequence[str]) -> None:
+        self.several = not (scenarios is None or isinstance(scenarios, Scenario | str | Path))
+        self.labelled = _labelled(scenarios)
+        self.shape, self._overrides = shape, overrides
+        self._options: Sequence[str] = ()
+        if shape is not None:
+            from swapchain.networks import shapes  # NetworkX takes a while to import
+
+            if scenarios is not None:
+                raise BadInput("give either a scenario or a network to generate, not both")
+            self._options = shapes.options(shape)
+            self._generate = lru_cache(_NETWORKS_KEPT)(shapes.generate)
+
+    def load(self, setting: Mapping[str, str], seed: int | None = None) -> Scenario:
+        """A generated network is drawn with `seed`. Any other scenario keeps its own."""
+        try:
+            return self._load(*self.split(setting), seed)
+        except BadInput as error:
+            if not setting:
+                raise
+            which = " and ".join(map("=".join, setting.items()))
+            raise BadInput(f"with {which}: {str(error).removeprefix('--set: ')}") from None
+
+    def sim_arguments(self, setting: Mapping[str, str]) -> list[str] | None:
+        """What gives `swapchain sim` this setting, unless only a sweep can make it."""
+        own, changes = self.split(setting)
+        if self.shape or own.keys() - {SCENARIO}:
+            return None
+        return [str(self._chosen(own) or "demo"), *(word for each in changes for word in ("--set", each))]
+
+    def split(self, setting: Mapping[str, str]) -> tuple[dict[str, str], list[str]]:
+        """The keys that only a sweep knows, and the overrides of scenario keys."""
+        own, changes = {}, []
+        for text in (*self._overrides, *map("=".join, setting.items())):
+            key, _, word = (part.strip() for part in text.partition("="))
+            if key in (*ENDS, _CLIENTS, *self._options) or (key == SCENARIO and key in setting):
+                own[key] = word
+            else:
+                changes.append(text)
+        return own, changes
+
+    def _load(self, own: dict[str, str], changes: list[str], seed: int | None) -> Scenario:
+        if self.shape:
+            if SCENARIO in own:
+                raise BadInput("give either a scenario or a network to generate, not both")
+            options = {key: _number(word) for key, word in own.items() if key in self._options}
+            source: Where = self._generate(self.shape, **options, seed=1 if seed is None else seed)
+        else:
+            source = self._chosen(own)
+        try:
+            scenario = load(source, changes)
+        except BadInput:
+            self._refuse_misplaced_options(changes)
+            raise
+        if self.shape == "chain":  # its own demand would change with its length
+            own = {"src": "west", "dst": "east"} | own
+        if own.keys() & ENDS:
+            return _between(scenario, own)
+        if _CLIENTS in own and not self.shape:
+            raise BadInput("clients: goes with src and dst, or with a network to generate")
+        return scenario
+
+    def _chosen(self, own: Mapping[str, str]) -> Where:
+        if SCENARIO not in own:
+            return next(iter(self.labelled.values()))
+        return self.labelled[own[SCENARIO]] if self.several else own[SCENARIO]
+
+    def _refuse_misplaced_options(self, changes: list[str]) -> None:
+        from swapchain.networks import shapes
+
+        for key in (text.partition("=")[0].strip() for text in changes):
+            if key in RULES or key.startswith("fault"):
+                continue
+            owners = [shape for shape in shapes.SHAPES if key in shapes.options(shape)]
+            if owners and not self.shape:
+                raise BadInput(f"{key}: is a generator's option; sweep with --generate {owners[0]}")
+            if self.shape and (owners or not nearest(key, RULES)):
+                hint = suggest(key.rpartition(".")[2], self._options)
+                raise BadInput(f"{key}: is no scenario key, and no option of {self.shape}{hint}")
+
+
+def _labelled(scenarios: Scenarios) -> dict[str, Where]:
+    if isinstance(scenarios, Mapping):
+        pairs = [(as_word(label), each) for label, each in scenarios.items()]
+    else:
+        given = (
+            [scenarios] if scenarios is None or isinstance(scenarios, Scenario | str | Path) else scenarios
+        )
+        pairs = [(each.name if isinstance(each, Scenario) else str(each or "demo"), each) for each in given]
+    labelled: dict[str, Where] = {}
+    for label, each in pairs:
+        if labelled.setdefault(label, each) != each:
+            raise BadInput(f"two scenarios are called {label!r}; give a mapping from a label to each")
+    return labelled
+
+
+def _number(word: str) -> float | str:
+    for number in (int, float):
+        with suppress(ValueError):
+            return number(word)
+    return word
+
+
+def _between(scenario: Scenario, own: Mapping[str, str]) -> Scenario:
+    """In place of its own load, closed-loop clients ask from one site to another for what `[load]` says."""
+    if missing := [key for key in ENDS if key not in own]:
+        raise BadInput(f"src and dst go together; name the other site, as in --set {missing[0]}=NAME")
+    names = NodeName(node.name for node in scenario.nodes)
+    src, dst = ends = [names.at(key, own[key]) for key in ENDS]
+    for key, end in zip(ENDS, ends, strict=True):
+        if not scenario.nodes[end].endpoint:
+            sites = [node.name for node in scenario.nodes if node.endpoint]
+            raise BadInput(f"{key}: {own[key]!r} is a relay, not a site{suggest(own[key], sites)}")
+    if src == dst:
+        raise BadInput("src and dst must be two different sites")
+    clients = Number(1, MAX_CLIENTS, whole=True).at(_CLIENTS, _number(own.get(_CLIENTS, str(_USUAL_CLIENTS))))
+    return replace(
+        scenario,
+        demand=(Demand(Ask(src, dst, **asdict(scenario.load)), clients),),
+        arrivals=(),
+        pinned=tuple(each for each in scenario.pinned if each[0].startswith(("nodes.", "links."))),
+    )
+
+
+def route_km(scenario: Scenario) -> float | None:
+    """The least fibre between the first client's two sites, through relays, if every link has a length."""
+    import networkx as nx
+
+    ask = scenario.demand[0].ask
+    if any(link.km is None for link in scenario.links):
+        return None
+    graph: nx.Graph[int] = nx.Graph()
+    graph.add_nodes_from(range(len(scenario.nodes)))
+    graph.add_weighted_edges_from((link.a, link.b, link.km or 0) for link in scenario.links)
+    graph.remove_nodes_from(
+        at for at, node in enumerate(scenario.nodes) if node.endpoint and at not in (ask.src, ask.dst)
+    )
+    try:
+        return round(float(nx.dijkstra_path_length(graph, ask.src, ask.dst)), 3)
+    except nx.NetworkXNoPath:
+        return None
