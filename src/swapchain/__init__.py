@@ -20,6 +20,7 @@ _MODULES = {
     "run_cluster": "api",
     "run_sweep": "api",
     "Run": "report.run",
+    "compare": "report.comparison",
     "intervals": "sweep.table",
     "plot_sweep": "sweep.plot",
 }

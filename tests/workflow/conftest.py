@@ -4,8 +4,11 @@ import sys
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import sync_playwright
 
 import swapchain
+
+QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 
 
 @pytest.fixture(autouse=True)
@@ -44,3 +47,26 @@ def rough():
 def copy(rough, tmp_path):
     """A copy of that run's folder, to write into or to damage."""
     return Path(shutil.copytree(rough.path, tmp_path / "run"))
+
+
+@pytest.fixture(scope="module")
+def browser():
+    """Closed after each module, since no other event loop can run in this thread while it is open."""
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"), args=QUIET)
+
+
+@pytest.fixture
+def view(browser):
+    """Opens a page, and at the end fails the test if it asked for anything else or logged an error."""
+    page, trouble = browser.new_page(offline=True), []
+    page.on("request", lambda request: request.is_navigation_request() or trouble.append(request.url))
+    page.on("console", lambda message: trouble.append(message.text))
+
+    def go(file):
+        page.goto(file.resolve().as_uri())
+        return page
+
+    yield go
+    page.close()
+    assert trouble == []

@@ -6,12 +6,15 @@ import numpy as np
 import pytest
 
 import swapchain
+from swapchain.audit.context import RunContext
 from swapchain.audit.rows import RECORD
 from swapchain.audit.traces import chain_records, read_chunks
 from swapchain.formats import records
+from swapchain.networks import shapes
 from swapchain.report import pair_text
 from swapchain.report.pair_timeline import PairTimeline
 from swapchain.report.spacetime import Strokes, spacetime
+from swapchain.report.void_reason import void_reasons
 
 
 def some(run, **like):
@@ -112,3 +115,52 @@ def test_a_pair_has_one_status_in_the_list_and_in_its_explanation(command, copy,
     assert PairTimeline.read(folder, pair).status == "never opened"
     assert swapchain.Run(copy).pairs.filter(pair=pair)["status"][0] == "void"
     assert f"Pair {pair}: void" in command("explain", copy, pair)[1]
+
+
+@pytest.mark.parametrize(
+    ("commit", "fault", "sentences"),
+    [
+        (
+            "leased",
+            {"do": "cut", "links": [["r1", "west"]], "one_way": True},
+            [
+                f"It {verb} at east only, because the commit did not reach west before the lease ended at T."
+                for verb in ("opened", "was committed")
+            ],
+        ),
+        (
+            "confirmed",
+            {"do": "cut", "links": [["east", "r3"]], "one_way": True},
+            [
+                "It opened at east only, because the confirm from east did not reach west before the lease ended at T."
+            ],
+        ),
+        (
+            "leased",
+            {"do": "kill", "nodes": ["west"]},
+            [
+                "It opened at east only, because west crashed at T, before it had the commit.",
+                "It opened at both ends, but west crashed at T, and its report of the pair never reached east.",
+            ],
+        ),
+        (
+            "leased",
+            {"do": "kill", "nodes": ["east"]},
+            [
+                "It opened at both ends, but east crashed at T, "
+                "before the verdict 'delivered' from east was safe on west's disk."
+            ],
+        ),
+    ],
+)
+def test_a_void_pairs_sentence_names_the_message_that_the_fault_stopped(commit, fault, sentences):
+    faults = [fault | {"at_ms": at_ms, "for_ms": 60} for at_ms in range(200, 2400, 307)]
+    settings = {"duration_ms": 2500, "protocol.commit": commit, "fault": faults}
+    run = swapchain.simulate(swapchain.from_networkx(shapes.chain(4, km=400)), settings)
+    voids = run.pairs.filter(status="void")
+    reasons = void_reasons(RunContext(run.folder), voids)
+    said = {re.sub(r"[\d,.]+ ms", "T", reason) for reason in reasons}
+    assert said >= set(sentences)
+    if fault["do"] == "cut":
+        assert said == set(sentences)
+    assert pair_text.explanation(PairTimeline.read(run.folder, voids["pair"][0], "void"))[0] == reasons[0]

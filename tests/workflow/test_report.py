@@ -1,13 +1,11 @@
 """The report, as Chromium shows it with the network off."""
 
-import shutil
 from pathlib import Path
 
 import networkx as nx
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from playwright.sync_api import sync_playwright
 
 import swapchain
 from swapchain.audit.rows import RECORD
@@ -16,30 +14,7 @@ from swapchain.formats.folder import FaultEvent
 from swapchain.networks import shapes
 from swapchain.report.layout import positions
 
-QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 in_browser = pytest.mark.needs("chromium")
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"), args=QUIET)
-
-
-@pytest.fixture
-def view(browser):
-    """Opens a page, and at the end fails the test if it asked for anything else or logged an error."""
-    page, trouble = browser.new_page(offline=True), []
-    page.on("request", lambda request: request.is_navigation_request() or trouble.append(request.url))
-    page.on("console", lambda message: trouble.append(message.text))
-
-    def go(file):
-        page.goto(file.resolve().as_uri())
-        return page
-
-    yield go
-    page.close()
-    assert trouble == []
 
 
 @in_browser
@@ -52,15 +27,15 @@ def test_the_page_describes_the_run(command, copy, rough, view):
     assert verdict["y"] + verdict["height"] < page.viewport_size["height"]
     assert f"{rough.summary.delivered:,}" in page.locator("#figures").inner_text()
     for section in ("map", "time", "hops", "pairs"):
-        assert page.locator(f"#{section} svg").first.bounding_box()["height"] > 200
-    assert "1 kill" in page.locator("#time svg").text_content()
+        assert page.locator(f"#{section} .wide svg").first.bounding_box()["height"] > 200
+    assert "1 kill" in page.locator("#time .wide svg").text_content()
     assert "n3" in page.locator("#faults").inner_text()
     assert page.locator("#voids tr").count() == 1 + rough.pairs.filter(status="void").height
     assert "void" in page.locator("details.pair[open] > summary").inner_text()
     last = page.locator("details.pair").last
-    assert not last.locator("svg").is_visible()
+    assert not last.locator(".wide svg").is_visible()
     last.locator("summary").first.click()
-    assert last.locator("svg").is_visible()
+    assert last.locator(".wide svg").is_visible()
     page.set_viewport_size({"width": 390, "height": 800})
     assert page.evaluate("document.documentElement.scrollWidth") <= 390
     assert {"map.pdf", "time.pdf", "hops.pdf"} < {file.name for file in (copy / "figures").iterdir()}
@@ -69,7 +44,7 @@ def test_the_page_describes_the_run(command, copy, rough, view):
 @in_browser
 def test_the_busier_a_node_the_darker_its_dot(rough, tmp_path, view):
     dots = view(rough.report(tmp_path / "page.html")).eval_on_selector_all(
-        "#map a",
+        "#map .wide a",
         "dots => dots.map(a => [a.textContent, getComputedStyle(a.querySelector('use, path')).fill])",
     )
     green = {title.split(":")[0].strip(): int(fill.split(",")[1]) for title, fill in dots}
@@ -103,7 +78,9 @@ def test_names_stay_text(tmp_path, view):
     assert page.locator("#x").count() == 0
     assert page.locator("h1").inner_text() == "<img id=x src=a>"
     for name in names:
-        assert name in page.locator("#map svg text").all_text_contents()
+        assert name.replace(" ", "") in "".join(page.locator("#map .wide text").all_text_contents()).replace(
+            " ", ""
+        )
         assert name in page.locator("#faults").inner_text()
     pair = run.pairs.row(0, named=True)
     assert pair["a"] in view(run.explain(pair["pair"])).locator("h2").inner_text()
@@ -157,7 +134,9 @@ def test_a_one_way_fault_is_shown_in_its_direction(view):
     ]
     faults = [fault | {"at_ms": 100 * n + 0.5, "for_ms": 20} for n, fault in enumerate(faults, 1)]
     run = swapchain.simulate(swapchain.from_networkx(shapes.chain(4)), {"duration_ms": 600, "fault": faults})
-    assert [row.split("\t") for row in view(run.report()).locator("#faults tr").all_inner_texts()[1:]] == [
+    assert [
+        row.split("\t")[:4] for row in view(run.report()).locator("#faults tr").all_inner_texts()[1:]
+    ] == [
         ["1 one-way cut", "messages from r2 to r1", "100.5", "120.5"],
         ["2 one-way cut", "messages from r1 to r2", "200.5", "220.5"],
         ["3 cut", "the link between r1 and r2", "300.5", "320.5"],
@@ -175,7 +154,10 @@ def test_crashes_and_stops_that_are_in_no_scenario_are_shown(copy, view):
         for time in span
     )
     rows, name = view(run.report()).locator("#faults tr").all_inner_texts(), run.scenario.nodes[0].name
-    assert rows[-2:] == [f"2 real crash\t{name}\t1,900.0\t1,910.0", f"3 real stop\t{name}\t1,950.0\t1,960.0"]
+    assert [row.split("\t")[:4] for row in rows[-2:]] == [
+        ["2 real crash", name, "1,900.0", "1,910.0"],
+        ["3 real stop", name, "1,950.0", "1,960.0"],
+    ]
 
 
 @in_browser

@@ -3,6 +3,9 @@
 import atexit
 import gc
 import shlex
+import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -27,29 +30,43 @@ Open = Annotated[bool, typer.Option("--open", help="Also open it in the browser.
 
 
 def report(
-    folder: RunFolderArgument,
+    folders: Annotated[
+        list[Path],
+        typer.Argument(metavar="DIR...", help="A run folder, or several to compare.", show_default=False),
+    ],
     out: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="An .html file. Default: DIR/report.html.")
+        Path | None,
+        typer.Option(
+            metavar="FILE",
+            help="An .html file. Default: DIR/report.html, or comparison.html for several runs.",
+        ),
     ] = None,
     figures: Annotated[
-        FigureFormat | None, typer.Option(help="Also save each figure, in figures/ beside the page.")
+        FigureFormat | None,
+        typer.Option(help="Also save each figure, and its numbers as CSV, in figures/ beside the page."),
     ] = None,
     browse: Open = False,
 ) -> None:
-    """Write a run's report: one page that works offline."""
+    """Write a run's report, or compare runs: one page that works offline."""
     cut_overheads()
-    from swapchain.report.pages import write_report
+    from swapchain.report.comparison import compare
     from swapchain.report.run import Run
 
-    run = Run(folder)
-    _done(write_report(run, out or folder / "report.html", figures), browse)
-    if any(run.summary.violations.values()):
+    runs = [Run(folder) for folder in folders]
+    with _plain_warnings():
+        if len(runs) == 1:
+            page = runs[0].report(out or folders[0] / "report.html", figures)
+        else:
+            page = compare(runs, out or "comparison.html", figures)
+    _done(page, browse)
+    summaries = [run.summary for run in runs]
+    if any(any(summary.violations.values()) for summary in summaries):
         typer.echo("A promise was broken; the page says which.")
-    elif run.summary.unchecked:
+    elif any(summary.unchecked for summary in summaries):
         typer.echo("Not everything could be checked; the page says what.")
-    if run.summary.node_errors:
+    if any(summary.node_errors for summary in summaries):
         typer.echo("A node failed with an error of its own; the page shows it.")
-    raise typer.Exit(run.summary.exit_status)
+    raise typer.Exit(max(summary.exit_status for summary in summaries))
 
 
 def explain(
@@ -87,7 +104,9 @@ def explain(
 
     typer.echo(f"Pair {timeline.pair}: {pair_text.headline(timeline)}")
     typer.echo("".join(f"  {line}\n" for line in pair_text.explanation(timeline)), nl=False)
-    _done(write_pair(timeline, out or folder / f"pair-{timeline.pair}.html"), browse)
+    with _plain_warnings():
+        page = write_pair(timeline, out or folder / f"pair-{timeline.pair}.html")
+    _done(page, browse)
 
 
 def _list(pairs: "pl.DataFrame", folder: Path) -> None:
@@ -120,6 +139,15 @@ def echo_table(rows: list[tuple[str, ...]]) -> None:
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     for row in rows:
         typer.echo("  ".join(map(str.ljust, row, widths)).rstrip())
+
+
+@contextmanager
+def _plain_warnings() -> Iterator[None]:
+    """Prints each without Python's file and line."""
+    with warnings.catch_warnings(record=True) as caught:
+        yield
+    for text in dict.fromkeys(str(warning.message) for warning in caught):
+        typer.echo(text, err=True)
 
 
 def _done(file: Path, browse: bool) -> None:

@@ -1,120 +1,119 @@
-"""The report's charts: over time, and by the length of the route."""
+"""Draws one run's charts: over time, and by the length of the route."""
 
 from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
 import polars as pl
+from matplotlib.artist import Artist
 from matplotlib.axes import Axes
+from matplotlib.collections import LineCollection, PolyCollection
 from matplotlib.figure import Figure
+from matplotlib.patches import Patch
 from matplotlib.ticker import MaxNLocator
 
+from swapchain.report.chart_tables import KINDS, OUTCOMES
 from swapchain.report.fault_intervals import FaultInterval
-from swapchain.report.figures import BLUE, GREY, INK, ORANGE, PURPLE, RED
-from swapchain.report.results import RunResults
+from swapchain.report.figures import BLUE, GREEN, GREY, INK, ORANGE, PURPLE, RED, SKY
+from swapchain.report.labels import LINE, text_width
+from swapchain.report.panels import WIDE, arrange, new_panels
 
-MOST_FAULTS: Final = 200  # that are drawn and listed
-_OUTCOMES: Final = {"delivered": BLUE, "refused": ORANGE, "expired": PURPLE, "failed": INK}
-_KINDS: Final = {"keep": BLUE, "measure": ORANGE}
-
-
-def percentile(column: str, percent: int) -> pl.Expr:
-    """By nearest rank, as in the summary."""
-    values = pl.col(column).drop_nulls().sort()
-    return values.slice((values.len() * percent + 99) // 100 - 1, 1).first()
+PANEL_HEIGHT: Final = 105.0  # points
+RATE_TITLE: Final = "delivered per\nsimulated second"
+_OUTCOME_COLOURS: Final = dict(zip(OUTCOMES, (BLUE, ORANGE, PURPLE, INK), strict=True))
+_KIND_STYLES: Final = dict(zip(KINDS, ((BLUE, "o", -0.12), (ORANGE, "s", 0.12)), strict=True))
 
 
-def time_edges(run: RunResults) -> np.ndarray:
-    """Bins with about 25 requests each, so that a line shows the rate and not the noise."""
-    return np.linspace(0, run.end_ms, int(np.clip(run.requests.height / 25, 10, 200)) + 1)
-
-
-def over_time(run: RunResults, faults: Sequence[FaultInterval]) -> Figure:
-    figure = Figure((11, 5.2))
-    grid = {"left": 0.07, "right": 0.985, "top": 0.9, "bottom": 0.09, "hspace": 0.28}
-    rates, waits = figure.subplots(2, sharex=True, gridspec_kw=grid)
-    edges = time_edges(run)
-    for outcome, colour in _OUTCOMES.items():
-        ended = run.requests.filter(outcome=outcome)["ended_ms"].drop_nulls().to_numpy()
-        if len(ended) or outcome == "delivered":
-            per_second = np.histogram(ended, edges)[0] * 1000 / edges[1]
-            rates.stairs(per_second, edges, color=colour, lw=1.5, label=outcome, baseline=None)
-    waited = (
-        run.requests.drop_nulls(["accepted_ms", "wait_ms"])
-        .group_by(bin=(pl.col("submitted_ms") // edges[1]).cast(pl.Int64).clip(0, len(edges) - 2))
-        .agg(p99=percentile("wait_ms", 99), median=percentile("wait_ms", 50))
-    )
-    for name, colour in (("median", BLUE), ("p99", ORANGE)):
-        values = np.full(len(edges) - 1, np.nan)
-        values[waited["bin"].to_numpy()] = waited[name].to_numpy()
-        waits.stairs(values, edges, color=colour, lw=1.5, label=name, baseline=None)
-    rates.set_title("Requests ended per simulated second", pad=16 if faults else 6)
-    waits.set_title("Wait in ms, by time of submission")
-    waits.set(xlabel="simulated ms", xlim=(0, run.end_ms))
-    for axes in (rates, waits):
-        _mark_time(axes, run, faults)
-        axes.set_ylim(0, max(axes.get_ylim()[1], 1))
-        axes.legend(loc="lower right", bbox_to_anchor=(1, 1.06 if axes is rates else 0.97), ncols=4)
-    _label_faults(rates, run, faults)
+def over_time(
+    table: pl.DataFrame, window_ms: tuple[float, float], faults: Sequence[FaultInterval], width: float
+) -> Figure:
+    rates, waits = panels = time_panels(width, "requests ended per\nsimulated second", "wait, ms")
+    key: list[tuple[Artist, str]] = [
+        (steps(rates, table, f"{outcome}_per_sim_s", colour), outcome)
+        for outcome, colour in _OUTCOME_COLOURS.items()
+        if table[f"{outcome}_per_sim_s"].sum() or outcome == "delivered"
+    ]
+    key.append((steps(waits, table, "wait_p50_ms", GREEN), "median wait"))
+    key.append((steps(waits, table, "wait_p99_ms", SKY), "p99 wait"))
+    end_ms = table["to_ms"][-1]
+    outside = [(0, window_ms[0]), (window_ms[1], max(window_ms[1], end_ms))]
+    spans = [(interval.start_ms, min(interval.stop_ms, end_ms)) for interval in faults]
+    for axes in panels:
+        from_zero(axes)
+        axes.set_xlim(0, end_ms)
+        _shade(axes, outside, GREY, 0.15)
+        _shade(axes, spans, RED, 0.1)
+        starts = [[(start, 0), (start, 1)] for start, _ in spans]
+        lines = LineCollection(starts, color=RED, lw=0.6, transform=axes.get_xaxis_transform(), zorder=0.8)
+        axes.add_collection(lines, autolim=False)
+    key.append((Patch(color=GREY, alpha=0.25, lw=0), "warm-up, drain"))
+    if faults:
+        key.append((Patch(color=RED, alpha=0.2, lw=0), "fault"))
+    figure = arrange(panels, PANEL_HEIGHT, key, above=LINE + 4 if faults else 6)
+    _label_faults(rates, faults, end_ms / (rates.get_position().width * width))
     return figure
 
 
-def _mark_time(axes: Axes, run: RunResults, faults: Sequence[FaultInterval]) -> None:
-    start, stop = run.window_ms
-    for outside in ((0, start), (stop, max(stop, run.end_ms))):
-        axes.axvspan(*outside, color=GREY, alpha=0.12, lw=0)
-    for interval in faults[:MOST_FAULTS]:
-        axes.axvspan(interval.start_ms, min(interval.stop_ms, run.end_ms), color=RED, alpha=0.1, lw=0)
-        axes.axvline(interval.start_ms, color=RED, lw=0.8)
+def time_panels(width: float, *titles: str) -> list[Axes]:
+    panels = new_panels(width, *titles)
+    panels[-1].set_xlabel("simulated time, ms")
+    return panels
 
 
-def _label_faults(axes: Axes, run: RunResults, faults: Sequence[FaultInterval]) -> None:
+def steps(axes: Axes, table: pl.DataFrame, column: str, colour: str, dashes: str = "-") -> Artist:
+    """One column of a `time_table`."""
+    times = table.select("from_ms", "to_ms").to_numpy().ravel()
+    return axes.plot(times, np.repeat(table[column].to_numpy(), 2), color=colour, ls=dashes, lw=1)[0]
+
+
+def from_zero(axes: Axes) -> None:
+    axes.set_ylim(0, max(axes.get_ylim()[1], 1))
+
+
+def _shade(axes: Axes, spans: Sequence[tuple[float, float]], colour: str, alpha: float) -> None:
+    boxes = [[(start, 0), (start, 1), (stop, 1), (stop, 0)] for start, stop in spans]
+    shades = PolyCollection(boxes, color=colour, alpha=alpha, lw=0, zorder=0.7)
+    shades.set_transform(axes.get_xaxis_transform())
+    axes.add_collection(shades, autolim=False)
+
+
+def _label_faults(axes: Axes, faults: Sequence[FaultInterval], ms_per_point: float) -> None:
     """Each with its number in the page's table of faults, as far as there is room."""
-    starts = [interval.start_ms for interval in faults[:MOST_FAULTS]]
-    character_ms, free_from = 0.0065 * run.end_ms, 0.0
-    for number, (interval, following) in enumerate(zip(faults, [*starts[1:], run.end_ms], strict=False), 1):
-        if interval.start_ms >= free_from:
-            label = f"{number} {interval.kind}"
-            label = label if interval.start_ms + character_ms * (len(label) + 1) <= following else str(number)
-            axes.text(interval.start_ms, 1.01, label, transform=axes.get_xaxis_transform(), color=RED, size=8)
-            free_from = interval.start_ms + character_ms * (len(label) + 1)
+    starts, free_from, end_ms = [interval.start_ms for interval in faults], 0.0, axes.get_xlim()[1]
+    for number, (interval, following) in enumerate(zip(faults, [*starts[1:], end_ms], strict=False), 1):
+        for label, limit in ((f"{number} {interval.kind}", following), (str(number), end_ms)):
+            until = interval.start_ms + (text_width(label) + 4) * ms_per_point
+            if free_from <= interval.start_ms and until <= limit:
+                axes.text(interval.start_ms, 1.03, label, transform=axes.get_xaxis_transform(), color=RED)
+                free_from = until
 
 
-def by_hops(run: RunResults) -> Figure:
-    """Over the measurement window, like the summary's `by_hops`."""
-    figure = Figure((11, 3.2))
-    grid = {"left": 0.07, "right": 0.985, "top": 0.9, "bottom": 0.15, "wspace": 0.24}
-    counts, waits, fidelity = figure.subplots(1, 3, sharex=True, gridspec_kw=grid)
-    shares = run.summary.by_hops
-    hops = [int(key) for key in shares]
-    keep = [share.keep_delivered for share in shares.values()]
-    measure = [share.delivered - share.keep_delivered for share in shares.values()]
-    counts.bar(hops, keep, 0.7, color=_KINDS["keep"], label="keep")
-    counts.bar(hops, measure, 0.7, keep, color=_KINDS["measure"], label="measure")
-    counts.set_ylim(0, 1.18 * max([1, *(share.delivered for share in shares.values())]))
-
-    window = run.window_ms
-    waited = run.requests.filter(pl.col("submitted_ms").is_between(*window, closed="left"))
-    pairs = run.pairs.filter(pl.col("delivered_ms").is_between(*window, closed="left"))
-    for kind, colour in _KINDS.items():
-        _spread(waits, waited.filter(kind=kind), "wait_ms", colour)
-        _spread(
-            fidelity, pairs.filter((pl.col("grade") == "measured") == (kind == "measure")), "fidelity", colour
-        )
-    waits.set_ylim(bottom=0)
-    counts.legend(ncols=2, loc="upper right", borderaxespad=0)
-    counts.set_xlim(min(hops, default=1) - 0.7, max(hops, default=1) + 0.7)
-    for axes, title in ((counts, "Requests delivered"), (waits, "Wait in ms"), (fidelity, "True fidelity")):
-        axes.set(title=title, xlabel="hops")
-        axes.xaxis.set_major_locator(MaxNLocator(12, integer=True, min_n_ticks=1))
-    return figure
+def by_hops(table: pl.DataFrame, width: float) -> Figure:
+    """A dot is a median, and its whisker runs from the 1st to the 99th percentile."""
+    counts, waits, fidelity = panels = hops_panels(table, width, "wait, ms", "true fidelity")
+    key: list[tuple[Artist, str]] = []
+    below = np.zeros(table["hops"].n_unique())
+    for kind, (colour, marker, beside) in _KIND_STYLES.items():
+        rows = table.filter(kind=kind)
+        if not rows["delivered"].sum():
+            continue
+        hops, rates = rows["hops"].to_numpy(), rows["delivered_per_sim_s"].to_numpy()
+        counts.bar(hops, rates, 0.7, below, color=colour)
+        below = below + rates
+        for axes, name in ((waits, "wait_p{}_ms"), (fidelity, "fidelity_p{}")):
+            low, median, high = (rows[name.format(percent)].to_numpy() for percent in (1, 50, 99))
+            axes.vlines(hops + beside, low, high, color=colour, lw=0.9, alpha=0.6)
+            (line,) = axes.plot(hops + beside, median, marker=marker, color=colour, ms=3, lw=0.8)
+        key.append((line, f"{kind}: median, 1st to 99th percentile"))
+    counts.set_ylim(0, 1.05 * below.max(initial=0) or 1)
+    from_zero(waits)
+    return arrange(panels, PANEL_HEIGHT, key, across=width == WIDE)
 
 
-def _spread(axes: Axes, frame: pl.DataFrame, column: str, colour: str) -> None:
-    """The median for each length, with a whisker from the 1st to the 99th percentile."""
-    levels = (percentile(column, percent).alias(str(percent)) for percent in (1, 50, 99))
-    table = frame.drop_nulls(["hops", column]).group_by("hops").agg(levels).sort("hops")
-    hops, low, median, high = table.to_numpy().T
-    beside = hops + (-0.12 if colour == _KINDS["keep"] else 0.12)
-    axes.vlines(beside, low, high, color=colour, lw=1.2, alpha=0.6)
-    axes.plot(beside, median, "o-", color=colour, ms=4, lw=1)
+def hops_panels(table: pl.DataFrame, width: float, *titles: str) -> list[Axes]:
+    """One for the rate, and one for each title."""
+    panels, hops = new_panels(width, RATE_TITLE, *titles), table["hops"].to_list()
+    for axes in panels:
+        axes.set(xlabel="hops", xlim=(min(hops, default=1) - 0.7, max(hops, default=1) + 0.7))
+        axes.xaxis.set_major_locator(MaxNLocator(5, integer=True, min_n_ticks=1))
+    return panels

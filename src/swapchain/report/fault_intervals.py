@@ -28,22 +28,24 @@ class FaultInterval:
             return "real stop" if self.event.do == "pause" else "real crash"
         return "one-way " * self.one_way + self.event.do
 
-    def targets(self, names: Sequence[str]) -> str:
+    def targets(self, names: Sequence[str], most: int | None = 4) -> str:
+        """The first `most` of them, or all."""
         event, one_way = self.event, self.one_way
         if event.nodes:
-            return "messages from " * one_way + _few([names[node] for node in event.nodes])
+            return "messages from " * one_way + _few([names[node] for node in event.nodes], most)
         if one_way:
-            return "messages " + _few([f"from {names[a]} to {names[b]}" for a, b in event.links])
+            return "messages " + _few([f"from {names[a]} to {names[b]}" for a, b in event.links], most)
         links = dict.fromkeys(tuple(sorted(link)) for link in event.links)
-        return _few([f"the link between {names[a]} and {names[b]}" for a, b in links])
+        return _few([f"the link between {names[a]} and {names[b]}" for a, b in links], most)
 
     def describe(self, names: Sequence[str]) -> str:
         until = "on" if self.stop_ms == inf else f"to {self.stop_ms:,.1f} ms"
         return f"{self.kind} of {self.targets(names)}, from {self.start_ms:,.1f} ms {until}"
 
 
-def _few(labels: Sequence[str]) -> str:
-    return ", ".join(labels[:4]) + (f" and {len(labels) - 4:,} more" if len(labels) > 4 else "")
+def _few(labels: Sequence[str], most: int | None) -> str:
+    more = len(labels) - len(labels[:most])
+    return ", ".join(labels[:most]) + (f" and {more:,} more" if more else "")
 
 
 def fault_intervals(events: Sequence[FaultEvent]) -> list[FaultInterval]:

@@ -12,6 +12,12 @@ from swapchain.formats.scenario_model import Scenario
 _BASIS_NAMES = ["", *sorted(BASES, key=BASES.__getitem__)]
 
 
+def percentile(column: str, percent: int) -> pl.Expr:
+    """By nearest rank, as in the summary."""
+    values = pl.col(column).drop_nulls().sort()
+    return values.slice((values.len() * percent + 99) // 100 - 1, 1).first()
+
+
 def request_frame(scenario: Scenario, rows: Rows) -> pl.DataFrame:
     names = _names(scenario)
     return pl.DataFrame(

@@ -1,86 +1,154 @@
-"""The map of the network, coloured by memory use."""
+"""The map of the network, coloured by memory use, with the busiest nodes named. Lengths are in points."""
 
 import re
+from collections.abc import Sequence
 from html import escape
-from typing import Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
+import polars as pl
+from matplotlib.artist import Artist
 from matplotlib.axes import Axes
 from matplotlib.colors import Normalize
 from matplotlib.figure import Figure
-from matplotlib.ticker import PercentFormatter
+from matplotlib.lines import Line2D
+from matplotlib.ticker import MaxNLocator, PercentFormatter
 
 from swapchain.audit.rows import Rows
-from swapchain.report.figures import BLUE, INK, short
-from swapchain.report.results import RunResults
+from swapchain.formats.scenario_model import Link
+from swapchain.report.figures import BLUE, INK
+from swapchain.report.labels import LINE, text_height, text_width, wrapped
+from swapchain.report.panels import WIDE, add_key, place
 
+BUSIEST: Final = 5  # of each role
 _MOST_NAMED: Final = 40
-_SIZE: Final = (8.0, 6.0)  # inches, at most
+_LABEL_WIDTH: Final = 90.0
+_MARGIN: Final = 18.0
+_SCALE_HEIGHT: Final = 2 * LINE + 24  # the colour scale, with its numbers and title
+_ROLES: Final = (("relay", "relay", "o", "#7d8791", 1.0), ("endpoint", "site", "s", INK, 1.4))
+# Where a label may lie from its node, best first.
+_DIRECTIONS: Final = np.array([(0, 1), (0, -1), (1, 0), (-1, 0), (1, 1), (-1, 1), (1, -1), (-1, -1)])
 
 
-def network_map(run: RunResults, points: Rows) -> Figure:
-    x, y = points.T
-    width, height = np.ptp(points, axis=0)
-    figure = Figure((_SIZE[0], float(np.clip(_SIZE[0] * height / max(width, 1e-9), 2.6, _SIZE[1]))))
-    axes = figure.add_axes((0.01, 0.02, 0.87, 0.96))
-    ends = np.array([(link.a, link.b, -1) for link in run.scenario.links], int).ravel()
-    crowding = min(1.0, 7 / len(points) ** 0.5)
-    axes.plot(*np.vstack([points, [np.nan] * 2])[ends].T, color="#c3cad2", lw=0.3 + 0.8 * crowding, zorder=1)
+class Label(NamedTuple):
+    node: int
+    text: str
+    bold: bool
+    centre: Rows
+    size: Rows
+    leader: bool  # a line joins it to its node
 
-    use, site = run.nodes["memory_use"].to_numpy(), (run.nodes["role"] == "endpoint").to_numpy()
-    scale, size = Normalize(0, max(use.max(), 0.01)), 120 * crowding**1.1
-    for chosen, marker, edge in ((site, "s", INK), (~site, "o", "#7d8791")):
+
+def busiest(nodes: pl.DataFrame, role: str) -> pl.DataFrame:
+    """With each one's number, as `node`."""
+    used = nodes.with_row_index("node").filter(pl.col("memory_use") > 0, role=role)
+    return used.sort("memory_use", descending=True, maintain_order=True).head(BUSIEST)
+
+
+def network_map(nodes: pl.DataFrame, links: Sequence[Link], width: float) -> Figure:
+    """`nodes` is `Run.nodes` with the columns `x`, `y` and `faulted`."""
+    crowding = min(1.0, 6 / nodes.height**0.5)
+    diameter = 9 * crowding**0.6 * (width / WIDE) ** 0.35
+    points, height, labels = _lay_out(nodes, width, diameter * (1.6 if nodes["faulted"].any() else 1))
+    figure = Figure((width / 72, 1))
+    axes = figure.add_axes((0, 0, 1, 1), xlim=(0, width), ylim=(0, height))
+    axes.set_axis_off()
+    ends = np.array([(link.a, link.b, -1) for link in links], int).ravel()
+    axes.plot(*np.vstack([points, [np.nan] * 2])[ends].T, color="#c3cad2", lw=0.2 + 0.7 * crowding, zorder=1)
+
+    use = nodes["memory_use"].to_numpy()
+    scale = Normalize(0, max(use.max(), 0.01))
+    key: list[tuple[Artist, str]] = []
+    for role, word, marker, edge, size in _ROLES:
+        chosen = (nodes["role"] == role).to_numpy()
         order = np.flatnonzero(chosen)[np.argsort(use[chosen])]  # the busiest on top
+        style: dict[str, Any] = {"cmap": "YlOrRd", "edgecolors": edge, "linewidths": 0.1 + 0.6 * crowding}
         dots = axes.scatter(
-            x[order],
-            y[order],
-            s=size * (1.7 if marker == "s" else 1),
+            points[order, 0],
+            points[order, 1],
+            s=diameter**2 * size,
             c=use[order],
             marker=marker,
-            cmap="YlOrRd",
             norm=scale,
-            edgecolors=edge,
-            linewidths=0.15 + 0.7 * crowding,
+            **style,
         )
         dots.set_urls([f"node:{node}" for node in order])
-    faulted = sorted({node for event in run.folder.faults() if not event.links for node in event.nodes})
-    axes.scatter(
-        x[faulted], y[faulted], s=4 * size, facecolors="none", edgecolors=BLUE, linewidths=1.2, zorder=0.5
-    )
-    _name_nodes(axes, run, points, site)
-    axes.set_aspect("equal", "datalim")
-    axes.margins(0.02 + 0.06 * crowding)
-    axes.set_axis_off()
-    bar = figure.colorbar(
-        dots,
-        figure.add_axes((0.9, 0.15, 0.018, 0.7)),
-        format=PercentFormatter(1, 0 if scale(0.08) < 1 else 1),
-    )
-    bar.set_label("memory use")
+        key.append((Line2D([], [], ls="", marker=marker, mfc="white", mec=edge), word))
+    if len(faulted := points[nodes["faulted"].to_numpy()]):
+        ring: dict[str, Any] = {"ls": "", "marker": "o", "mfc": "none", "mec": BLUE}
+        axes.plot(*faulted.T, ms=1.9 * diameter, mew=0.3 + 0.7 * crowding, zorder=0.5, **ring)
+        key.append((Line2D([], [], ms=8, **ring), "stopped by a fault"))
+    _draw_labels(axes, labels, points)
+
+    bottom = add_key(figure, key) + _SCALE_HEIGHT
+    figure.set_figheight((bottom + height) / 72)
+    place(axes, 0, bottom, width, height)
+    bar = figure.add_axes((0, 0, 1, 1))
+    place(bar, width / 2 - 100, bottom - 11, 200, 6)
+    ticks = MaxNLocator(5, steps=[1, 2, 5, 10])
+    percent = PercentFormatter(1, 0 if use.max() > 0.05 else 1)
+    colours = figure.colorbar(dots, bar, orientation="horizontal", ticks=ticks, format=percent)
+    colours.set_label("memory use; the busiest are named in bold")
     return figure
 
 
-def _name_nodes(axes: Axes, run: RunResults, points: Rows, site: Rows) -> None:
-    """Every node of a small network, the sites of a middling one, and none of a large one."""
-    named = np.flatnonzero(site | (len(site) <= _MOST_NAMED))
-    for node in named if len(named) <= _MOST_NAMED else ():
-        axes.annotate(
-            short(run.scenario.nodes[node].name),
-            tuple(points[node]),
-            xytext=(0, 13 if site[node] else -17),
-            textcoords="offset points",
-            ha="center",
-            fontsize=8.5 if site[node] else 7.5,
-            fontweight="bold" if site[node] else "normal",
-        )
+def _lay_out(nodes: pl.DataFrame, width: float, diameter: float) -> tuple[Rows, float, list[Label]]:
+    """The nodes' places, the map's height and the labels. The map grows until the busiest nodes' names fit."""
+    own = nodes.select("x", "y").to_numpy()
+    spans = np.maximum(np.ptp(own, axis=0), 1e-9)
+    tallest = min(width, (0.7 if nodes.height > _MOST_NAMED else 0.45) * WIDE)
+    scale = min((width - 2 * _MARGIN) / spans[0], tallest / spans[1])
+    height = max(scale * spans[1] + 2 * _MARGIN, 70)
+    while True:
+        points = (own - own.min(axis=0) - spans / 2) * scale + (width / 2, height / 2)
+        if (labels := _place_labels(nodes, points, np.array([width, height]), diameter)) is not None:
+            return points, height, labels
+        height += 40
 
 
-def with_tooltips(svg: str, run: RunResults) -> str:
+def _place_labels(nodes: pl.DataFrame, points: Rows, room: Rows, diameter: float) -> list[Label] | None:
+    """None if one of the busiest has no place. A small network's other nodes are named where there is room."""
+    first = [node for role, *_ in _ROLES for node in busiest(nodes, role)["node"]]
+    sites = np.flatnonzero(nodes["role"] == "endpoint").tolist()
+    others = [*sites, *(range(nodes.height) if nodes.height <= _MOST_NAMED else ())]
+    named = list(dict.fromkeys([*first, *(others if len(sites) <= _MOST_NAMED else ())]))
+    centres, sizes = points[named], np.full((len(named), 2), 1.2 * diameter)  # what a label may not cover
+    crowded, labels = nodes.height > _MOST_NAMED, []
+    for node in named:
+        bold = node in first
+        text = wrapped(nodes["name"][node], _LABEL_WIDTH, bold)
+        size = np.array([text_width(text, bold) + 3, text_height(text) + 1])
+        gaps = np.arange(8 * crowded, room.max() if bold else 8 * crowded + 9, 8) + 0.6 * diameter + 0.5
+        places = (points[node] + _DIRECTIONS * (gaps[:, None, None] + size / 2)).reshape(-1, 2)
+        places = np.clip(places, size / 2, np.maximum(room - size / 2, size / 2))
+        free = (abs(places[:, None] - centres) >= (sizes + size) / 2).any(axis=2).all(axis=1)
+        if free.any() and (size <= room).all():
+            best = int(free.argmax())
+            labels.append(Label(node, text, bold, places[best], size, crowded or best >= 4))
+            centres, sizes = np.vstack([centres, places[best]]), np.vstack([sizes, size])
+        elif bold:
+            return None
+    return labels
+
+
+def _draw_labels(axes: Axes, labels: Sequence[Label], points: Rows) -> None:
+    backing = {"boxstyle": "square,pad=0.1", "color": "white", "alpha": 0.85, "lw": 0}
+    for label in labels:
+        if label.leader:
+            point = points[label.node]
+            nearest = np.clip(point, label.centre - label.size / 2, label.centre + label.size / 2)
+            axes.plot(*np.transpose([point, nearest]), color=INK, lw=0.6, zorder=2)
+        x, y = label.centre
+        weight = "bold" if label.bold else "normal"
+        axes.text(x, y, label.text, ha="center", va="center", fontweight=weight, bbox=backing)
+
+
+def with_tooltips(svg: str, nodes: pl.DataFrame) -> str:
     """Matplotlib can give each dot a link but no title, so the links become titles."""
-    nodes = run.nodes.select("name", "memory_use", "memories").rows()
+    rows = nodes.select("name", "memory_use", "memories").rows()
 
     def title(link: re.Match[str]) -> str:
-        name, use, memories = nodes[int(link[1])]
+        name, use, memories = rows[int(link[1])]
         return f"<a><title>{escape(name)}: {use:.1%} of {memories} memories</title>"
 
     return re.sub(r'<a xlink:href="node:(\d+)"[^>]*>', title, svg)

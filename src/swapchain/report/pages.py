@@ -1,88 +1,59 @@
-"""Fills in the two pages: a run's report, and one pair's diagram."""
+"""Fills in two pages: a run's report, and one pair's diagram."""
 
 import shlex
+from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
-import jinja2
 import msgspec
 import polars as pl
-from markupsafe import Markup
-from matplotlib.figure import Figure
 
-from swapchain import __version__
 from swapchain.audit.context import RunContext
 from swapchain.errors import BadInput
-from swapchain.report import charts, pair_text, select_pairs
+from swapchain.report import charts, netmap, pair_text, select_pairs
+from swapchain.report.chart_tables import hops_table, time_table
+from swapchain.report.differences import SECTIONS, value_text
+from swapchain.report.fault_costs import USUAL_PAIRS, fault_cost_frame
 from swapchain.report.fault_intervals import fault_intervals
-from swapchain.report.figures import FORMATS, inline, save, styled
+from swapchain.report.figures import FORMATS, save
+from swapchain.report.frames import percentile
 from swapchain.report.layout import positions
-from swapchain.report.netmap import network_map, with_tooltips
+from swapchain.report.page_writer import PageWriter, drawing
 from swapchain.report.pair_timeline import PairTimeline
 from swapchain.report.results import RunResults
-from swapchain.report.spacetime import spacetime
+from swapchain.report.spacetime import spacetime, stroke_table
+from swapchain.report.void_reason import void_reasons
 
 _VOIDS_DRAWN: Final = 3
-_VOIDS_LISTED: Final = 200
+_MOST_LISTED: Final = 200  # faults, and void pairs
+_WORST_LISTED: Final = 10
 
 
 def write_report(run: RunResults, out: Path, figure_format: str | None = None) -> Path:
-    """With a `figure_format`, each figure also goes into a file of its own, in figures/ beside the page.
-
-    Unless the page is report.html, those files' names start with its name, so that pages can share a folder.
-    """
-    if out.is_dir() or out.suffix.lower() not in ("", ".html", ".htm"):
-        raise BadInput(
-            f"{out}: a report is a web page, so name an .html file; --figures pdf saves its figures"
-        )
-    prefix = "" if out.name == "report.html" else f"{out.stem}-"
+    page = PageWriter(out, figure_format)
     summary, context = run.summary, RunContext(run.folder)
-    faults, pairs = fault_intervals(context.faults), select_pairs.drawable(run)
-    points, own_positions = positions(run.scenario)
-    chosen = select_pairs.examples(pairs, _VOIDS_DRAWN).select("pair", "status").rows()
-    timelines = [
-        timeline for pair, status in chosen if (timeline := PairTimeline.find(context, pair, status))
-    ]
-    voids = select_pairs.voids(pairs)
-    with styled():
-        figures = {
-            "map": network_map(run, points),
-            "time": charts.over_time(run, faults),
-            "hops": charts.by_hops(run),
-            **{f"pair-{timeline.pair}": spacetime(timeline) for timeline in timelines},
-        }
-        for name, figure in figures.items() if figure_format else ():
-            save(figure, out.parent / "figures" / f"{prefix}{name}.{figure_format}")
-        return _write(
+    with drawing(context.names, figure_format):
+        return page.write(
             "report.html",
-            out,
             run=run,
             s=summary,
+            names=context.names,
+            folder=shlex.quote(run.path.name),
             waits=_waits(run),
             untraced=[
                 name
                 for at, name in enumerate(context.names)
                 if context.endpoint[at] and not run.folder.trace(at).exists()
             ],
-            made_by=run.folder.header().version,
-            folder=shlex.quote(run.path.name),
-            names=context.names,
-            map=Markup(with_tooltips(inline(figures["map"]), run)),
-            own_positions=own_positions,
-            busiest=run.nodes.sort("memory_use", descending=True, maintain_order=True).head(10).to_dicts(),
-            time=Markup(inline(figures["time"])),
-            bin_ms=charts.time_edges(run)[1],
-            faults=faults,
-            most_faults=charts.MOST_FAULTS,
-            hops=Markup(inline(figures["hops"])),
+            worst=run.site_pairs.head(_WORST_LISTED).to_dicts(),
+            site_pairs=page.csv("site-pairs", run.site_pairs),
+            **_bottleneck(page, run, context),
+            **_over_time(page, run, context),
+            hops=page.chart("hops", table := hops_table(run), partial(charts.by_hops, table)),
             reasons=_reasons(run),
-            timelines=[
-                _template_values(timeline, figures[f"pair-{timeline.pair}"]) for timeline in timelines
-            ],
-            void_count=voids.height,
-            void_rows=select_pairs.listing(voids.head(_VOIDS_LISTED)),
-            listed=select_pairs.LISTED,
+            **_single_pairs(page, run, context),
             settings=_settings(run),
+            made_by=context.header.version,
         )
 
 
@@ -90,27 +61,68 @@ def write_pair(timeline: PairTimeline, out: Path) -> Path:
     suffix = out.suffix[1:].lower()
     if suffix not in ("html", *FORMATS):
         raise BadInput(f"{out}: the name must end in .html, .svg, .pdf or .png")
-    with styled():
-        figure = spacetime(timeline)
+    with drawing([timeline.context.names[node] for node in timeline.route], suffix):
         if suffix == "html":
-            return _write(
-                "pair.html",
-                out,
-                timeline=_template_values(timeline, figure),
-                scenario=timeline.context.scenario,
-            )
-        save(figure, out)
+            page = PageWriter(out)
+            return page.write("pair.html", timeline=_pair(page, timeline), scenario=timeline.context.scenario)
+        save(spacetime(timeline), out)
     return out
 
 
-def _template_values(timeline: PairTimeline, figure: Figure) -> dict[str, Any]:
+def _bottleneck(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
+    points, own_positions = positions(run.scenario)
+    stopped = {node for event in context.faults if not event.links for node in event.nodes}
+    nodes = run.nodes.with_columns(
+        x=points[:, 0], y=points[:, 1], faulted=pl.int_range(pl.len()).is_in(list(stopped))
+    )
+    draw = partial(netmap.network_map, nodes, run.scenario.links)
+    return {
+        "map": page.chart("map", nodes, draw, partial(netmap.with_tooltips, nodes=nodes)),
+        "own_positions": own_positions,
+        "busiest": {
+            word: (netmap.busiest(nodes, role).to_dicts(), nodes.filter(role=role)["memory_use"].median())
+            for word, role in (("relay", "relay"), ("site", "endpoint"))
+        },
+    }
+
+
+def _over_time(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
+    faults, table = fault_intervals(context.faults), time_table(run)
+    listed = faults[:_MOST_LISTED]
+    costs = fault_cost_frame(run, listed)
+    return {
+        "time": page.chart("time", table, partial(charts.over_time, table, run.window_ms, listed)),
+        "bin_ms": table["to_ms"][0],
+        "faults": faults,
+        "costs": costs.to_dicts(),
+        "costs_csv": page.csv("faults", costs) if faults else None,
+        "usual_pairs": USUAL_PAIRS,
+    }
+
+
+def _single_pairs(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
+    pairs = select_pairs.drawable(run)
+    chosen = select_pairs.examples(pairs, _VOIDS_DRAWN).select("pair", "status").rows()
+    timelines = [PairTimeline.find(context, pair, status) for pair, status in chosen]
+    voids = select_pairs.voids(pairs)
+    listed = voids.head(_MOST_LISTED)
+    return {
+        "timelines": [_pair(page, timeline) for timeline in timelines if timeline],
+        "void_count": voids.height,
+        "voids": listed.with_columns(
+            why=pl.Series(void_reasons(context, listed), dtype=pl.String)
+        ).to_dicts(),
+    }
+
+
+def _pair(page: PageWriter, timeline: PairTimeline) -> dict[str, Any]:
     return {
         "pair": timeline.pair,
         "status": timeline.status,
         "headline": pair_text.headline(timeline),
         "explanation": pair_text.explanation(timeline),
         "events": pair_text.events(timeline),
-        "diagram": Markup(inline(figure)),
+        "diagram": page.chart(f"pair-{timeline.pair}", stroke_table(timeline), partial(spacetime, timeline)),
     }
 
 
@@ -124,7 +136,7 @@ def _waits(run: RunResults) -> dict[str, Any]:
         refused=(~waited & (pl.col("outcome") == "refused")).sum(),
         untimed=(~waited & (pl.col("outcome") != "refused")).sum(),
     )
-    ranks = (charts.percentile("wait_ms", percent).alias(f"p{percent}") for percent in (50, 99, 100))
+    ranks = (percentile("wait_ms", percent).alias(f"p{percent}") for percent in (50, 99, 100))
     return counts.row(0, named=True) | run.requests.filter(waited).select(ranks).row(0, named=True)
 
 
@@ -142,28 +154,8 @@ def _reasons(run: RunResults) -> list[dict[str, Any]]:
     )
 
 
-def _settings(run: RunResults) -> dict[str, dict[str, Any]]:
-    sections = ("hardware", "channel", "protocol", "load")
-    return {section: msgspec.to_builtins(getattr(run.scenario, section)) for section in sections}
-
-
-def _number(value: float | None, digits: int = 0) -> str:
-    return "-" if value is None else f"{value:,.{digits}f}"
-
-
-def _ms(value: float | None) -> str:
-    return "-" if value is None else f"{_number(value, 0 if value >= 10 else 1)} ms"
-
-
-def _write(template: str, out: Path, **values: Any) -> Path:
-    pages = jinja2.Environment(
-        loader=jinja2.PackageLoader("swapchain.report"),
-        autoescape=True,
-        undefined=jinja2.StrictUndefined,
-        trim_blocks=True,
-        lstrip_blocks=True,
-    )
-    pages.filters.update(n=_number, ms=_ms)
-    out.parent.mkdir(parents=True, exist_ok=True)
-    out.write_text(pages.get_template(template).render(version=__version__, **values), encoding="utf-8")
-    return out
+def _settings(run: RunResults) -> dict[str, dict[str, str]]:
+    sections = {section: msgspec.structs.asdict(getattr(run.scenario, section)) for section in SECTIONS}
+    return {
+        section: {key: value_text(value) for key, value in keys.items()} for section, keys in sections.items()
+    }

@@ -5,6 +5,7 @@ from typing import Final
 from swapchain.formats import records as r
 from swapchain.formats.entries import BASIS_NAMES, GRADES
 from swapchain.report.pair_timeline import PairTimeline, Record
+from swapchain.report.void_reason import why_void
 
 _PAULI: Final = {0: "I", **BASIS_NAMES}
 
@@ -22,7 +23,8 @@ def headline(timeline: PairTimeline) -> str:
 def explanation(timeline: PairTimeline) -> list[str]:
     """What became of the pair, and why, in a few sentences."""
     names = timeline.context.names
-    lines = [
+    lines = [why_void(timeline.context, timeline.acts)] if timeline.status == "void" else []
+    lines += [
         f"{names[a.node]} aborted it at {a.ms:,.1f} ms: {r.CAUSES[a.c]}." for a in timeline.all(r.ABORT)[:3]
     ]
     lines += [_at_end(timeline, end) for end in timeline.ends]
@@ -33,10 +35,6 @@ def explanation(timeline: PairTimeline) -> list[str]:
             lines.append(f"The ledger says {word}, as was told to {whom}.")
     if timeline.status == "delivered" and not timeline.all(r.DELIVER):
         lines.append("The ledger says delivered, though no trace shows that an application was told.")
-    if timeline.status == "void" and timeline.all(r.DELIVER):
-        lines.append("The ledgers that the run left no longer hold the delivery, so it counts as void.")
-    elif timeline.status == "void" and len(timeline.all(r.OPEN)) == 2:
-        lines.append("Both ends opened it, but the ledger did not record both openings in time.")
     if timeline.status == "void" and not timeline.all(r.OPEN):
         lines.append("No application saw it. The ledger gave it up, so that its request could go on.")
     lines += [f"On its route: {interval.describe(names)}." for interval in timeline.faults[:5]]
@@ -78,11 +76,7 @@ def _at_end(timeline: PairTimeline, end: int) -> str:
         return f"{heard}, and opened the pair at {opened.ms:,.1f} ms with {left:.1f} ms of lease left.{fell_back}"
     if timeline.grade == "measured":
         return f"{heard}."
-    needs = "the other end's confirm and " * (timeline.grade == "confirmed")
-    return (
-        f"{heard}, but did not open it. That takes {needs}an unfinished request, "
-        f"a hold's length before the lease expires at {lease.value / 1000:,.1f} ms."
-    )
+    return f"{heard}, but did not open it."
 
 
 def events(timeline: PairTimeline) -> list[tuple[str, str, str]]:

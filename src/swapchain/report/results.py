@@ -2,6 +2,7 @@
 
 from functools import cached_property
 from pathlib import Path
+from typing import cast
 
 import polars as pl
 
@@ -10,6 +11,7 @@ from swapchain.audit.summary import Summary
 from swapchain.report.cache import tables_of
 from swapchain.report.frames import node_frame, pair_frame, request_frame
 from swapchain.report.merged_folder import open_run
+from swapchain.report.site_pairs import site_pair_frame
 
 
 class RunResults:
@@ -56,6 +58,17 @@ class RunResults:
     def nodes(self) -> pl.DataFrame:
         """A row for each node, with its memory use."""
         return node_frame(self.scenario, self._tables.busy, self.end_ms)
+
+    @cached_property
+    def site_pairs(self) -> pl.DataFrame:
+        """A row for each two sites with a request between them. The worst served come first."""
+        return site_pair_frame(self.requests)
+
+    @property
+    def fidelity(self) -> float | None:
+        """The mean true fidelity of the pairs that were delivered in the measurement window."""
+        inside = pl.col("delivered_ms").is_between(*self.window_ms, closed="left")
+        return cast(float | None, self.pairs.select(pl.col("fidelity").filter(inside).mean()).item())
 
     @cached_property
     def end_ms(self) -> float:

@@ -1,7 +1,12 @@
 """A finished run, as Python sees it."""
 
+from functools import cached_property
 from pathlib import Path
 
+import polars as pl
+
+from swapchain.report.fault_costs import fault_cost_frame
+from swapchain.report.fault_intervals import fault_intervals
 from swapchain.report.results import RunResults
 from swapchain.report.select_pairs import timeline_of
 
@@ -9,11 +14,19 @@ from swapchain.report.select_pairs import timeline_of
 class Run(RunResults):
     """A run folder: its results, and the pages that show them."""
 
-    def report(self, out: str | Path | None = None) -> Path:
-        """Writes the report, by default to report.html in the run folder, and returns its path."""
+    @cached_property
+    def faults(self) -> pl.DataFrame:
+        """A row for each fault that fired, with what it cost."""
+        return fault_cost_frame(self, fault_intervals(self.folder.faults()))
+
+    def report(self, out: str | Path | None = None, figures: str | None = None) -> Path:
+        """Writes the report, by default to report.html in the run folder, and returns its path.
+
+        With `figures`, which is svg, pdf or png, each chart and its CSV file also go into figures/ beside it.
+        """
         from swapchain.report.pages import write_report  # with Matplotlib
 
-        return write_report(self, Path(out or self.path / "report.html"))
+        return write_report(self, Path(out or self.path / "report.html"), figures)
 
     def explain(self, pair: int, out: str | Path | None = None) -> Path:
         """Draws one pair, as an .html page or an .svg, .pdf or .png figure, and returns the file's path."""

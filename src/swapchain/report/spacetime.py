@@ -7,12 +7,15 @@ the record that sends them, and dotted where no later record shows that they arr
 from itertools import pairwise
 from typing import Any, Final
 
+import polars as pl
 from matplotlib.figure import Figure
 
 from swapchain.audit.min_delays import delays_to
 from swapchain.formats import records as r
-from swapchain.report.figures import BLUE, GREEN, GREY, INK, ORANGE, PURPLE, RED, SKY, short
+from swapchain.report.figures import BLUE, GREEN, GREY, INK, ORANGE, PURPLE, RED, SKY
+from swapchain.report.labels import text_height, wrapped
 from swapchain.report.pair_timeline import USES, PairTimeline
+from swapchain.report.panels import COLUMN, arrange, new_panels
 
 Point = tuple[float, float]
 
@@ -49,31 +52,39 @@ _MARKS: Final = {
     **dict.fromkeys(USES, "measured or used"),
 }
 _GAP: Final = (float("nan"), float("nan"))
-_LEGEND_INCHES: Final = 1.25
+_ROW_HEIGHT: Final = 22.0  # points
 
 
-def spacetime(timeline: PairTimeline) -> Figure:
-    height = _LEGEND_INCHES + 0.42 * max(len(timeline.route), 5)
-    figure = Figure((11, height))
-    names = [short(timeline.context.names[node]) for node in timeline.route]
-    left = (0.35 + 0.085 * max(map(len, names))) / 11
-    axes = figure.add_axes((left, _LEGEND_INCHES / height, 0.985 - left, 0.99 - _LEGEND_INCHES / height))
+def spacetime(timeline: PairTimeline, width: float = COLUMN) -> Figure:
+    (axes,) = new_panels(width, "")
+    names = [wrapped(timeline.context.names[node], 0.27 * width, bold=True) for node in timeline.route]
     strokes = Strokes(timeline).by_label
     for label, style in _STYLES.items():
         if points := [point for stroke in strokes[label] for point in (*stroke, _GAP)]:
             axes.plot(*zip(*points, strict=True), label=label, **style)
     start, stop = timeline.span_ms
     margin = 0.02 * (stop - start) or 1
-    axes.set(xlim=(start - margin, stop + margin), ylim=(len(names) - 0.4, -0.6), xlabel="simulated ms")
+    axes.set(xlim=(start - margin, stop + margin), ylim=(len(names) - 0.4, -0.6), xlabel="simulated time, ms")
     axes.set_yticks(range(len(names)), names)
     for node, tick in zip(timeline.route, axes.get_yticklabels(), strict=True):
         tick.set_fontweight("bold" if node in timeline.ends else "normal")
     axes.spines["left"].set_visible(False)
     axes.tick_params(axis="y", length=0)
-    legend = figure.legend(loc="lower center", ncols=6, fontsize=8.5, columnspacing=1.6)
-    for line in legend.get_lines():
-        line.set_linewidth(min(line.get_linewidth(), 9))
-    return figure
+    row_height = max(_ROW_HEIGHT, max(map(text_height, names)) + 5)
+    key = list(zip(*axes.get_legend_handles_labels(), strict=True))
+    return arrange([axes], max(row_height * (len(names) + 0.2), 4 * _ROW_HEIGHT), key)
+
+
+def stroke_table(timeline: PairTimeline) -> pl.DataFrame:
+    """The diagram's numbers. The points of one line share a `stroke`, and `row` counts along the route from 0."""
+    strokes = [(label, stroke) for label, each in Strokes(timeline).by_label.items() for stroke in each]
+    rows = [
+        (label, number, ms, row, timeline.context.names[timeline.route[round(row)]])
+        for number, (label, stroke) in enumerate(strokes, 1)
+        for ms, row in stroke
+    ]
+    schema = {"mark": pl.String, "stroke": pl.Int64, "ms": pl.Float64, "row": pl.Float64, "node": pl.String}
+    return pl.DataFrame(rows, schema, orient="row")
 
 
 class Strokes:

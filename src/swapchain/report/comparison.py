@@ -1,0 +1,152 @@
+"""The page that sets two or more runs side by side."""
+
+import os
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import cycle, product
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import polars as pl
+from matplotlib.figure import Figure
+from matplotlib.lines import Line2D
+
+from swapchain.errors import BadInput
+from swapchain.report import charts
+from swapchain.report.chart_tables import hops_table, time_table, waits_table
+from swapchain.report.differences import differences
+from swapchain.report.figures import BLUE, GREEN, INK, ORANGE, PURPLE, RED, SKY
+from swapchain.report.netmap import busiest
+from swapchain.report.page_writer import PageWriter, drawing
+from swapchain.report.panels import WIDE, Key, arrange, new_panels
+from swapchain.report.results import RunResults
+
+_COLOURS: Final = (BLUE, ORANGE, GREEN, RED, PURPLE, SKY, INK)
+_DASHES: Final = ("-", "--", ":", "-.")
+_MARKERS: Final = "osD^vP"
+_MOST_IN_KEY: Final = 2  # settings; with more, a key names the folders
+
+
+class Series(NamedTuple):
+    """How one run is drawn."""
+
+    label: str
+    colour: str
+    dashes: str
+    marker: str
+
+
+def compare(
+    runs: Sequence[RunResults | str | Path], out: str | Path = "comparison.html", figures: str | None = None
+) -> Path:
+    """Writes one page for these runs or run folders, with the settings that differ at the top.
+
+    With `figures`, which is svg, pdf or png, each chart and its CSV file also go into figures/ beside the page.
+    """
+    if isinstance(runs, str | Path | RunResults) or len(runs) < 2:
+        raise BadInput("a comparison needs a list of two or more runs")
+    page = PageWriter(Path(out), figures)
+    results = [run if isinstance(run, RunResults) else RunResults(run) for run in runs]
+    differing, folders = differences(results), _folder_names(results)
+    styles = zip(_labels(differing, folders), cycle(product(_DASHES, _COLOURS)), cycle(_MARKERS))
+    series = [Series(label, colour, dashes, marker) for label, (dashes, colour), marker in styles]
+
+    def of_each(table_of: Callable[[RunResults], pl.DataFrame]) -> pl.DataFrame:
+        return pl.concat(
+            table_of(run).select(pl.lit(number).alias("run"), pl.lit(folder).alias("folder"), pl.all())
+            for number, (run, folder) in enumerate(zip(results, folders, strict=True), 1)
+        )
+
+    tables = {
+        "waits": (of_each(waits_table), _waits),
+        "time": (of_each(time_table), _over_time),
+        "hops": (of_each(partial(hops_table, by_kind=False)).drop("kind"), _by_hops),
+    }
+    with drawing([each.label for each in series], figures):
+        drawn = {
+            name: page.chart(name, table, partial(draw, table, series))
+            for name, (table, draw) in tables.items()
+        }
+    return page.write(
+        "comparison.html",
+        runs=results,
+        run_titles=[f"{number}: {folder}" for number, folder in enumerate(folders, 1)],
+        series=series,
+        differences=differing,
+        charts=drawn,
+        busiest=busiest,
+        figures=page.csv("figures", of_each(_figures)),
+    )
+
+
+def _folder_names(runs: Sequence[RunResults]) -> list[str]:
+    """As much of each path as tells it from the others."""
+    paths = [Path(os.path.normpath(run.path)) for run in runs]
+    length = 1
+    while len({path.parts[-length:] for path in paths}) < len(set(paths)):
+        length += 1
+    return [str(Path(*path.parts[-length:])) for path in paths]
+
+
+def _labels(differing: dict[str, list[str]], folders: Sequence[str]) -> list[str]:
+    """For a key, which has to make sense in a paper without the page."""
+    if 0 < len(differing) <= _MOST_IN_KEY and all(
+        len(text) <= 30 for texts in differing.values() for text in texts
+    ):
+        folders = [
+            ", ".join(f"{key} = {texts[at]}" for key, texts in differing.items())
+            for at in range(len(folders))
+        ]
+    return [f"{number}: {label}" for number, label in enumerate(folders, 1)]
+
+
+def _figures(run: RunResults) -> pl.DataFrame:
+    summary = run.summary
+    counts = ("submitted", "delivered", "refused", "expired", "failed", "starved_clients", "pairs_one_sided")
+    rates = {
+        "delivered_per_sim_s": summary.delivered_per_sim_s,
+        "wait_p50_ms": summary.wait_ms.p50,
+        "wait_p99_ms": summary.wait_ms.p99,
+        "fidelity": run.fidelity,
+    }
+    row = {"held": run.held} | {name: getattr(summary, name) for name in counts} | rates
+    return pl.DataFrame([row], schema_overrides=dict.fromkeys(rates, pl.Float64))
+
+
+def _key(series: Sequence[Series], markers: bool = False) -> Key:
+    return [
+        (Line2D([], [], color=each.colour, ls=each.dashes, marker=each.marker * markers, ms=3.5), each.label)
+        for each in series
+    ]
+
+
+def _waits(table: pl.DataFrame, series: Sequence[Series], width: float) -> Figure:
+    (axes,) = new_panels(width, "requests that waited less")
+    for number, each in enumerate(series, 1):
+        rows = table.filter(run=number)
+        axes.plot(rows["wait_ms"], rows["percent"], color=each.colour, ls=each.dashes, lw=1.2)
+    axes.set(xlabel="wait, ms", xlim=(0, max(axes.get_xlim()[1], 1)), ylim=(0, 102))
+    axes.set_yticks(range(0, 101, 25))
+    axes.yaxis.set_major_formatter("{x:g}%")
+    return arrange([axes], 1.3 * charts.PANEL_HEIGHT, _key(series))
+
+
+def _over_time(table: pl.DataFrame, series: Sequence[Series], width: float) -> Figure:
+    panels = charts.time_panels(width, charts.RATE_TITLE, "p99 wait, ms")
+    for axes, column in zip(panels, ("delivered_per_sim_s", "wait_p99_ms"), strict=True):
+        for number, each in enumerate(series, 1):
+            charts.steps(axes, table.filter(run=number), column, each.colour, each.dashes)
+        axes.set(xlim=(0, table["to_ms"].max()))
+        charts.from_zero(axes)
+    return arrange(panels, charts.PANEL_HEIGHT, _key(series))
+
+
+def _by_hops(table: pl.DataFrame, series: Sequence[Series], width: float) -> Figure:
+    panels = charts.hops_panels(table, width, "median wait, ms", "median true fidelity")
+    for axes, column in zip(panels, ("delivered_per_sim_s", "wait_p50_ms", "fidelity_p50"), strict=True):
+        for number, each in enumerate(series, 1):
+            hops, values = table.filter(run=number).select("hops", column).to_numpy().T
+            axes.plot(hops, values, color=each.colour, ls=each.dashes, marker=each.marker, ms=3.5, lw=1)
+    charts.from_zero(panels[0])
+    charts.from_zero(panels[1])
+    return arrange(panels, charts.PANEL_HEIGHT, _key(series, markers=True), across=width == WIDE)

@@ -1,0 +1,126 @@
+"""The settings in which some runs differ."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Final, NamedTuple
+
+import msgspec
+
+from swapchain.formats.scenario_model import Fault, Scenario
+from swapchain.report.results import RunResults
+
+SECTIONS: Final = ("hardware", "channel", "protocol", "load")
+_MOST_LISTED: Final = 4  # of a column's values
+
+
+class Setting(NamedTuple):
+    value: Any  # to compare
+    text: str  # to show
+
+
+def differences(runs: Sequence[RunResults]) -> dict[str, list[str]]:
+    """For each setting that differs, its value in each run.
+
+    A table, such as `links`, is compared by its columns if it has as many rows in every run.
+    """
+    found = _differing([_keys(run) for run in runs])
+    tables = [_tables(run.scenario) for run in runs]
+    for name in tables[0]:
+        each = [table[name] for table in tables]
+        if len({len(rows) for rows in each}) > 1:
+            found[name] = [f"{len(rows):,} row{'s' * (len(rows) != 1)}" for rows in each]
+        elif any(rows != each[0] for rows in each):
+            found |= _differing([_columns(name, rows) for rows in each])
+    return found
+
+
+def value_text(value: Any) -> str:
+    """As a scenario would spell it."""
+    if isinstance(value, bool):
+        return str(value).lower()
+    return f"{value:.10g}" if isinstance(value, float) else str(value)
+
+
+def _differing(settings: Sequence[dict[str, Setting]]) -> dict[str, list[str]]:
+    found = {}
+    for key in settings[0]:
+        values, texts = zip(*(each[key] for each in settings), strict=True)
+        variants = [values.index(value) for value in values]
+        if any(variants):
+            alike = len(set(texts)) < len(set(variants))  # a summary may hide the difference
+            found[key] = [
+                f"{text} (variant {sorted(set(variants)).index(variant) + 1})" if alike else text
+                for text, variant in zip(texts, variants, strict=True)
+            ]
+    return found
+
+
+def _keys(run: RunResults) -> dict[str, Setting]:
+    scenario, header = run.scenario, run.folder.header()
+    values = {"engine": header.engine, "version": header.version}
+    values |= {key: getattr(scenario, key) for key in ("name", "seed", "duration_ms", "warmup_ms")}
+    for section in SECTIONS:
+        keys = msgspec.structs.asdict(getattr(scenario, section))
+        values |= {f"{section}.{key}": value for key, value in keys.items()}
+    faults = [_fault_text(fault, scenario) for fault in scenario.faults]
+    listed = Setting(faults, "; ".join(faults) or "none")
+    return {key: Setting(value, value_text(value)) for key, value in values.items()} | {"faults": listed}
+
+
+def _fault_text(fault: Fault, scenario: Scenario) -> str:
+    names, plain = (
+        [node.name for node in scenario.nodes],
+        Fault(fault.at_ms, fault.do, fault.nodes, fault.links),
+    )
+    targets = [names[node] for node in fault.nodes] + [f"{names[a]} to {names[b]}" for a, b in fault.links]
+    keys = [
+        f", {key} = {value_text(value)}"
+        for key, value in msgspec.structs.asdict(fault).items()
+        if value != getattr(plain, key)
+    ]
+    return f"{fault.do} of {', '.join(targets)} at {value_text(fault.at_ms)} ms{''.join(keys)}"
+
+
+class _Default(NamedTuple):
+    """Stands for a cell that has its default, so that overriding the default shows as one difference."""
+
+
+def _tables(scenario: Scenario) -> dict[str, list[dict[str, Any]]]:
+    names, hardware = [node.name for node in scenario.nodes], scenario.hardware
+    load = msgspec.structs.asdict(scenario.load)
+
+    def rows(structs: Sequence[Any], defaults: Callable[[Any], dict[str, Any]]) -> list[dict[str, Any]]:
+        table = []
+        for struct in structs:
+            row = msgspec.structs.asdict(struct)
+            if "ask" in row:
+                row = msgspec.structs.asdict(row.pop("ask")) | row
+            row |= {key: names[row[key]] for key in ("a", "b", "src", "dst") if key in row}
+            table.append(
+                row | {key: _Default() for key, value in defaults(struct).items() if row[key] == value}
+            )
+        return table
+
+    memories = (hardware.relay_memories, hardware.endpoint_memories)
+    link = {"success": hardware.link_success, "fidelity": hardware.link_fidelity}
+    return {
+        "nodes": rows(scenario.nodes, lambda node: {"memories": memories[node.endpoint]}),
+        "links": rows(scenario.links, lambda _: link),
+        "demand": rows(scenario.demand, lambda _: load),
+        "requests": rows(scenario.arrivals, lambda _: load),
+    }
+
+
+def _columns(table: str, rows: list[dict[str, Any]]) -> dict[str, Setting]:
+    columns = {key: [row[key] for row in rows] for key in rows[0]}
+    return {f"{table}: {key}": Setting(cells, _column_text(cells)) for key, cells in columns.items()}
+
+
+def _column_text(cells: list[Any]) -> str:
+    own = sorted({cell for cell in cells if cell is not None and cell != _Default()})
+    if len(own) <= _MOST_LISTED:
+        texts = list(map(value_text, own))
+    elif isinstance(own[0], str):
+        texts = [f"{len(own):,} names"]
+    else:
+        texts = [f"{value_text(own[0])} to {value_text(own[-1])}"]
+    return ", ".join(texts + ["the default"] * (_Default() in cells)) or "none"

@@ -1,0 +1,124 @@
+"""What all pages share: their charts and CSV files, and the filling in of a template."""
+
+import warnings
+from base64 import b64encode
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import jinja2
+import matplotlib
+import polars as pl
+from markupsafe import Markup
+from matplotlib.figure import Figure
+
+from swapchain import __version__
+from swapchain.errors import BadInput
+from swapchain.report.figures import FORMATS, inline, save, styled
+from swapchain.report.labels import FONT, POINTS, fonts_for
+from swapchain.report.panels import COLUMN, WIDE
+
+
+class Download(NamedTuple):
+    name: str
+    url: str
+
+
+class Chart(NamedTuple):
+    """A page has each chart at two widths, and shows the one that suits the screen."""
+
+    column: Markup
+    wide: Markup
+    csv: Download
+
+
+class MissingFont(UserWarning):
+    pass
+
+
+class PageWriter:
+    """With a `figure_format`, each chart and table also goes into files of its own, in figures/ beside the page.
+
+    Unless the page is report.html, those files' names start with its name, so that pages can share a folder.
+    """
+
+    def __init__(self, out: Path, figure_format: str | None = None) -> None:
+        if out.is_dir() or out.suffix.lower() not in ("", ".html", ".htm"):
+            raise BadInput(
+                f"{out}: a report is a web page, so name an .html file; --figures pdf saves its figures"
+            )
+        if figure_format not in (None, *FORMATS):
+            raise BadInput(f"figures: must be svg, pdf or png, not {figure_format!r}")
+        self._out, self._format = out, figure_format
+        self._folder = out.parent / "figures"
+        self._prefix = "" if out.name == "report.html" else f"{out.stem}-"
+
+    def chart(
+        self,
+        name: str,
+        table: pl.DataFrame,
+        draw: Callable[[float], Figure],
+        edit: Callable[[str], str] = str,
+    ) -> Chart:
+        """Call inside `drawing`. `draw` takes a width, and `edit` may change the SVG that goes into the page."""
+        shown = []
+        for width, stem in ((COLUMN, name), (WIDE, f"{name}-wide")):
+            figure = draw(width)
+            if self._format:
+                save(figure, self._folder / f"{self._prefix}{stem}.{self._format}")
+            # A page's figures may share no id, since a browser ignores what a hidden figure defines.
+            with matplotlib.rc_context({"svg.hashsalt": stem}):
+                shown.append(Markup(edit(inline(figure))))
+        return Chart(shown[0], shown[1], self.csv(name, table))
+
+    def csv(self, name: str, table: pl.DataFrame) -> Download:
+        file = f"{self._prefix}{name}.csv"
+        text = table.with_columns(pl.col(pl.Float64).round(6)).write_csv().encode()
+        if self._format:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            (self._folder / file).write_bytes(text)
+        return Download(file, f"data:text/csv;charset=utf-8;base64,{b64encode(text).decode()}")
+
+    def write(self, template: str, **values: Any) -> Path:
+        pages = jinja2.Environment(
+            loader=jinja2.PackageLoader("swapchain.report"),
+            autoescape=True,
+            undefined=jinja2.StrictUndefined,
+            trim_blocks=True,
+            lstrip_blocks=True,
+        )
+        pages.filters.update(n=number_text, ms=ms_text)
+        self._out.parent.mkdir(parents=True, exist_ok=True)
+        text = pages.get_template(template).render(version=__version__, **values)
+        self._out.write_text(text, encoding="utf-8")
+        return self._out
+
+
+@contextmanager
+def drawing(names: Iterable[str], figure_format: str | None) -> Iterator[None]:
+    """The style for figures that show these names. A browser finds its own fonts, but a PDF or PNG needs ours."""
+    families, missing = fonts_for(names) if figure_format in ("pdf", "png") else ([], set())
+    if missing:
+        warnings.warn(
+            f"No installed font has {' '.join(sorted(missing)[:5])}, so the {figure_format} shows boxes there. "
+            "Save it as svg, or install such a font and delete Matplotlib's list of fonts in "
+            f"{matplotlib.get_cachedir()}.",
+            MissingFont,
+            stacklevel=1,
+        )
+    style: dict[Any, Any] = {
+        "font.size": POINTS,
+        "font.family": [FONT, *families] if families else "sans-serif",
+    }
+    with styled(), matplotlib.rc_context(style), warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "Glyph .* missing|Matplotlib currently does not support")
+        yield
+
+
+def number_text(value: float | None, digits: int = 0) -> str:
+    return "-" if value is None else f"{value:,.{digits}f}"
+
+
+def ms_text(value: float | None) -> str:
+    return "-" if value is None else f"{number_text(value, 0 if value >= 10 else 1)} ms"

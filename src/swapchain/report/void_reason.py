@@ -1,0 +1,142 @@
+"""Says in one sentence why a pair is void, from its two ends' records and the fault log.
+
+Traces hold no messages. But an end opens a pair if it has the commit, and for a strict pair the other
+end's confirm; and the sequencer delivers it if it has opened it and has the follower's report. So the
+last record that each end did make shows which message it was waiting for.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from math import inf
+
+import numpy as np
+import polars as pl
+
+from swapchain.audit.context import RunContext
+from swapchain.audit.rows import pick
+from swapchain.audit.traces import read_chunks
+from swapchain.formats import records as r
+from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.report.fault_intervals import FaultInterval, fault_intervals
+from swapchain.report.pair_timeline import Record
+
+
+def why_void(context: RunContext, acts: Sequence[Record]) -> str:
+    """`acts` has at least the ends' records of the pair, in order of time."""
+    return _VoidPair(context, fault_intervals(context.faults), acts).reason()
+
+
+def void_reasons(context: RunContext, pairs: pl.DataFrame) -> list[str]:
+    """For each of these rows of `Run.pairs`. Each end's trace is read once."""
+    acts: dict[int, list[Record]] = defaultdict(list)
+    for name in {*pairs["a"], *pairs["b"]}:
+        node = context.names.index(name)
+        wanted = pairs.filter((pl.col("a") == name) | (pl.col("b") == name))["pair"].to_numpy()
+        for _, chunk in read_chunks(context.folder.trace(node)):
+            rows = pick(chunk, np.isin(chunk["id"].copy(), wanted))
+            for time, pair, value, a, b, c, flags, kind in rows.tolist():
+                acts[pair].append(Record(time / 1000, node, kind, value, a, b, c, flags))
+    faults = fault_intervals(context.faults)
+    return [_VoidPair(context, faults, sorted(acts[pair])).reason() for pair in pairs["pair"]]
+
+
+class _VoidPair:
+    def __init__(self, context: RunContext, faults: Sequence[FaultInterval], acts: Sequence[Record]) -> None:
+        self._context, self._acts, self._name = context, acts, context.name
+        self._stops = [interval for interval in faults if not interval.event.links]
+
+    def reason(self) -> str:
+        lease = self._first(r.LEASE)
+        ends = sorted((lease.node, lease.b)) if lease else []
+        if not lease or not all(self._context.folder.trace(end).exists() for end in ends):
+            return "An end's trace of it is missing or was dropped, so the cause is unknown."
+        if self._first(r.DELIVER):
+            return "It was delivered, but the ledgers that the run left no longer hold that verdict."
+        verb = "It was committed" if lease.flags == MEASURED else "It opened"
+        took = [end for end in ends if self._took(end, lease)]
+        if len(took) == 2:
+            return f"{verb} at both ends, but {self._unsettled(min(ends), max(ends), lease)}."
+        if took:
+            (end,) = took
+            return f"{verb} at {self._name(end)} only, because {self._missed(sum(ends) - end, end, lease)}."
+        return f"{verb} at neither end, because {self._missed_by_both(ends, lease)}."
+
+    def _missed_by_both(self, ends: Sequence[int], lease: Record) -> str:
+        """Such a pair gets a verdict only because an end that crashed no longer knows that it did not open."""
+        expiry = lease.value / 1000
+        unleased = [end for end in ends if not self._first(r.LEASE, end)]
+        causes = [self._missed(end, sum(ends) - end, lease) for end in unleased or ends]
+        if any(self._stop(end, lease.ms, expiry) for end in ends) and not unleased:
+            return ", and ".join(causes)
+        cause = ", and ".join(dict.fromkeys(causes))
+        if not unleased and not self._first(r.COMMIT):
+            cause = f"the commit reached neither before the lease ended at {expiry:,.1f} ms"
+        return f"{cause}, but a restart kept the ledger from knowing that"
+
+    def _took(self, end: int, lease: Record) -> bool:
+        """A measured pair leaves no record of opening. The commit, in time, is all that it needs."""
+        if lease.flags != MEASURED:
+            return self._first(r.OPEN, end) is not None
+        commit = self._first(r.COMMIT, end)
+        return commit is not None and commit.ms < lease.value / 1000
+
+    def _missed(self, end: int, other: int, lease: Record) -> str:
+        """Why this end did not take the pair."""
+        name, expiry = self._name(end), lease.value / 1000
+        ended = f"the lease ended at {expiry:,.1f} ms"
+        own, commit = self._first(r.LEASE, end), self._first(r.COMMIT, end)
+        if not own:
+            return f"{name} never sent its lease"
+        stop = self._stop(end, (commit or own).ms, expiry)
+        if not commit:
+            if stop:
+                return f"{self._stopped(end, stop)}, before it had the commit"
+            return f"the commit did not reach {name} before {ended}"
+        clock_errors = 2 * self._context.clock_error / 1000
+        if commit.ms >= expiry - clock_errors:
+            return f"the commit reached {name} at {commit.ms:,.1f} ms, too late, as {ended}"
+        opened, confirm = self._first(r.OPEN, other), f"the confirm from {self._name(other)}"
+        # An end that has heard enough still waits for the planned opening, which is the same time at both.
+        if stop and lease.flags == CONFIRMED and opened and opened.ms + clock_errors < stop.start_ms:
+            return f"{self._stopped(end, stop)}, before it had {confirm}"
+        if stop:
+            return f"{self._stopped(end, stop)}, after the commit but before it could open the pair"
+        if lease.flags != CONFIRMED:
+            return f"{name} had the commit but did not act on it before {ended}"
+        if opened or not self._first(r.COMMIT, other):
+            return f"{confirm} did not reach {name} before {ended}"
+        return f"the ends had not exchanged confirms when {ended}"  # neither sends one that would be late
+
+    def _unsettled(self, sequencer: int, follower: int, lease: Record) -> str:
+        judged = self._first(r.VOID)
+        deaths = {
+            end: stop
+            for end in (sequencer, follower)
+            if (stop := self._stop(end, lease.ms, judged.ms if judged else inf, pauses=False))
+        }
+        if sequencer in deaths:
+            who = " and ".join(self._stopped(end, stop) for end, stop in deaths.items())
+            verdict = f"the verdict 'delivered' from {self._name(sequencer)}"
+            return f"{who}, before {verdict} was safe on {self._name(follower)}'s disk"
+        if follower in deaths:
+            return (
+                f"{self._stopped(follower, deaths[follower])}, "
+                f"and its report of the pair never reached {self._name(sequencer)}"
+            )
+        return (
+            f"{self._name(follower)}'s report of the pair did not reach {self._name(sequencer)} "
+            "while the request still needed a pair"
+        )
+
+    def _first(self, kind: int, node: int | None = None) -> Record | None:
+        return next((act for act in self._acts if act.kind == kind and node in (act.node, None)), None)
+
+    def _stop(self, node: int, since: float, until: float, pauses: bool = True) -> FaultInterval | None:
+        """The first fault that killed the node in that time, or else paused it until the time was over."""
+        own = [stop for stop in self._stops if node in stop.event.nodes and since <= stop.start_ms <= until]
+        deaths = [stop for stop in own if stop.event.do != "pause"]
+        return next(iter(deaths or [stop for stop in own if pauses and stop.stop_ms >= until]), None)
+
+    def _stopped(self, node: int, stop: FaultInterval) -> str:
+        verb = "was paused" if stop.event.do == "pause" else "crashed"
+        return f"{self._name(node)} {verb} at {stop.start_ms:,.1f} ms"

@@ -1,0 +1,345 @@
+"""A researcher's questions, asked of the page in Chromium, on a small run and on a short `continental`.
+
+Expected values are worked out here, row by row, from the run's requests, pairs and nodes.
+"""
+
+import csv
+import re
+from collections import defaultdict
+from math import ceil
+from pathlib import Path
+
+import networkx as nx
+import pytest
+from msgspec.structs import replace
+
+import swapchain
+from swapchain.audit.context import RunContext
+from swapchain.networks import shapes
+from swapchain.report.pair_timeline import PairTimeline
+
+pytestmark = pytest.mark.needs("chromium")
+
+PHONE, TABLET, DESKTOP = 360, 768, 1280
+COLUMN_POINTS = 3.4 * 72
+CRASHED = ["r0572", "r0085", "r0226", "r0165", "r0315", "e0082"]
+SHORT = {
+    "duration_ms": 260,
+    "warmup_ms": 60,
+    "protocol.second_route": "never",
+    "load.deadline_ms": 400,
+    "fault": [{"at_ms": 130, "do": "kill", "nodes": CRASHED, "for_ms": 50}],
+}
+LONG_NAMES = [
+    "Physikalisch-Technische Bundesanstalt, Standort Braunschweig, Gebäude Nord",
+    "Physikalisch-Technische Bundesanstalt, Standort Braunschweig, Gebäude Süd",
+    "東京大学物性研究所柏キャンパス量子中継器実験棟第三研究室",
+    "Новосибирский государственный университет",
+    "W" * 100,
+    "جامعة الملك عبد الله للعلوم والتقنية",
+    "Ελληνικό Μεσογειακό Πανεπιστήμιο",
+    "中国科学技术大学" * 12,
+]
+
+# Everything that a reader would call a flaw of the layout, in the parts of the page that are showing.
+FLAWS = """() => {
+  const flaws = [], box = element => element.getBoundingClientRect();
+  if (document.documentElement.scrollWidth > innerWidth) flaws.push('the page scrolls sideways');
+  for (const part of document.querySelectorAll('td, th, figure, .scroll, .sideways'))
+    if (part.scrollWidth > part.clientWidth + 1) flaws.push('too wide: ' + part.textContent.slice(0, 60));
+  for (const svg of document.querySelectorAll('svg')) {
+    const frame = box(svg), texts = frame.width ? [...svg.querySelectorAll('text')] : [];
+    // A line's box is higher than its letters, so those of adjacent lines overlap a little.
+    const scale = frame.width / svg.viewBox.baseVal.width, spare = 0.15 * 8 * scale, boxes = texts.map(box);
+    texts.forEach((text, i) => {
+      const a = boxes[i], pixels = parseFloat(getComputedStyle(text).fontSize) * scale;
+      if (pixels < 10) flaws.push('too small: ' + text.textContent);
+      if (Math.max(frame.left - a.left, a.right - frame.right, frame.top - a.top, a.bottom - frame.bottom) > spare)
+        flaws.push('cut off: ' + text.textContent);
+      boxes.slice(0, i).forEach((b, j) => {
+        const across = Math.min(a.right, b.right) - Math.max(a.left, b.left);
+        const down = Math.min(a.bottom, b.bottom) - Math.max(a.top, b.top);
+        if (across > spare && down > spare) flaws.push(text.textContent + ' lies over ' + texts[j].textContent);
+      });
+    });
+  }
+  return flaws;
+}"""
+
+
+@pytest.fixture(scope="module", params=["small", "continental"])
+def run(request, rough):
+    return rough if request.param == "small" else swapchain.simulate("continental", SHORT)
+
+
+@pytest.fixture(scope="module")
+def report(run, tmp_path_factory):
+    return run.report(tmp_path_factory.mktemp("page") / "report.html", figures="svg")
+
+
+def unfold(page):
+    page.evaluate("document.querySelectorAll('details').forEach(part => part.open = true)")
+    return page
+
+
+def flaws(page):
+    found = {}
+    for width in (PHONE, TABLET, DESKTOP):
+        unfold(page).set_viewport_size({"width": width, "height": 800})
+        found[width] = page.evaluate(FLAWS)
+    return {width: each for width, each in found.items() if each}
+
+
+def cells(page, table):
+    script = "rows => rows.map(row => [...row.cells].map(cell => cell.innerText.trim()))"
+    return unfold(page).eval_on_selector_all(f"{table} tr:not(.headings)", script)
+
+
+def drawn(page, figure):
+    """All its text, without the spaces at which a name may have been wrapped."""
+    return "".join(page.locator(f"{figure} text").all_text_contents()).replace(" ", "")
+
+
+def downloaded(page, link):
+    with page.expect_download() as download:
+        link.click()
+    text = Path(download.value.path()).read_text(encoding="utf-8")
+    return download.value.suggested_filename, list(csv.DictReader(text.splitlines()))
+
+
+def rank(values, percent):
+    return sorted(values)[ceil(len(values) * percent / 100) - 1]
+
+
+def number(text):
+    return float(re.match(r"[\d,.]+", text)[0].replace(",", ""))
+
+
+def test_who_is_served_worst(run, report, view):
+    between = defaultdict(list)
+    for request in run.requests.to_dicts():
+        between[" and ".join(sorted([request["src"], request["dst"]]))].append(request)
+    expected = {}
+    for sites, requests in between.items():
+        outcomes = [request["outcome"] for request in requests]
+        waits = [each["wait_ms"] for each in requests if None not in (each["accepted_ms"], each["wait_ms"])]
+        counts = [len(requests), outcomes.count("delivered"), outcomes.count("refused")]
+        expected[sites] = (*counts, rank(waits, 99) if waits else 0)
+    order = sorted(
+        expected, key=lambda sites: (expected[sites][1] / expected[sites][0], -expected[sites][3], sites)
+    )
+    page = view(report)
+    rows = cells(page, "#served")
+    assert [row[0] for row in rows] == order[:10]
+    for sites, _, submitted, delivered, refused, _, _, p99 in rows:
+        shown = [*map(number, (submitted, delivered, refused)), 0 if p99 == "-" else number(p99)]
+        assert shown == pytest.approx(expected[sites], abs=0.5)
+    _, everyone = downloaded(page, page.locator("#served a[download]"))
+    assert [f"{row['a']} and {row['b']}" for row in everyone] == order
+
+
+def test_the_busiest_relays_and_sites_are_ranked_apart_and_named_on_the_map(run, report, view):
+    page = view(report)
+    for role, table in (("relay", "#busiest-relays"), ("endpoint", "#busiest-sites")):
+        nodes = sorted(run.nodes.filter(role=role).to_dicts(), key=lambda node: -node["memory_use"])[:5]
+        assert [(row[0], row[2]) for row in cells(page, table)[:-1]] == [
+            (node["name"], f"{node['memory_use']:.1%}") for node in nodes
+        ]
+        for width in ("column", "wide"):
+            assert {node["name"] for node in nodes} < set(
+                page.locator(f"#map .{width} text").all_text_contents()
+            )
+
+
+def test_what_the_fault_cost(run, report, view):
+    """Whom it hit is found here by following each pair's route, where the report reads the targets' traces."""
+    ((_, targets, _, _, hit, _, longest, _, _),) = cells(view(report), "#faults")
+    event, context = run.folder.faults()[0], RunContext(run.folder)
+    assert targets.split(", ") == [context.names[node] for node in event.nodes]
+    start, between, took = event.time / 1000, defaultdict(list), []
+    for pair in run.pairs.filter(status="delivered").to_dicts():
+        between[pair["a"], pair["b"]].append((min(pair["loaded_a_ms"], pair["loaded_b_ms"]), pair))
+    for pairs in between.values():
+        last = max((each for each in pairs if each[0] < start), key=lambda each: each[0], default=None)
+        again = [pair["delivered_ms"] for begun, pair in pairs if begun >= start]
+        if last and again and set(event.nodes) & set(PairTimeline.find(context, last[1]["pair"]).route):
+            took.append(min(again) - start)
+    assert 0 < len(took) <= number(hit) < run.site_pairs.height
+    cost = run.faults.row(0, named=True)
+    never = cost["never_served_again"]
+    assert longest == (f"{never} never" if never else f"{cost['served_again_max_ms']:,.0f} ms")
+    assert never or min(took) <= cost["served_again_max_ms"]
+
+
+def test_a_fault_costs_only_those_whose_route_it_held(view):
+    """Two separate chains. The second loses its middle for 300 ms, and later a link for good."""
+    graph = nx.union(shapes.chain(4), shapes.chain(4), rename=("x", "y"))
+    lines = swapchain.from_networkx(graph)
+    one, other, near, far = (node.name for node in lines.nodes if node.endpoint)
+    faults = [
+        {"at_ms": 300, "do": "kill", "nodes": ["yr2"], "for_ms": 300},
+        {"at_ms": 1200, "do": "cut", "links": [["yr1", "yr2"]]},
+    ]
+    Path("demand.csv").write_text(f"src,dst,clients\n{one},{other},2\n{near},{far},2\n")
+    settings = {"duration_ms": 1600, "load.demand": "demand.csv", "fault": faults}
+    run = swapchain.simulate(lines, settings)
+    theirs = run.pairs.filter(a=near, status="delivered").to_dicts()
+    again = min(pair["delivered_ms"] for pair in theirs if pair["loaded_a_ms"] > 600)
+    kill, cut = cells(view(run.report()), "#faults")
+    assert kill[4:7] == ["1", f"{again - 300:,.0f} ms", f"{again - 300:,.0f} ms"]
+    assert cut[3:7] == ["the end", "1", "never", "1 never"]
+    lost = [each for each in run.requests.to_dicts() if each["outcome"] != "delivered"]
+    assert number(cut[7]) == sum((each["ended_ms"] or 1200) >= 1200 for each in lost) > 0
+    run.folder.trace([node.name for node in lines.nodes].index("yr2")).unlink()
+    assert cells(view(swapchain.Run(run.path).report()), "#faults")[0][4] == "unknown"
+
+
+def test_time_with_no_request_open_is_not_a_faults_cost():
+    """One request is held up by the fault, and the next comes long after it."""
+    Path("requests.csv").write_text("at_ms,src,dst\n0,west,east\n290,west,east\n2000,west,east\n")
+    fault = {"at_ms": 300, "do": "pause", "nodes": ["r2"], "for_ms": 100}
+    settings = {"duration_ms": 2500, "load.demand": "", "load.trace": "requests.csv", "fault": [fault]}
+    run = swapchain.simulate(swapchain.from_networkx(shapes.chain(4)), settings)
+    _, held_up, last = run.requests.sort("submitted_ms").to_dicts()
+    took = run.faults["served_again_max_ms"].item()
+    assert 100 < took <= held_up["ended_ms"] - 300 + last["wait_ms"] < 1000
+
+
+def test_each_void_pair_has_one_sentence_that_names_a_message(run, report, view):
+    page, voids = (
+        view(report),
+        {str(pair["pair"]): pair for pair in run.pairs.filter(status="void").to_dicts()},
+    )
+    rows = cells(page, "#voids")
+    assert len(rows) == min(len(voids), 200) > 0
+    for pair, _, why, _, _ in rows:
+        assert re.fullmatch(r"It [^.]*(\.\d[^.]*)*\.", why)
+        assert re.search("commit|confirm|report|verdict|sent its lease", why)
+        if voids[pair]["one_sided"] and voids[pair]["grade"] != "measured":
+            opened, missed = ("a", "b") if voids[pair]["opened_a_ms"] else ("b", "a")
+            where, cause = why.split(", because ")
+            assert where == f"It opened at {voids[pair][opened]} only" and voids[pair][missed] in cause
+    first = page.locator("details.pair").first
+    assert first.locator(".why").inner_text() in {why for _, _, why, _, _ in rows}
+
+
+def test_every_chart_gives_its_numbers_as_csv(run, report, view):
+    page = unfold(view(report))
+    tables = {}
+    for figure in page.locator("figure").all():
+        name, tables[name] = downloaded(page, figure.locator("xpath=following-sibling::p[1]/a[@download]"))
+        saved = (report.parent / "figures" / name).read_text(encoding="utf-8")
+        assert tables[name] and list(csv.DictReader(saved.splitlines())) == tables[name]
+    assert len(tables) == page.locator("figure").count() > 4
+    delivered = sum(
+        float(row["delivered_per_sim_s"]) * (float(row["to_ms"]) - float(row["from_ms"])) / 1000
+        for row in tables["time.csv"]
+    )
+    assert delivered == pytest.approx(run.summary.delivered)
+    rates = (float(row["delivered_per_sim_s"]) for row in tables["hops.csv"])
+    assert sum(rates) == pytest.approx(run.summary.delivered_per_sim_s)
+    assert [float(row["memory_use"]) for row in tables["map.csv"]] == pytest.approx(
+        run.nodes["memory_use"].to_list(), abs=1e-6
+    )
+
+
+def test_saved_figures_are_a_column_wide_in_8_points_with_their_keys(report, view):
+    keys = {
+        "map": {"relay", "site", "stopped by a fault"},
+        "time": {"delivered", "median wait", "p99 wait", "warm-up, drain", "fault"},
+        "hops": {"keep: median, 1st to 99th percentile"},
+        "pair": {"load", "swap", "lease sent"},
+    }
+    files = [file for file in (report.parent / "figures").glob("*.svg") if "-wide" not in file.name]
+    assert {file.stem.split("-")[0] for file in files} == set(keys)
+    for file in files:
+        page = view(file)
+        assert page.locator("svg").get_attribute("width") == f"{COLUMN_POINTS:g}pt"
+        assert keys[file.stem.split("-")[0]] < set(page.locator("text").all_text_contents())
+        sizes = page.eval_on_selector_all(
+            "text", "texts => texts.map(text => getComputedStyle(text).fontSize)"
+        )
+        assert set(sizes) == {"8px"}  # of the figure's own units, which are points
+        assert page.evaluate(FLAWS) == []
+
+
+def test_the_page_is_small_and_reads_well_at_any_width(report, view):
+    assert report.stat().st_size < 2_000_000
+    assert flaws(view(report)) == {}
+
+
+def test_the_check_of_the_layout_finds_a_label_over_another(report, view):
+    page = view(report)
+    page.evaluate(
+        "for (const text of document.querySelectorAll('#hops text')) text.after(text.cloneNode(true))"
+    )
+    assert "hops lies over hops" in flaws(page)[PHONE]
+
+
+@pytest.mark.parametrize("shape", [shapes.chain(7, km=20), shapes.grid(2, 2, km=20)], ids=str)
+def test_long_and_non_latin_names_are_whole(shape, view):
+    network = swapchain.from_networkx(shape)
+    nodes = (replace(node, name=name) for node, name in zip(network.nodes, LONG_NAMES, strict=True))
+    network = replace(network, name=LONG_NAMES[4], nodes=tuple(nodes))
+    fault = {"at_ms": 200, "do": "kill", "nodes": LONG_NAMES, "for_ms": 50}
+    run = swapchain.simulate(network, {"duration_ms": 600, "fault": [fault]}, out=LONG_NAMES[2])
+    page = view(run.report())
+    assert flaws(page) == {}
+    assert all(name in page.locator("#faults").inner_text() for name in LONG_NAMES)
+    busiest = [row[0] for table in ("relays", "sites") for row in cells(page, f"#busiest-{table}")[:-1]]
+    assert len(busiest) > 5 and set(busiest) <= set(LONG_NAMES)
+    pair = int(page.locator("details.pair").first.get_attribute("id").removeprefix("pair-"))
+    route = [run.scenario.nodes[node].name for node in PairTimeline.read(run.folder, pair).route]
+    for width in ("column", "wide"):
+        assert all(name.replace(" ", "") in drawn(page, f"#map .{width}") for name in busiest)
+        assert all(name.replace(" ", "") in drawn(page, f"#pair-{pair} .{width}") for name in route)
+    assert flaws(view(run.explain(pair))) == {}
+    assert flaws(view(swapchain.compare([run, swapchain.simulate(network, {"duration_ms": 700})]))) == {}
+
+
+def test_runs_are_compared_with_the_settings_that_differ_at_the_top(run, command, view):
+    other = swapchain.simulate(
+        run.path, {"hardware.relay_memories": 8, "duration_ms": run.scenario.duration_ms / 2}
+    )
+    assert command("report", run.path, other.path, "--figures", "svg") == (0, "Wrote comparison.html\n")
+    page = view(Path("comparison.html"))
+    assert page.locator("section").first.get_attribute("id") == "differences"
+    assert cells(page, "#differences") == [
+        ["duration_ms", f"{run.scenario.duration_ms:g}", f"{other.scenario.duration_ms:g}"],
+        ["hardware.relay_memories", "16", "8"],
+    ]
+    results = {title: values for title, *values in cells(page, "#figures")}
+    assert results["Verdict"] == ["All five promises held"] * 2
+    rates = [each.summary.delivered_per_sim_s for each in (run, other)]
+    assert list(map(number, results["Delivered per simulated second"])) == pytest.approx(rates, abs=0.05)
+    for chart in ("waits", "time", "hops"):
+        assert "hardware.relay_memories=8" in drawn(page, f"#{chart} .column")
+        name, rows = downloaded(page, page.locator(f"#{chart} a[download]"))
+        assert name == f"comparison-{chart}.csv" and {row["run"] for row in rows} == {"1", "2"}
+        assert Path(f"figures/comparison-{chart}.svg").exists()
+    _, waits = downloaded(page, page.locator("#waits a[download]"))
+    p99 = [float(row["wait_ms"]) for row in waits if row["percent"] == "99"]
+    assert p99 == pytest.approx([each.summary.wait_ms.p99 for each in (run, other)], abs=0.001)
+    assert flaws(page) == {}
+
+
+def test_a_comparison_shows_differences_in_tables_and_faults_and_a_broken_run(command, copy, rough, view):
+    near, far, longer = (
+        swapchain.simulate(swapchain.from_networkx(shapes.chain(hops, km=km)), {"duration_ms": 600})
+        for hops, km in ((3, 20), (3, 40), (4, 20))
+    )
+    assert ["links: km", "20", "40"] in cells(view(swapchain.compare([near, far])), "#differences")
+    assert ["links", "3 rows", "3 rows", "4 rows"] in cells(
+        view(swapchain.compare([near, far, longer])), "#differences"
+    )
+    page = view(swapchain.compare([near, rough]))
+    assert ["faults", "none", "kill of n3 at 1200 ms, for_ms = 600, when = after_swap"] in cells(
+        page, "#differences"
+    )
+    swapchain.Run(copy).folder.trace(0).unlink()
+    assert command("report", rough.path, copy)[0] == 1
+    page = view(Path("comparison.html"))
+    assert "same scenario" in page.locator("#differences").inner_text()
+    assert "its trace is missing" in page.locator("#figures").inner_text()
+    with pytest.raises(swapchain.BadInput, match="two or more"):
+        swapchain.compare([near])
