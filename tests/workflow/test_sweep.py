@@ -322,6 +322,14 @@ def test_a_chain_has_its_length_and_the_same_demand_at_every_length():
         assert (ends, ask.kind, ask.pairs, clients) == (["west", "east"], "keep", 2, 128)
 
 
+def test_a_slow_route_is_not_slowed_further_by_refusals_unless_a_deadline_is_set():
+    slow = {"hops": 4, "hardware.swap_success": 0.3, "duration_ms": 1500}
+    usual = swapchain.run_sweep(None, {}, slow, generate="chain", seeds=1)
+    tight = swapchain.run_sweep(None, {}, slow | {"load.deadline_ms": 10_000}, generate="chain", seeds=1)
+    assert usual["refused"].item() == 0 < tight["refused"].item()
+    assert usual["delivered_per_sim_s"].item() > 2 * tight["delivered_per_sim_s"].item()
+
+
 def test_a_sweep_over_hops_goes_on_and_writes_the_numbers_that_it_plots(command):
     chain = [*SWEEP, "--generate", "chain", "--set", "clients=8"]
     assert command(*chain, "--vary", "hops=1,3", "--seeds", "2")[0] == 0

@@ -153,7 +153,11 @@ def _collect(grid: "Grid", result_log: "ResultLog", jobs: int | None, out: Path)
 
     todo = ""
     if grid.small and len(grid) <= _MOST_COUNTED:
-        missing = {point.key for point in grid.points(result_log.earlier) if not result_log.holds(point)}
+        missing = {
+            point.key
+            for point in grid.points(result_log.earlier, result_log.done)
+            if not result_log.holds(point)
+        }
         todo = f", of which {len(missing):,} to do,"
     typer.echo(f"{len(grid):,} runs{todo} in {out}")
     try:

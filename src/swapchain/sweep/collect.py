@@ -45,7 +45,7 @@ def collect(
     limit = _HANDED_OUT if executor else _QUEUED_PER_WORKER * workers
     with ExitStack() as stack:
         runs = _Runs(stack, result_log, executor, workers, meanwhile)
-        for point in grid.points(result_log.earlier):
+        for point in grid.points(result_log.earlier, result_log.done):
             if result_log.holds(point) or point.key in runs.pending:
                 yield point
                 continue

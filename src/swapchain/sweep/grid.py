@@ -1,7 +1,7 @@
 """From keys, values and seeds to the runs of a sweep."""
 
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
 from math import prod
@@ -66,12 +66,15 @@ class Grid:
     def __len__(self) -> int:
         return self._settings * len(self._seeds)
 
-    def points(self, earlier: Sequence[Version] = ()) -> Iterator[Point]:
+    def points(self, earlier: Sequence[Version] = (), done: Container[str] = ()) -> Iterator[Point]:
+        """The digests of `earlier` versions are slow to work out, and left out where all seeds are `done`."""
         self._keys = []
         for words in product(*self.axes.values()):
             setting = self.setting(words)
             for scenario, code, seeds in self._draws(words):
-                digest, *others = (version.digest(scenario, code) for version in (THIS_VERSION, *earlier))
+                digest = THIS_VERSION.digest(scenario, code)
+                missing = earlier and any(run_key(digest, seed) not in done for seed in seeds)
+                others = [version.digest(scenario, code) for version in earlier] if missing else []
                 self._keys.append((words, digest, seeds))
                 encoded = msgspec.msgpack.encode(scenario)
                 for seed in seeds:

@@ -11,13 +11,14 @@ from msgspec.structs import asdict, replace
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Ask, Demand, Scenario
 from swapchain.scenario.rules import NodeName, Number, nearest, suggest
-from swapchain.scenario.schema import MAX_CLIENTS, RULES
+from swapchain.scenario.schema import MAX_CLIENTS, MAX_MS, RULES
 from swapchain.scenario.settings import Where, as_word, load
 
 SCENARIO: Final = "scenario"  # the key that chooses among several scenarios
 ENDS: Final = ("src", "dst")  # the keys that put all the load between two sites
 ROUTE_KM: Final = "route_km"  # a column that follows from them
 _CLIENTS: Final = "clients"
+_DEADLINE: Final = "load.deadline_ms"
 _USUAL_CLIENTS: Final = 128  # enough that a route's memories, at their defaults, limit its rate
 _NETWORKS_KEPT: Final = 256
 
@@ -82,7 +83,7 @@ class Sources:
         if self.shape == "chain":  # its own demand would change with its length
             own = {"src": "west", "dst": "east"} | own
         if own.keys() & ENDS:
-            return _between(scenario, own)
+            return _between(scenario, own, any(_key(text) == _DEADLINE for text in changes))
         if _CLIENTS in own and not self.shape:
             raise BadInput("clients: goes with src and dst, or with a network to generate")
         return scenario
@@ -95,7 +96,7 @@ class Sources:
     def _refuse_misplaced_options(self, changes: list[str]) -> None:
         from swapchain.networks import shapes
 
-        for key in (text.partition("=")[0].strip() for text in changes):
+        for key in map(_key, changes):
             if key in RULES or key.startswith("fault"):
                 continue
             owners = [shape for shape in shapes.SHAPES if key in shapes.options(shape)]
@@ -121,6 +122,10 @@ def _labelled(scenarios: Scenarios) -> dict[str, Where]:
     return labelled
 
 
+def _key(override: str) -> str:
+    return override.partition("=")[0].strip()
+
+
 def _number(word: str) -> float | str:
     for number in (int, float):
         with suppress(ValueError):
@@ -128,7 +133,7 @@ def _number(word: str) -> float | str:
     return word
 
 
-def _between(scenario: Scenario, own: Mapping[str, str]) -> Scenario:
+def _between(scenario: Scenario, own: Mapping[str, str], keep_deadline: bool) -> Scenario:
     """In place of its own load, closed-loop clients ask from one site to another for what `[load]` says."""
     if missing := [key for key in ENDS if key not in own]:
         raise BadInput(f"src and dst go together; name the other site, as in --set {missing[0]}=NAME")
@@ -141,9 +146,12 @@ def _between(scenario: Scenario, own: Mapping[str, str]) -> Scenario:
     if src == dst:
         raise BadInput("src and dst must be two different sites")
     clients = Number(1, MAX_CLIENTS, whole=True).at(_CLIENTS, _number(own.get(_CLIENTS, str(_USUAL_CLIENTS))))
+    ask = Ask(src, dst, **asdict(scenario.load))
+    if not keep_deadline:  # on a slow route, sites would refuse requests and leave its memories idle
+        ask = replace(ask, deadline_ms=max(ask.deadline_ms, min(clients * scenario.duration_ms, MAX_MS)))
     return replace(
         scenario,
-        demand=(Demand(Ask(src, dst, **asdict(scenario.load)), clients),),
+        demand=(Demand(ask, clients),),
         arrivals=(),
         pinned=tuple(each for each in scenario.pinned if each[0].startswith(("nodes.", "links."))),
     )
