@@ -434,7 +434,7 @@ def test_a_plot_fits_a_column_with_no_text_cut_off_small_or_over_another(x, figu
     }
     texts = [t for t in figure.findobj(Text) if t.get_visible() and t.get_text() and id(t) not in outside]
     boxes = [text.get_window_extent() for text in texts]
-    assert figure.get_figwidth() == 3.4 and min(text.get_size() for text in texts) >= 7
+    assert figure.get_figwidth() == pytest.approx(3.4) and min(text.get_size() for text in texts) >= 7
     assert all(figure.bbox.contains(*corner) for box in boxes for corner in box.corners())
     assert all(box.count_overlaps(boxes) == 1 for box in boxes)
-    assert {text.get_text()[-9:] for text in texts} >= {name[-9:] for name in names}
+    assert {text.get_text().replace("\n", "") for text in texts} >= set(names)

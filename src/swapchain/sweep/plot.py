@@ -3,12 +3,10 @@
 from collections.abc import Sequence
 from math import ceil
 from pathlib import Path
-from textwrap import fill
 from typing import Any, Final
 
 import numpy as np
 import polars as pl
-from matplotlib import rc_context
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
@@ -16,6 +14,9 @@ from matplotlib.ticker import MaxNLocator, NullFormatter, PercentFormatter
 
 from swapchain.errors import BadInput
 from swapchain.report.figures import inline, save, styled
+from swapchain.report.labels import LINE, POINTS, text_height, text_width, wrapped
+from swapchain.report.page_writer import drawing
+from swapchain.report.panels import COLUMN
 from swapchain.scenario.rules import suggest
 from swapchain.sweep.sources import ENDS, ROUTE_KM
 from swapchain.sweep.table import SERVED, intervals, varied
@@ -25,7 +26,6 @@ USUAL: Final = (SERVED, RATE, "wait_ms.p99", "fidelity")
 MOST_ROWS: Final = 24
 MOST_LINES: Final = 40  # beyond it, colours and markers repeat
 WELL_SERVED: Final = 0.99
-COLUMN_INCHES: Final = 3.4
 _LABELS: Final = {
     SERVED: "Share of clients served",
     RATE: "Requests delivered per simulated second",
@@ -38,9 +38,8 @@ _LABELS: Final = {
     "total_km": "Total length (km)",
     ROUTE_KM: "Shortest fibre route (km)",
 }
-_POINT_SIZE: Final = 8  # of all text
-_LINE_INCHES: Final = 0.17  # that a line of it takes
-_LETTERS: Final = 44  # that fit across a column
+_PANEL_WIDTH: Final = COLUMN - 66  # points that the y axis's title and numbers leave
+_LONGEST_NAME: Final = 100
 _LOG_SPAN: Final = 50  # values that differ by this factor get a log axis
 _POINTS: Final[dict[str, Any]] = {"ls": "", "elinewidth": 0.8, "capsize": 2}
 _HOLLOW_POINTS: Final[dict[str, Any]] = {"ls": "", "mfc": "white", "zorder": 3}
@@ -84,7 +83,8 @@ def plot_sweep(
     place = pl.col(x) if x else pl.lit(0)
     if x and not numeric:
         place = place.replace_strict(levels, range(len(levels)))
-    with styled(), rc_context({"font.size": _POINT_SIZE}):
+    texts = map(str, (*figures, *varied(table), *levels, *names, *(v for row in rows for v in row.values())))
+    with drawing(texts, Path(out).suffix[1:].lower() if out else None):
         figure, panels = _panels(len(rows), len(figures))
         notes = [_HOLLOW, *[_LEFT_OUT] * any(map(_of_the_served, figures))] * means[0]["partial"].any()
         for name, each, column in zip(figures, means, panels.T, strict=True):
@@ -95,8 +95,8 @@ def plot_sweep(
                     beside = 0 if numeric else 0.5 * ((number + 0.5) / len(names) - 0.5)
                     points = (each.filter(**where) if where else each).with_columns(place=place + beside)
                     _draw(axes, points, _look(number), _of_the_served(name), numeric)
-                title = ", ".join(f"{key} = {_elided(value)}" for key, value in facet.items())
-                axes.set_title(fill(title, _LETTERS - 6), size=_POINT_SIZE)
+                title = ", ".join(f"{key} = {_text(value)}" for key, value in facet.items())
+                axes.set_title(wrapped(title, _PANEL_WIDTH), size=POINTS)
             if column[0].get_yscale() == "log" and (each["mean"] == 0).any() and _ZEROS not in notes:
                 notes.append(_ZEROS)
         for axes in figure.axes[-1 if len(rows) == 1 else -len(figures) :]:
@@ -135,13 +135,13 @@ def _panels(rows: int, figures: int) -> tuple[Figure, Any]:
     """Axes by row and figure. They stand in one column, unless there are several of both."""
     down, across = (figures, 1) if rows == 1 else (rows, figures)
     height = 0.45 + down * (1.9 if down == 1 or rows > 1 else 1.5)
-    figure = Figure((COLUMN_INCHES * across, height), layout="constrained")
+    figure = Figure((COLUMN / 72 * across, height), layout="constrained")
     panels = figure.subplots(down, across, sharex=True, sharey="col" if rows > 1 else False, squeeze=False)
     return figure, panels.reshape(rows, figures)
 
 
 def _y_axis(axes: Axes, name: str, means: pl.DataFrame) -> None:
-    axes.set_ylabel(fill(_LABELS.get(name, name), 22))
+    axes.set_ylabel(wrapped(_LABELS.get(name, name), 100))
     values = means["mean"].drop_nulls().to_numpy()
     positive = values[values > 0]
     if name == SERVED:
@@ -169,14 +169,22 @@ def _numbers_along_x(axes: Axes, levels: list[Any]) -> None:
 
 def _names_along_x(axes: Axes, levels: list[Any]) -> None:
     """Names that would touch stand upright, and the figure grows by their length."""
-    step = ceil(len(levels) / 18) or 1
-    labels = [_elided(level) for level in levels[::step]]
-    longest = max(map(len, labels), default=0)
-    upright = len(labels) * (longest + 1) > 0.9 * _LETTERS
+    step = ceil(len(levels) / 16) or 1
+    labels = [_text(level) for level in levels[::step]]
+    room = _PANEL_WIDTH / max(len(labels), 1)
+    upright = any(text_width(label) > room - POINTS for label in labels)
+    if upright:
+        labels = [_wrapped_into(label, room) for label in labels]
     axes.set_xticks(range(0, len(levels), step), labels, rotation=90 * upright)
     axes.set_xlim(-0.5, max(len(levels), 1) - 0.5)
     if upright and (figure := axes.get_figure(root=True)) and axes is figure.axes[-1]:
-        figure.set_figheight(figure.get_figheight() + longest * COLUMN_INCHES / _LETTERS)
+        figure.set_figheight(figure.get_figheight() + max(map(text_width, labels)) / 72)
+
+
+def _wrapped_into(text: str, height: float) -> str:
+    """As narrow as that height allows, down to 80 points."""
+    tries = (wrapped(text, width) for width in range(80, 400, 20))
+    return next((lines for lines in tries if text_height(lines) <= height - 2), text)
 
 
 def _draw(axes: Axes, means: pl.DataFrame, look: dict[str, Any], of_the_served: bool, joined: bool) -> None:
@@ -206,29 +214,34 @@ def _look(number: int) -> dict[str, Any]:
 
 def _add_key(figure: Figure, line: str | None, names: list[Any], notes: list[str]) -> None:
     """The key goes above the panels and the notes below. The figure grows by what they take."""
-    letters, text_lines = round(_LETTERS * figure.get_figwidth() / COLUMN_INCHES), 0
+    width, height = 72 * figure.get_figwidth() - POINTS, 0.0
     if line:
-        labels = [_elided(name) for name in names]
-        across = min(max(letters // (max(map(len, labels)) + 4), 1), len(labels))
+        sample = 3.5 * POINTS  # with the gaps around it
+        labels = [wrapped(_text(name), width - sample) for name in names]
+        across = min(max(int(width / (max(map(text_width, labels)) + sample)), 1), len(labels))
         handles = [Line2D([], [], lw=1.1, **_look(at)) for at in range(len(labels))]
         spacing: dict[str, Any] = {
             "handlelength": 1.4,
-            "handletextpad": 0.4,
+            "handletextpad": 0.6,
             "columnspacing": 1,
             "borderpad": 0,
         }
-        # Matplotlib hides a label that starts with an underscore, so each starts with a space.
-        labels, title = [f" {label}" for label in labels], _LABELS.get(line, line)
-        figure.legend(handles, labels, loc="outside upper center", ncols=across, title=title, **spacing)
-        text_lines += 1 + ceil(len(labels) / across)
+        title = _LABELS.get(line, line)
+        key = figure.legend(
+            handles, [""] * len(labels), loc="outside upper center", ncols=across, title=title, **spacing
+        )
+        for text, label in zip(key.get_texts(), labels, strict=True):
+            text.set_text(label)  # given at once, one that starts with an underscore would be left out
+        height += LINE + ceil(len(labels) / across) * (max(map(text_height, labels)) + 2)
     if notes:
-        text = "\n".join(fill(note, round(1.25 * letters)) for note in notes)
-        figure.supxlabel(text, x=0.01, ha="left", size=_POINT_SIZE - 1)
-        text_lines += 1 + text.count("\n")
-    figure.set_figheight(figure.get_figheight() + _LINE_INCHES * text_lines)
+        note = "\n".join(wrapped(each, width) for each in notes)
+        figure.supxlabel(note, x=0.01, ha="left", size=POINTS - 1)
+        height += text_height(note)
+    figure.set_figheight(figure.get_figheight() + height / 72)
 
 
-def _elided(value: object) -> str:
-    """Shortened in the middle, because names of scenarios often differ only at the end."""
-    text = f"{value:g}" if isinstance(value, float) and float(f"{value:g}") == value else str(value)
-    return text if len(text) <= 36 else f"{text[:14]}…{text[-21:]}"
+def _text(value: object) -> str:
+    """A very long one loses its middle, because paths often differ only at the end."""
+    text = str(value).removesuffix(".0") if isinstance(value, float) else str(value)
+    half = _LONGEST_NAME // 2
+    return text if len(text) <= _LONGEST_NAME else f"{text[:half]}…{text[-half:]}"
