@@ -111,5 +111,6 @@ class _Place:
     def run(self) -> Run:
         run = Run(self.path)
         if self._temporary:
+            run.temporary = True
             weakref.finalize(run, self._temporary.cleanup)
         return run

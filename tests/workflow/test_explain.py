@@ -148,7 +148,7 @@ def test_a_pair_has_one_status_in_the_list_and_in_its_explanation(command, copy,
             {"do": "kill", "nodes": ["east"]},
             [
                 "It opened at both ends, but east crashed at T, "
-                "before the verdict 'delivered' from east was safe on west's disk."
+                "before its verdict 'delivered' was safe on the disk of west."
             ],
         ),
     ],

@@ -193,3 +193,14 @@ def test_two_pages_in_one_folder_keep_their_own_figures(command, copy):
 def test_a_page_is_not_written_under_another_formats_name(command, copy):
     status, said = command("report", copy, "--out", "x.pdf")
     assert status == 2 and "--figures pdf" in said and not Path("x.pdf").exists()
+
+
+def test_a_pdf_takes_letters_from_other_fonts_and_says_if_none_has_them(command):
+    """Matplotlib's usual font lacks both. Another that it ships has the first, and Unicode has no second."""
+    for letter, lacking in (("\N{MATHEMATICAL BOLD SCRIPT CAPITAL A}", False), ("\U00032400", True)):
+        line = swapchain.from_networkx(shapes.chain(2))
+        nodes = (replace(line.nodes[0], name=f"east {letter}"), *line.nodes[1:])
+        run = swapchain.simulate(replace(line, nodes=nodes), {"duration_ms": 600})
+        status, said = command("explain", run.path, run.pairs["pair"][0], "--out", "pair.pdf")
+        assert status == 0 and (f"No installed font has {letter}" in said) == lacking and "Glyph" not in said
+        assert lacking or b"LastResort" not in Path("pair.pdf").read_bytes()  # the font of boxes

@@ -194,15 +194,31 @@ def test_a_fault_costs_only_those_whose_route_it_held(view):
     assert cells(view(swapchain.Run(run.path).report()), "#faults")[0][4] == "unknown"
 
 
-def test_time_with_no_request_open_is_not_a_faults_cost():
+def single_requests(times, fault, deadline_ms):
+    Path("requests.csv").write_text("at_ms,src,dst\n" + "".join(f"{ms},west,east\n" for ms in times))
+    load = {"load.demand": "", "load.trace": "requests.csv", "load.deadline_ms": deadline_ms}
+    run = swapchain.simulate(
+        swapchain.from_networkx(shapes.chain(4)), load | {"duration_ms": 3000, "fault": [fault]}
+    )
+    return run, run.requests.sort("submitted_ms").to_dicts()
+
+
+def test_time_in_which_two_sites_want_nothing_is_no_part_of_a_faults_cost():
     """One request is held up by the fault, and the next comes long after it."""
-    Path("requests.csv").write_text("at_ms,src,dst\n0,west,east\n290,west,east\n2000,west,east\n")
     fault = {"at_ms": 300, "do": "pause", "nodes": ["r2"], "for_ms": 100}
-    settings = {"duration_ms": 2500, "load.demand": "", "load.trace": "requests.csv", "fault": [fault]}
-    run = swapchain.simulate(swapchain.from_networkx(shapes.chain(4)), settings)
-    _, held_up, last = run.requests.sort("submitted_ms").to_dicts()
+    run, (_, held_up, last) = single_requests([0, 290, 2000], fault, 5000)
     took = run.faults["served_again_max_ms"].item()
     assert 100 < took <= held_up["ended_ms"] - 300 + last["wait_ms"] < 1000
+
+
+def test_the_time_after_a_request_that_was_not_delivered_is_part_of_it():
+    fault = {"at_ms": 300, "do": "kill", "nodes": ["r2"], "for_ms": 500}
+    run, (_, lost, _) = single_requests([0, 400, 2500], fault, 150)
+    cost = run.faults.row(0, named=True)
+    assert lost["outcome"] != "delivered" and lost["ended_ms"] < 2000 and cost["requests_not_delivered"] == 1
+    assert cost["served_again_max_ms"] == pytest.approx(
+        run.pairs["delivered_ms"].max() - lost["submitted_ms"]
+    )
 
 
 def test_each_void_pair_has_one_sentence_that_names_a_message(run, report, view):

@@ -1,6 +1,6 @@
 """Draws one run's charts: over time, and by the length of the route."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 import numpy as np
@@ -20,6 +20,7 @@ from swapchain.report.panels import WIDE, arrange, new_panels
 
 PANEL_HEIGHT: Final = 105.0  # points
 RATE_TITLE: Final = "delivered per\nsimulated second"
+_MOST_LINES: Final = 50  # at the faults' starts; more would hide the chart
 _OUTCOME_COLOURS: Final = dict(zip(OUTCOMES, (BLUE, ORANGE, PURPLE, INK), strict=True))
 _KIND_STYLES: Final = dict(zip(KINDS, ((BLUE, "o", -0.12), (ORANGE, "s", 0.12)), strict=True))
 
@@ -37,13 +38,14 @@ def over_time(
     key.append((steps(waits, table, "wait_p99_ms", SKY), "p99 wait"))
     end_ms = table["to_ms"][-1]
     outside = [(0, window_ms[0]), (window_ms[1], max(window_ms[1], end_ms))]
-    spans = [(interval.start_ms, min(interval.stop_ms, end_ms)) for interval in faults]
+    spans = _merged((interval.start_ms, min(interval.stop_ms, end_ms)) for interval in faults)
+    marked = [interval.start_ms for interval in faults] if len(faults) <= _MOST_LINES else []
     for axes in panels:
         from_zero(axes)
         axes.set_xlim(0, end_ms)
         _shade(axes, outside, GREY, 0.15)
-        _shade(axes, spans, RED, 0.1)
-        starts = [[(start, 0), (start, 1)] for start, _ in spans]
+        _shade(axes, spans, RED, 0.15)
+        starts = [[(start, 0), (start, 1)] for start in marked]
         lines = LineCollection(starts, color=RED, lw=0.6, transform=axes.get_xaxis_transform(), zorder=0.8)
         axes.add_collection(lines, autolim=False)
     key.append((Patch(color=GREY, alpha=0.25, lw=0), "warm-up, drain"))
@@ -70,9 +72,20 @@ def from_zero(axes: Axes) -> None:
     axes.set_ylim(0, max(axes.get_ylim()[1], 1))
 
 
+def _merged(spans: Iterable[tuple[float, float]]) -> list[tuple[float, float]]:
+    """Of spans in order of their starts, those that overlap become one."""
+    merged: list[tuple[float, float]] = []
+    for start, stop in spans:
+        if merged and start <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(merged[-1][1], stop)
+        else:
+            merged.append((start, stop))
+    return merged
+
+
 def _shade(axes: Axes, spans: Sequence[tuple[float, float]], colour: str, alpha: float) -> None:
     boxes = [[(start, 0), (start, 1), (stop, 1), (stop, 0)] for start, stop in spans]
-    shades = PolyCollection(boxes, color=colour, alpha=alpha, lw=0, zorder=0.7)
+    shades = PolyCollection(boxes, color=colour, alpha=alpha, lw=0.3, zorder=0.7)
     shades.set_transform(axes.get_xaxis_transform())
     axes.add_collection(shades, autolim=False)
 

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import cycle, product
+from itertools import count, cycle, product
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -80,12 +80,15 @@ def compare(
 
 
 def _folder_names(runs: Sequence[RunResults]) -> list[str]:
-    """As much of each path as tells it from the others."""
+    """As much of each path as tells it from the others. A temporary folder goes by its scenario's name."""
     paths = [Path(os.path.normpath(run.path)) for run in runs]
-    length = 1
-    while len({path.parts[-length:] for path in paths}) < len(set(paths)):
-        length += 1
-    return [str(Path(*path.parts[-length:])) for path in paths]
+
+    def tail(path: Path) -> str:
+        others = [other.parts for other in paths if other != path]
+        length = next(n for n in count(1) if all(parts[-n:] != path.parts[-n:] for parts in others))
+        return str(Path(*path.parts[-length:]))
+
+    return [run.scenario.name if run.temporary else tail(path) for run, path in zip(runs, paths, strict=True)]
 
 
 def _labels(differing: dict[str, list[str]], folders: Sequence[str]) -> list[str]:

@@ -2,7 +2,8 @@
 
 A fault hits two sites if it holds one of them, or a node or link on one of their usual routes, while they
 have a request open. They are served again when a pair that was begun after the fault's start is delivered: an
-older one may get through before the fault is felt. Time in which they had no request open does not count.
+older one may get through before the fault is felt. Time in which all their requests had been delivered
+does not count.
 """
 
 from collections.abc import Sequence
@@ -38,7 +39,7 @@ _SCHEMA: Final = {
 
 
 def fault_cost_frame(run: RunResults, faults: Sequence[FaultInterval]) -> pl.DataFrame:
-    """A fault's costs are null if a trace that would show whom it hit is missing, or was dropped."""
+    """A fault's costs are null if a trace that would show whom it hit is missing or was dropped, or a ledger is."""
     names, costs = [node.name for node in run.scenario.nodes], _Costs(run) if faults else None
     rows = [
         {
@@ -71,6 +72,10 @@ class _Costs:
             .select("sites", "pair", "begun_ms", "delivered_ms")
             .drop_nulls("begun_ms")
             .sort("begun_ms")
+            .with_columns(
+                first_ms=pl.min("begun_ms").over("sites"),
+                usual_until_ms=pl.col("begun_ms").shift(-USUAL_PAIRS, fill_value=np.inf).over("sites"),
+            )
         )
         self._requests = (
             requests.join(self._sites, on=["a", "b"])
@@ -87,8 +92,10 @@ class _Costs:
     def of(self, interval: FaultInterval) -> dict[str, Any]:
         event, start = interval.event, interval.start_ms
         traced = {a for a, _ in event.links} or set(event.nodes)
-        dropped = start < (self._run.summary.audited_live_until_ms or 0)
-        if dropped or not all(self._run.folder.trace(node).exists() for node in traced):
+        summary = self._run.summary
+        dropped = start < (summary.audited_live_until_ms or 0)
+        ledgers_lost = summary.pairs_delivered < summary.delivered
+        if dropped or ledgers_lost or not all(self._run.folder.trace(node).exists() for node in traced):
             return {}
         theirs = self._requests.filter(
             pl.col("ended_ms") >= start, pl.col("sites").is_in(self._exposed(interval).implode())
@@ -101,18 +108,15 @@ class _Costs:
             .agg(again_ms=pl.min("delivered_ms"))
         )
         opened = pl.col("submitted_ms").clip(start, pl.col("again_ms"))
-        closed = pl.min_horizontal("ended_ms", "again_ms")
+        closed = pl.when("lost").then("again_ms").otherwise(pl.min_horizontal("ended_ms", "again_ms"))
         # The length of the union of the requests' spans, which are in order of their starts.
-        waited = (closed - pl.max_horizontal(opened, closed.cum_max().shift())).clip(0).sum()
-        never = pl.col("again_ms").is_infinite().first() & pl.col("lost").any()
+        waited = (closed - pl.max_horizontal(opened, closed.cum_max().shift())).fill_nan(0).clip(0).sum()
         hit = (
             theirs.join(again, on="sites", how="left", maintain_order="left")
             .with_columns(pl.col("again_ms").fill_null(np.inf))
             .filter(pl.col("submitted_ms") <= pl.col("again_ms").clip(interval.stop_ms))
             .group_by("sites")
-            .agg(
-                pl.min("submitted_ms"), pl.sum("lost"), took_ms=pl.when(never).then(np.inf).otherwise(waited)
-            )
+            .agg(pl.min("submitted_ms"), pl.sum("lost"), took_ms=waited)
             .filter(pl.col("submitted_ms") <= interval.stop_ms)
         )
         voids = self._voids.filter(
@@ -131,14 +135,11 @@ class _Costs:
 
     def _exposed(self, interval: FaultInterval) -> pl.Series:
         """The pairs of sites that include a target, or whose usual routes do."""
-        event, times = interval.event, self._delivered["begun_ms"]
-        before = self._delivered.head(times.search_sorted(interval.start_ms))
-        after = self._delivered.slice(times.search_sorted(interval.stop_ms))
+        event, start, begun = interval.event, interval.start_ms, pl.col("begun_ms")
+        before = self._delivered.filter(begun < start, pl.col("usual_until_ms") >= start)
         # Sites that had no pair yet show their usual routes once the fault is over.
-        after = after.filter(~pl.col("sites").is_in(before["sites"].unique().implode()))
-        usual = pl.concat(
-            [before.group_by("sites").tail(USUAL_PAIRS), after.group_by("sites").head(USUAL_PAIRS)]
-        )
+        after = self._delivered.filter(pl.col("first_ms") >= start, begun >= interval.stop_ms)
+        usual = pl.concat([before, after.group_by("sites").head(USUAL_PAIRS)])
         if event.links:
             through = [self._loads(a)["id"][self._loads(a)["b"] == b] for a, b in event.links]
             names = []

@@ -26,6 +26,8 @@ SKY: Final = "#56b4e9"
 INK: Final = "#22282f"
 GREY: Final = "#98a1ab"
 
+_DIGITS: Final = re.compile(r"(?<=\.\d\d)\d+")
+
 _STYLE: Final[dict[str, Any]] = {
     "text.parse_math": False,  # a name with dollar signs is a name
     "svg.fonttype": "none",
@@ -74,7 +76,9 @@ def inline(figure: Figure) -> str:
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Glyph .* missing")  # the browser draws the text, in its own fonts
         figure.savefig(text, format="svg", metadata=dict.fromkeys(("Date", "Creator", "Format", "Type")))
-    svg = text.getvalue()
+    # A hundredth of a point is exact enough. Without the rest, and the indentation, it is much shorter.
+    svg = re.sub(r"\n *", " ", text.getvalue())
+    svg = re.sub(r'(?<= [dxy]=")[^"<>]*(?="[^<>]*/>)', lambda found: _DIGITS.sub("", found[0]), svg)
     return re.sub(r' width="[^"]*" height="[^"]*"', "", svg[svg.index("<svg") :], count=1)
 
 

@@ -2,10 +2,12 @@
 
 import unicodedata
 from collections.abc import Iterable
+from contextlib import suppress
 from functools import cache
+from itertools import product
 from typing import Final
 
-from matplotlib.font_manager import FontProperties, findfont, fontManager, get_font
+from matplotlib.font_manager import FontProperties, findfont, findSystemFonts, fontManager, get_font
 from matplotlib.ft2font import FT2Font, LoadFlags
 
 FONT: Final = "DejaVu Sans"  # comes with Matplotlib
@@ -28,7 +30,12 @@ def wrapped(text: str, width: float, bold: bool = False) -> str:
     lines = [""]
     for character in text:
         line = lines[-1]
-        if line and character != " " and _ems(character, bold) and text_width(line + character, bold) > width:
+        if (
+            line
+            and character not in " ,.;:)"
+            and _ems(character, bold)
+            and text_width(line + character, bold) > width
+        ):
             cut = max(line.rfind(mark) for mark in " -_/") + 1 or len(line)
             lines[-1:] = [line[:cut].rstrip(), line[cut:]]
         lines[-1] += character
@@ -37,35 +44,40 @@ def wrapped(text: str, width: float, bold: bool = False) -> str:
 
 def fonts_for(texts: Iterable[str]) -> tuple[list[str], set[str]]:
     """The installed fonts that have the characters which FONT lacks, and the characters that none has."""
-    missing = {character for character in set("".join(texts)) if not _has(_font(False), character)}
+    wanted = set(product("".join(texts), (False, True)))  # in plain and in bold
+    missing = wanted - _covered(FONT, wanted)
+    if not missing:
+        return [], set()
+    # Matplotlib lists the fonts only once, when it is first used.
+    for path in sorted(set(findSystemFonts()) - {entry.fname for entry in fontManager.ttflist}):
+        with suppress(OSError, RuntimeError):
+            fontManager.addfont(path)
+    # The last resort has a placeholder for every character.
+    installed = {entry.name for entry in fontManager.ttflist if not entry.name.startswith("Last Resort")}
     families: list[str] = []
-    plain = (entry for entry in fontManager.ttflist if entry.style == "normal" and entry.weight == 400)
-    for entry in sorted(plain, key=lambda entry: ("Sans" not in entry.name, len(entry.name), entry.name)):
-        if missing and not entry.name.startswith("Last Resort"):  # which has a placeholder for everything
-            try:
-                font = FT2Font(entry.fname)
-            except (OSError, RuntimeError):  # removed since Matplotlib listed it
-                continue
-            if found := {character for character in missing if _has(font, character)}:
-                families.append(entry.name)
+    for family in sorted(installed, key=lambda name: ("Sans" not in name, len(name), name)):
+        with suppress(OSError, RuntimeError, ValueError):  # a font that cannot be read
+            if missing and (found := _covered(family, missing)):
+                families.append(family)
                 missing -= found
-    return families, missing
+    return families, {character for character, _ in missing}
 
 
-def _has(font: FT2Font, character: str) -> bool:
-    return font.get_char_index(ord(character)) > 0
+def _covered(family: str, wanted: set[tuple[str, bool]]) -> set[tuple[str, bool]]:
+    fonts = {bold: _font(family, bold) for bold in (False, True)}
+    return {(character, bold) for character, bold in wanted if fonts[bold].get_char_index(ord(character))}
 
 
-def _font(bold: bool) -> FT2Font:
-    return get_font(findfont(FontProperties(family=[FONT], weight="bold" if bold else "normal")))
+def _font(family: str, bold: bool) -> FT2Font:
+    return get_font(findfont(FontProperties(family=[family], weight="bold" if bold else "normal")))
 
 
 @cache
 def _ems(character: str, bold: bool) -> float:
     if unicodedata.category(character) in ("Mn", "Me", "Cf"):
         return 0.0
-    font = _font(bold)
-    if not _has(font, character):
+    font = _font(FONT, bold)
+    if not font.get_char_index(ord(character)):
         return _UNKNOWN_EMS
     font.set_size(100, 72)
     return font.load_char(ord(character), LoadFlags.NO_HINTING).linearHoriAdvance / 65536 / 100

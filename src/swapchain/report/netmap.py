@@ -25,7 +25,8 @@ _MOST_NAMED: Final = 40
 _LABEL_WIDTH: Final = 90.0
 _MARGIN: Final = 18.0
 _SCALE_HEIGHT: Final = 2 * LINE + 24  # the colour scale, with its numbers and title
-_ROLES: Final = (("relay", "relay", "o", "#7d8791", 1.0), ("endpoint", "site", "s", INK, 1.4))
+# A relay may stand at the very place of a site, so it is smaller and drawn later.
+_ROLES: Final = (("endpoint", "site", "s", INK, 1.5), ("relay", "relay", "o", "#7d8791", 0.8))
 # Where a label may lie from its node, best first.
 _DIRECTIONS: Final = np.array([(0, 1), (0, -1), (1, 0), (-1, 0), (1, 1), (-1, 1), (1, -1), (-1, -1)])
 
@@ -35,8 +36,7 @@ class Label(NamedTuple):
     text: str
     bold: bool
     centre: Rows
-    size: Rows
-    leader: bool  # a line joins it to its node
+    tip: Rows | None  # where a line from its node ends, unless it lies right beside the node
 
 
 def busiest(nodes: pl.DataFrame, role: str) -> pl.DataFrame:
@@ -111,33 +111,49 @@ def _place_labels(nodes: pl.DataFrame, points: Rows, room: Rows, diameter: float
     first = [node for role, *_ in _ROLES for node in busiest(nodes, role)["node"]]
     sites = np.flatnonzero(nodes["role"] == "endpoint").tolist()
     others = [*sites, *(range(nodes.height) if nodes.height <= _MOST_NAMED else ())]
+    first.sort(
+        key=lambda node: -(text_width(nodes["name"][node], True) // _LABEL_WIDTH)
+    )  # the hardest to place
     named = list(dict.fromkeys([*first, *(others if len(sites) <= _MOST_NAMED else ())]))
     centres, sizes = points[named], np.full((len(named), 2), 1.2 * diameter)  # what a label may not cover
     crowded, labels = nodes.height > _MOST_NAMED, []
-    for node in named:
-        bold = node in first
+    for own, node in enumerate(named):
+        bold, point = node in first, points[node]
         text = wrapped(nodes["name"][node], _LABEL_WIDTH, bold)
         size = np.array([text_width(text, bold) + 3, text_height(text) + 1])
         gaps = np.arange(8 * crowded, room.max() if bold else 8 * crowded + 9, 8) + 0.6 * diameter + 0.5
-        places = (points[node] + _DIRECTIONS * (gaps[:, None, None] + size / 2)).reshape(-1, 2)
-        places = np.clip(places, size / 2, np.maximum(room - size / 2, size / 2))
-        free = (abs(places[:, None] - centres) >= (sizes + size) / 2).any(axis=2).all(axis=1)
-        if free.any() and (size <= room).all():
-            best = int(free.argmax())
-            labels.append(Label(node, text, bold, places[best], size, crowded or best >= 4))
-            centres, sizes = np.vstack([centres, places[best]]), np.vstack([sizes, size])
-        elif bold:
-            return None
+        wanted = (point + _DIRECTIONS * (gaps[:, None, None] + size / 2)).reshape(-1, 2)
+        places = np.clip(wanted, size / 2, np.maximum(room - size / 2, size / 2))
+        free = ~_overlap(places, size, centres, sizes).any(axis=1) & (size <= room).all()
+        if not free.any():
+            if bold:
+                return None
+            continue
+        # A line to the label should pass no other label or named node, which it might seem to belong to.
+        tips = np.clip(point, places - size / 2, places + size / 2)
+        crosses = np.delete(_overlap((tips + point) / 2, abs(tips - point), centres, sizes), own, 1).any(
+            axis=1
+        )
+        best = int((free & ~crosses).argmax() if (free & ~crosses).any() else free.argmax())
+        beside = best < 4 and not crowded and abs(places[best] - wanted[best]).max() < diameter
+        labels.append(Label(node, text, bold, places[best], None if beside else tips[best]))
+        centres = np.vstack([centres, places[best], (tips[best] + point) / 2])
+        sizes = np.vstack([sizes, size, abs(tips[best] - point)])
     return labels
+
+
+def _overlap(centres: Rows, sizes: Rows, other_centres: Rows, other_sizes: Rows) -> Rows:
+    """A row for each box, and a column for each other box."""
+    reach = (np.reshape(sizes, (-1, 1, 2)) + other_sizes) / 2
+    overlap: Rows = (abs(centres[:, None] - other_centres) < reach).all(axis=2)
+    return overlap
 
 
 def _draw_labels(axes: Axes, labels: Sequence[Label], points: Rows) -> None:
     backing = {"boxstyle": "square,pad=0.1", "color": "white", "alpha": 0.85, "lw": 0}
     for label in labels:
-        if label.leader:
-            point = points[label.node]
-            nearest = np.clip(point, label.centre - label.size / 2, label.centre + label.size / 2)
-            axes.plot(*np.transpose([point, nearest]), color=INK, lw=0.6, zorder=2)
+        if label.tip is not None:
+            axes.plot(*np.transpose([points[label.node], label.tip]), color=INK, lw=0.6, zorder=2)
         x, y = label.centre
         weight = "bold" if label.bold else "normal"
         axes.text(x, y, label.text, ha="center", va="center", fontweight=weight, bbox=backing)

@@ -1,5 +1,6 @@
 """What all pages share: their charts and CSV files, and the filling in of a template."""
 
+import logging
 import warnings
 from base64 import b64encode
 from collections.abc import Callable, Iterable, Iterator
@@ -98,12 +99,13 @@ class PageWriter:
 @contextmanager
 def drawing(names: Iterable[str], figure_format: str | None) -> Iterator[None]:
     """The style for figures that show these names. A browser finds its own fonts, but a PDF or PNG needs ours."""
+    # Or it would remark on each font that has no bold.
+    logging.getLogger("matplotlib.font_manager").setLevel(logging.ERROR)
     families, missing = fonts_for(names) if figure_format in ("pdf", "png") else ([], set())
     if missing:
         warnings.warn(
             f"No installed font has {' '.join(sorted(missing)[:5])}, so the {figure_format} shows boxes there. "
-            "Save it as svg, or install such a font and delete Matplotlib's list of fonts in "
-            f"{matplotlib.get_cachedir()}.",
+            "Install such a font, or save it as svg.",
             MissingFont,
             stacklevel=1,
         )

@@ -88,10 +88,9 @@ def _bottleneck(page: PageWriter, run: RunResults, context: RunContext) -> dict[
 
 def _over_time(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
     faults, table = fault_intervals(context.faults), time_table(run)
-    listed = faults[:_MOST_LISTED]
-    costs = fault_cost_frame(run, listed)
+    costs = fault_cost_frame(run, faults[:_MOST_LISTED])
     return {
-        "time": page.chart("time", table, partial(charts.over_time, table, run.window_ms, listed)),
+        "time": page.chart("time", table, partial(charts.over_time, table, run.window_ms, faults)),
         "bin_ms": table["to_ms"][0],
         "faults": faults,
         "costs": costs.to_dicts(),

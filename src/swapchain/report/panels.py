@@ -64,7 +64,7 @@ def arrange(
         right = max(_RIGHT, numbers / 2 + 1)
         if across:
             cell = width / len(panels)
-            place(axes, number * cell + lefts[number], bottom, cell - lefts[number] - right, height)
+            place(axes, number * cell + lefts[number], bottom, cell - lefts[number] - right - _RIGHT, height)
         else:
             lower = len(panels) - 1 - number
             place(axes, max(lefts), bottom + step * lower, width - max(lefts) - right, height)

@@ -19,6 +19,7 @@ class RunResults:
 
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path).absolute()
+        self.temporary = False  # the folder goes when this object does
         self.folder = open_run(self.path)
         self.scenario = self.folder.scenario()
 

@@ -57,7 +57,7 @@ _ROW_HEIGHT: Final = 22.0  # points
 
 def spacetime(timeline: PairTimeline, width: float = COLUMN) -> Figure:
     (axes,) = new_panels(width, "")
-    names = [wrapped(timeline.context.names[node], 0.27 * width, bold=True) for node in timeline.route]
+    names = [wrapped(timeline.context.names[node], 0.31 * width, bold=True) for node in timeline.route]
     strokes = Strokes(timeline).by_label
     for label, style in _STYLES.items():
         if points := [point for stroke in strokes[label] for point in (*stroke, _GAP)]:

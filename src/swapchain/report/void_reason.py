@@ -114,10 +114,16 @@ class _VoidPair:
             for end in (sequencer, follower)
             if (stop := self._stop(end, lease.ms, judged.ms if judged else inf, pauses=False))
         }
+        if len(deaths) == 2:
+            last = max(stop.start_ms for stop in deaths.values())
+            return (
+                f"both had crashed by {last:,.1f} ms, before the verdict 'delivered' was safe on their disks"
+            )
         if sequencer in deaths:
-            who = " and ".join(self._stopped(end, stop) for end, stop in deaths.items())
-            verdict = f"the verdict 'delivered' from {self._name(sequencer)}"
-            return f"{who}, before {verdict} was safe on {self._name(follower)}'s disk"
+            return (
+                f"{self._stopped(sequencer, deaths[sequencer])}, "
+                f"before its verdict 'delivered' was safe on the disk of {self._name(follower)}"
+            )
         if follower in deaths:
             return (
                 f"{self._stopped(follower, deaths[follower])}, "
