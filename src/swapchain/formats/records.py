@@ -25,6 +25,7 @@ with SEAL is incomplete.
     VOID       chain    request        -        far end    -         -
     OUTCOME    request  -              -        far end    reason    outcome
     SEAL       -        -              -        -          -         -
+    PAIR       circuit  pair           memory   far end    try       -
 
 SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. The chain in those records is the one
 that the command named, not necessarily the one that the memory held. After a BOOT, memories hold what the
@@ -35,6 +36,13 @@ the herald has one record for each try that it covers, at the time of that try's
 commit relay had both leases. COMMIT: an end learnt the commit, from the relay or from a confirm. ABORT: this
 node started an abort. SYNC: so many entries of this end's own stream, and of its copy of the other, are now
 on its disk; after a BOOT it says what the disk held.
+
+In a circuit, `chain` is the circuit in all records but DELIVER and VOID, which name the pair, and a LOAD has the
+flag IN_CIRCUIT. Tries that fail leave no record. Each end's LEASE follows the herald, and has its own expiry and the
+best grade that the circuit allows. PAIR gives a half its pair's identity: at the sequencer just before the LEASE, and at
+the follower just before the COMMIT. That COMMIT has the pair's expiry as its value, and `a`, `b` and `c` as in PAIR.
+Two leases that meet too late for a pair leave no COMMIT, and both halves are released. There is no DECIDE. An ABORT
+has the memory, neighbour and try of the half whose segment this node discards.
 
 OPEN, REFUSE, ACCEPT, DELIVER, VOID and OUTCOME are what the site's applications were told; both ends are
 told all but refusals. A client that sends its key again repeats SUBMIT and is told again. `client` is a
@@ -69,6 +77,9 @@ DELIVER: Final = 16
 VOID: Final = 17
 OUTCOME: Final = 18
 SEAL: Final = 19
+PAIR: Final = 20
+
+IN_CIRCUIT: Final = 2  # a flag of LOAD
 
 OUTSIDE: Final = -1
 FIRST_ARRIVAL: Final = -2
@@ -83,6 +94,7 @@ CAUSES: Final = (
     "too late",
     "mismatch",
     "unwanted",
+    "cut off",
 )
 DECLINED: Final = 1
 LINK_FAILED: Final = 2
@@ -91,3 +103,4 @@ SWAP_FAILED: Final = 4
 TOO_LATE: Final = 5
 MISMATCH: Final = 6
 UNWANTED: Final = 7
+CUT_OFF: Final = 8
