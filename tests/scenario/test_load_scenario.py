@@ -87,3 +87,28 @@ def test_a_file_in_an_override_may_be_where_the_user_stands(folder, tmp_path, mo
 def test_sites_with_no_route_between_them_are_not_an_input_error(folder, edit):
     edit("links.csv", lambda text: text.replace("r1,r2,2.125,1,\n", ""))
     assert len(load_scenario(folder).demand) == 2
+
+
+def test_the_keys_of_circuits_survive_a_later_override(folder):
+    keys = ["scheduler=auto", "cutoff_ms=20", "policy=lab.rules:mine", "route=lab.rules:way"]
+    scenario = load_scenario(folder, ["hardware.attempt_ms=0.5", *(f"protocol.{key}" for key in keys)])
+    assert with_overrides(scenario, ["seed=2"]).protocol == scenario.protocol
+    assert (scenario.hardware.attempt_ms, scenario.protocol.cutoff_ms) == (0.5, 20)
+    assert (scenario.protocol.policy, scenario.protocol.route) == ("lab.rules:mine", "lab.rules:way")
+    undone = with_overrides(scenario, ["protocol.cutoff_ms=auto", "protocol.policy="]).protocol
+    assert (undone.cutoff_ms, undone.policy) == (None, "")
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        "protocol.policy=mine",
+        "protocol.route=my file.py:way",
+        "protocol.cutoff_ms=-1",
+        "protocol.cutoff_ms=soon",
+        "hardware.attempt_ms=-1",
+    ],
+)
+def test_bad_values_for_circuits_are_refused(folder, setting):
+    with pytest.raises(BadInput, match=setting.partition("=")[0]):
+        load_scenario(folder, [setting])

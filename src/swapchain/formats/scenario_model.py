@@ -10,6 +10,7 @@ from msgspec import Struct
 
 Kind = Literal["keep", "measure"]
 Commit = Literal["auto", "confirmed", "leased"]
+Scheduler = Literal["auto", "calendar", "greedy"]
 SecondRoute = Literal["never", "leased", "always"]
 Action = Literal["kill", "pause", "wipe", "rollback", "partition", "cut", "slow"]
 Moment = Literal["after_swap", "between_commits", "mid_step", "mid_sync", "mid_reconcile"]
@@ -33,6 +34,7 @@ class Hardware(Struct, frozen=True, forbid_unknown_fields=True):
     coherence_ms: float = 1000
     clock_error_ms: float = 0.1
     disk_ms: float = 2
+    attempt_ms: float = 0  # above 0, tries start only at its whole multiples
 
 
 class Channel(Struct, frozen=True, forbid_unknown_fields=True):
@@ -44,9 +46,12 @@ class Channel(Struct, frozen=True, forbid_unknown_fields=True):
 class Protocol(Struct, frozen=True, forbid_unknown_fields=True):
     order: str = "auto"
     commit: Commit = "auto"
-    scheduler: Literal["calendar", "greedy"] = "calendar"
+    scheduler: Scheduler = "calendar"
     second_route: SecondRoute = "always"
     link_repair: bool = True
+    cutoff_ms: float | None = None  # None leaves it to the planner
+    policy: str = ""  # "module:name", or empty for the one that `order` names
+    route: str = ""  # "module:name", or empty for the planner's own choice
 
 
 class Load(Struct, frozen=True):

@@ -13,23 +13,26 @@ from swapchain.planning.orders import Schedule
 from swapchain.planning.tries import Hop
 
 
+def import_plugin(key: str, name: str) -> Any:
+    """What `protocol.KEY = "module:function"` names."""
+    module, _, function = name.partition(":")
+    if "" not in sys.path:
+        sys.path.append("")  # the current folder; last, so that no file in it can hide a library
+    try:
+        return getattr(import_module(module), function)
+    except Exception as error:
+        problem = f"{type(error).__name__}: {error}"
+        if isinstance(error, ModuleNotFoundError):
+            problem += "; it must be in the current folder or on PYTHONPATH"
+        raise BadInput(f"protocol.{key}: {name} cannot be loaded: {problem}") from error
+
+
 class CustomOrder:
     """`name` is `module:function`."""
 
     def __init__(self, name: str) -> None:
         self._name = name
-        module, _, function = name.partition(":")
-        if "" not in sys.path:
-            sys.path.append("")  # the current folder; last, so that no file in it can hide a library
-        try:
-            self._function: Any = getattr(import_module(module), function)
-        except Exception as error:
-            hint = (
-                "; it must be in the current folder or on PYTHONPATH"
-                if isinstance(error, ModuleNotFoundError)
-                else ""
-            )
-            raise self._error(f"cannot be loaded: {type(error).__name__}: {error}{hint}") from error
+        self._function: Any = import_plugin("order", name)
 
     def schedules(self, hops: list[Hop]) -> list[Schedule]:
         try:

@@ -9,7 +9,7 @@ import msgspec
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
-from swapchain.scenario.notes import note_rounding
+from swapchain.scenario.notes import note_surprises
 from swapchain.scenario.resolve import resolve
 from swapchain.scenario.rules import suggest
 from swapchain.scenario.source import Source
@@ -36,7 +36,7 @@ def load_scenario(source: str | Path | None = None, overrides: Sequence[str] = (
         raise BadInput(f"{path.parent}: is a damaged run folder: {error}") from None
     if overrides:
         return with_overrides(scenario, overrides)
-    note_rounding(scenario)
+    note_surprises(scenario)
     return scenario
 
 
@@ -62,7 +62,7 @@ def _finish(source: Source, overrides: Sequence[str]) -> Scenario:
     finally:
         if collecting:
             gc.enable()
-    note_rounding(scenario)
+    note_surprises(scenario)
     return scenario
 
 

@@ -20,12 +20,21 @@ def note(text: str) -> None:
     logging.getLogger("swapchain").warning("swapchain: note: %s", text)
 
 
-def note_rounding(scenario: Scenario) -> None:
+def note_surprises(scenario: Scenario) -> None:
+    _note_rounding(scenario)
+    protocol = scenario.protocol
+    for key, given in (("policy", protocol.policy), ("cutoff_ms", protocol.cutoff_ms is not None)):
+        if given and protocol.scheduler == "calendar":
+            note(f'protocol.{key}: has no effect, because scheduler = "calendar" makes no circuits')
+
+
+def _note_rounding(scenario: Scenario) -> None:
     """Name each key and column with a time that whole microseconds change noticeably."""
     groups: list[tuple[str, Sequence[Struct]]] = [
         ("", [scenario]),
         ("hardware.", [scenario.hardware]),
         ("channel.", [scenario.channel]),
+        ("protocol.", [scenario.protocol]),
         ("links: ", scenario.links),
         ("demand: ", scenario.demand),
         ("demand: ", [row.ask for row in scenario.demand]),

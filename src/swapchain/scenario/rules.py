@@ -103,15 +103,33 @@ class Choice(Text):
         return word
 
 
-class Order(Choice):
-    """A built-in swap order, or "module:function". The function is imported only when a run needs it."""
+class Plugin(Text):
+    """A user's own code, as "module:function", or empty for none. It is imported only when a run needs it."""
 
     def check(self, value: object) -> str:
-        if not isinstance(value, str) or ":" not in value:
-            return super().check(value)
-        if not re.fullmatch(r"(?!\d)\w+(\.(?!\d)\w+)*:(?!\d)\w+", value):
+        name = super().check(value)
+        if name and not re.fullmatch(r"(?!\d)\w+(\.(?!\d)\w+)*:(?!\d)\w+", name):
             raise Unfit(f'{shown(value)} must have the form "module:function"')
-        return value
+        return name
+
+
+class Order(Choice):
+    """A built-in swap order, or a `Plugin`."""
+
+    def check(self, value: object) -> str:
+        return Plugin().check(value) if isinstance(value, str) and ":" in value else super().check(value)
+
+
+@dataclass(frozen=True)
+class OrAuto(Rule):
+    """A number, or "auto", which leaves it to the planner and is stored as None."""
+
+    number: Number
+
+    def check(self, value: object) -> float | None:
+        if value is None or (isinstance(value, str) and tidy(value).casefold() == "auto"):
+            return None
+        return self.number.check(value)
 
 
 class Name(Text):

@@ -4,8 +4,8 @@ from collections.abc import Mapping
 from typing import Any, NamedTuple, get_args
 
 from swapchain.errors import BadInput
-from swapchain.formats.scenario_model import Commit, Kind, SecondRoute
-from swapchain.scenario.rules import Choice, Flag, Name, Number, Order, Rule, Text, suggest
+from swapchain.formats.scenario_model import Commit, Kind, Scheduler, SecondRoute
+from swapchain.scenario.rules import Choice, Flag, Name, Number, OrAuto, Order, Plugin, Rule, Text, suggest
 
 MAX_NODES = 60_000  # node numbers are stored in 16 bits
 MAX_LINKS = 500_000
@@ -44,14 +44,18 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "coherence_ms": Number(0, 10**18, above=True),
         "clock_error_ms": TIME,
         "disk_ms": TIME,
+        "attempt_ms": TIME,
     },
     "channel": {"loss": Number(0, 1, below=True), "duplicate": Number(0, 1), "jitter_ms": TIME},
     "protocol": {
         "order": Order(("auto", "parallel", "nested", "sequential")),
         "commit": Choice(get_args(Commit)),
-        "scheduler": Choice(("calendar", "greedy")),
+        "scheduler": Choice(get_args(Scheduler)),
         "second_route": Choice(get_args(SecondRoute)),
         "link_repair": Flag(),
+        "cutoff_ms": OrAuto(TIME),
+        "policy": Plugin(),
+        "route": Plugin(),
     },
     "load": {"demand": Text(), "trace": Text(), **ASK},
 }

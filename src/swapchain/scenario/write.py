@@ -46,7 +46,8 @@ def write_scenario(scenario: Scenario, folder: str | Path) -> Path:
 def _document(scenario: Scenario) -> dict[str, Any]:
     document: dict[str, Any] = {key: _short(getattr(scenario, key)) for key in TOP} | {"network": {}}
     for section in ("hardware", "channel", "protocol", "load"):
-        document[section] = {key: _short(value) for key, value in asdict(getattr(scenario, section)).items()}
+        values = asdict(getattr(scenario, section))
+        document[section] = {key: _short(value) for key, value in values.items() if value not in (None, "")}
     if scenario.faults:
         document["fault"] = [fault_table(fault, scenario.nodes) for fault in scenario.faults]
     return document

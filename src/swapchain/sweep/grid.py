@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
-from swapchain.planning.plugins import CustomOrder
+from swapchain.planning.plugins import import_plugin
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.scenario.settings import Where, as_word, load
@@ -139,10 +139,11 @@ def _load(source: Where, overrides: Sequence[str], setting: dict[str, str]) -> S
 
 
 def _own_code(scenario: Scenario) -> bytes:
-    """The module of a user's own swap order, so that editing it makes its runs stale."""
-    order = scenario.protocol.order
-    if ":" not in order:
-        return b""
-    CustomOrder(order)  # imports it, or says why that fails
-    file = getattr(sys.modules[order.partition(":")[0]], "__file__", None)
-    return Path(file).read_bytes() if file and Path(file).is_file() else b""
+    """The modules of a user's own order, policy and routes, so that editing one makes its runs stale."""
+    code = b""
+    for key in ("order", "policy", "route"):
+        if ":" in (name := getattr(scenario.protocol, key)):
+            import_plugin(key, name)
+            file = getattr(sys.modules[name.partition(":")[0]], "__file__", None)
+            code += Path(file).read_bytes() if file and Path(file).is_file() else b""
+    return code
