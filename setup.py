@@ -34,6 +34,7 @@ HOT = [
     "cluster/writes/slots.py",
     "hardware/**/*.py",
     "planning/**/*.py",
+    "policies/*.py",
     "protocol/**/*.py",
     "runtime/applications.py",
     "runtime/callback_timer.py",
@@ -45,12 +46,14 @@ HOT = [
     "sim/disk.py",
     "sim/scheduler.py",
 ]
-# Exceptions to HOT. `mapped_cells` needs ctypes, and `capacity` SciPy.
-# The last two hold msgspec's classes, which it builds itself.
+# Exceptions to HOT. `mapped_cells` needs ctypes, and `capacity` SciPy. `loading` reads tracebacks.
+# The last three hold msgspec's classes, which it builds itself.
 INTERPRETED = [
     "**/__init__.py",
     "storage/mapped_cells.py",
     "planning/capacity/*.py",
+    "policies/loading.py",
+    "planning/circuit_table.py",
     "planning/timetable.py",
     "protocol/ledger/repair_messages.py",
 ]

@@ -4,6 +4,7 @@ from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
 from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
+from swapchain.planning.circuits import CircuitRoute
 from swapchain.planning.greedy import GreedySearch
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
@@ -15,6 +16,7 @@ from swapchain.planning.routes import Router
 from swapchain.planning.timetable_search import TimetableSearch
 from swapchain.planning.timing import Requirements, Timing
 from swapchain.planning.tries import Hop
+from swapchain.policies.loading import find_policy
 
 _MOST_OFFERS: Final = 200_000
 _DEAREST: Final = 1.6  # a further route may cost so many times the best one, for the same utility
@@ -42,6 +44,7 @@ class PlanSet:
         self, plans: list[Plan], reason: int = 0, note: str = "", nearest: Plan | None = None
     ) -> None:
         self.plans = plans
+        self.circuits: list[CircuitRoute] = []  # if there are any, they serve in place of the plans
         self.reason = reason
         self.note = note
         self.nearest = nearest
@@ -55,6 +58,7 @@ class Planner:
         self._order = _find_order(network, protocol.order)
         self._aligned: bool = protocol.order == "auto"
         self._commit: str = protocol.commit
+        self.policy = find_policy(protocol.order, protocol.policy)
         self._offers: dict[tuple[int, int, Need], PlanSet] = {}
 
     def offer(self, src: int, dst: int, need: Need) -> PlanSet:
@@ -67,6 +71,17 @@ class Planner:
         return offer
 
     def detour(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
+        offer = self._timetables(src, dst, need, avoid)
+        network = self.network
+        if network.scenario.protocol.scheduler != "calendar":
+            offer.circuits = [
+                CircuitRoute(network, plan.table.nodes, plan.requirements)
+                for plan in offer.plans
+                if network.greedy or plan.chance < 0.3
+            ]
+        return offer
+
+    def _timetables(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
         network, router = self.network, self.router
         paths = router.diverse(src, dst, avoid)
         if not paths:

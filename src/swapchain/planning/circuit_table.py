@@ -1,0 +1,45 @@
+"""A circuit's table: all that the nodes of a route need to know to run it. It travels with the booking.
+
+Times are microseconds. Node 0 is the end that plans, and link i joins node i, on its left, to node i + 1.
+"""
+
+from msgspec import Struct, msgpack
+
+
+class CircuitLink(Struct, array_like=True, frozen=True):
+    """At each tick a side tries on the first slots, as many as it has memories free for, up to `width`."""
+
+    period: int
+    width: int
+    left: int  # the memories that the link may take at its left node
+    right: int
+
+
+class CircuitTable(Struct, array_like=True, frozen=True, tag=0):
+    nodes: tuple[int, ...]
+    links: tuple[CircuitLink, ...]
+    reaches: tuple[tuple[int, int], ...]  # for each node, the two places that it joins in the nesting tree
+    cutoff: int  # a relay discards a segment whose oldest link is older than this
+    grade: int  # the best that a pair may have
+    strict: bool  # no lower grade will do
+    hold: int
+    confirms: tuple[int, int]  # the delays of a confirm from node 0, and to it
+    werner: float  # of the links alone, before any storage
+    min_werner: float  # a pair's must be at least this until the end of its hold
+    lead: int  # the booking must leave this long before the start
+    length: int  # links try for so long from the start
+    drain: int  # after which relays go on swapping for so long
+
+    def memories(self, place: int) -> int:
+        """The most that the circuit takes at a node."""
+        left = self.links[place - 1].right if place else 0
+        return left + (self.links[place].left if place < len(self.links) else 0)
+
+
+encode = msgpack.Encoder().encode
+decode = msgpack.Decoder(CircuitTable).decode
+
+
+def is_circuit(encoded_table: bytes) -> bool:
+    """Whether a booking's table is a circuit's. That starts with its tag, and a timetable with its nodes."""
+    return encoded_table[1] == 0

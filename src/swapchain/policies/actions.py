@@ -1,0 +1,48 @@
+"""What a policy may ask of its relay. The relay checks each action, and leaves out any that it cannot carry out."""
+
+from collections.abc import Callable, Iterable
+from typing import Final
+
+from swapchain.policies.view import Segment, View
+
+
+class Action:
+    pass
+
+
+class Swap(Action):
+    def __init__(self, left: Segment, right: Segment) -> None:
+        self.left: Final = left
+        self.right: Final = right
+
+
+class Discard(Action):
+    """Drop a segment. Its other end hears of that, and its links try again."""
+
+    def __init__(self, segment: Segment) -> None:
+        self.segment: Final = segment
+
+
+class Wait(Action):
+    """Ask the policy again after so many microseconds, even if nothing has happened."""
+
+    def __init__(self, time: float) -> None:
+        self.time: Final = time
+
+
+class Pause(Action):
+    """Make no tries on this side until the policy is next asked."""
+
+    def __init__(self, side: int) -> None:
+        self.side: Final = side
+
+
+class Clear(Action):
+    """So many of the next relays on this side discard every half that they hold."""
+
+    def __init__(self, side: int, relays: int) -> None:
+        self.side: Final = side
+        self.relays: Final = relays
+
+
+Policy = Callable[[View], Iterable[Action]]

@@ -1,0 +1,40 @@
+"""What a relay knows of one circuit. Times are microseconds.
+
+The route's nodes have places 0 to `hops`. The left side leads to place 0, which is the end that booked the circuit.
+"""
+
+from typing import Final
+
+LEFT: Final = 0
+RIGHT: Final = 1
+
+
+class Segment:
+    """A half that the relay holds, and the links that it is known to be joined to. It may already reach further."""
+
+    def __init__(
+        self, key: int, side: int, far: int, links: int, age: int, waited: int, fidelity: float
+    ) -> None:
+        self.key: Final = key  # tells it from the other halves on its side
+        self.side: Final = side
+        self.far: Final = far  # the place of its other end
+        self.links: Final = links
+        self.age: Final = age  # of its oldest link
+        self.waited: Final = waited  # since the relay heard that it reaches `far`
+        self.fidelity: Final = fidelity  # as expected now
+
+    @property
+    def level(self) -> int:
+        """Its nesting level: 0 for one link, 1 for two, 2 for up to four, and so on."""
+        return (self.links - 1).bit_length()
+
+
+class View:
+    def __init__(
+        self, place: int, hops: int, reach: tuple[int, int], left: list[Segment], right: list[Segment]
+    ) -> None:
+        self.place: Final = place
+        self.hops: Final = hops
+        self.reach: Final = reach  # the two places that this relay joins in the plan's nesting tree
+        self.left: Final = left  # in the order of their loads
+        self.right: Final = right
