@@ -26,6 +26,7 @@ with SEAL is incomplete.
     OUTCOME    request  -              -        far end    reason    outcome
     SEAL       -        -              -        -          -         -
     PAIR       circuit  pair           memory   far end    try       -
+    CIRCUIT    circuit  last load      -        far end    -         -
 
 SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. The chain in those records is the one
 that the command named, not necessarily the one that the memory held. After a BOOT, memories hold what the
@@ -42,7 +43,8 @@ flag IN_CIRCUIT. Tries that fail leave no record. Each end's LEASE follows the h
 best grade that the circuit allows. PAIR gives a half its pair's identity: at the sequencer just before the LEASE, and at
 the follower just before the COMMIT. That COMMIT has the pair's expiry as its value, and `a`, `b` and `c` as in PAIR.
 Two leases that meet too late for a pair leave no COMMIT, and both halves are released. There is no DECIDE. An ABORT
-has the memory, neighbour and try of the half whose segment this node discards.
+has the memory, neighbour and try of the half whose segment this node discards. CIRCUIT: the sequencer booked or
+extended a circuit, for which no node loads a memory after that clock reading.
 
 OPEN, REFUSE, ACCEPT, DELIVER, VOID and OUTCOME are what the site's applications were told; both ends are
 told all but refusals. A client that sends its key again repeats SUBMIT and is told again. `client` is a
@@ -78,8 +80,9 @@ VOID: Final = 17
 OUTCOME: Final = 18
 SEAL: Final = 19
 PAIR: Final = 20
+CIRCUIT: Final = 21
 
-IN_CIRCUIT: Final = 2  # a flag of LOAD
+IN_CIRCUIT: Final = 32  # a flag of LOAD
 
 OUTSIDE: Final = -1
 FIRST_ARRIVAL: Final = -2
