@@ -2,6 +2,7 @@
 
 from msgspec import Raw, Struct
 
+from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 
 
@@ -41,6 +42,16 @@ class HostConfig(Struct):
     rank: int = 0
     join_timeout: float = 60.0  # wall seconds to wait for the other machines
     elapsed: float = 0.0  # wall seconds that the command has taken so far
+
+    def __post_init__(self) -> None:
+        """A node's process may run ahead of its neighbour's only by their link's delay, so none may be 0."""
+        for link in self.scenario.links:
+            if not link.delay_ab_ms or not link.delay_ba_ms:
+                a, b = (self.scenario.nodes[node].name for node in (link.a, link.b))
+                raise BadInput(
+                    f"the link between {a!r} and {b!r} has a delay of 0, and real processes need time for a "
+                    "message; give it a delay, or use `swapchain sim`"
+                )
 
 
 class Starting(Struct, tag=True):

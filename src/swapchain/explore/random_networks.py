@@ -31,8 +31,8 @@ def round_ms(ms: float) -> float:
 
 def time_scale(scenario: Scenario) -> float:
     """Milliseconds in which a chain can be booked, made and settled: the unit of a case's times."""
-    delays = sorted(max(k.delay_ab_ms, k.delay_ba_ms) + scenario.channel.jitter_ms for k in scenario.links)
-    hardware = scenario.hardware
+    hardware, jitter = scenario.hardware, scenario.channel.jitter_ms
+    delays = sorted(max(k.delay_ab_ms, k.delay_ba_ms, hardware.attempt_ms) + jitter for k in scenario.links)
     holding = min(hardware.fade_ms, 50 * delays[-1])
     return max(holding, 1) + 2 * sum(delays[-6:]) + 6 * hardware.disk_ms + 8 * hardware.clock_error_ms
 

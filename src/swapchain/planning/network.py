@@ -60,18 +60,26 @@ class Network:
         # What a microsecond more in one memory takes from the logarithm of a pair's utility.
         self.storage_loss = UTILITY_EXPONENT / self.coherence
         self.clock_error = micros(hardware.clock_error_ms)
+        self.attempt: int = micros(hardware.attempt_ms)  # between two ticks; 0 if tries may start at any time
         self.jitter = micros(scenario.channel.jitter_ms)
         self.disk = micros(hardware.disk_ms)
         self.lifetime = micros(hardware.fade_ms) - micros(hardware.fade_spread_ms)  # no half fades sooner
 
-        delays = [span.out for spans in self.spans for span in spans.values()] or [1000]
-        typical = median_low(delays)
+        delays = [span.out for spans in self.spans for span in spans.values() if span.out]
+        typical = median_low(delays) if delays else max(self.jitter, self.clock_error)
         # The protocol's own timers are fractions and multiples of this: how long a chain can usefully last.
-        self.base_timeout = max(min(micros(hardware.fade_ms), 50 * typical), 1000)
-        self.late_after = self.base_timeout // 10  # how late a message may be before it counts as lost
-        self.margin = self.base_timeout // 50  # slack that a timetable leaves for a host that runs late
-        self.slot = max(typical // 8, self.base_timeout // 256)  # the calendar's unit
+        self.base_timeout = _base_timeout(micros(hardware.fade_ms), max(typical, self.attempt))
+        # Messages do not wait for a tick, so what is allowed for them stays well within one.
+        for_messages = max(_base_timeout(micros(hardware.fade_ms), typical), self.base_timeout // 16)
+        self.late_after = for_messages // 10  # how late a message may be before it counts as lost
+        self.margin = for_messages // 50  # slack that a timetable leaves for a host that runs late
+        # The calendar's unit. Chains start on the edges of slots, and so on ticks.
+        self.slot = self.on_tick(max(typical // 8, self.base_timeout // 256))
         self.commit_gap = 3 * self.disk  # an endpoint groups its writes, and starts one at most this often
+
+    def on_tick(self, time: int) -> int:
+        """The first time from this one on at which a try may start."""
+        return time + -time % self.attempt if self.attempt else time
 
     def along(self, path: Path, prices: Prices | None = None) -> list[DirectedLink]:
         spans = [self.spans[path[i]][path[i + 1]] for i in range(len(path) - 1)]
@@ -87,3 +95,7 @@ class Network:
     def widest(self, node: int) -> int:
         """The most memories that one link of a chain may load here. A relay has two links to serve."""
         return self.memories[node] if self.is_endpoint[node] else self.memories[node] // 2
+
+
+def _base_timeout(fade: int, step: int) -> int:
+    return max(min(fade, 50 * step), 1000)

@@ -61,8 +61,8 @@ def parallel(hops: list[Hop]) -> list[Schedule]:
 
 def sequential(hops: list[Hop]) -> list[Schedule]:
     """A link loads when the one before it is known to be up, starting from either end."""
-    rightward = [0, *accumulate([hop.right for hop in hops[:-1]])]
-    leftward = [0, *accumulate([hop.left for hop in hops[:0:-1]])]
+    rightward = [0, *accumulate([hop.tick_after(hop.right) for hop in hops[:-1]])]
+    leftward = [0, *accumulate([hop.tick_after(hop.left) for hop in hops[:0:-1]])]
     return [Schedule(rightward), Schedule(leftward[::-1])]
 
 

@@ -35,7 +35,8 @@ class LinkUse:
         self.firm: Final[int] = tries.firm if relay else tries.first_width()
         # How long after a load the other side's herald has come, at the latest.
         self.herald: Final = self.span.back + network.jitter + 2 * network.clock_error
-        self.heralded: Final = self.load + (self.rounds - 1) * self.period + self.herald
+        # Even a try that takes no time needs a memory.
+        self.heralded: Final = self.load + (self.rounds - 1) * self.period + max(self.herald, 1)
 
     def up_by(self, time: int) -> float:
         """The chance that the node knows the link to be up."""
@@ -89,9 +90,11 @@ def link_uses(network: Network, table: Timetable, place: int) -> list[LinkUse]:
 
 
 def booked_time(network: Network, table: Timetable, place: int) -> float:
-    """The memory time that one chain books at a node."""
+    """The memory time that one chain books at a node. A freed memory is of no use before the next tick."""
     stays = expected_stays(network, table, place, link_uses(network, table, place))
-    return sum([(until - since) * memories for since, until, memories in stays])
+    return sum(
+        [(network.on_tick(until) - network.on_tick(since)) * memories for since, until, memories in stays]
+    )
 
 
 def chains_to_fill(network: Network, table: Timetable) -> float:
@@ -106,7 +109,8 @@ def chains_to_fill(network: Network, table: Timetable) -> float:
 
 def least_spacing(network: Network, nodes: tuple[int, ...], booked: vec[float]) -> float:
     """The time between chains that fills the fullest relay of a route."""
-    spacing, rounding = 0.0, 2 * network.slot  # the bookings for two links, each up to a whole slot
+    # The bookings for two links are each rounded up to a whole slot, but are in whole ticks already.
+    spacing, rounding = 0.0, 2 * (network.slot - network.attempt)
     for place in range(1, 0 if network.greedy else len(nodes) - 1):
         spacing = max(spacing, (booked[place] + rounding) / network.memories[nodes[place]])
     return spacing

@@ -37,7 +37,7 @@ class Timing:
         self.requirements = requirements
         self.hops = hops
         self.schedule = schedule
-        loads, swaps = schedule
+        loads, swaps = _on_ticks(network, schedule) if network.attempt else schedule
         origin = min(loads)
         self.loads = [load - origin for load in loads]
         self.ready = [0] * (len(hops) + 1) if swaps is None else [0, *[at - origin for at in swaps], 0]
@@ -99,6 +99,14 @@ class Timing:
 
     def _keeps(self, node: int) -> bool:
         return self.requirements.grade != MEASURED and (node == 0 or node == len(self.hops))
+
+
+def _on_ticks(network: Network, schedule: Schedule) -> Schedule:
+    """Each load moves to the nearest tick. The swaps all wait for the load that moves furthest on."""
+    origin = min(schedule.loads)
+    loads = [origin + network.on_tick(load - origin - network.attempt // 2) for load in schedule.loads]
+    later = max([loads[i] - load for i, load in enumerate(schedule.loads)])
+    return Schedule(loads, None if schedule.swaps is None else [at + later for at in schedule.swaps])
 
 
 def _most_storage(network: Network, werner: float, requirements: Requirements) -> float:

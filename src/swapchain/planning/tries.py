@@ -37,10 +37,16 @@ class Hop:
         )  # from the first load until the left node knows the result
         self.right: Final = last_load + self.forward
         self.chance: Final = link_chance(span, rounds * width)
-        # Memory time until the heralds; at each node's price.
-        near = (width * self.left + network.slot) * span.near_price
-        self.cost: Final = near + (width * self.right + network.slot) * span.far_price
+        self.attempt: Final = network.attempt
+        # Memory time until the heralds, or the tick after them; at each node's price.
+        least = self.retrying + network.attempt
+        near = (width * max(self.left, least) + network.slot) * span.near_price
+        self.cost: Final = near + (width * max(self.right, least) + network.slot) * span.far_price
         self.burden: Final = self.cost * (1 + _waste(network, span, width))
+
+    def tick_after(self, time: int) -> int:
+        """When a link can load that waits for something at this time."""
+        return (time // self.attempt + 1) * self.attempt if self.attempt else time
 
     def firm(self) -> int:
         firm = 1
@@ -98,7 +104,9 @@ def choose_within(
     """The best width, and the best number of rounds within these bounds."""
     near, far = chain_cost / span.near_price, chain_cost / span.far_price
     margin = network.jitter + 2 * network.clock_error
-    first_round = (span.back + margin) / near + (span.out + margin) / far
+    first_round = (
+        max(span.back + margin, network.attempt) / near + max(span.out + margin, network.attempt) / far
+    )
     period = _period(network, span)
     rate = span.gain
     best, best_width, best_rounds = 1e300, 1, fewest
@@ -129,4 +137,5 @@ def _waste(network: Network, span: DirectedLink, width: int) -> float:
 
 def _period(network: Network, span: DirectedLink) -> int:
     """Another round waits until both sides know of the last."""
-    return max(span.out, span.back) + network.jitter + 2 * network.clock_error + 1
+    herald = max(span.out, span.back) + network.jitter + 2 * network.clock_error
+    return network.on_tick(max(herald, 1)) if network.attempt else herald + 1

@@ -25,7 +25,8 @@ class NodeContext:
         self.runtime: Final = runtime
         self.trace: Final = trace
         self.pool: Final = MemoryPool(device, network.memories[me])
-        self.slot = max(network.slot, network.clock_error // 2)  # finer than the clocks would only cost time
+        # A slot that is finer than the clocks would only cost time.
+        self.slot = network.on_tick(max(network.slot, network.clock_error // 2))
         self.calendar: Final = Calendar(network.memories[me], self.slot, not network.is_endpoint[me])
         self.ports: Final = IdentityMap[LinkPort]()
         for other in network.spans[me]:

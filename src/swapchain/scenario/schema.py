@@ -44,7 +44,7 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "coherence_ms": Number(0, 10**18, above=True),
         "clock_error_ms": TIME,
         "disk_ms": TIME,
-        "attempt_ms": TIME,
+        "attempt_ms": Number(0, 10**6),
     },
     "channel": {"loss": Number(0, 1, below=True), "duplicate": Number(0, 1), "jitter_ms": TIME},
     "protocol": {
@@ -86,7 +86,7 @@ LAYOUTS = {
     "links": Layout(
         "network",
         "links.csv",
-        {"a": Text(), "b": Text(), "delay_ab_ms": SPAN, "delay_ba_ms": SPAN},
+        {"a": Text(), "b": Text(), "delay_ab_ms": TIME, "delay_ba_ms": TIME},
         {"km": Number(0, 10**9), "link_success": SUCCESS, "link_fidelity": FIDELITY},
         MAX_LINKS,
     ),

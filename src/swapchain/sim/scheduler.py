@@ -25,6 +25,9 @@ class SimScheduler:
 
     A node may run until a message could come from a neighbour, so that neighbour is brought forward first.
     The nodes of one district then take many turns in a row, while the processor's caches still hold them.
+
+    If any delay is 0 there is no horizon. Nodes then take turns within one instant, by number, until none has
+    an event left in it. Each handles its timers before the messages of that instant, as it does with any delay.
     """
 
     def __init__(self, planner: Planner) -> None:
@@ -32,7 +35,7 @@ class SimScheduler:
         self.runtimes: list[SimRuntime | None] = [None] * len(spans)  # None while a node is dead
         self.paused = [False] * len(spans)
         self._lookahead: Final = vec[i64](
-            [min([span.back for span in near.values()], default=1) for near in spans]
+            [max(min([span.back for span in near.values()], default=1), 1) for near in spans]
         )
         delays = [span.back for near in spans for span in near.values()] or [0]
         self._horizon: i64 = min(_TYPICAL_DELAYS * median_low(delays), _SHORTEST_DELAYS * min(delays))
