@@ -1,4 +1,4 @@
-"""Spin checks every state of models/lease.pml, and finds a counterexample when a rule is taken out."""
+"""Spin checks every state of the models of pairs, and finds a counterexample when a rule is taken out."""
 
 import re
 import subprocess
@@ -116,3 +116,51 @@ def test_a_restarted_end_keeps_the_properties_and_need_not_wait_for_the_fade(tmp
 )
 def test_each_rule_of_restarts_is_needed(tmp_path, switch, broken):
     assert broken_property(tmp_path, "restart", f"{switch} ONLY={broken}") == broken
+
+
+@pytest.mark.parametrize("tries", [1, 2])
+def test_a_circuit_keeps_every_property_whatever_its_policy_does(tmp_path, tries):
+    assert broken_property(tmp_path, "circuit", f"TRIES={tries}", "-O1") is None
+
+
+@pytest.mark.parametrize(("tries", "reached"), [(1, "never_used"), (2, "never_rebuilt")])
+def test_the_circuit_model_reaches_a_use(tmp_path, tries, reached):
+    assert broken_property(tmp_path, "circuit", f"TRIES={tries} ONLY={reached}") == reached
+
+
+@pytest.mark.parametrize(
+    ("switches", "broken"),
+    [
+        # A lease is kept, and only a half that was neither swapped nor leased may be discarded.
+        ("CLOSE_FREES_LEASES", "other_end_has_it"),
+        ("DISCARD_AFTER_LEASING", "other_end_has_it"),
+        ("USE_AFTER_DISCARD", "other_end_has_it"),
+        ("CLEAR_THROUGH_RECORDS", "other_end_has_it"),
+        ("ANSWER_UNKNOWN_TRIES", "other_end_has_it"),
+        # Leases end first, and both ends work out the same expiry.
+        ("USER_TRUSTS_CLOCK", "other_end_has_it"),
+        ("HOLDER_TRUSTS_CLOCK", "other_end_has_it"),
+        ("OWN_EXPIRY", "other_end_has_it"),
+        ("OWN_CLOCK_DECIDES", "other_end_has_it"),
+        ("ONE_END_DECIDES", "other_end_has_it"),
+        ("ACT_ON_FADED", "really_joined"),
+        # Name the very half.
+        ("TRIES=2 DISCARD_NAMES_NO_TRY", "other_end_has_it"),
+        ("TRIES=2 CONFIRM_NAMES_NO_TRY", "really_joined"),
+        # At most once.
+        ("LOAD_AGAIN", "really_joined"),
+        ("RESUME_AFTER_RESTART", "really_joined"),
+        # A restart breaks no lease.
+        ("LEASE_AFTER_PEER_RESTARTED", "other_end_has_it"),
+        ("ANSWER_LEAVES_OUT_LEASES", "other_end_has_it"),
+        # Leases follow the ledger.
+        ("LEASE_BEFORE_AGREED", "accepted"),
+        ("LEASE_WHILE_RESTORING", "accepted"),
+        # A sent lease decides.
+        ("CLOSE_DROPS_RECORDS", "on_its_way"),
+        ("FORGET_AFTER_ONE_LEASE", "on_its_way"),
+        ("LEASE_PAST_HORIZON", "on_its_way"),
+    ],
+)
+def test_each_rule_of_circuits_is_needed(tmp_path, switches, broken):
+    assert broken_property(tmp_path, "circuit", f"{switches} ONLY={broken}") == broken
