@@ -60,6 +60,10 @@ BUGS = {
     "open a confirmed pair unconfirmed": bug(
         "use", "had no commit", EndRole.__init__, "self._confirmed = False", "self._confirmed = True", LOSSY,
     ),
+    "never fall back": bug(
+        "use", "had its commit in time", EndRole._heard_enough, " or now >= self._falls_back", "",
+        ("channel.loss=0.1", "protocol.link_repair=false", "protocol.second_route=never", "hardware.fade_ms=25"),
+    ),
     "join mismatched tries": Bug(
         "use", "never joined",
         (

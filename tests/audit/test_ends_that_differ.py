@@ -75,15 +75,17 @@ def test_only_a_fault_near_the_pair_in_space_and_time_excuses_it(demo, commit):
     assert not says(run, UNEXPLAINED)
 
 
-def test_a_fault_beside_the_chain_can_stop_a_confirm(run):
+def test_a_fault_beside_the_chain_can_stop_a_confirm(demo):
+    run = demo("protocol.commit=confirmed")
     at = withhold(run, r.OPEN)
+    assert says(run, UNEXPLAINED)
     hold(run, "kill", "n5", at - 1000, at)
     assert not says(run, UNEXPLAINED)
 
 
 @pytest.mark.parametrize("facts", [{"late_messages": 1}, {"interrupted": True}])
 def test_the_real_machines_can_excuse_a_pair(run, facts):
-    withhold(run, r.OPEN)
+    withhold(run, r.OPEN, r.COMMIT)
     run.set_header(engine="run")
     assert says(run, UNEXPLAINED)
     run.set_facts(**facts)
@@ -91,18 +93,28 @@ def test_the_real_machines_can_excuse_a_pair(run, facts):
 
 
 def test_a_second_machine_is_no_excuse_since_its_outages_are_logged(run):
-    withhold(run, r.OPEN)
+    withhold(run, r.OPEN, r.COMMIT)
     run.set_header(engine="run")
     run.set_facts(machines=2)
     assert says(run, UNEXPLAINED)
 
 
-def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo):
-    run = demo("protocol.commit=leased", "channel.loss=0.001")
+@pytest.mark.parametrize("commit", ["leased", "auto"])
+def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo, commit):
+    """Under `auto` the pair is planned as `confirmed`, and the end must fall back."""
+    run = demo(f"protocol.commit={commit}", "channel.loss=0.001")
     at = withhold(run, r.OPEN)
     hold(run, "kill", "n4", at - 1000, at)
     assert says(run, "clover had its commit in time")
     hold(run, "pause", "clover", at - 1000, at + 1000, 1)
+    assert not says(run, "had its commit in time")
+
+
+def test_a_folder_of_format_3_is_not_held_to_falling_back(demo):
+    run = demo("channel.loss=0.001")
+    withhold(run, r.OPEN)
+    assert says(run, "had its commit in time")
+    run.set_header(format=3)
     assert not says(run, "had its commit in time")
 
 
@@ -130,7 +142,7 @@ def test_the_pairs_that_loss_splits_are_violations_without_the_loss(lossy):
 
 
 def test_a_folder_of_format_1_is_not_held_to_later_rules(run):
-    withhold(run, r.OPEN)
+    withhold(run, r.OPEN, r.COMMIT)
     hold(run, "wipe", "fern", 800_000, 900_000)
     hold(run, "wipe", "fern", 950_000, 990_000)
     run.set_header(format=1)

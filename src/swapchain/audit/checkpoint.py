@@ -1,7 +1,8 @@
 """What the audit of a live run leaves in `DIR/audit/`, and how a later round goes on from it.
 
 A round runs the first two phases on the records since the round before. Chains that may still be under way
-wait for the next round. A ledger can tell of a pair any time later, so the third phase waits for the last.
+wait for the next round, and so does the whole of a circuit until it is over. A ledger can tell of a pair any time
+later, so the third phase waits for the last.
 
     audit/checkpoint   where each trace has been read to, and what was found so far
     audit/N/           round N's `told`, `ends` and `misses`, packed, and, for the latest round, its waiting chains
@@ -25,11 +26,12 @@ from swapchain.audit.context import RunContext
 from swapchain.audit.exchange import FileExchange
 from swapchain.audit.partial_result import PartialResult
 from swapchain.audit.phases import Auditor, Buckets
-from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, pick
+from swapchain.audit.rows import ACT, END, IDENTITY, MISS, NEVER, Rows, find, pick
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.errors import BadInput
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.records import CIRCUIT, IN_CIRCUIT
 from swapchain.formats.scenario_model import micros
 
 FORMAT: Final = 2  # format 1 has no `misses`, and needs none
@@ -156,21 +158,49 @@ class Round(Auditor):
         disk_and_jitter = micros(context.scenario.hardware.disk_ms + context.scenario.channel.jitter_ms)
         horizon = 100 * (context.fade + int(context.delay_in.max(initial=0)) + disk_and_jitter)
         self._settled_before, self._settled_now = checkpoint.until - horizon, until - horizon
+        self._read_before = checkpoint.until - context.fade  # every half loaded by then has been seen
 
     def reducers(self) -> list[tuple[Callable[[int, list[TraceState]], PartialResult], int]]:
         return super().reducers()[: None if self.until == NEVER else 1]
 
     def chain_rows(self, bucket: int, totals: PartialResult) -> tuple[Rows, Rows]:
         halves, acts = super().chain_rows(bucket, totals)
+        circuits, last = self._circuits(halves, acts, totals)
+        of_halves, of_acts = _last(halves["chain"], circuits, last), _last(acts["id"], circuits, last)
+        made_late = (acts["kind"] == IDENTITY) & (of_acts < self._settled_before)
         totals.findings.skip(
             "chains that loaded a memory after they had been audited",
-            len(np.unique(halves["chain"][halves["chain"] // ID_NODES < self._settled_before])),
+            len(np.union1d(halves["chain"][of_halves < self._settled_before], acts["id"][made_late])),
         )
-        return self._settled(halves, "halves", "chain", bucket), self._settled(acts, "acts", "id", bucket)
+        return self._settled(halves, "halves", of_halves, bucket), self._settled(
+            acts, "acts", of_acts, bucket
+        )
 
-    def _settled(self, rows: Rows, table: str, chain: str, bucket: int) -> Rows:
-        planned = rows[chain] // ID_NODES
-        waiting = planned >= self._settled_now
+    def _circuits(self, halves: Rows, acts: Rows, totals: PartialResult) -> tuple[Rows, Rows]:
+        """The circuits in order of identity, and when each last loaded a memory, or is booked to."""
+        loads, booked = pick(halves, halves["flags"] & IN_CIRCUIT > 0), pick(acts, acts["kind"] == CIRCUIT)
+        circuits, places = np.unique(np.append(loads["chain"], booked["id"]), return_inverse=True)
+        first, last = np.full(len(circuits), NEVER), circuits // ID_NODES
+        np.minimum.at(first, places, np.append(loads["loaded"], np.full(len(booked), -NEVER)))
+        np.maximum.at(last, places, np.append(loads["loaded"], booked["value"]))
+        # An earlier round has taken such a circuit's first rows, which its tries can no longer be held against.
+        resumed = (circuits // ID_NODES < self._settled_before) & (first >= self._read_before)
+        totals.findings.skip(
+            "the tries of circuits that went on after they had been audited", int(np.count_nonzero(resumed))
+        )
+        return circuits, last
+
+    def _settled(self, rows: Rows, table: str, last: Rows, bucket: int) -> Rows:
+        waiting = last >= self._settled_now
         if waiting.any():
             self.exchange.write(WAITING[table], bucket, "rows", pick(rows, waiting).tobytes())
-        return pick(rows, ~waiting & (planned >= self._settled_before))
+        return pick(rows, ~waiting & (last >= self._settled_before))
+
+
+def _last(identities: Rows, circuits: Rows, last: Rows) -> Rows:
+    """The time from which a row's horizon runs. A chain's is when it was planned."""
+    planned: Rows = identities // ID_NODES
+    if not len(circuits):
+        return planned
+    places = find(circuits, identities)
+    return np.where(places >= 0, last.take(places), planned)

@@ -31,11 +31,11 @@ class RunContext:
     def __init__(self, folder: RunFolder) -> None:
         self.folder = folder
         self.header = folder.header()
+        first_format = self.header.first_format or self.header.format
         # Format 1 predates the rules on verdicts, on faults that fire twice and on the scenario's least fidelity.
-        self.strict = (self.header.first_format or self.header.format) >= 2
-        self.recovers_leases = (
-            self.header.first_format or self.header.format
-        ) >= 3  # for a restarted sequencer
+        self.strict = first_format >= 2
+        self.recovers_leases = first_format >= 3  # for a restarted sequencer
+        self.falls_back = first_format >= 4  # to `leased`, when only the confirm is missing
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()

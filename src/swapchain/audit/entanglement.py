@@ -1,6 +1,7 @@
 """Rebuilds what was really entangled with what, from the halves of some whole chains."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Final
 
 import numpy as np
@@ -28,9 +29,15 @@ class Paths:
 
 
 class Chains:
-    """`halves`, sorted so that the two halves of a link pair are neighbours, and how they are tied."""
+    """`halves`, sorted so that the two halves of a link pair are neighbours, and how they are tied.
 
-    def __init__(self, context: RunContext, halves: Rows, findings: Findings) -> None:
+    With `segments`, which has a number for each half, each segment of a circuit counts as one chain.
+    """
+
+    def __init__(
+        self, context: RunContext, halves: Rows, findings: Findings, segments: Rows | None = None
+    ) -> None:
+        self.of_circuits = segments is not None
         self.context, self._findings = context, findings
         sides = context.sides(halves["node"], halves["peer"])
         self.halves = halves
@@ -40,7 +47,7 @@ class Chains:
             halves["loaded"],
             lambda i: f"{self.describe(i)} has no link: the two nodes are not neighbours",
         )
-        self.ids = distinct(chain := halves["chain"].copy())
+        self.ids = distinct(chain := halves["chain"].copy() if segments is None else segments)
         self.ranks = RowIndex(self.ids)
         rank = self.ranks.find(chain)
         keys = self._key(rank, sides, halves["attempt"])
@@ -55,7 +62,7 @@ class Chains:
         facing = self._keys[:-1] ^ 1 == self._keys[1:]
         together, succeeded = (
             abs(np.diff(self._loaded)) <= 2 * context.clock_error,
-            self.halves["succeeds"].copy(),
+            self.halves["flags"] & 1 > 0,
         )
         made = np.flatnonzero(facing & together & succeeded[:-1] & succeeded[1:])
         self.across = np.full(len(order), -1)
@@ -69,13 +76,33 @@ class Chains:
 
     def describe(self, i: int) -> str:
         half, name = self.halves[i], self.context.name
+        whole = (
+            "chain"
+            if not half["flags"] & r.IN_CIRCUIT
+            else "circuit or pair"
+            if self.of_circuits
+            else "circuit"
+        )
         return (
-            f"{name(half['node'])}'s half of chain {half['chain']} (try {half['attempt']} with "
+            f"{name(half['node'])}'s half of {whole} {half['chain']} (try {half['attempt']} with "
             f"{name(half['peer'])}, loaded at {ms(half['loaded'])})"
         )
 
     def locate(self, rank: Rows, nodes: Rows, peers: Rows, attempts: Rows) -> Rows:
         return find(self._keys, self._key(rank, self.context.sides(nodes, peers), attempts))
+
+    @cached_property
+    def partner(self) -> Rows:
+        """The half that a successful swap joined each to, or -1."""
+        halves = self.halves
+        partner, joined_by_swap = np.full(len(halves), -1), np.flatnonzero(halves["joined_by_swap"])
+        partner[joined_by_swap] = self.locate(
+            *(
+                values.take(joined_by_swap)
+                for values in (self.rank, self.node, halves["partner_peer"], halves["partner_attempt"])
+            )
+        )
+        return partner
 
     def halves_of(self, rank: int) -> Rows:
         start, stop = np.searchsorted(self.rank, [rank, rank + 1])
@@ -95,7 +122,7 @@ class Chains:
             gapped[self.rank[(start[node] <= loaded) & (loaded <= stop[node])]] = True
         return gapped
 
-    def check_identities(self) -> None:
+    def check_tries(self) -> None:
         halves = self.halves
         self._findings.flag(
             "memory",
@@ -105,21 +132,27 @@ class Chains:
                 f"{self.describe(i + 1)} reuses the identity of one loaded at {ms(halves['loaded'][i])}"
             ),
         )
-        # One identity is one path: two links at a relay and one at an endpoint, with one swap a relay.
+
+    def check_routes(self) -> None:
+        """One identity is one path, with two links at a relay and one at an endpoint."""
         visit = self.rank << 16 | self.node
         on_link = np.cumsum(firsts(self._keys >> 17)) - 1
         # Of each side of each link of a chain.
-        visits = np.full(2 * (on_link[-1] + 1 if len(halves) else 0), -1)
+        visits = np.full(2 * (on_link[-1] + 1 if len(visit) else 0), -1)
         visits[2 * on_link + (self.side & 1)] = visit
         links = _sorted(pick(visits, visits >= 0))
         at_ends = pick(links, self.context.endpoint.take(links & 0xFFFF))
         self._reused(_repeated(links, 3), "on more than two links of")
         self._reused(_repeated(at_ends, 2), "on two links of")
-        self._reused(_repeated(_sorted(pick(visit, self._ended_by == r.SWAP)), 3), "for two swaps at")
         self._reused(at_ends[2:][at_ends[2:] >> 16 == at_ends[:-2] >> 16], "at a third endpoint,")
 
+    def check_swaps(self) -> None:
+        """A chain swaps once at a relay. So does a segment, which a second swap would bend back on its route."""
+        swapped = pick(self.rank << 16 | self.node, self._ended_by == r.SWAP)
+        self._reused(_repeated(_sorted(swapped), 3), "for two swaps at")
+
     def _reused(self, visits: Rows, how: str) -> None:
-        chains = self.ids[visits >> 16]
+        chains = self.halves["chain"].take(np.searchsorted(self.rank, visits >> 16))
         self._findings.flag(
             "memory",
             np.ones(len(visits), bool),
@@ -157,13 +190,7 @@ class Chains:
         """Follow links and swaps from each start."""
         halves, context, count = self.halves, self.context, len(starts)
         node, across, result = self.node, self.across, halves["result"].copy()
-        partner, joined_by_swap = np.full(len(halves), -1), np.flatnonzero(halves["joined_by_swap"])
-        partner[joined_by_swap] = self.locate(
-            *(
-                values.take(joined_by_swap)
-                for values in (self.rank, node, halves["partner_peer"], halves["partner_attempt"])
-            )
-        )
+        partner = self.partner
         stored, ends = self._ended - self._loaded, node[starts]
         hops, correction, known_at = np.zeros((3, count), np.int64)
         paths = Paths(

@@ -8,7 +8,22 @@ from swapchain.audit.disturbances import FaultMap
 from swapchain.audit.entanglement import Chains
 from swapchain.audit.findings import Findings, Heading, ms
 from swapchain.audit.min_delays import MinDelays
-from swapchain.audit.rows import ACT, END, MISS, NEVER, Rows, distinct, find, join, pick, stable_order
+from swapchain.audit.rows import (
+    ACT,
+    END,
+    HEARD_ALL,
+    HEARD_COMMIT,
+    JOINED,
+    MISS,
+    NEVER,
+    UNKNOWN_THERE,
+    Rows,
+    distinct,
+    find,
+    join,
+    pick,
+    stable_order,
+)
 from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
@@ -52,7 +67,8 @@ class Ends:
         rank = chains.ranks.find(acts["id"].copy())
         held = chains.locate(rank, acts["node"], acts["peer"], acts["attempt"])
         claims = (acts["kind"] != r.COMMIT) & (held >= 0)
-        claims[_unused_tries(chains, acts, held)] = False
+        if not chains.of_circuits:
+            claims[_unused_tries(chains, acts, held)] = False
         self.at = at = np.flatnonzero(np.bincount(held[claims]))
         self.half = chains.halves.take(at)
         self.lease = self._once(acts, held, claims & (acts["kind"] == r.LEASE), "leased")
@@ -62,7 +78,7 @@ class Ends:
         found = find(visits, chains.rank[at] << 16 | self.half["node"])
         self.commit = join([pick(acts, commits).take(first), _NOTHING]).take(found)
 
-        self.rode = _rides(self.lease, self.half["loaded"])
+        self.rode = _rides(self.lease, self.half["loaded"]) & (not chains.of_circuits)
         self.opened = self.open["time"] < NEVER
         self.measured = (self.lease["flags"] == MEASURED) & ~self.opened
         self.far = np.where(self.opened, self.open["b"], self.lease["b"])
@@ -75,6 +91,11 @@ class Ends:
         self.joined = self.paths.whole & (self.other["node"] == self.far)
         self._other_end = np.where(self.joined, find(at, self.paths.last), -1)
         self._crossing = min_delays.delays(self.other["node"], self.half["node"])
+        self.expiry = self.lease["value"]
+        if chains.of_circuits:  # the commit has the pair's expiry, and a lease only limits it
+            committed = self.commit["time"] < NEVER
+            agreed = np.where(committed, self.commit["value"], NEVER)
+            self.expiry = np.minimum(self.expiry, np.where(committed, agreed, self._far(agreed)))
 
     def _once(self, acts: Rows, held: Rows, chosen: Rows, verb: str) -> Rows:
         acts, held = pick(acts, chosen), held[chosen]
@@ -114,6 +135,8 @@ class Ends:
             self._pairs_with_trace_gaps(),
         )
         self._check_opens()
+        if self._chains.of_circuits:
+            self._check_commits()
         self._check_uses()
         self._check_leases_kept(trace_states)
         self._check_physics()
@@ -133,7 +156,9 @@ class Ends:
         known, far_lease = self.clear & self.joined, self._far(lease["time"])
         flag(known & (far_lease > when), lambda i: "the other end held no lease")
         known &= (far_lease <= when) & (lease["time"] <= when)
-        same = (self._far(lease["value"]) == lease["value"]) & (self._far(lease["b"], 0) == self.half["node"])
+        same = self._far(lease["b"], 0) == self.half["node"]
+        if not self._chains.of_circuits:
+            same &= self._far(lease["value"]) == lease["value"]
         flag(known & ~same, lambda i: "the two ends' leases differ")
         far_request = self._far(self.open["value"])
         differ = self._far(self.opened, False) & (far_request != self.open["value"])
@@ -141,6 +166,29 @@ class Ends:
         far_commit = self._far(self.commit["time"])
         confirmed = self.open["flags"] >> 2 == CONFIRMED
         flag(known & confirmed & (far_commit > when), lambda i: "the other end had no commit to confirm")
+
+    def _check_commits(self) -> None:
+        """Each end of a circuit works out the pair's expiry for itself, and both must find the same."""
+        when, expiry, leased = self.commit["time"], self.commit["value"], self.lease["time"]
+        committed, known = when < NEVER, self.clear & self.joined
+
+        def flag(wrong: Rows, but: Callable[[int], str]) -> None:
+            self._flag("use", committed & wrong, "took a commit for", when, but)
+
+        far_leased, far_expiry = self._far(leased), self._far(np.where(committed, expiry, NEVER))
+        flag(self.clear & ~self.joined & ~self.opened, self._where_it_stops)
+        flag(known & (np.maximum(leased, far_leased) > when), lambda i: "the ends had not both leased")
+        least = np.minimum(self.lease["value"], self._far(self.lease["value"]))
+        flag(
+            known & (np.maximum(leased, far_leased) <= when) & (expiry > least),
+            lambda i: f"until {ms(expiry[i])}, where a lease ends at {ms(least[i])}",
+        )
+        flag(
+            known & (far_expiry < expiry),
+            lambda i: f"until {ms(expiry[i])}, where the other end's expires at {ms(far_expiry[i])}",
+        )
+        opened = self.open["time"]
+        self._flag("use", self.clear & (opened < when), "opened", opened, lambda i: "it had no commit")
 
     def _where_it_stops(self, i: int) -> str:
         last = self._chains.describe(self.paths.last[i])
@@ -153,7 +201,7 @@ class Ends:
         )
         # The last moment at which each end relied on its pair.
         when = np.where(used, self.used, self.open["time"])
-        expiry = self.lease["value"]
+        expiry = self.expiry
         late = self.opened & (self.lease["time"] < NEVER) & (when > expiry)
         self._flag("use", late, "used", when, lambda i: f"its lease expired at {ms(expiry[i])}")
 
@@ -175,15 +223,15 @@ class Ends:
         return {r.RELEASE: "was released", r.LOAD: "was loaded over"}.get(half["ended_by"], "was consumed")
 
     def _check_leases_kept(self, trace_states: list[TraceState]) -> None:
-        half, expiry = self.half, self.lease["value"]
+        half, expiry, promised = self.half, self.expiry, self.lease["value"]
         committed = np.minimum(self.commit["time"], self._far(self.commit["time"])) < NEVER
         leased = (self.lease["time"] < NEVER) & ~self.measured
         self._flag(
             "use",
-            leased & (half["fades"] < expiry),
+            leased & (half["fades"] < promised),
             "leased",
             self.lease["time"],
-            lambda i: f"until {ms(expiry[i])}, and its half fades at {ms(half['fades'][i])}",
+            lambda i: f"until {ms(promised[i])}, and its half fades at {ms(half['fades'][i])}",
         )
         keeps, lost = leased & (self.used == NEVER), half["ended"]
         # A gap may hide the try that the end kept, and the other tries that rode its herald are rightly released.
@@ -214,7 +262,7 @@ class Ends:
             half, lease = self.half[far], self.lease[far]
             if half["node"] == self.far[i] and lease["time"] < NEVER:
                 crashed = any(lease["time"] <= boot <= lost for boot in trace_states[half["node"]].boots[1:])
-                if not crashed and lost < min(half["ended"], lease["value"]):
+                if not crashed and lost < min(half["ended"], self.expiry[far]):
                     return True
         return False
 
@@ -279,16 +327,19 @@ class Ends:
 
     def misses(self, faults: FaultMap) -> Rows:
         """`MISS` rows, for the `keep` pairs that opened at the other end only and the `measure` pairs that may have."""
-        error, expiry, commit = self._context.clock_error, self.lease["value"], self.commit["time"]
+        error, expiry, commit = self._context.clock_error, self.expiry, self.commit["time"]
         far_commit = self._far(commit)
         late = self.measured & (commit >= expiry - error) & (np.minimum(commit, far_commit) < NEVER)
         unopened = ~self.opened & (self._far(self.open["time"]) < NEVER)
-        heard = (self.lease["flags"] == LEASED) & (commit < expiry - 2 * error)
+        needed = np.select(
+            [self.lease["flags"] == LEASED, self.lease["flags"] == CONFIRMED], [HEARD_ALL, HEARD_COMMIT]
+        )
+        heard = needed * (commit < expiry - 2 * error)
         rows = []
         for i in np.flatnonzero(self.clear & (self.lease["time"] < NEVER) & (late | unopened)).tolist():
             chain, node, far = int(self.half["chain"][i]), int(self.half["node"][i]), int(self.far[i])
             halves = self._chains.halves_of(self._chains.rank[self.at[i]])
-            nodes = [node] if heard[i] else halves["node"].tolist()
+            nodes = [node] if heard[i] == HEARD_ALL else halves["node"].tolist()
             faulted = faults.on_nodes(nodes, halves["loaded"].min(), expiry[i]) or (
                 # A confirm is not bound to the chain's own route.
                 self.lease["flags"][i] == CONFIRMED and faults.on_a_route(far, node, far_commit[i], expiry[i])
@@ -301,9 +352,11 @@ class Ends:
         half, ends = self.half, np.zeros(len(self.at), END)
         for field in ("chain", "node", "loaded"):
             ends[field] = half[field]
-        ends["far"], ends["request"], ends["expiry"] = self.far, self.open["value"], self.lease["value"]
+        ends["far"], ends["request"], ends["expiry"] = self.far, self.open["value"], self.expiry
         ends["grade"] = np.where(self.opened, self.open["flags"] >> 2, MEASURED)
-        ends["joined"], ends["opened"] = self.joined & self.clear, self.open["time"]
+        joined = self.joined & self.clear
+        unknown_there = (self._far(self.commit["time"]) == NEVER) & self._chains.of_circuits
+        ends["flags"], ends["opened"] = joined * JOINED | unknown_there * UNKNOWN_THERE, self.open["time"]
         ends["hops"], ends["correction"] = self.paths.hops * self.joined, self.paths.correction
         measured = half["ended_by"] == r.MEASURE
         ends["basis"], ends["bit"] = half["basis"] * measured, half["result"] * measured
@@ -312,5 +365,5 @@ class Ends:
         until = np.where(self.used < NEVER, self.used, opened)
         ends["ceiling"], ends["fidelity"] = self._ceiling(), self._fidelity(until, self._far(until))
         unmeasured = self._far(self.measured & measured, False) == 0
-        ends["fidelity"][~ends["joined"]] = np.nan
+        ends["fidelity"][~joined] = np.nan
         return pick(ends, self.opened | (self.measured & measured & (~unmeasured | ~self.clear)))

@@ -171,7 +171,7 @@ class TraceChunk:
         halves = np.zeros(len(loads), HALF)
         halves["chain"], halves["loaded"], halves["fades"] = loads["id"], loads["time"], loads["value"]
         halves["node"], halves["peer"], halves["attempt"] = self._trace_state.node, loads["b"], loads["c"]
-        halves["succeeds"] = loads["flags"] & 1
+        halves["flags"] = loads["flags"] & (1 | r.IN_CIRCUIT)
         # A half ends at the touch that empties it, or else at the next LOAD of its memory, if there is one.
         at = np.append(self._starts[1:], 0)
         at[self._ended] = self._endings

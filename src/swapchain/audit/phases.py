@@ -5,7 +5,8 @@
     reduce_ledgers  reads told, disks, ends and misses
 
 `halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger. `min-delays` has one
-bucket. An act is a trace record with its node, and `told` has the acts that concern a ledger or its clients.
+bucket. A circuit is bucketed whole, as a chain is. An act is a trace record with its node, and `told` has the
+acts that concern a ledger or its clients.
 Both reducers also need every node's `TraceState`, which the first phase returns.
 """
 
@@ -36,6 +37,7 @@ from swapchain.audit.rows import (
     ACT,
     END,
     HALF,
+    IDENTITY,
     MISS,
     NEVER,
     PAIR,
@@ -43,6 +45,7 @@ from swapchain.audit.rows import (
     REQUEST,
     Rows,
     as_acts,
+    distinct,
     firsts,
     join,
     layout,
@@ -50,12 +53,14 @@ from swapchain.audit.rows import (
     pick,
     stable_order,
 )
+from swapchain.audit.segments import check_pair_identities, pair_identities, split
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.audit.verdicts import Miss, Verdicts
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 
 _TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME)
+_OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
 _unpack_acts: Final = layout(ACT).iter_unpack
 _RECORDS_A_CHAIN_BUCKET: Final = 500_000
 _RECORDS_A_LEDGER_BUCKET: Final = 250_000
@@ -144,8 +149,11 @@ class Auditor:
 
     def _map_endpoint_records(self, trace_state: TraceState, chunk: Rows, out: dict[str, Scatter]) -> None:
         kinds = chunk["kind"].copy()
-        commits = as_acts(pick(chunk, kinds == r.COMMIT), trace_state.node)
-        out["acts"].add(commits, self.buckets.of_chains(commits["id"]))
+        of_circuits = _OF_CIRCUITS.take(kinds)
+        acts = as_acts(pick(chunk, of_circuits | (kinds == r.COMMIT)), trace_state.node)
+        if of_circuits.any():
+            acts = join([acts, pair_identities(acts)])
+        out["acts"].add(acts, self.buckets.of_chains(acts["id"]))
         chosen = np.flatnonzero(_TOLD.take(kinds))
         told = as_acts(chunk.take(chosen), trace_state.node)
         told["life"] = len(trace_state.boots) + np.searchsorted(np.flatnonzero(kinds == r.BOOT), chosen)
@@ -181,20 +189,35 @@ class Auditor:
     def reduce_chains(self, bucket: int, trace_states: list[TraceState]) -> PartialResult:
         totals = PartialResult()
         halves, acts = self.chain_rows(bucket, totals)
+        in_circuit = halves["flags"] & r.IN_CIRCUIT > 0
+        if in_circuit.any() or _OF_CIRCUITS.take(acts["kind"]).any():
+            made = pick(acts, acts["kind"] == IDENTITY)
+            check_pair_identities(self.context, made, distinct(halves["chain"].copy()), totals.findings)
+            acts = pick(acts, (acts["kind"] != IDENTITY) & (acts["kind"] != r.CIRCUIT))
+            segments = split(self.context, pick(halves, in_circuit), acts, totals.findings)
+            self._check_chains(*segments, trace_states, totals)
+            halves, acts = pick(halves, ~in_circuit), pick(acts, acts["kind"] != r.PAIR)
         chains = Chains(self.context, halves, totals.findings)
+        chains.check_tries()
+        chains.check_routes()
+        self._check_chains(chains, acts, trace_states, totals)
+        return totals
+
+    def _check_chains(
+        self, chains: Chains, acts: Rows, trace_states: list[TraceState], totals: PartialResult
+    ) -> None:
         has_trace_gap = chains.has_trace_gap(trace_states)
         ends = Ends(chains, acts, self._min_delays, has_trace_gap, totals.findings)
-        chains.check_identities()
+        chains.check_swaps()
         chains.check_heralds(
             ends.spread(ends.lease["time"], NEVER), ends.spread(ends.rode, False), has_trace_gap
         )
         ends.check(trace_states)
         totals.add("uses_before_result", ends.uses_before_result())
-        totals.stranded = chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
+        totals.stranded += chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
         self._to_ledgers("ends", ends.truth())
         if self.context.strict:
             self._to_ledgers("misses", ends.misses(self._faults))
-        return totals
 
     def _to_ledgers(self, table: str, rows: Rows) -> None:
         out = Scatter(self.exchange, table, str(os.getpid()))  # making a file costs more than adding to one

@@ -23,8 +23,9 @@ RECORD: Final = np.dtype(_RECORD)
 
 # A record, with its node, the number of BOOTs so far (`life`), and the half that was in the memory that it names.
 ACT: Final = np.dtype([*_RECORD, ("node", "<u2"), ("life", "<u2"), ("peer", "<u2"), ("attempt", "<u2")])
+IDENTITY: Final = 255  # a kind of act that no trace has: a sequencer's PAIR, with `id` and `value` exchanged
 
-# What became of one LOAD. A half's identity is (chain, node, peer, attempt).
+# What became of one LOAD. A half's identity is (chain, node, peer, attempt), where the chain may be a circuit.
 HALF: Final = np.dtype(
     [
         ("chain", "<i8"),
@@ -36,7 +37,7 @@ HALF: Final = np.dtype(
         ("attempt", "<u2"),
         ("partner_peer", "<u2"),  # with `partner_attempt`, the half that it was swapped with
         ("partner_attempt", "<u2"),
-        ("succeeds", "?"),  # the try succeeds if both sides load
+        ("flags", "u1"),  # of its LOAD
         ("ended_by", "u1"),  # the kind of record that ended it: LOAD if it was loaded over, 0 if nothing did
         ("joined_by_swap", "?"),  # its swap succeeded, on two live halves of one chain
         ("basis", "u1"),
@@ -52,7 +53,7 @@ END: Final = np.dtype(
         ("far", "<u2"),
         ("request", "<i8"),
         ("grade", "u1"),
-        ("joined", "?"),  # if not, it was reported already, as a violation or as unchecked
+        ("flags", "u1"),
         ("hops", "<u2"),
         ("loaded", "<i8"),
         ("opened", "<i8"),
@@ -64,7 +65,8 @@ END: Final = np.dtype(
         ("fidelity", "<f8"),
     ]
 )
-
+JOINED: Final = 1  # if not, it was reported already, as a violation or as unchecked
+UNKNOWN_THERE: Final = 2  # the other end of a circuit's pair is not known to have learnt its identity
 
 # An end that leased a pair and did not take it up, although the other end did or may have.
 MISS: Final = np.dtype(
@@ -73,10 +75,12 @@ MISS: Final = np.dtype(
         ("node", "<u2"),
         ("far", "<u2"),
         ("expiry", "<i8"),
-        ("heard", "?"),  # it had all that it needed in time, so no lost message can be the cause
+        ("heard", "u1"),  # what it had in time
         ("faulted", "?"),  # a fault was where and when it could be the cause
     ]
 )
+HEARD_ALL: Final = 1  # so no lost message can be the cause
+HEARD_COMMIT: Final = 2  # of a pair that was planned as `confirmed`
 
 OUTCOMES: Final = (*entries.OUTCOMES, "refused")
 REFUSED: Final = OUTCOMES.index("refused")

@@ -7,7 +7,7 @@ from swapchain.audit.ends import End
 from swapchain.audit.findings import Heading, ms
 from swapchain.audit.notifications import Notifications
 from swapchain.audit.request_history import RequestHistories, RequestHistory, VoidEntry
-from swapchain.audit.rows import NEVER
+from swapchain.audit.rows import HEARD_ALL, HEARD_COMMIT, NEVER
 from swapchain.formats import entries as e
 
 _STAMP_LEAD: Final = 1000  # the most by which the stamp in an identity can be ahead of its node's clock
@@ -20,7 +20,7 @@ class Miss(NamedTuple):
     node: int
     far: int
     expiry: int
-    heard: bool
+    heard: int
     faulted: bool
 
 
@@ -49,13 +49,22 @@ class Verdicts:
             return
         void, miss = self._histories.voided.get(chain), self._misses.get(chain)
         opened = [end for end in both if end.opened < NEVER]
+        history = self._histories.requests.get(opened[0].request) if opened else None
+        if miss and miss.heard == HEARD_COMMIT and self._falls_back(history):
+            faulted = self._faults.on_nodes([miss.node], planned, miss.expiry)
+            miss = miss._replace(heard=HEARD_ALL, faulted=faulted)
         if miss:
             self._check_miss(miss, planned, "opened" if opened else "is void, and had its commit")
         elif void and len(opened) != 1:
             self._check_void(chain, both, planned, void)
-        history = self._histories.requests.get(opened[0].request) if opened else None
         if history and history.last_entry < NEVER:
             self._check_verdict(chain, both, planned, history, void)
+
+    def _falls_back(self, history: RequestHistory | None) -> bool:
+        """Whether the commit is all that an end needs, since the request takes a `leased` pair too."""
+        if history is None or history.entry is None or not self._context.falls_back:
+            return False
+        return not history.entry.confirmed and self._context.scenario.protocol.commit != "confirmed"
 
     def _report(self, heading: Heading, chain: int, time: int, message: str) -> None:
         self._ledger.report(heading, time, f"pair {chain} {message}")
@@ -67,11 +76,12 @@ class Verdicts:
         return lost or any(after <= boot <= by for boot in trace_state.boots[1:])
 
     def _check_miss(self, miss: Miss, planned: int, happened: str) -> None:
-        lossy = self._context.scenario.channel.loss > 0 and not miss.heard
+        heard = miss.heard == HEARD_ALL
+        lossy = self._context.scenario.channel.loss > 0 and not heard
         if miss.faulted or lossy or planned <= self._punctual_from:
             return
         here, there = self._context.name(miss.node), self._context.name(miss.far)
-        but = f"{here} had its commit in time" if miss.heard else "no fault, loss or late message explains it"
+        but = f"{here} had its commit in time" if heard else "no fault, loss or late message explains it"
         self._report(
             "use", miss.chain, miss.expiry, f"{happened} at {there} only, by {ms(miss.expiry)}, but {but}"
         )
@@ -110,7 +120,7 @@ class Verdicts:
             forgotten = all(
                 self._restarted(side, end.opened) for side, end in enumerate(both) if end.opened < NEVER
             )
-            if self._context.recovers_leases and both[1].opened == NEVER:
+            if self._context.recovers_leases and both[1].opened == NEVER and not both[0].unknown_there:
                 forgotten = forgotten and self._restarted(1, planned)
             if not forgotten:
                 self._report(
