@@ -6,7 +6,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from cluster.rig import PATIENCE, Rig
+from cluster.rig import HANG_TIMEOUT, Rig
 
 from swapchain.client import Delivered, Ended, connect
 
@@ -100,7 +100,7 @@ def history(site, request):
 def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
     folder, before = unpack(rig, stored, name), expected(stored, name)
     rig.do("up", "--out", folder)
-    with connect(folder, "west", app="old", timeout_s=PATIENCE) as site:
+    with connect(folder, "west", app="old", timeout_s=HANG_TIMEOUT) as site:
         for key, told in before["told"].items():
             request = site.submit("east", key, **told["terms"])
             assert request.request == told["request"]
