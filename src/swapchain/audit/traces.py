@@ -8,12 +8,14 @@ from typing import Final
 import numpy as np
 from msgspec import Struct
 
-from swapchain.audit.rows import ACT, NEVER, RECORD, Rows, as_acts, one_of, pick
+from swapchain.audit.circuit_records import segment_records
+from swapchain.audit.rows import ACT, NEVER, RECORD, Rows, as_acts, join, one_of, pick
 from swapchain.formats import records as r
+from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 
 CHUNK: Final = 1 << 18  # records
-_NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID)
+_NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID, r.PAIR, r.CIRCUIT)
 
 
 class TraceState(Struct):
@@ -76,17 +78,44 @@ def _read(file: int, first: int, count: int) -> Rows:
     return np.frombuffer(data, RECORD, len(data) // r.SIZE)
 
 
-def read_chain(path: Path, chain: int) -> Iterator[Rows]:
-    """The records of one trace that name this chain, a chunk at a time."""
+def read_chain(path: Path, chain: int) -> Rows:
+    """The records of one trace that name this chain or circuit, or that give a circuit's pair this identity."""
+    found = [np.zeros(0, RECORD)]
     for _, chunk in read_chunks(path):
-        named = pick(chunk, chunk["id"] == chain)
-        yield pick(named, _NAMES_A_CHAIN[named["kind"]])
+        named = pick(chunk, (chunk["id"] == chain) | (chunk["value"] == chain))
+        kinds = named["kind"]
+        found.append(pick(named, np.where(named["id"] == chain, _NAMES_A_CHAIN[kinds], kinds == r.PAIR)))
+    return join(found)
 
 
 def chain_records(folder: RunFolder, chain: int) -> Rows:
-    """Every record that names this chain, as `ACT` rows in order of time."""
-    found = [np.zeros(0, ACT)]
-    for node in range(len(folder.scenario().nodes)):
-        found += [as_acts(rows, node) for rows in read_chain(folder.trace(node), chain)]
-    acts = np.concatenate(found)
+    """Every record that names this chain or circuit, as `ACT` rows in order of time.
+
+    For a circuit's pair, they are the records of the halves that it was made of, and its verdict.
+    """
+    return gather(folder, chain, range(len(folder.scenario().nodes)), everywhere=True)
+
+
+def gather(folder: RunFolder, chain: int, nodes: range, everywhere: bool = False) -> Rows:
+    """Follows the route from the end that made the identity, so that other nodes' traces can stay unread."""
+    found: dict[int, Rows] = {}
+    ahead = {chain % ID_NODES}.intersection(nodes)
+    while ahead:
+        node = ahead.pop()
+        found[node] = rows = read_chain(folder.trace(node), chain)
+        onward = rows["b"][(rows["kind"] == r.LOAD) | (rows["kind"] == r.PAIR)].tolist()
+        ahead = ahead.union(onward).intersection(nodes).difference(found)
+    # The trail may end at a node that took no part, and go on beyond it.
+    if everywhere or not all(map(len, found.values())):
+        found |= {node: read_chain(folder.trace(node), chain) for node in nodes if node not in found}
+    parts = [as_acts(pick(rows, rows["id"] == chain), node) for node, rows in found.items()]
+    segment: dict[int, Rows] = {}
+    for end, rows in found.items():
+        for named in rows[rows["id"] != chain][:1] if end not in segment else ():
+            segment |= _segment(folder, int(named["id"]), end, int(named["c"]))
+    acts = join([np.zeros(0, ACT), *(as_acts(rows, node) for node, rows in segment.items()), *parts])
     return acts[np.argsort(acts["time"], kind="stable")]
+
+
+def _segment(folder: RunFolder, circuit: int, end: int, attempt: int) -> dict[int, Rows]:
+    return segment_records(lambda node: read_chain(folder.trace(node), circuit), end, attempt)

@@ -25,6 +25,7 @@ def explanation(timeline: PairTimeline) -> list[str]:
     lines = [
         f"{names[a.node]} aborted it at {a.ms:,.1f} ms: {r.CAUSES[a.c]}." for a in timeline.all(r.ABORT)[:3]
     ]
+    lines += _in_circuit(timeline)
     lines += [_at_end(timeline, end) for end in timeline.ends]
     for kind, word in ((r.DELIVER, "delivered"), (r.VOID, "void")):
         told = {act.node: act.ms for act in reversed(timeline.all(kind))}
@@ -59,6 +60,17 @@ def _suspects(timeline: PairTimeline) -> list[str]:
     return found
 
 
+def _in_circuit(timeline: PairTimeline) -> list[str]:
+    if not timeline.circuit:
+        return []
+    loads, swaps = timeline.all(r.LOAD), timeline.all(r.SWAP)
+    made = f"Circuit {timeline.circuit} loaded its halves from {loads[0].ms:,.1f} to {loads[-1].ms:,.1f} ms"
+    if not swaps:
+        return [f"{made}."]
+    last = f"{timeline.context.names[swaps[-1].node]} made the last swap at {swaps[-1].ms:,.1f} ms"
+    return [f"{made}, and {last}{'' if swaps[-1].c else ', which failed'}."]
+
+
 def _at_end(timeline: PairTimeline, end: int) -> str:
     name = timeline.context.names[end]
     lease, commit, opened = timeline.lease(end), timeline.first(end, r.COMMIT), timeline.first(end, r.OPEN)
@@ -71,8 +83,8 @@ def _at_end(timeline: PairTimeline, end: int) -> str:
         return f"{began}, but no commit reached it, so its application never saw the pair."
     heard = f"{began}, had the commit at {commit.ms:,.1f} ms"
     if opened:
-        left = lease.value / 1000 - opened.ms
-        fell_back = " No confirm came, so the pair is only leased." * (
+        left = timeline.expiry_ms(lease) - opened.ms
+        fell_back = f" No confirm came{' in time' * bool(timeline.circuit)}, so the pair is only leased." * (
             GRADES[opened.flags >> 2] != timeline.grade
         )
         return f"{heard}, and opened the pair at {opened.ms:,.1f} ms with {left:.1f} ms of lease left.{fell_back}"
@@ -81,7 +93,7 @@ def _at_end(timeline: PairTimeline, end: int) -> str:
     needs = "the other end's confirm and " * (timeline.grade == "confirmed")
     return (
         f"{heard}, but did not open it. That takes {needs}an unfinished request, "
-        f"a hold's length before the lease expires at {lease.value / 1000:,.1f} ms."
+        f"a hold's length before the lease expires at {timeline.expiry_ms(lease):,.1f} ms."
     )
 
 
@@ -113,8 +125,13 @@ def _describe(timeline: PairTimeline, act: Record) -> str:
             return f"leases try {act.c} until {act.value / 1000:,.3f}"
         case r.DECIDE:
             return "has both leases, and commits"
+        case r.PAIR:
+            return f"gives try {act.c} the identity {act.value}"
         case r.COMMIT:
-            return f"learns the commit, with correction {_PAULI[act.flags]}"
+            until = f" and expiry {act.value / 1000:,.3f}" * bool(timeline.circuit)
+            return f"learns the commit, with correction {_PAULI[act.flags & 3]}{until}"
+        case r.ABORT if timeline.circuit:
+            return f"discards memory {act.a}"
         case r.ABORT:
             return f"aborts: {r.CAUSES[act.c]}"
         case r.OPEN:

@@ -1,6 +1,5 @@
 """The timeline of one pair, gathered from the traces of the nodes on its route."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import pairwise
@@ -10,7 +9,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from swapchain.audit.context import RunContext
-from swapchain.audit.traces import read_chain
+from swapchain.audit.traces import gather
 from swapchain.errors import BadInput
 from swapchain.formats import records as r
 from swapchain.formats.entries import GRADES, ID_NODES
@@ -55,11 +54,15 @@ class PairTimeline:
     pair: int
     acts: list[Record]  # in order of time
     verdict: str | None = None  # the audit's, which also knows what the ledgers say and nobody was told
+    circuit: int | None = None  # that made it, if no chain did
 
     @classmethod
     def read(cls, folder: RunFolder, pair: int, verdict: str | None = None) -> "PairTimeline":
         if timeline := cls.find(RunContext(folder), pair, verdict):
-            return timeline
+            if timeline.circuit != pair:
+                return timeline
+            example = "".join(f", such as {act.value}" for act in timeline.all(r.PAIR)[-1:])
+            raise BadInput(f"{folder.path}: {pair} is a circuit; name one of its pairs{example}")
         dropped = " (the earlier ones were dropped during the run)" * (folder.path / "audit").exists()
         if verdict:
             raise BadInput(
@@ -71,20 +74,19 @@ class PairTimeline:
 
     @classmethod
     def find(cls, context: RunContext, pair: int, verdict: str | None = None) -> "PairTimeline | None":
-        """Follows the route from the end that planned it, so that the other nodes' traces stay unread."""
         everyone = range(len(context.names))
         if pair % ID_NODES not in everyone or not 0 <= pair < 1 << 63:
             return None
-        acts: dict[int, list[Record]] = {}
-        ahead = [pair % ID_NODES]
-        while ahead:
-            node = ahead.pop()
-            acts[node] = list(_acts(context.folder, node, pair))
-            ahead = list({*ahead, *(act.b for act in acts[node] if act.kind == r.LOAD)} - acts.keys())
-        if not all(acts.values()):  # the trail ends at a node that took no part, and may go on beyond it
-            acts |= {node: list(_acts(context.folder, node, pair)) for node in everyone if node not in acts}
-        found = sorted((act for each in acts.values() for act in each), key=lambda act: act.ms)
-        return cls(context, pair, found, verdict) if any(act.kind == r.LOAD for act in found) else None
+        rows = gather(context.folder, pair, everyone)
+        loaded_for = rows["id"][rows["kind"] == r.LOAD].tolist()
+        if not loaded_for:
+            return None
+        acts = [
+            Record(time / 1000, node, kind, value, a, b, c, flags)
+            for time, _, value, a, b, c, flags, kind, node, *_ in rows.tolist()
+        ]
+        in_circuit = any(act.kind == r.LOAD and act.flags & r.IN_CIRCUIT for act in acts)
+        return cls(context, pair, acts, verdict, loaded_for[0] if in_circuit else None)
 
     def all(self, *kinds: int) -> list[Record]:
         return [act for act in self.acts if act.kind in kinds]
@@ -97,6 +99,11 @@ class PairTimeline:
         worked = {load.c for load in self.all(r.LOAD) if load.node == end and load.flags & 1}
         leases = [act for act in self.all(r.LEASE) if act.node == end]
         return max(leases, key=lambda act: (act.ms, act.c in worked, -act.c), default=None)
+
+    def expiry_ms(self, lease: Record) -> float:
+        """Of the pair at that lease's end. In a circuit, the commit may bring it forward."""
+        commit = self.first(lease.node, r.COMMIT) if self.circuit else None
+        return (commit or lease).value / 1000
 
     @cached_property
     def route(self) -> list[int]:
@@ -145,7 +152,10 @@ class PairTimeline:
 
     @property
     def grade(self) -> str | None:
-        """As planned. An end whose confirm is lost may open a `confirmed` pair as `leased`."""
+        """As planned. An end whose confirm is lost may open a `confirmed` pair as `leased`.
+
+        A circuit's pair is planned as the best that it could be.
+        """
         return next((GRADES[lease.flags] for lease in self.all(r.LEASE)), None)
 
     @property
@@ -187,9 +197,3 @@ class PairTimeline:
             links = {frozenset(link) for link in interval.event.links}
             return [(i, i + 1) for i, link in enumerate(pairwise(self.route)) if frozenset(link) in links]
         return [(i, i) for i, node in enumerate(self.route) if node in interval.event.nodes]
-
-
-def _acts(folder: RunFolder, node: int, pair: int) -> Iterator[Record]:
-    for rows in read_chain(folder.trace(node), pair):
-        for time, _, value, a, b, c, flags, kind in rows.tolist():
-            yield Record(time / 1000, node, kind, value, a, b, c, flags)

@@ -11,6 +11,7 @@ from matplotlib.figure import Figure
 
 from swapchain.audit.min_delays import delays_to
 from swapchain.formats import records as r
+from swapchain.formats.entries import CONFIRMED
 from swapchain.report.figures import BLUE, GREEN, GREY, INK, ORANGE, PURPLE, RED, SKY, short
 from swapchain.report.pair_timeline import USES, PairTimeline
 
@@ -126,12 +127,15 @@ class Strokes:
         lease = timeline.lease(end)
         if lease is None or timeline.grade == "measured":
             return
-        self._add("lease held", (lease.ms, row), (lease.value / 1000, row))
+        self._add("lease held", (lease.ms, row), (timeline.expiry_ms(lease), row))
         if opened := timeline.first(end, r.OPEN):
-            self._add("window open", (opened.ms, row), (lease.value / 1000, row))
+            self._add("window open", (opened.ms, row), (timeline.expiry_ms(lease), row))
 
     def _lease(self, route: list[int]) -> None:
-        """One end's lease goes inward as far as the commit relay, and the commit goes on from there."""
+        """One end's lease goes inward as far as the commit relay, and the commit goes on from there.
+
+        A circuit has no commit relay: the lease goes all the way, and is the commit when it arrives.
+        """
         timeline = self._timeline
         lease, learnt = timeline.lease(route[0]), timeline.first(route[-1], r.COMMIT)
         if lease is None:
@@ -157,7 +161,10 @@ class Strokes:
 
     def _confirm(self, sender: int, receiver: int) -> None:
         timeline = self._timeline
+        opened = timeline.first(receiver, r.OPEN)
+        if timeline.circuit and not (opened and opened.flags >> 2 == CONFIRMED):
+            return  # there may have been no time to send one
         if commit := timeline.first(sender, r.COMMIT):
             arrives = commit.ms + delays_to(timeline.context, receiver)[sender] / 1000
-            label = "confirm" if timeline.first(receiver, r.OPEN) else "not seen to arrive"
+            label = "confirm" if opened else "not seen to arrive"
             self._add(label, (commit.ms, self._row[sender]), (arrives, self._row[receiver]))
