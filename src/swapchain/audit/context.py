@@ -44,6 +44,7 @@ class RunContext:
         self.endpoint = np.array([node.endpoint for node in scenario.nodes])
         self.clock_error = micros(scenario.hardware.clock_error_ms)
         self.fade = micros(scenario.hardware.fade_ms + scenario.hardware.fade_spread_ms)
+        self.attempt = micros(scenario.hardware.attempt_ms)
         self.coherence = scenario.hardware.coherence_ms * 1000
         self.live = self.facts is None and in_use(folder)
         self.drained = self.facts is not None and not self.facts.interrupted

@@ -162,6 +162,17 @@ class Chains:
             ),
         )
 
+    def check_ticks(self) -> None:
+        """Hardware with an attempt period makes link pairs only at its multiples."""
+        if period := self.context.attempt:
+            off = abs((self._loaded + period // 2) % period - period // 2)
+            self._findings.flag(
+                "physics",
+                (self.across >= 0) & (off > self.context.clock_error),
+                self._loaded,
+                lambda i: f"{self.describe(i)} made a link pair {ms(off[i])} away from the hardware's tick",
+            )
+
     def check_heralds(self, leased: Rows, rode: Rows, has_trace_gap: Rows) -> None:
         """A node acts on a half only when it can know that the link pair exists.
 

@@ -209,6 +209,7 @@ class Auditor:
         has_trace_gap = chains.has_trace_gap(trace_states)
         ends = Ends(chains, acts, self._min_delays, has_trace_gap, totals.findings)
         chains.check_swaps()
+        chains.check_ticks()
         chains.check_heralds(
             ends.spread(ends.lease["time"], NEVER), ends.spread(ends.rode, False), has_trace_gap
         )

@@ -40,6 +40,12 @@ def split(context: RunContext, halves: Rows, acts: Rows, findings: Findings) -> 
     names = acts["kind"] == r.PAIR
     halves = circuits.halves.copy()
     halves["chain"] = _identities(circuits, numbers, pick(acts, names), held[names], findings)
+    findings.flag(
+        "use",
+        (acts["kind"] == r.COMMIT) & ~np.isin(held, held[names]),
+        acts["time"],
+        lambda i: f"{circuits.describe(held[i])} had a commit at {ms(acts['time'][i])}, but was never named",
+    )
     acts["id"] = numbers.take(held)
     return Chains(context, halves, findings, numbers), pick(acts, ~names)
 
