@@ -1,33 +1,10 @@
 import shutil
 
-import numpy as np
 import pytest
-from msgspec import json
-from msgspec.structs import replace
+from audit.forging import Run
 
-from swapchain.audit.rows import RECORD
-from swapchain.formats.folder import RunFolder
 from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import simulate
-
-
-class Run(RunFolder):
-    """A run folder whose traces can be read and forged by node name."""
-
-    def number(self, name):
-        return [node.name for node in self.scenario().nodes].index(name)
-
-    def read(self, name):
-        return np.fromfile(self.trace(self.number(name)), RECORD)
-
-    def write(self, name, records):
-        records.tofile(self.trace(self.number(name)))
-
-    def set_facts(self, **changes):
-        self.write_facts(replace(self.facts(), **changes))
-
-    def set_header(self, **changes):
-        (self.path / "run.json").write_bytes(json.encode(replace(self.header(), **changes)))
 
 
 @pytest.fixture(scope="session")

@@ -6,9 +6,10 @@ import shutil
 import msgspec
 import numpy as np
 import pytest
+from audit.forging import blocks, result
 
 from swapchain.audit import live
-from swapchain.audit.check import audit, audit_tables
+from swapchain.audit.check import audit
 from swapchain.audit.context import RunContext
 from swapchain.audit.exchange import FileExchange
 from swapchain.audit.partial_result import PartialResult
@@ -38,13 +39,6 @@ def rough(demo):
     records["flags"][np.flatnonzero(records["kind"] == r.OPEN)[::7]] ^= 1
     run.write("beech", records)
     return run
-
-
-def result(run, workers=1):
-    tables = audit_tables(run, workers)
-    assert tables.summary.violations["physics"] > 0
-    summary = msgspec.structs.replace(tables.summary, wall_s=0, audit_wall_s=0, audited_live_until_ms=None)
-    return summary, tables.requests.tobytes(), tables.pairs.tobytes(), tables.busy.tolist()
 
 
 def test_several_processes(rough):
@@ -82,10 +76,6 @@ def test_small_chunks(rough, monkeypatch):
     monkeypatch.setattr("swapchain.audit.disks._BATCH", 13)
     monkeypatch.setattr("swapchain.audit.traces.CHUNK", 97)
     assert result(rough) == whole
-
-
-def blocks(run):
-    return sum(trace.stat().st_blocks for trace in (run.path / "traces").iterdir())
 
 
 def test_live_rounds_that_drop_the_traces(rough):

@@ -4,37 +4,14 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from audit.forging import change, flip, remove, repeat
+from msgspec import json
+from msgspec.structs import replace
 
 from swapchain.audit.check import audit
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
 from swapchain.storage.store import Store, fold
-
-
-def change(**amounts):
-    def forge(records, at):
-        for field, amount in amounts.items():
-            records[field][at] = int(records[field][at]) + amount
-        return records
-
-    return forge
-
-
-def flip(field, bits):
-    def forge(records, at):
-        records[field][at] ^= bits
-        return records
-
-    return forge
-
-
-def remove(records, at):
-    return np.delete(records, at)
-
-
-def repeat(records, at):
-    return np.insert(records, at, records[at])
-
 
 FORGERIES = [
     ("n4", r.LOAD, change(a=100), "memory", "has only 16 memories"),
@@ -87,6 +64,15 @@ def test_a_forged_record_is_noticed(run, node, kind, forge, heading, words):
     run.write(node, forge(records, of_a_delivered_pair(run, records, kind)))
     findings = audit(run).findings
     assert any(words in finding for finding in findings.get(heading, [])), findings
+
+
+def test_a_link_pair_between_the_hardwares_ticks_is_noticed(demo):
+    run = demo("hardware.attempt_ms=0.7")
+    assert audit(run).exit_status == 0
+    scenario = run.scenario()
+    slower = replace(scenario, hardware=replace(scenario.hardware, attempt_ms=1.4))
+    (run.path / "scenario.json").write_bytes(json.encode(slower))
+    assert "away from the hardware's tick" in audit(run).findings["physics"][0]
 
 
 def test_a_finding_names_the_pair_the_nodes_and_the_time(run):

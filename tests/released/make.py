@@ -1,4 +1,5 @@
-"""Makes the archives of one format. Run it with the Python of an installed swapchain: 2da377c for 1, c4320e5 for 2.
+"""Makes the archives of one format. Run it with the Python of an installed swapchain: 2da377c for 1, c4320e5 for 2,
+and 686537b for 3.
 
 Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
 folder, and what its outside client was told.

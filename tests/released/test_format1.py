@@ -28,7 +28,7 @@ def rig(tmp_path):
     rig.dismantle()
 
 
-@pytest.fixture(params=["format1", "format2"])
+@pytest.fixture(params=["format1", "format2", "format3"])
 def stored(request):
     return HERE / request.param
 
@@ -75,7 +75,7 @@ def test_report_is_written(rig, stored, name):
 @pytest.mark.parametrize(
     ("stored", "name", "pair"),
     [("format1", "sim", "void"), ("format1", "up", "confirmed"), ("format1", "killed", "measured"),
-     ("format2", "sim", "confirmed"), ("format2", "killed", "measured")],
+     ("format2", "sim", "confirmed"), ("format2", "killed", "measured"), ("format3", "sim", "confirmed")],
     indirect=["stored"],
 )  # fmt: skip
 def test_explain_draws_a_pair(rig, stored, name, pair):
