@@ -13,6 +13,8 @@ A node's hardware writes each act to its trace before the act takes effect, stam
 - A **link pair** exists if both neighbours loaded the same try of the same chain within twice the clock error
   of each other, and the try succeeded.
 - Two end halves are **joined** if link pairs and successful swaps of live halves lead from one to the other.
+- A circuit's halves fall into **segments**: those that link pairs and successful swaps ever tied together. Below, a segment
+  counts as a chain, and [auditing-circuits.md](auditing-circuits.md) says why.
 - A ledger entry is **agreed** from the moment when both ends have had it on disk.
 - A ledger is **drained** unless the run was stopped early, or ended with no working route between its ends.
 
@@ -30,6 +32,9 @@ Each opening of a `keep` pair, and each use of one, must meet all of these:
 - For a `confirmed` pair, the other end already had the commit. A request that insists on `confirmed` gets no other.
   A pair is delivered with the lower of its two ends' grades.
 
+In a circuit each end leases with its own expiry. The commits must then have one expiry, which is no later than either lease's, and
+that is the pair's. An end has a commit only for joined halves that both ends have leased, and opens only after it.
+
 A lease must also end before its half fades, and an end must keep a committed half until the lease ends, whether
 or not anyone then uses the pair. A delivered `keep` pair must have opened at both ends. A delivered `measure`
 pair must have been measured at both ends, on joined halves.
@@ -45,8 +50,8 @@ these causes:
 | Under `run`, a message was handled late. | Any pair. |
 | The run was interrupted, or a host was started again after the pair was planned. | Any such pair. |
 
-An end that has the commit of a `leased` pair in time must open it. Loss is no excuse for that, and neither is a fault on
-another node. Under `run`, a fault also counts for the time called "just" above on either side of its logged times,
+An end that has the commit in time must open the pair, as `leased` if need be, unless the request or the scenario insists on
+`confirmed`. Loss is no excuse for that, and neither is a fault on another node. Under `run`, a fault also counts for the time called "just" above on either side of its logged times,
 because a host logs a crash only when it notices it.
 
 ### `memory`: one owner for each memory, and no identity twice
@@ -56,6 +61,8 @@ because a host logs a crash only when it notices it.
 - Each command names the chain that its memory holds, and a memory that the node has.
 - No try of a link is loaded twice under one identity. An identity spans at most two links and one swap at a
   relay, one link, lease and opening at an endpoint, and two endpoints.
+- A circuit keeps to one route and loads no try twice, over all its segments. A pair has one identity at both ends. The sequencer
+  made it, and no other pair, chain or circuit has it.
 
 ### `outcome`: two disks before any event, and one matching outcome
 
@@ -65,7 +72,8 @@ because a host logs a crash only when it notices it.
   says `expired` (not told before the deadline) or `failed` with a reason. A refused request is not accepted,
   unless its client sent it again after a restart.
 - Every pair that opened has its verdict in the ledger before its request ends, unless each end that opened it has
-  crashed since. An end that stayed up is told the verdict before the outcome.
+  crashed since. If it opened at the sequencer only, the follower must have crashed too, unless it is a circuit's pair whose commit,
+  and so whose identity, never reached the follower. An end that stayed up is told the verdict before the outcome.
 - A pair that opened at both ends is delivered, unless an end crashed between the opening and the verdict.
 - No fault wipes or rolls back the same disk twice, or takes hold of a node again once it has been undone there.
 - An end opens a pair only for an accepted request whose outcome it has not been told, under a lease that ends
@@ -90,6 +98,7 @@ before it answered.
 ### `physics`: no act or claim contradicts ground truth
 
 - No faded half is swapped or measured.
+- With `attempt_ms`, a link pair is made within the clock error of a multiple of it.
 - A node acts on a half only if the link pair exists, and only once the other side's herald can have arrived.
   An end may lease its tries as it loads them, and the commit may then stand in for the herald.
 - An end learns of a commit no earlier than the other lease and every swap's result can reach it by the
@@ -100,11 +109,11 @@ before it answered.
   either end opens it. For a built-in client, that is also read from the scenario. The allowance is twice the clock error
   in storage time for each node of the chain.
 
-### Folders of format 1
+### Older folders
 
 A folder that was made with format 1 predates some of these rules, and is not held to them even after it has been
 resumed. They are the causes of a one-sided pair, the verdict before the request's end, the delivery of a pair that opened at
-both ends, faults that fire twice, and the scenario's `min_fidelity`.
+both ends, faults that fire twice, and the scenario's `min_fidelity`. Falling back to `leased` is demanded from format 4 on.
 
 ## What is reported as unchecked
 
@@ -116,6 +125,7 @@ both ends, faults that fire twice, and the scenario's `min_fidelity`.
 | Both disks of a ledger, the second lost before the first had caught up | The requests and pairs that went with them. Those that had not ended count as `unsettled` |
 | `engine.json` | Whether every request ended and, after a killed `sim`, the disks |
 | Records that a live audit had dropped before a much delayed chain loaded a memory | That chain |
+| The first part of a circuit that loaded a memory long after its booked end, in a live audit | Whether it used a try twice |
 
 Each gap is one line in `unchecked`, with the node and the times or with a count. All the rest is checked as usual.
 
@@ -168,7 +178,7 @@ traces' size.
 
 ## How the auditor is tested
 
-`tests/planted.py` holds 16 bugs, which the tests write into a copy of the protocol's source. Each must be
+`tests/planted.py` holds bugs, which the tests write into a copy of the protocol's source. Each must be
 caught under its own heading. Other tests forge single records and ledger entries of a good run, and remove
 evidence to see that the result is `unchecked` and never a violation. `tests/released/` keeps folders that earlier
 releases wrote, and its tests check, report and resume each.
