@@ -177,12 +177,14 @@ class Round(Auditor):
         )
 
     def _circuits(self, halves: Rows, acts: Rows, totals: PartialResult) -> tuple[Rows, Rows]:
-        """The circuits in order of identity, and when each last loaded a memory, or is booked to."""
+        """The circuits in order of identity, and the later of each one's last record and its booked end."""
         loads, booked = pick(halves, halves["flags"] & IN_CIRCUIT > 0), pick(acts, acts["kind"] == CIRCUIT)
         circuits, places = np.unique(np.append(loads["chain"], booked["id"]), return_inverse=True)
         first, last = np.full(len(circuits), NEVER), circuits // ID_NODES
         np.minimum.at(first, places, np.append(loads["loaded"], np.full(len(booked), -NEVER)))
         np.maximum.at(last, places, np.append(loads["loaded"], booked["value"]))
+        own = find(circuits, acts["id"])
+        np.maximum.at(last, own[own >= 0], acts["time"][own >= 0])
         # An earlier round has taken such a circuit's first rows, which its tries can no longer be held against.
         resumed = (circuits // ID_NODES < self._settled_before) & (first >= self._read_before)
         totals.findings.skip(

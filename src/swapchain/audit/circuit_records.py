@@ -37,7 +37,7 @@ def _by_half(records: Rows) -> dict[Side, list[int]]:
     for at, (_, _, _, a, b, c, _, kind) in enumerate(records.tolist()):
         if kind == r.LOAD:
             in_memory[a] = of_try[c] = b, c
-        if kind in (r.PAIR, r.COMMIT):  # a measured half has left its memory by then
+        if kind in (r.LEASE, r.PAIR, r.COMMIT):  # a measured half has left its memory by then
             sides = [of_try.get(c)]
         elif kind == r.CIRCUIT:
             sides = []

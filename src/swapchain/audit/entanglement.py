@@ -108,7 +108,7 @@ class Chains:
         start, stop = np.searchsorted(self.rank, [rank, rank + 1])
         return self.halves[start:stop]
 
-    def has_trace_gap(self, trace_states: list[TraceState]) -> Rows:
+    def has_trace_gap(self, trace_states: list[TraceState], acts: Rows) -> Rows:
         """For each chain: did it touch a node at a time that the node's trace leaves out?"""
         gapped = np.zeros(len(self.ids), bool)
         gaps = [(trace_state.node, *gap) for trace_state in trace_states for gap in trace_state.gaps]
@@ -117,9 +117,14 @@ class Chains:
         start, stop = np.full(len(trace_states), NEVER), np.full(len(trace_states), -NEVER)
         np.minimum.at(start, nodes, starts - 2 * self.context.fade)
         np.maximum.at(stop, nodes, stops + self.context.fade)
+        until = loaded = self._loaded
+        if gaps and self.of_circuits:  # a measured half may be leased any time later
+            last_acts = np.full(len(self.ids), -NEVER)
+            np.maximum.at(last_acts, self.ranks.find(acts["id"].copy()), acts["time"])
+            until = np.maximum(loaded, last_acts.take(self.rank))
         for who in ("node", "peer") if gaps else ():
-            node, loaded = self.halves[who], self.halves["loaded"]
-            gapped[self.rank[(start[node] <= loaded) & (loaded <= stop[node])]] = True
+            node = self.halves[who]
+            gapped[self.rank[(start[node] <= until) & (loaded <= stop[node])]] = True
         return gapped
 
     def check_tries(self) -> None:

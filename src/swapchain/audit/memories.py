@@ -36,6 +36,12 @@ _INHERITED: Final = 8  # the node has restarted since
 _UNKNOWN: Final = 16  # the real LOAD is lost in a hole in the trace
 
 
+def names_no_memory(records: Rows) -> Rows:
+    """A circuit's end may lease a measured half when its memory has long held others."""
+    found: Rows = (records["flags"] == MEASURED | r.IN_CIRCUIT) & (records["kind"] == r.LEASE)
+    return found
+
+
 class TraceChunk:
     def __init__(self, context: RunContext, trace_state: TraceState, chunk: Rows, findings: Findings) -> None:
         self._context, self._trace_state, self._findings = context, trace_state, findings

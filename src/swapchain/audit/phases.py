@@ -27,7 +27,7 @@ from swapchain.audit.exchange import Exchange, Scatter
 from swapchain.audit.findings import Findings
 from swapchain.audit.leases import Ends
 from swapchain.audit.ledgers import MergedLedger
-from swapchain.audit.memories import TraceChunk
+from swapchain.audit.memories import TraceChunk, names_no_memory
 from swapchain.audit.min_delays import MIN_DELAY, MinDelays, delays_near
 from swapchain.audit.notifications import Notifications
 from swapchain.audit.pairs import PairCheck, request_rows
@@ -138,18 +138,22 @@ class Auditor:
                 trace_state.note_hole(int(chunk["time"][0]))
             elif len(last):
                 follow(last, -NEVER)
+            last = chunk
             if self.context.endpoint[trace_state.node]:
-                self._map_endpoint_records(trace_state, chunk, out)
+                last = self._map_endpoint_records(trace_state, chunk, out, peers)
             trace_state.note(chunk)
-            last, trace_state.read = chunk, first + len(chunk)
+            trace_state.read = first + len(chunk)
         follow(last, self.until - self.context.fade)
         if self.until == NEVER and not trace_state.sealed:
             trace_state.gaps.append((trace_state.last_time, NEVER))
         return peers
 
-    def _map_endpoint_records(self, trace_state: TraceState, chunk: Rows, out: dict[str, Scatter]) -> None:
-        kinds = chunk["kind"].copy()
-        of_circuits = _OF_CIRCUITS.take(kinds)
+    def _map_endpoint_records(
+        self, trace_state: TraceState, chunk: Rows, out: dict[str, Scatter], peers: set[int]
+    ) -> Rows:
+        """Returns the records that are left to follow through the memories."""
+        kinds, detached = chunk["kind"].copy(), names_no_memory(chunk)
+        of_circuits = _OF_CIRCUITS.take(kinds) | detached
         acts = as_acts(pick(chunk, of_circuits | (kinds == r.COMMIT)), trace_state.node)
         if of_circuits.any():
             acts = join([acts, pair_identities(acts)])
@@ -158,6 +162,10 @@ class Auditor:
         told = as_acts(chunk.take(chosen), trace_state.node)
         told["life"] = len(trace_state.boots) + np.searchsorted(np.flatnonzero(kinds == r.BOOT), chosen)
         out["told"].add(told, self.buckets.of_ledgers(told["node"], told["b"]))
+        if not detached.any():
+            return chunk
+        peers.update(chunk["b"][detached].tolist())
+        return pick(chunk, ~detached)
 
     def _map_disk(self, trace_state: TraceState, source: str) -> None:
         if self.context.facts is None and self.context.header.engine == "sim":
@@ -206,7 +214,7 @@ class Auditor:
     def _check_chains(
         self, chains: Chains, acts: Rows, trace_states: list[TraceState], totals: PartialResult
     ) -> None:
-        has_trace_gap = chains.has_trace_gap(trace_states)
+        has_trace_gap = chains.has_trace_gap(trace_states, acts)
         ends = Ends(chains, acts, self._min_delays, has_trace_gap, totals.findings)
         chains.check_swaps()
         chains.check_ticks()

@@ -46,7 +46,12 @@ def split(context: RunContext, halves: Rows, acts: Rows, findings: Findings) -> 
         acts["time"],
         lambda i: f"{circuits.describe(held[i])} had a commit at {ms(acts['time'][i])}, but was never named",
     )
-    acts["id"] = numbers.take(held)
+    acts["id"], acts["peer"], acts["attempt"] = (
+        numbers.take(held),
+        halves["peer"][held],
+        halves["attempt"][held],
+    )
+    acts["flags"][acts["kind"] == r.LEASE] &= ~np.uint8(r.IN_CIRCUIT)
     return Chains(context, halves, findings, numbers), pick(acts, ~names)
 
 
@@ -55,8 +60,7 @@ def _halves_at_ends(circuits: Chains, acts: Rows) -> Rows:
     at = np.flatnonzero(circuits.context.endpoint.take(circuits.node))
     keys = _key(circuits.rank.take(at), circuits.node.take(at), circuits.halves["attempt"].take(at))
     order = np.argsort(keys, kind="stable")
-    by_memory = (acts["kind"] == r.LEASE) | (acts["kind"] == r.OPEN)
-    tries = np.where(by_memory, acts["attempt"], acts["c"])
+    tries = np.where(acts["kind"] == r.OPEN, acts["attempt"], acts["c"])
     found = find(keys.take(order), _key(circuits.ranks.find(acts["id"].copy()), acts["node"], tries))
     return np.append(at.take(order), -1).take(found)
 

@@ -156,7 +156,7 @@ class PairTimeline:
 
         A circuit's pair is planned as the best that it could be.
         """
-        return next((GRADES[lease.flags] for lease in self.all(r.LEASE)), None)
+        return next((GRADES[lease.flags & 3] for lease in self.all(r.LEASE)), None)
 
     @property
     def final_grade(self) -> str | None:
