@@ -46,13 +46,14 @@ HOT = [
     "sim/disk.py",
     "sim/scheduler.py",
 ]
-# Exceptions to HOT. `mapped_cells` needs ctypes, and `capacity` SciPy. `loading` reads tracebacks.
+# Exceptions to HOT. `mapped_cells` needs ctypes, and `capacity` SciPy. The next two call plug-ins.
 # The last three hold msgspec's classes, which it builds itself.
 INTERPRETED = [
     "**/__init__.py",
     "storage/mapped_cells.py",
     "planning/capacity/*.py",
     "policies/loading.py",
+    "planning/custom_route.py",
     "planning/circuit_table.py",
     "planning/timetable.py",
     "protocol/ledger/repair_messages.py",

@@ -13,6 +13,7 @@ class CircuitLink(Struct, array_like=True, frozen=True):
     width: int
     left: int  # the memories that the link may take at its left node
     right: int
+    start: int = 0  # of its tries, after the circuit's start
 
 
 class CircuitTable(Struct, array_like=True, frozen=True, tag=0):
@@ -27,8 +28,9 @@ class CircuitTable(Struct, array_like=True, frozen=True, tag=0):
     werner: float  # of the links alone, before any storage
     min_werner: float  # a pair's must be at least this until the end of its hold
     lead: int  # the booking must leave this long before the start
-    length: int  # links try for so long from the start
+    length: int  # links try for so long, each from its own start
     drain: int  # after which relays go on swapping for so long
+    lending: int = 0  # a relay may move so many memories to the side on which it holds fewer halves
 
     def memories(self, place: int) -> int:
         """The most that the circuit takes at a node."""

@@ -1,71 +1,208 @@
 """The circuits that one route can carry: a small one for a single pair, and larger ones as more are wanted."""
 
-from math import prod
+from math import inf, log2, sqrt
 from typing import Final
 
 from swapchain.formats.scenario_model import micros
+from swapchain.planning import nesting
+from swapchain.planning.circuit_memories import all_memories, share_memories
+from swapchain.planning.circuit_rate import CircuitRate
 from swapchain.planning.circuit_table import CircuitLink, CircuitTable, encode
-from swapchain.planning.network import Network, Path
+from swapchain.planning.circuit_timing import FOREVER, CircuitTiming
+from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
 from swapchain.planning.stays import Stay
 from swapchain.planning.timing import Requirements
 from swapchain.planning.tries import MOST_TRIES, Hop
 
+_MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
+_SHARES: Final = (0.125, 0.25, 0.5)  # of its fullest node, for a circuit that does not need all of it
+_SPARE_SHARES: Final = (
+    1.5,
+    3.0,
+)  # the fullest node has no more to give, but more at the others spares it waits
+_MANY_PAIRS: Final = 16  # only so many are worth those
+_WORTH_MORE: Final = 1.02
+_THRIFT: Final = (
+    1.3  # a smaller circuit may cost so many times more a pair than the usual one, which just fills that node
+)
+_LONGEST: Final = 10  # base timeouts that a circuit may last
+_PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
+_PRESCRIBED_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
+_LENDING: Final = (
+    4.0  # a relay lends a side's memories over the pairs that a link makes in a lifetime, times this
+)
+
+
+def is_prescribed(network: Network) -> bool:
+    """Whether the scenario says how circuits are to run, so that the planner must not second-guess it."""
+    protocol = network.scenario.protocol
+    return bool(protocol.policy) or protocol.cutoff_ms is not None
+
+
+class CircuitSize:
+    """One way to run a nesting tree: the memories of each half, and what they should give."""
+
+    def __init__(self, timing: CircuitTiming, memories: list[int]) -> None:
+        self.timing: Final = timing
+        self.memories: Final = memories
+        self.cutoff: Final = _cutoff(timing)
+        estimate = CircuitRate(timing, memories, self.cutoff)
+        self.rate: Final = estimate.rate  # pairs a microsecond, once it is under way
+        self.fidelity: Final = (1 + 3 * max(estimate.werner, timing.requirements.min_werner)) / 4
+        self.first_pair: Final = timing.opens + int(min(1 / self.rate, float(FOREVER)))
+        taken = 0.0  # each node's memories count as a share of all that it has
+        for i, hop in enumerate(timing.hops):
+            taken += memories[2 * i] * hop.span.near_price + memories[2 * i + 1] * hop.span.far_price
+        self.cost_per_pair: Final = taken / self.rate
+        self.cost_per_utility: Final[float] = (
+            self.cost_per_pair / max(estimate.werner, 0.1) ** UTILITY_EXPONENT
+        )
+
 
 class CircuitPlan:
-    """A circuit's table, with what its planner expects of it."""
+    """A circuit's table for so many pairs, with what its planner expects of it."""
 
-    def __init__(self, table: CircuitTable, rate: float, first_pair: int) -> None:
-        self.table: Final = table
-        self.encoded_table: Final[bytes] = encode(table)
-        self.rate: Final = rate  # pairs a microsecond, once it is under way
-        self.first_pair: Final = first_pair  # the usual time from its start until a pair opens
+    def __init__(self, path: Path, size: CircuitSize, pairs: int) -> None:
+        timing, memories = size.timing, size.memories
+        network, requirements = timing.network, timing.requirements
+        lending = _lending(size)
+        links: list[CircuitLink] = []
+        for i, hop in enumerate(timing.hops):
+            left, right = memories[2 * i], memories[2 * i + 1]
+            if i == 0:  # an end has one side, and so nothing to move
+                left = min(left + lending, network.memories[path[0]])
+            if i == len(timing.hops) - 1:
+                right = min(right + lending, network.memories[path[-1]])
+            start = 0 if is_prescribed(network) else network.on_tick(timing.loads[i])
+            links.append(CircuitLink(hop.period, min(left, right) + lending, left, right, start))
+        self.size: Final = size
+        self.rate: Final = size.rate
+        self.first_pair: Final = size.first_pair
+        self.table: Final = CircuitTable(
+            path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade, requirements.strict,
+            requirements.hold, requirements.confirms, timing.werner, requirements.min_werner, _lead(timing, links),
+            _length(size, links, pairs), timing.oldest + max([link.period for link in links]), lending,
+        )  # fmt: skip
+        self.encoded_table: Final[bytes] = encode(self.table)
 
 
 class CircuitRoute:
     def __init__(self, network: Network, path: Path, requirements: Requirements) -> None:
         self.nodes: Final = path
-        self.requirements: Final = requirements
-        self._network: Final = network
-        self._plans: dict[int, CircuitPlan] = {}
+        hops = [Hop(network, span, 1, 1) for span in network.along(path)]
+        in_turn = network.scenario.protocol.order == "sequential" and not network.scenario.protocol.policy
+        timings = [
+            CircuitTiming(network, requirements, hops, nest, in_turn) for nest in _nests(network, hops)
+        ]
+        fitting = [timing for timing in timings if timing.fits] or [
+            max(timings, key=lambda timing: timing.slack)
+        ]
+        sizes = [
+            CircuitSize(
+                timing, all_memories(timing) if is_prescribed(network) else share_memories(timing, 1.0)
+            )
+            for timing in fitting
+        ]
+        # A lone circuit should be quick, and one of many should be cheap.
+        self.usual: Final = min(sizes, key=lambda size: size.cost_per_utility / size.rate)
+        self.timing: Final = self.usual.timing
+        self.cost_per_utility: Final = self.usual.cost_per_utility if self.timing.fits else inf
+        self._plans: Final[dict[int, CircuitPlan]] = {}
+
+    def reversed(self) -> "CircuitRoute":
+        needs = self.timing.requirements
+        confirms = (needs.confirms[1], needs.confirms[0])
+        requirements = Requirements(needs.grade, needs.hold, confirms, 0, needs.min_fidelity, needs.strict)
+        return CircuitRoute(self.timing.network, self.nodes[::-1], requirements)
 
     def plan(self, pairs: int) -> CircuitPlan:
         """The circuit to book when so many pairs are wanted. Like demands get the very same object."""
-        size = min(max(pairs, 1), 1024).bit_length()
-        if size not in self._plans:
-            self._plans[size] = self._plan(1 << size)
-        return self._plans[size]
+        pairs = 1 << (min(max(pairs, 1), _MOST_PAIRS) - 1).bit_length()
+        if pairs not in self._plans:
+            self._plans[pairs] = CircuitPlan(self.nodes, self._size_for(pairs), pairs)
+        return self._plans[pairs]
 
-    def _plan(self, most: int) -> CircuitPlan:
-        network, path, requirements = self._network, self.nodes, self.requirements
-        hops = [Hop(network, span, 1, 1) for span in network.along(path)]
-        links: list[CircuitLink] = []
-        for hop in hops:
-            left, right = (
-                min(network.widest(hop.span.near), 4 * most),
-                min(network.widest(hop.span.far), 4 * most),
-            )
-            links.append(CircuitLink(hop.period, min(left, right), left, right))
-        reaches = [(0, len(hops))] * len(path)
-        _halve(reaches, 0, len(hops))
-        length = min([4 * network.base_timeout, *[MOST_TRIES // link.width * link.period for link in links]])
-        crossing = network.crossing(path)
-        cutoff = micros(network.scenario.protocol.cutoff_ms or 0) or network.lifetime
-        table = CircuitTable(
-            path, tuple(links), tuple(reaches), cutoff, requirements.grade, requirements.strict, requirements.hold,
-            requirements.confirms, prod([hop.span.werner for hop in hops]), requirements.min_werner,
-            crossing + 2 * network.clock_error + network.margin, length, crossing,
-        )  # fmt: skip
-        return CircuitPlan(table, 1 / length, 2 * crossing)
+    def _size_for(self, pairs: int) -> CircuitSize:
+        """The smallest that is not wasteful, and makes the pairs in about the time that one takes to cross it."""
+        timing, best = self.timing, self.usual
+        if is_prescribed(timing.network):
+            return best
+        for share in _SHARES if pairs < _MANY_PAIRS else _SHARES + _SPARE_SHARES:
+            size = CircuitSize(timing, share_memories(timing, share))
+            if size.cost_per_pair < _THRIFT * self.usual.cost_per_pair and pairs / size.rate < timing.opens:
+                return size
+            best = size if size.rate > _WORTH_MORE * best.rate else best
+        return best
 
 
 def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
     """What a circuit books at one node."""
-    return [(0, table.length, float(table.memories(place)))]
+    stays: list[Stay] = []
+    for i in range(max(place - 1, 0), min(place + 1, len(table.links))):
+        link = table.links[i]
+        stays.append(
+            (
+                link.start,
+                link.start + table.length + link.period,
+                float(link.right if i < place else link.left),
+            )
+        )
+    return stays
 
 
-def _halve(reaches: list[tuple[int, int]], low: int, high: int) -> None:
-    if high - low > 1:
-        middle = (low + high) // 2
-        reaches[middle] = (low, high)
-        _halve(reaches, low, middle)
-        _halve(reaches, middle, high)
+def _nests(network: Network, hops: list[Hop]) -> list[nesting.Nest]:
+    protocol, places = network.scenario.protocol, [0]
+    for hop in hops:
+        places.append(places[-1] + hop.forward + hop.backward)
+    if protocol.order == "parallel":
+        return [nesting.flat(0, len(hops))]
+    if protocol.order == "sequential":
+        return [nesting.one_by_one(len(hops))]
+    if protocol.order == "nested" or protocol.policy:
+        return nesting.doubling(places)
+    return nesting.candidates(places)
+
+
+def _cutoff(timing: CircuitTiming) -> int:
+    """Discarding early only ever costs pairs, unless one old segment could use up the fidelity of all the others."""
+    protocol = timing.network.scenario.protocol
+    if protocol.cutoff_ms is not None:
+        return micros(protocol.cutoff_ms)
+    spare = timing.spare_storage / (2 * sqrt(max(len(timing.hops) - 1, 1)))
+    return FOREVER if protocol.policy or spare >= FOREVER else timing.oldest + int(max(spare, 0.0))
+
+
+def _lending(size: CircuitSize) -> int:
+    """Moving memories pays where links are so slow that segments often fade for want of a partner."""
+    timing = size.timing
+    if len(timing.hops) < 2 or is_prescribed(timing.network):
+        return 0
+    side = min(size.memories[1:-1])
+    made = side * timing.network.lifetime / max(timing.cycles[1:-1])
+    return int(min(side / 2, _LENDING * side / made + 0.5))
+
+
+def _lead(timing: CircuitTiming, links: list[CircuitLink]) -> int:
+    network, arrival, lead = timing.network, 0, 0
+    for i, hop in enumerate(timing.hops):
+        arrival += hop.forward
+        lead = max(lead, arrival - links[i].start)
+    return lead + 2 * network.clock_error + network.margin
+
+
+def _length(size: CircuitSize, links: list[CircuitLink], pairs: int) -> int:
+    """Long enough for the pairs, and longer for many, since more are then likely to be asked for meanwhile."""
+    network = size.timing.network
+    if is_prescribed(network):
+        length = float(_PRESCRIBED_PAIR_TIMES * size.first_pair)
+    else:
+        wanted = pairs * (1 + log2(pairs) / 2) / size.rate
+        filling = min(float(network.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
+        length = min(
+            wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
+        )
+    for i, link in enumerate(
+        links
+    ):  # a try's number counts its slot's successes, and half of them are to spare
+        length = min(length, MOST_TRIES // link.width / 2 / size.timing.hops[i].chance * link.period)
+    return max(int(min(length, float(FOREVER))), max([link.period for link in links]))

@@ -4,14 +4,16 @@ from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
 from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
+from swapchain.planning.circuit_choice import circuit_wins, circuits_may_serve
 from swapchain.planning.circuits import CircuitRoute
+from swapchain.planning.custom_route import CustomRoute
 from swapchain.planning.greedy import GreedySearch
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.plan import Plan
 from swapchain.planning.plugins import CustomOrder
 from swapchain.planning.prices import Prices
-from swapchain.planning.refusals import no_route_note, too_far_note, too_noisy_note
+from swapchain.planning.refusals import no_circuit_note, no_route_note, too_far_note, too_noisy_note
 from swapchain.planning.routes import Router
 from swapchain.planning.timetable_search import TimetableSearch
 from swapchain.planning.timing import Requirements, Timing
@@ -44,7 +46,7 @@ class PlanSet:
         self, plans: list[Plan], reason: int = 0, note: str = "", nearest: Plan | None = None
     ) -> None:
         self.plans = plans
-        self.circuits: list[CircuitRoute] = []  # if there are any, they serve in place of the plans
+        self.circuits: list[CircuitRoute] = []  # if there are any, they serve in place of the timetables
         self.reason = reason
         self.note = note
         self.nearest = nearest
@@ -59,6 +61,7 @@ class Planner:
         self._aligned: bool = protocol.order == "auto"
         self._commit: str = protocol.commit
         self.policy = find_policy(protocol.order, protocol.policy)
+        self._custom_route = CustomRoute(network, protocol.route) if protocol.route else None
         self._offers: dict[tuple[int, int, Need], PlanSet] = {}
 
     def offer(self, src: int, dst: int, need: Need) -> PlanSet:
@@ -67,23 +70,64 @@ class Planner:
         if offer is None:
             if len(self._offers) >= _MOST_OFFERS:
                 self._offers.clear()
-            offer = self._offers[src, dst, need] = self.detour(src, dst, need, frozenset())
+            offer = self._offers[src, dst, need] = self._first_offer(src, dst, need)
         return offer
 
     def detour(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
+        """Plans round the damage. They have circuits if those for the whole network do."""
         offer = self._timetables(src, dst, need, avoid)
-        network = self.network
-        if network.scenario.protocol.scheduler != "calendar":
-            offer.circuits = [
-                CircuitRoute(network, plan.table.nodes, plan.requirements)
-                for plan in offer.plans
-                if network.greedy or plan.chance < 0.3
-            ]
+        if offer.plans and self.offer(src, dst, need).circuits:
+            return self._with_circuits(offer, self._circuits(offer, need, avoid))
+        return offer
+
+    def _first_offer(self, src: int, dst: int, need: Need) -> PlanSet:
+        offer = self._timetables(src, dst, need, frozenset())
+        if not offer.plans or not circuits_may_serve(self.network, offer.plans[0]):
+            return offer
+        if src > dst:  # the sequencer books all circuits between two sites, so it decides for both
+            theirs = self.offer(dst, src, need)
+            offer.circuits = [route.reversed() for route in theirs.circuits]
+            return theirs if self.network.greedy and theirs.reason else offer
+        routes = self._circuits(offer, need, frozenset())
+        if self.network.greedy or circuit_wins(self.network, routes[0], offer.plans[0]):
+            return self._with_circuits(offer, routes)
+        return offer
+
+    def _circuits(self, offer: PlanSet, need: Need, avoid: Avoid) -> list[CircuitRoute]:
+        """Cheapest first, on the timetables' routes and on the quickest, which leaves segments most time to wait."""
+        paths = [plan.table.nodes for plan in offer.plans]
+        src, dst, confirms = paths[0][0], paths[0][-1], (0, 0)
+        if self._custom_route is None:
+            paths.append(self.router.shortest(src, dst, avoid))
+        if not need.measure:
+            confirms = self.router.round_trip(src, dst, avoid)
+        grades = self._grades(need, confirms)
+        requirements = Requirements(
+            grades[0], need.hold, confirms, 0, need.min_fidelity, grades == [CONFIRMED]
+        )
+        routes = [CircuitRoute(self.network, path, requirements) for path in dict.fromkeys(paths) if path]
+        routes.sort(key=lambda route: route.cost_per_utility)
+        return routes
+
+    def _with_circuits(self, offer: PlanSet, routes: list[CircuitRoute]) -> PlanSet:
+        best = routes[0]
+        if not best.timing.fits:
+            reason = TOO_FAR if best.timing.slack < 0 else LOW_FIDELITY
+            return PlanSet([], reason, no_circuit_note(self.network, best.nodes, best.timing))
+        offer.circuits = [
+            route for route in routes if route.cost_per_utility <= _DEAREST * best.cost_per_utility
+        ]
         return offer
 
     def _timetables(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
-        network, router = self.network, self.router
-        paths = router.diverse(src, dst, avoid)
+        network, router, custom = self.network, self.router, self._custom_route
+        paths = router.diverse(src, dst, avoid) if custom is None else custom.paths(src, dst, avoid)
+        if not paths and custom is not None:
+            return PlanSet(
+                [],
+                NO_ROUTE,
+                f"protocol.route gave no route from {network.names[src]} to {network.names[dst]}",
+            )
         if not paths:
             return PlanSet(
                 [], NO_ROUTE, "every route is broken" if avoid else no_route_note(network, src, dst)
@@ -107,7 +151,7 @@ class Planner:
         others = [router.tightest(src, dst, requirements.confirms, avoid), router.shortest(src, dst, avoid)]
         if not all([timing.clean for timing in timings]):
             others.append(router.cleanest(src, dst, avoid))
-        others = [path for path in dict.fromkeys(others) if path and path not in paths]
+        others = [path for path in dict.fromkeys(others) if path and path not in paths and custom is None]
         timings += self._timings(others, requirements)
         plans = self._cheapest(timings)
         if not plans and any([timing.slack >= 0 for timing in timings]):
@@ -127,7 +171,7 @@ class Planner:
         scale = plan.round_trip / plan.cost_at(prices)
         shares = {node: scale * extra / network.memories[node] for node, extra in prices.surcharges.items()}
         other = self.router.cheapest(path[0], path[-1], shares, avoid)
-        paths = [path, other] if other and other != path else [path]
+        paths = [path, other] if other and other != path and self._custom_route is None else [path]
         plans: list[Plan] = []
         for path in paths:
             priced = TimetableSearch(

@@ -3,7 +3,8 @@
 from collections import deque
 from collections.abc import Callable
 
-from swapchain.planning.network import Network
+from swapchain.planning.circuit_timing import CircuitTiming
+from swapchain.planning.network import Network, Path
 from swapchain.planning.plan import Plan
 
 
@@ -31,6 +32,15 @@ def too_noisy_note(network: Network, nearest: Plan) -> str:
         f"{_best_route(network, nearest)} gives fidelity {nearest.fidelity:.{decimals}f}, "
         f"and min_fidelity asks for more than {least:.{decimals}f}"
     )
+
+
+def no_circuit_note(network: Network, nodes: Path, timing: CircuitTiming) -> str:
+    circuit = f"a circuit between {network.names[nodes[0]]} and {network.names[nodes[-1]]}"
+    if timing.slack >= 0:
+        return f"{circuit} would store its halves for too long to give fidelity {timing.requirements.min_fidelity:g}"
+    needed, available = max(timing.needs) / 1000, network.lifetime / 1000
+    decimals = decimals_to_tell_apart(needed, available, 1)
+    return f"{circuit} needs a memory to last {needed:.{decimals}f} ms, and {available:.{decimals}f} ms are available"
 
 
 def no_route_note(network: Network, src: int, dst: int) -> str:

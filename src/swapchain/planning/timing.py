@@ -71,7 +71,7 @@ class Timing:
         self.decay = exp(-stored / network.coherence)
         self.fidelity = (1 + 3 * self.werner * self.decay) / 4  # the lowest, at the end of the hold
         self.utility: float = max(self.werner * self.decay, _NOISIEST) ** UTILITY_EXPONENT
-        self.spare_storage = _most_storage(network, self.werner, requirements) - stored
+        self.spare_storage = most_storage(network, self.werner, requirements) - stored
         self.clean = self.spare_storage > 0
         self.fits = self.slack >= requirements.slack and self.clean
         # A chain also takes up a client's time, which counts as much as one of its end's memories would.
@@ -109,7 +109,7 @@ def _on_ticks(network: Network, schedule: Schedule) -> Schedule:
     return Schedule(loads, None if schedule.swaps is None else [at + later for at in schedule.swaps])
 
 
-def _most_storage(network: Network, werner: float, requirements: Requirements) -> float:
+def most_storage(network: Network, werner: float, requirements: Requirements) -> float:
     """The storage, over all halves, that would bring a pair from links of this Werner value down to its minimum."""
     if requirements.min_werner <= 0:
         return inf

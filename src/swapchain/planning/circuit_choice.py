@@ -1,0 +1,38 @@
+"""Decides between a timetable and a circuit for a route. journal/circuit-plans.md has the measurements."""
+
+from math import prod
+from typing import Final
+
+from swapchain.planning.circuits import CircuitRoute, is_prescribed
+from swapchain.planning.network import Network
+from swapchain.planning.orders import ORDERS
+from swapchain.planning.plan import Plan
+
+_GOOD_HOP: Final = 0.86  # the chance that one try and one swap both work
+_GOOD_SWAPS: Final = 0.6  # the chance that all of a route's swaps do
+_GAIN: Final = (
+    1.3  # a circuit must be so many times cheaper, to make up for the time in which it fills and empties
+)
+_MANY_TRIES: Final = 1000  # for one link pair. A circuit skips those that fail, so it need not be cheaper
+
+
+def circuits_may_serve(network: Network, plan: Plan) -> bool:
+    """Under `auto`, good hardware keeps its timetables without the cost of planning a circuit."""
+    protocol = network.scenario.protocol
+    if protocol.scheduler != "auto":
+        return network.greedy
+    if is_prescribed(network):
+        return True
+    if protocol.order not in ORDERS:  # a researcher's own order makes timetables
+        return False
+    spans = network.along(plan.table.nodes)
+    swaps: float = network.swap_success ** (len(spans) - 1)
+    chance: float = swaps * prod([span.success for span in spans])
+    return swaps < _GOOD_SWAPS or bool(chance < _GOOD_HOP ** len(spans))
+
+
+def circuit_wins(network: Network, route: CircuitRoute, plan: Plan) -> bool:
+    if not route.timing.fits or is_prescribed(network):
+        return route.timing.fits
+    many_tries = min([hop.chance for hop in route.timing.hops]) * _MANY_TRIES < 1
+    return route.cost_per_utility * (1 / _GAIN if many_tries else _GAIN) < plan.cost_per_utility

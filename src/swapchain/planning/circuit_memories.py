@@ -1,0 +1,32 @@
+"""Shares a route's memories among a circuit's halves, each by the memory time that it takes for one pair."""
+
+from math import ceil, sqrt
+from typing import Final
+
+from swapchain.planning.circuit_timing import CircuitTiming
+
+_MOST: Final = 1024  # for one half: its slots share the 16 bits of a try's number with the count of successes
+_HEADROOM: Final = 0.7  # times the root of what a half needs on average
+
+
+def share_memories(timing: CircuitTiming, share: float) -> list[int]:
+    """For each half, the memories that it may take if the circuit may have this share of its fullest node."""
+    network, hops = timing.network, timing.hops
+    times = [cycle * timing.used[half // 2] for half, cycle in enumerate(timing.cycles)]
+    sizes = [network.memories[hops[0].span.near], *[network.memories[hop.span.far] for hop in hops]]
+    rate = share * min([size / sum(times[max(2 * at - 1, 0) : 2 * at + 1]) for at, size in enumerate(sizes)])
+    memories = [min(ceil(rate * time + _HEADROOM * sqrt(rate * time) - 0.5), _MOST) or 1 for time in times]
+    memories[0], memories[-1] = min(memories[0], sizes[0]), min(memories[-1], sizes[-1])
+    for at in range(1, len(hops)):
+        left, right = 2 * at - 1, 2 * at
+        if memories[left] + memories[right] > sizes[at]:
+            fair = round(sizes[at] * times[left] / (times[left] + times[right]))
+            memories[left] = min(max(fair, 1), sizes[at] - 1, _MOST)
+            memories[right] = min(sizes[at] - memories[left], _MOST)
+    return memories
+
+
+def all_memories(timing: CircuitTiming) -> list[int]:
+    """Every node's memories, split evenly between its sides."""
+    network = timing.network
+    return [min(network.widest(node), _MOST) for hop in timing.hops for node in (hop.span.near, hop.span.far)]

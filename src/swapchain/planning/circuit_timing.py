@@ -1,0 +1,131 @@
+"""What follows from one route and one nesting tree if no segment has to wait for another: whether it fits at all,
+how long each half may wait, and how much memory time a pair takes.
+
+Link i has the halves 2i, at its left node, and 2i + 1. Times count from the first load.
+"""
+
+from itertools import accumulate
+from math import exp, prod
+from typing import Final
+
+from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.planning.nesting import Nest
+from swapchain.planning.network import Network
+from swapchain.planning.timing import Requirements, most_storage
+from swapchain.planning.tries import Hop
+
+FOREVER: Final = 1 << 50
+
+
+class CircuitTiming:
+    """`in_turn` says that a link tries only once the segment before it is there."""
+
+    def __init__(
+        self, network: Network, requirements: Requirements, hops: list[Hop], nest: Nest, in_turn: bool = False
+    ) -> None:
+        self.network: Final = network
+        self.requirements: Final = requirements
+        self.hops: Final = hops
+        self.nest: Final = nest
+        self._in_turn: Final = in_turn
+        self._out: Final = [0, *accumulate([hop.forward for hop in hops])]
+        self._back: Final = [0, *accumulate([hop.backward for hop in hops])]
+        self.loads = [0] * len(hops)
+        self.used: Final = [1.0] * len(hops)  # of each link's pairs, for one pair between the ends
+        self.kept: Final = [0] * (2 * len(hops))  # each half, from its load until its swap or its use
+        self.joins: Final = [0] * (2 * len(hops))  # that each half waits through
+        self._ticks: Final = [0.0] * (2 * len(hops))  # for which it has failed to be used, times the chance
+        self._alive: Final = [1.0] * (2 * len(hops))  # the chance that it is still held
+        self.oldest = 0  # the greatest age of a link at any swap
+        self._place(nest)
+        origin = min(self.loads)
+        self.loads = [load - origin for load in self.loads]
+
+        keeps = requirements.grade != MEASURED
+        self.needs: Final = [kept + 1 for kept in self.kept]  # how long each half must last
+        first, last = self.loads[0], self.loads[-1]
+        self.opens = max(
+            first + max(self.kept[0], hops[0].left + self._out[-1]),
+            last + max(self.kept[-1], hops[-1].right + self._back[-1]),
+        ) + 2 * network.clock_error  # fmt: skip
+        confirm = max(requirements.confirms) if requirements.grade == CONFIRMED else 0
+        tail = (confirm if requirements.strict else 0) + requirements.hold + 6 * network.clock_error + 1
+        self.needs[0] = self._first_end() + tail if keeps else hops[0].left + 1
+        self.needs[-1] = self._last_end() + tail if keeps else hops[-1].right + 1
+        self.slack: Final = network.lifetime - max(self.needs)
+        self.confirmed: Final = requirements.grade == CONFIRMED and (
+            requirements.strict or max(self.needs[0], self.needs[-1]) + confirm <= network.lifetime
+        )
+        self.opens += confirm if self.confirmed else 0
+        self.kept[0] = self.opens + requirements.hold - first if keeps else hops[0].left
+        self.kept[-1] = self.opens + requirements.hold - last if keeps else hops[-1].right
+        if not keeps:
+            self._ticks[0] = self._ticks[-1] = 0.0
+            self._alive[0] = self._alive[-1] = 1.0
+
+        self.werner: Final[float] = prod([hop.span.werner for hop in hops])  # of the links alone
+        stored = sum(self.kept[1:-1]) + self.needs[0] + self.needs[-1]
+        self.spare_storage: Final = most_storage(network, self.werner, requirements) - stored
+        self.decay: Final = exp(-stored / network.coherence)
+        self.fits: Final = self.slack >= 0 and self.spare_storage > 0
+        # For each half, the time that one memory takes to make a link pair and be free again.
+        self.cycles: Final = [self._cycle(half) for half in range(2 * len(hops))]
+
+    def _place(self, nest: Nest) -> int:
+        """Time a segment's links so that its parts meet. Returns its first load."""
+        parts, loads, kept = nest.parts, self.loads, self.kept
+        if not parts:
+            kept[2 * nest.low], kept[2 * nest.low + 1] = self.hops[nest.low].left, self.hops[nest.low].right
+            return 0
+        first = self._place(parts[0])
+        left, right = 2 * nest.low, 2 * nest.high - 1
+        at_left = at_right = -FOREVER
+        for i in range(1, len(parts)):
+            relay = parts[i].low
+            earliest = self._place(parts[i])
+            arrives = loads[relay - 1] + kept[2 * relay - 1]
+            shift = arrives - loads[relay] - (0 if self._in_turn else kept[2 * relay])
+            for link in range(relay, parts[i].high):
+                loads[link] += shift
+            swap = loads[relay] + kept[2 * relay]
+            kept[2 * relay - 1] = swap - loads[relay - 1]
+            first = min(first, earliest + shift)
+            self.oldest = max(self.oldest, swap - first)
+            self.joins[2 * relay - 1] += 1
+            self.joins[2 * relay] += 1
+            at_left = max(at_left, swap + self._back[relay] - self._back[nest.low])
+            at_right = max(at_right, swap + self._out[nest.high] - self._out[relay])
+        chance: float = self.network.swap_success ** (len(parts) - 1)
+        for link in range(nest.low, nest.high):
+            self.used[link] /= max(chance, 1e-12)
+        for half, heard in ((left, at_left), (right, at_right)):
+            kept[half] = max(kept[half], heard - loads[half // 2])
+            self._ticks[half] += self._alive[half] * (1 - chance) * self._whole_ticks(half)
+            self._alive[half] *= chance
+            self.joins[half] += 1
+        return first
+
+    def _first_end(self) -> int:
+        """From the first end's load until both ends have heard all that had to wait for it."""
+        nest, longest = self.nest, self.hops[0].left + self._out[-1]
+        while nest.parts:
+            nest = nest.parts[0]
+            longest = max(longest, self._out[nest.high] + self._back[nest.high])
+        return self._out[-1] + self._back[-1] if self._in_turn else longest
+
+    def _last_end(self) -> int:
+        nest, longest = self.nest, self.hops[-1].right + self._back[-1]
+        while nest.parts:
+            nest = nest.parts[-1]
+            longest = max(
+                longest, self._out[-1] - self._out[nest.low] + self._back[-1] - self._back[nest.low]
+            )
+        return longest
+
+    def _whole_ticks(self, half: int) -> int:
+        return self.kept[half] // self.hops[half // 2].period + 1
+
+    def _cycle(self, half: int) -> float:
+        hop = self.hops[half // 2]
+        failed = 1 / max(hop.chance, 1e-15) - 1
+        return hop.period * (failed + self._ticks[half] + self._alive[half] * self._whole_ticks(half))
