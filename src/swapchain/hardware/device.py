@@ -5,7 +5,7 @@ both sides of its link drew alike: the result of measuring X, and of measuring Z
 half that has faded, or never was one, gives bits of its own.
 """
 
-from math import exp
+from math import exp, log, log1p
 from typing import Final
 
 from librt.vecs import vec
@@ -24,6 +24,9 @@ _FADE: Final = 4
 _SWAP: Final = 6
 _BASIS: Final = 7
 _INPUT: Final = 8
+_GAP: Final = 9
+
+_LONGEST_GAP: Final = float(1 << 44)
 
 _Y: Final = 3
 
@@ -39,7 +42,29 @@ class QuantumLink:
         self.neighbour: i64 = low + high - me
         self.name: i64 = low << 16 | high
         self.success: i64 = threshold(link.success)
+        self.gain: float = -log1p(-link.success) if link.success < 1 else _LONGEST_GAP
         self.werner = (4 * link.fidelity - 1) / 3 if me == low else 1.0  # noise strikes one side only
+
+
+@mypyc_attr(acyclic=True)
+class GoodTries:
+    """Goes through those of a circuit's tries on one link that work if both sides make them.
+
+    Both sides draw the same gaps between them, so a run of failed tries costs one draw. `attempt` numbers the
+    tries that work, and `index` is this one's place among all tries.
+    """
+
+    def __init__(self, seed: i64, gain: float) -> None:
+        self.attempt: i64 = -1
+        self.index: i64 = -1
+        self._seed: Final = seed
+        self._gain: Final = max(gain, 1e-30)
+        self.advance()
+
+    def advance(self) -> None:
+        self.attempt += 1
+        chance = (float(hash32(self._seed, self.attempt)) + 0.5) / RANGE
+        self.index += 1 + i64(min(-log(chance) / self._gain, _LONGEST_GAP))
 
 
 @mypyc_attr(acyclic=True)
@@ -68,14 +93,20 @@ class Device:
         self.quantum_links = {link.a + link.b - me: QuantumLink(link, me) for link in links}
         self._memories: Final = vec[_Memory]([_Memory() for _ in range(scenario.nodes[me].memories)])
 
-    def load(self, memory: i64, chain: i64, quantum_link: QuantumLink, attempt: i64) -> None:
+    def tries(self, circuit: i64, quantum_link: QuantumLink) -> GoodTries:
+        return GoodTries(
+            hash32(hash32(hash_wide(self._seed, circuit), _GAP), quantum_link.name), quantum_link.gain
+        )
+
+    def load(self, memory: i64, chain: i64, quantum_link: QuantumLink, attempt: i64, flags: i64 = 0) -> None:
+        """A circuit loads only its `GoodTries`."""
         half, now = self._memories[memory], self._trace.now
         shared = hash32(hash32(hash_wide(self._seed, chain), quantum_link.name), attempt)
         own = hash32(shared, self._me + 256)
         fades = now + self._fade + offset(hash32(own, _FADE), self._spread)
-        good = shared < quantum_link.success
+        good = shared < quantum_link.success or flags == records.IN_CIRCUIT
         self._trace.record(
-            records.LOAD, chain, fades, memory, quantum_link.neighbour, attempt, 1 if good else 0
+            records.LOAD, chain, fades, memory, quantum_link.neighbour, attempt, flags | i64(good)
         )
         half.good, half.attempt, half.shared, half.own = good, attempt, shared, own
         half.werner, half.loaded, half.fades = quantum_link.werner, now, fades

@@ -75,6 +75,8 @@ class Network:
         self.margin = for_messages // 50  # slack that a timetable leaves for a host that runs late
         # The calendar's unit. Chains start on the edges of slots, and so on ticks.
         self.slot = self.on_tick(max(typical // 8, self.base_timeout // 256))
+        # How far a window may run past its hold. A lost message keeps a half until then, and memories may last seconds.
+        self.longest_tail = max(100_000, self.base_timeout)
         self.commit_gap = 3 * self.disk  # an endpoint groups its writes, and starts one at most this often
 
     def on_tick(self, time: int) -> int:

@@ -13,7 +13,7 @@ class Pair:
 
     def __init__(
         self, chain: int, peer: int, job: Job, grade: int, opens: int, closes: int, correction: int,
-        fidelity: float, memory: int,
+        fidelity: float, memory: int, holder: int,
     ) -> None:  # fmt: skip
         self.chain = chain
         self.peer = peer
@@ -24,6 +24,7 @@ class Pair:
         self.correction = correction
         self.fidelity = fidelity
         self.memory = memory
+        self.holder = holder  # the chain or circuit for which the memory was loaded
 
 
 class Applications:

@@ -5,6 +5,7 @@ from typing import Final
 from librt.vecs import vec
 from mypy_extensions import i32, i64
 
+from swapchain.formats import records
 from swapchain.hardware.device import Device, QuantumLink
 
 
@@ -27,11 +28,26 @@ class MemoryPool:
 
     def load(self, chain: i64, quantum_link: QuantumLink, attempt: i64, batch: i64) -> i64:
         """Load a free memory and put it at the head of a batch. Returns its number, which now names the batch."""
-        memory = self._free
-        self._free = i64(self._next[memory])
+        memory = self.reserve()
         self._next[memory] = i32(batch)
         self.device.load(memory, chain, quantum_link, attempt)
         return memory
+
+    def reserve(self) -> i64:
+        """Take a free memory for a circuit's tries."""
+        memory = self._free
+        self._free = i64(self._next[memory])
+        return memory
+
+    def unreserve(self, memory: i64) -> None:
+        self._give_back(memory)
+
+    def load_reserved(self, memory: i64, circuit: i64, quantum_link: QuantumLink, attempt: i64) -> None:
+        self.device.load(memory, circuit, quantum_link, attempt, records.IN_CIRCUIT)
+
+    def empty(self, memory: i64, circuit: i64) -> None:
+        """Release a try, and keep its memory reserved."""
+        self.device.release(memory, circuit)
 
     def loaded_before(self, memory: i64) -> i64:
         return i64(self._next[memory])

@@ -22,7 +22,10 @@ class LinkMessage(Event):
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Book(LinkMessage):
-    """Asks each node of a route in turn to take part in a chain."""
+    """Asks each node of a route in turn to take part in a chain or a circuit.
+
+    For a circuit, `expiry` holds the bases in which its ends measure, and `request` is its seniority.
+    """
 
     def __init__(
         self, chain: i64, table_id: i64, table: bytes, start: i64, expiry: i64, request: i64, urgent: bool,
@@ -63,7 +66,7 @@ class Lease(LinkMessage):
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Abort(LinkMessage):
-    """Some node will never contribute to this chain, so no commit can exist."""
+    """Some node will never contribute to this chain, so no commit can exist. To a circuit it says only: close."""
 
     def __init__(self, chain: i64, cause: i64, hint: i64) -> None:
         self.chain: Final = chain

@@ -5,12 +5,10 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
-from swapchain.planning.network import Network
-from swapchain.planning.second_routes import leases_meet
 from swapchain.planning.stays import LinkUse, expected_stays, link_uses
 from swapchain.planning.timetable import Timetable
-from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.route_place import RoutePlace
 
 
 class LinkPlan:
@@ -36,31 +34,24 @@ class LinkPlan:
         self.commit_point: bool = place == table.commit_points[0 if link < place else 1]
 
 
-class NodePlan:
+class NodePlan(RoutePlace):
     """`upstream` is the link towards the planner and `downstream` the other. At an end, both are its one link."""
 
     # Declared here, these lie next to the other fields that a relay reads for each chain.
-    demand: MemoryDemand
     most_stored: i64
-    notice: i64
     to_ends: i64
 
     def __init__(self, context: NodeContext, table: Timetable) -> None:
-        place, hops = table.nodes.index(context.me), len(table.tries)
+        place = table.nodes.index(context.me)
         uses = link_uses(context.network, table, place)
+        super().__init__(
+            context, table.nodes, table.lead, expected_stays(context.network, table, place, uses)
+        )
         link_plans = [LinkPlan(context, table, place, use) for use in uses]
         self.upstream: Final = link_plans[0]
         self.downstream: Final = link_plans[-1]
-        self.previous: i64 = table.nodes[place - 1] if place else -1
-        self.planner: i64 = table.nodes[0]
-        self.last: bool = place == hops
-        self.first_load: i64 = min([link_plan.load for link_plan in link_plans])
+        self.first_load = min([link_plan.load for link_plan in link_plans])
         self.swap: i64 = table.ready[place] if table.wait_to_swap else 0
-        self.place: int = place
-        self.nodes: tuple[int, ...] = table.nodes
-        # At an end: the route as it leads to the other end, and a message's delay along it.
-        self.onward: tuple[int, ...] = table.nodes[::-1] if self.last else table.nodes
-        self.crossing = context.network.crossing(self.onward) if len(link_plans) == 1 else 0
         self.second_route_loop = second_route_loop(table, self.last) if len(link_plans) == 1 else ()
         # The route of a second commit is written from the planner on, so that the planner hears of a broken link on it.
         self.second_routes = [
@@ -68,20 +59,12 @@ class NodePlan:
             for second_route in table.second_routes
             if second_route[0] == context.me
         ]
-        # How soon a booking that is declined here can be back, and how soon its chain can then start.
-        back = context.network.crossing(table.nodes[place::-1]) + 2 * context.network.clock_error
-        self.rebooking: int = (
-            back + context.network.crossing(table.nodes[: place + 1]) + context.network.margin
-        )
-        self.restart: int = back + table.lead + 2
         self.ready: int = table.ready[place]
         self.grade: int = table.grade
         self.strict: bool = table.strict
         self.may_fall_back: bool = table.grade == CONFIRMED and not table.strict  # to `leased`
         self.opens: int = table.opens
-        self.eager: bool = table.grade == MEASURED or context.network.greedy  # it opens as soon as it can
-        # A greedy timetable allows for tries until the memories fade, but most chains are done far sooner.
-        self.takes: int = 0 if context.network.greedy else table.opens
+        self.eager: bool = table.grade == MEASURED  # it opens as soon as it can
         self.delay: int = table.delay
         # An end queries when late rounds can no longer explain the silence, but leaves half the time for queries.
         querying = table.expires - table.opens - table.hold - 2 * self.crossing
@@ -93,19 +76,12 @@ class NodePlan:
         self.most_stored = table.planned_storage(place) + table.leeway
         # How long before the expiry the window closes. A measured half has no memory to outlast.
         self.closes_early: int = 0 if table.grade == MEASURED else context.network.clock_error
-        # A deadline can end a greedy lease before the timetable does. The node must act `notice` before the expiry.
-        self.to_open = _time_to_open(context.network, table, place) if context.network.greedy else 0
-        self.notice = self.to_open + max(self.hold, 1) + self.closes_early if context.network.greedy else 0
         # How long before the expiry a lease must pass a relay, to reach the further end while the window is open.
         # A lease that is on time may seem two clock errors late here, which uses up what the timetable allows for them.
         further = max(
             context.network.crossing(table.nodes[place:]), context.network.crossing(table.nodes[place::-1])
         )
         self.to_ends = further + self.closes_early
-        self.demand = MemoryDemand(
-            context.slot,
-            [] if context.network.greedy else expected_stays(context.network, table, place, uses),
-        )
 
 
 def second_route_loop(table: Timetable, last: bool) -> tuple[int, ...]:
@@ -117,16 +93,3 @@ def second_route_loop(table: Timetable, last: bool) -> tuple[int, ...]:
         if second_route[-1] == nodes[0]
     ]
     return loops[0] if loops else ()
-
-
-def _time_to_open(network: Network, table: Timetable, place: int) -> int:
-    """How long after a node's lease or swap the pair can open at both ends, if no other node is later."""
-    nodes, longest = table.nodes, 0
-    for commit_point in table.commit_points:
-        delay = network.crossing(
-            nodes[place : commit_point + 1]
-            if place <= commit_point
-            else nodes[commit_point : place + 1][::-1]
-        )
-        longest = max(longest, delay + table.opens - leases_meet(network, table, commit_point))
-    return longest

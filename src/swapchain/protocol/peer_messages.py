@@ -18,6 +18,7 @@ _POLL: Final = 4
 _WATERMARK: Final = 5
 _LINK_UP: Final = 6
 _SURCHARGE: Final = 7
+_CIRCUIT_CONFIRM: Final = 8
 
 
 @mypyc_attr(acyclic=True)
@@ -51,6 +52,38 @@ class Confirm(PeerMessage):
         write_i64_le(out, self.chain)
         write_i64_le(out, self.stored << 2 | self.correction)
         write_i64_le(out, self.attempt << 17 | self.far_attempt << 1 | int(self.from_relay))
+
+
+@mypyc_attr(acyclic=True)
+class CircuitConfirm(PeerMessage):
+    """The sender has the commit for a circuit's pair, and these are its terms. One that `asks` wants a confirm back."""
+
+    def __init__(
+        self, circuit: int, attempt: int, far_attempt: int, pair: int, request: int, grade: int, expiry: int,
+        stored: int, correction: int, asks: bool,
+    ) -> None:  # fmt: skip
+        self.circuit = circuit
+        self.attempt = attempt  # the try that holds the receiver's half
+        self.far_attempt = far_attempt  # and the sender's
+        self.pair = pair
+        self.request = request
+        self.grade = grade
+        self.expiry = expiry
+        self.stored = stored
+        self.correction = correction
+        self.asks = asks
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_CIRCUIT_CONFIRM)
+        for number in [
+            self.circuit,
+            self.pair,
+            self.request,
+            self.expiry,
+            self.stored << 2 | self.correction,
+        ]:
+            write_i64_le(out, number)
+        write_i64_le(out, self.attempt << 24 | self.far_attempt << 8 | self.grade << 1 | int(self.asks))
 
 
 @mypyc_attr(acyclic=True)
@@ -122,7 +155,7 @@ def encode_peer_message(message: PeerMessage) -> bytes:
 def is_confirm(routed: Routed) -> bool:
     """The one thing that a relay reads of the messages that it carries."""
     at = 2 * routed.last + 2
-    return at < len(routed.body) and read_i8(routed.body, at) == _CONFIRM
+    return at < len(routed.body) and read_i8(routed.body, at) in (_CONFIRM, _CIRCUIT_CONFIRM)
 
 
 def decode_short_message(data: bytes) -> PeerMessage:
@@ -133,6 +166,12 @@ def decode_short_message(data: bytes) -> PeerMessage:
         return Confirm(
             number_at(data, 0), result & 3, result >> 2, tries >> 17, tries >> 1 & 0xFFFF, tries & 1 != 0
         )
+    if kind == _CIRCUIT_CONFIRM:
+        result, rest = number_at(data, 4), number_at(data, 5)
+        return CircuitConfirm(
+            number_at(data, 0), rest >> 24, rest >> 8 & 0xFFFF, number_at(data, 1), number_at(data, 2),
+            rest >> 1 & 0x7F, number_at(data, 3), result >> 2, result & 3, rest & 1 != 0,
+        )  # fmt: skip
     if kind in (_LINK_DOWN, _LINK_UP):
         path = tuple([int(number_at(data, place)) for place in range(len(data) // 8)])
         return LinkDown(path, kind == _LINK_UP)

@@ -66,7 +66,7 @@ class SiteApplications(Applications):
 
     def opened(self, now: int, pair: Pair) -> None:
         claim, flags = int(pair.fidelity * records.FIDELITY_UNIT), pair.correction + 4 * pair.grade
-        self._trace.record(records.OPEN, pair.chain, pair.job.id, pair.memory, pair.peer, claim, flags)
+        self._trace.record(records.OPEN, pair.holder, pair.job.id, pair.memory, pair.peer, claim, flags)
         if pair.job.serial:
             self.workload.use(now, pair)
         elif self.listener is not None:

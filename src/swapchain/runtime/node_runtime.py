@@ -111,7 +111,7 @@ class NodeRuntime(Runtime):
         trace.record(records.BOOT, 0)
         self._device = Device(scenario, me, [span.link for span in network.spans[me].values()], trace)
         self._context: Final = NodeContext(network, me, boot, self, self._device, trace)
-        self.node = RelayNode(self._context)
+        self.node = RelayNode(self._context, planner.policy)
 
     def make_endpoint(self, disk: Disk, site: SiteApplications) -> None:
         """An endpoint's runtime is given its disk and its clients before the first event."""

@@ -15,6 +15,7 @@ from librt.strings import (
 )
 from mypy_extensions import i64
 
+from swapchain.protocol.circuit_messages import CircuitHerald, ClearRelays, EndLease, SegmentLost, SwapResult
 from swapchain.protocol.messages import Abort, Book, Herald, Lease, LinkMessage, LossReport, Ping, Routed
 from swapchain.protocol.transport.link_repair import TAG_BITS
 
@@ -28,6 +29,10 @@ _ROUTED: Final = 4
 _PING: Final = 5
 _LOSS_REPORT: Final = 6
 _LEASED_HERALD: Final = 7
+_CIRCUIT_HERALD: Final = 8
+_SWAP_RESULT: Final = 9
+_SEGMENT_LOST: Final = 10
+_CLEAR_RELAYS: Final = 11
 
 
 def write_head(out: BytesWriter, link: int) -> None:
@@ -61,11 +66,34 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         _write(out, due, _PING, message.sent, int(message.echo), int(message.restarted))
     elif isinstance(message, LossReport):
         _write(out, due, _LOSS_REPORT, message.first, message.count, message.hops)
+    elif isinstance(message, CircuitHerald):
+        _write(out, due, _CIRCUIT_HERALD, message.circuit, message.attempt, message.count - 1)
+    elif isinstance(message, SwapResult):
+        _write(out, due, _SWAP_RESULT, message.circuit, message.attempt, message.far)
+        _write_swap_result(out, message)
+    elif isinstance(message, SegmentLost):
+        _write(out, due, _SEGMENT_LOST, message.circuit, message.attempt, 0)
+    elif isinstance(message, ClearRelays):
+        _write(out, due, _CLEAR_RELAYS, message.circuit, message.relays, 0)
+
+
+def _write_swap_result(out: BytesWriter, result: SwapResult) -> None:
+    lease = result.lease
+    write_i64_le(out, result.stored << 3 | result.correction << 1 | i64(lease is not None))
+    write_i64_le(out, result.oldest)
+    write_i64_le(out, result.far_loaded)
+    write_i64_le(out, result.at_sequencer)
+    write_i64_le(out, result.at_follower)
+    if lease is not None:
+        write_i64_le(out, lease.attempt)
+        write_i64_le(out, lease.expiry)
+        write_i64_le(out, lease.pair)
+        write_i64_le(out, lease.request)
 
 
 def _write(out: BytesWriter, due: i64, kind: i64, wide: i64, first: i64, second: i64) -> None:
     """Every message starts with the same fields: one wide and two narrow."""
-    write_i64_le(out, due << 3 | kind)
+    write_i64_le(out, due << 4 | kind)
     write_i64_le(out, wide)
     write_u16_le(out, int(first))
     write_u16_le(out, int(second))
@@ -95,7 +123,7 @@ class BatchReader:
         at += 8
         stamp, wide = read_i64_le(batch, at), read_i64_le(batch, at + 8)
         first, second = i64(read_u16_le(batch, at + 16)), i64(read_u16_le(batch, at + 18))
-        self.due, kind, self._at = stamp >> 3, stamp & 7, at + 20
+        self.due, kind, self._at = stamp >> 4, stamp & 15, at + 20
         self.sent, self.tag = self.due - (label >> TAG_BITS), label & (1 << TAG_BITS) - 1
         if kind in (_HERALD, _LEASED_HERALD):
             return Herald(wide, first, second, kind == _LEASED_HERALD)
@@ -110,7 +138,30 @@ class BatchReader:
             return Book(wide, table_id, table, start, expiry, request, second == 1, self._bytes(first))
         if kind == _LOSS_REPORT:
             return LossReport(wide, first, second)
+        if kind == _CIRCUIT_HERALD:
+            return CircuitHerald(wide, first, second + 1)
+        if kind == _SWAP_RESULT:
+            return self._swap_result(wide, first, second)
+        if kind in (_SEGMENT_LOST, _CLEAR_RELAYS):
+            return SegmentLost(wide, first) if kind == _SEGMENT_LOST else ClearRelays(wide, first)
         return Abort(wide, first, self._number()) if kind == _ABORT else Ping(wide, first == 1, second == 1)
+
+    def _swap_result(self, circuit: i64, attempt: i64, far: i64) -> SwapResult:
+        head, oldest, far_loaded = self._number(), self._number(), self._number()
+        at_sequencer, at_follower = self._number(), self._number()
+        lease = EndLease(self._number(), self._number(), self._number(), self._number()) if head & 1 else None
+        return SwapResult(
+            circuit,
+            attempt,
+            far,
+            head >> 1 & 3,
+            head >> 3,
+            oldest,
+            far_loaded,
+            at_sequencer,
+            at_follower,
+            lease,
+        )
 
     def _number(self) -> i64:
         self._at += 8

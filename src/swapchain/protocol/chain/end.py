@@ -107,7 +107,7 @@ class EndRole(ChainRole):
 
     def lease_tries(self, now: int, batch: i64) -> bool:
         job = self._owner.job(self)
-        if job is None or not job.wants_pairs() or self.too_late(now):
+        if job is None or not job.wants_pairs():
             return False
         pool = self.context.pool
         while batch >= 0:
@@ -134,7 +134,7 @@ class EndRole(ChainRole):
         latest = self.start + node_plan.ready + max(slack // 2, retrying)
         job = self._owner.job(self)
         stale = node_plan.grade == MEASURED and now - self.downstream.loaded > node_plan.most_stored
-        if now > latest or stale or self.too_late(now) or not self.downstream.fresh(now):
+        if now > latest or stale or not self.downstream.fresh(now):
             self.fail(now, records.TOO_LATE)
         elif job is None:
             self._owner.await_job(self)
@@ -194,6 +194,9 @@ class EndRole(ChainRole):
     def usable(self, now: int) -> bool:
         return self.opened and not self.over and now < self.closes
 
+    def fell_back(self) -> bool:
+        return self.grade != self.node_plan.grade
+
     def may_be_open_at_peer(self) -> bool:
         """Whether the other end's application may have seen a pair that has not opened here."""
         return self._confirming if self.node_plan.strict else self.node_plan.grade != MEASURED
@@ -232,8 +235,6 @@ class EndRole(ChainRole):
             job.leases += 1
         opens = self.start + self.node_plan.opens
         self._overdue = opens + self.node_plan.patience
-        if context.network.greedy:  # its timetable gives only the very latest time
-            self._overdue = min(self._overdue, now + 2 * self.node_plan.to_open + context.network.late_after)
         context.runtime.set_timer(
             self, min(self._overdue if self.node_plan.eager else opens, self._next_limit(now))
         )

@@ -44,7 +44,7 @@ class RelayRole(ChainRole):
         upstream, downstream = self.upstream, self.downstream
         self._stored = 2 * now - upstream.loaded - downstream.loaded
         faded = not (upstream.fresh(now) and downstream.fresh(now))
-        if faded or self._stored > self.node_plan.most_stored or self.too_late(now):
+        if faded or self._stored > self.node_plan.most_stored:
             self.fail(now, records.TOO_LATE)
             return
         self._outcome = self.context.pool.swap(upstream.take(), downstream.take(), self.chain)

@@ -49,10 +49,6 @@ class ChainRole(LinkListener):
     def side(self, neighbour: i64) -> LinkSide:
         return self.upstream if self.node_plan.previous == neighbour else self.downstream
 
-    def too_late(self, now: i64) -> bool:
-        """Whether a lease or a swap at this time might reach only one end before a deadline closes the window."""
-        return self.node_plan.notice > 0 and now + self.node_plan.notice > self.expiry
-
     def may_run_late(self) -> bool:
         """Whether the window has the time for late rounds that the timetable gave it. A deadline may have cut it."""
         node_plan = self.node_plan

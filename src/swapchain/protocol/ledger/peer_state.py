@@ -28,11 +28,11 @@ from swapchain.formats.entries import (
     Void,
 )
 from swapchain.protocol.applications import Applications
-from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.ledger.notifier import Notifier
+from swapchain.protocol.ledger.pair_end import PairEnd
 from swapchain.protocol.ledger.replay import Replay
 from swapchain.protocol.ledger.replica import READY, LedgerReplica
 from swapchain.protocol.ledger.update import LedgerUpdate
@@ -158,11 +158,11 @@ class PeerState(Timer):
             self._start_stored(now)
             self._notify(now)
 
-    def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
+    def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
         """A pair has opened here."""
         raise NotImplementedError
 
-    def on_miss(self, now: int, end_role: EndRole) -> None:
+    def on_miss(self, now: int, end_role: PairEnd) -> None:
         """A chain is over and has not opened here, so it can never be delivered."""
 
     def missed(self) -> dict[int, int]:

@@ -19,10 +19,12 @@ from swapchain.formats.entries import EXPIRED, FAILED, LEASED, OPEN, Cancel, Del
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.role import ChainRole
+from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.ledger.pair_end import PairEnd
 from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.packed_entry import PackedEntry
@@ -48,13 +50,13 @@ class Follower(PeerState):
     def missed(self) -> dict[int, int]:
         return {chain: request for chain, request in self._missed.items() if request in self.jobs}
 
-    def on_miss(self, now: int, end_role: EndRole) -> None:
+    def on_miss(self, now: int, end_role: PairEnd) -> None:
         if end_role.contributed and not end_role.aborted and end_role.may_be_open_at_peer():
             self._missed[end_role.chain] = end_role.request
             if len(self._missed) > _MOST_MISSED:
                 del self._missed[next(iter(self._missed))]
 
-    def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
+    def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
         self.append(
             now,
             Opened(
@@ -62,7 +64,7 @@ class Follower(PeerState):
                 job.id,
                 end_role.basis,
                 end_role.bit,
-                end_role.grade != end_role.node_plan.grade,
+                end_role.fell_back(),
             ),
         )
 
@@ -91,11 +93,12 @@ class Sequencer(PeerState):
     def __init__(
         self, context: NodeContext, ledger: LedgerReplica, scheduler: ChainScheduler,
         applications: Applications, dirty_list: DirtyList,
-        roles: IdentityMap[ChainRole],
+        roles: IdentityMap[ChainRole], halves: IdentityMap[EndHalf],
     ) -> None:  # fmt: skip
         super().__init__(context, ledger, scheduler, applications, dirty_list)
         self._roles = roles
-        self._unreported: Final = IdentityMap[EndRole]()  # opened or expired here, and not reported yet
+        self._halves = halves  # of circuits, while they are leased
+        self._unreported: Final = IdentityMap[PairEnd]()  # opened or expired here, and not reported yet
         self._reported: Final = IdentityMap[PackedEntry]()  # by the follower, and still leased here
         self._watermark: Watermark | None = None  # the latest, until the entries that it counts have come
         self._complete_until = 0  # every pair that opened at the follower before then has been reported
@@ -119,10 +122,10 @@ class Sequencer(PeerState):
     def on_request(self, now: int, job: Job) -> None:
         self._review_at = min(self._review_at, job.deadline + self._context.network.clock_error)
 
-    def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
+    def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
         self._on_decided(now, end_role)
 
-    def on_miss(self, now: int, end_role: EndRole) -> None:
+    def on_miss(self, now: int, end_role: PairEnd) -> None:
         if end_role.job is not None and end_role.aborted:
             self._release(now, end_role.job)
         elif end_role.job is not None:
@@ -140,7 +143,7 @@ class Sequencer(PeerState):
             self._judge(now, end_role, report)
             return
         role = self._roles.get(chain)
-        if isinstance(role, EndRole) and role.contributed and not role.over:
+        if (isinstance(role, EndRole) and role.contributed and not role.over) or chain in self._halves:
             self._reported[chain] = report
         else:  # this end has restarted, and cannot know whether the pair opened here
             self._judged.add(chain)
@@ -170,7 +173,7 @@ class Sequencer(PeerState):
             if job.outcome == OPEN:
                 self.append(now, Cancel(job.id, reason))
 
-    def _on_decided(self, now: int, end_role: EndRole) -> None:
+    def _on_decided(self, now: int, end_role: PairEnd) -> None:
         """A leased half has opened here, or has expired."""
         report = self._reported.pop(end_role.chain) if len(self._reported) else None
         if report is not None:
@@ -179,7 +182,7 @@ class Sequencer(PeerState):
             self._unreported[end_role.chain] = end_role
             self._review_by(self._report_due(end_role))
 
-    def _judge(self, now: int, end_role: EndRole, report: PackedEntry | None) -> None:
+    def _judge(self, now: int, end_role: PairEnd, report: PackedEntry | None) -> None:
         """Without a report, it is certain that none will come."""
         job = end_role.job
         assert job is not None
@@ -198,7 +201,7 @@ class Sequencer(PeerState):
             self.append(now, Void(end_role.chain, end_role.request), True)
         self._release(now, job)
 
-    def _judge_unreported(self, now: int, end_role: EndRole) -> None:
+    def _judge_unreported(self, now: int, end_role: PairEnd) -> None:
         del self._unreported[end_role.chain]
         self._judge(now, end_role, None)
 
@@ -223,7 +226,7 @@ class Sequencer(PeerState):
                     self._judged.add(chain)
                     self.append(now, Void(chain, request), True)
 
-    def _report_may_be_lost(self, end_role: EndRole) -> bool:
+    def _report_may_be_lost(self, end_role: PairEnd) -> bool:
         """Whether the follower may have opened the pair, and crashed before its report was on disk."""
         restarted: int = max(self.ledger.copy.epochs.values(), default=-NEVER)
         return (
@@ -281,11 +284,9 @@ class Sequencer(PeerState):
         if watermark is not None and self.ready and self._read >= watermark.length:
             self._complete_until, self._watermark = max(self._complete_until, watermark.time), None
 
-    def _report_due(self, end_role: EndRole) -> int:
+    def _report_due(self, end_role: PairEnd) -> int:
         """Time enough for the follower's report to be lost once and sent again, unless its confirm was lost too."""
-        return end_role.expiry + (
-            2 * self.ledger.patience if end_role.grade == end_role.node_plan.grade else 0
-        )
+        return end_role.expiry + (0 if end_role.fell_back() else 2 * self.ledger.patience)
 
     def _is_due(self, now: int, deadline: int) -> bool:
         if now < deadline:

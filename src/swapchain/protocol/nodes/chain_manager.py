@@ -17,11 +17,10 @@ from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.messages import Book, route_along
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.peer_messages import Confirm, PeerMessage, Query, Watermark, encode_peer_message
+from swapchain.protocol.route_place import RoutePlace
 from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.route_set import RouteState
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
-
-# How far a window may run past its hold. A lost lease or abort keeps a half until then, and memories may last seconds.
-_LONGEST_TAIL: Final = 100_000
 
 
 class ChainManager(EndListener):
@@ -41,11 +40,11 @@ class ChainManager(EndListener):
         self._awaiting = vec[EndRole]()  # heralded before their request was on the disk
 
     def book(self, now: int, booking: Booking) -> None:
-        """Start a chain. Its booking carries any ledger update that is waiting for the peer."""
+        """Start a chain."""
         context, job, route_state = self._context, booking.job, booking.route_state
-        assert route_state is not None
+        assert isinstance(route_state, RouteState)
         peer_state, node_plan = self._peer_states[job.peer], route_state.node_plan
-        tail = max(_LONGEST_TAIL, context.network.base_timeout) + node_plan.closes_early
+        tail = context.network.longest_tail + node_plan.closes_early
         lasts = min(node_plan.expires, node_plan.opens + node_plan.hold + tail)
         expiry = min(booking.start + lasts, job.deadline - 2 * context.network.clock_error)
         end_role = EndRole(
@@ -55,11 +54,7 @@ class ChainManager(EndListener):
         end_role.begin()
         end_role.planned = job
         job.add_booking(end_role.chain, booking)
-        if self._scheduler.window is not None:
-            self._scheduler.window.enter(end_role.chain, route_state.plan)
-        update = peer_state.ledger.next_update(now, self._scheduler.backlog(now), True)
-        payload = b"" if update is None else encode_peer_message(update)
-        peer_state.mark_dirty()
+        payload = self.ledger_payload(now, peer_state)
         table = route_state.encoded_table(self._failover.avoid)
         route_state.table_id = route_state.table_id or end_role.chain
         node_plan.downstream.port.send(
@@ -76,6 +71,12 @@ class ChainManager(EndListener):
         )
         if node_plan.downstream.port.down:
             self._node.report_link_down(now, node_plan.nodes[:2])
+
+    def ledger_payload(self, now: int, peer_state: PeerState) -> bytes:
+        """A booking carries any ledger update that is waiting for the peer."""
+        update = peer_state.ledger.next_update(now, self._scheduler.backlog(now), True)
+        peer_state.mark_dirty()
+        return b"" if update is None else encode_peer_message(update)
 
     def on_stored(self, now: int) -> None:
         if len(self._awaiting):
@@ -128,8 +129,10 @@ class ChainManager(EndListener):
 
     def _send(self, now: int, end_role: EndRole, message: PeerMessage, spare: int, copied: bool) -> bool:
         """Send a message to the other end by the paths that bring it there `spare` before the window closes."""
-        time_left = end_role.closes - spare - now
-        first, second = self._failover.confirm_routes(end_role.peer, end_role.node_plan, time_left, copied)
+        return self.send_by(now, end_role.node_plan, message, end_role.closes - spare, copied)
+
+    def send_by(self, now: int, place: RoutePlace, message: PeerMessage, by: int, copied: bool) -> bool:
+        first, second = self._failover.confirm_routes(place.onward[-1], place, by - now, copied)
         if first is not None:
             self._node.forward(now, first.routed(message))
         if second is not None:
@@ -138,17 +141,16 @@ class ChainManager(EndListener):
 
     def on_open(self, now: int, end_role: EndRole, job: Job) -> None:
         peer_state, node_plan = self._peer_states[end_role.peer], end_role.node_plan
-        self._leave_window(end_role, 0)
         peer_state.notifier.accepted(now, job)
         if node_plan.grade != MEASURED:
             pair = Pair(
                 end_role.chain, end_role.peer, job, end_role.grade, min(now,
                 end_role.start + node_plan.opens), end_role.closes,
-                end_role.correction, end_role.fidelity, end_role.downstream.memory,
+                end_role.correction, end_role.fidelity, end_role.downstream.memory, end_role.chain,
             )  # fmt: skip
             self._applications.opened(now, pair)
-        if end_role.grade != node_plan.grade:
-            self._suspect_confirm_path(now, peer_state)
+        if end_role.fell_back():
+            self.suspect_confirm_path(now, peer_state)
         peer_state.on_open(now, end_role, job)
 
     def on_miss(self, now: int, end_role: EndRole, cause: int, hint: int) -> None:
@@ -161,16 +163,13 @@ class ChainManager(EndListener):
             booking = None
         elif booking is not None and booking.route_state is not None and cause == records.UNWANTED:
             booking.route_state.usable_from = max(booking.route_state.usable_from, hint)
-        elif booking is not None and cause == records.LINK_FAILED and end_role.context.network.greedy:
-            booking.delay = booking.jitter(end_role.chain, end_role.node_plan.opens + end_role.node_plan.hold)
         if end_role.correction >= 0 and end_role.node_plan.grade == CONFIRMED:
-            self._suspect_confirm_path(now, peer_state)
-        self._leave_window(end_role, cause)
+            self.suspect_confirm_path(now, peer_state)
         if booking is not None:
             self._scheduler.enqueue(booking)
         peer_state.on_miss(now, end_role)
 
-    def _suspect_confirm_path(self, now: int, peer_state: PeerState) -> None:
+    def suspect_confirm_path(self, now: int, peer_state: PeerState) -> None:
         """The commit came, and the peer's confirm did not."""
         self._failover.suspect_way_back(now, peer_state.peer)
         peer_state.ledger.report_loss(now)
@@ -179,8 +178,3 @@ class ChainManager(EndListener):
     def _peer_state(self, peer: int) -> PeerState:
         peer_state = self._peer_states.get(peer)
         return self._new_peer_state(peer) if peer_state is None else peer_state
-
-    def _leave_window(self, end_role: EndRole, cause: int) -> None:
-        window = self._scheduler.window
-        if window is not None:
-            window.leave(end_role.chain, cause)

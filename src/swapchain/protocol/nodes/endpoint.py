@@ -17,10 +17,14 @@ from swapchain.planning.routes import touches
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.role import ChainRole
+from swapchain.protocol.circuit.end_half import EndHalf
+from swapchain.protocol.circuit.plan import CircuitNodePlan
+from swapchain.protocol.circuit.role import CircuitRole
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, first_stamp, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Outlines
+from swapchain.protocol.ledger.pair_end import PairEnd
 from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
 from swapchain.protocol.ledger.repair_messages import OldLeases
 from swapchain.protocol.ledger.replica import LedgerReplica
@@ -31,11 +35,13 @@ from swapchain.protocol.ledger.write_batcher import WriteBatcher
 from swapchain.protocol.messages import Book
 from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.nodes.chain_manager import ChainManager
+from swapchain.protocol.nodes.circuit_manager import CircuitManager
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
-from swapchain.protocol.peer_messages import LinkDown, Surcharge
+from swapchain.protocol.peer_messages import CircuitConfirm, LinkDown, Surcharge
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 from swapchain.protocol.scheduling.refused_clients import RefusedClients
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -48,7 +54,7 @@ _TOO_BUSY: Final = "the request would not be served before its deadline"
 
 class Endpoint(RelayNode):
     def __init__(self, context: NodeContext, planner: Planner, applications: Applications) -> None:
-        super().__init__(context)
+        super().__init__(context, planner.policy)
         self.identities: Final = Identities(context.me, self.first_stamp)
         self.peer_states: Final = IdentityMap[PeerState]()
         self.applications: Final = applications
@@ -59,6 +65,15 @@ class Endpoint(RelayNode):
         self._writer: Final = WriteBatcher(context)
         self._chain_manager: Final = ChainManager(
             self, context, self.identities, self.scheduler, applications, self.peer_states, self.peer_state
+        )
+        self._circuit_manager: Final = CircuitManager(
+            self,
+            context,
+            self.identities,
+            self.scheduler,
+            applications,
+            self.peer_states,
+            self._chain_manager,
         )
         self._dirty: Final = DirtyList()
         self._refused: Final = RefusedClients()
@@ -113,6 +128,10 @@ class Endpoint(RelayNode):
         end_role = self._usable_end(now, chain)
         if end_role is None:
             return -1
+        if isinstance(end_role, EndHalf):
+            bit = self._context.pool.measure(end_role.memory, end_role.circuit, basis, end_role.plan.last)
+            end_role.on_used(now)
+            return bit
         return self._context.pool.measure(
             end_role.consume(now), chain, basis, self._context.me > end_role.peer
         )
@@ -122,13 +141,20 @@ class Endpoint(RelayNode):
         end_role = self._usable_end(now, chain)
         if end_role is None:
             return -1
+        if isinstance(end_role, EndHalf):
+            outcome = self._context.pool.teleport(
+                end_role.memory, end_role.circuit, basis, bit, end_role.plan.last
+            )
+            end_role.on_used(now)
+            return outcome
         return self._context.pool.teleport(
             end_role.consume(now), chain, basis, bit, self._context.me > end_role.peer
         )
 
-    def _usable_end(self, now: int, chain: int) -> EndRole | None:
-        end_role = self.roles.get(chain)
-        return end_role if isinstance(end_role, EndRole) and end_role.usable(now) else None
+    def _usable_end(self, now: int, chain: int) -> PairEnd | None:
+        role = self.roles.get(chain)
+        end_role = role if isinstance(role, EndRole) else self._circuit_manager.pairs.get(chain)
+        return end_role if end_role is not None and end_role.usable(now) else None
 
     # What the engine does
 
@@ -144,17 +170,32 @@ class Endpoint(RelayNode):
                 self.applications.refused(now, peer_state.peer, applicant.request, UNREACHABLE, retry, note)
 
     def flush(self, now: int) -> None:
-        while (booking := self.scheduler.next(now)) is not None:
-            self._chain_manager.book(now, booking)
+        self._send_bookings(now)
         while (peer_state := self._dirty.pop()) is not None:
             if peer_state.admission.waiting is not None:
                 self._answer_waiting(now, peer_state)
+            if len(self._circuit_manager.queues):
+                self._circuit_manager.review(now, peer_state.peer)
+                self._send_bookings(now)
             while (update := peer_state.ledger.next_update(now, self.scheduler.backlog(now))) is not None:
                 suspect = update.again or peer_state.ledger.unheard
                 self.forward(now, self.failover.quickest(peer_state.peer).routed(update, suspect))
             self._writer.add(peer_state)
             self._context.runtime.set_timer_by(peer_state, peer_state.next_deadline())
         self._writer.flush(now)
+
+    def _send_bookings(self, now: int) -> None:
+        scheduler = self.scheduler
+        while True:
+            if scheduler.for_circuits:
+                bookings, scheduler.for_circuits = scheduler.for_circuits, []
+                self._circuit_manager.want(now, bookings)
+            elif (booking := scheduler.next(now)) is None:
+                return
+            elif isinstance(booking, CircuitBooking):
+                self._circuit_manager.book(now, booking)
+            else:
+                self._chain_manager.book(now, booking)
 
     def settled(self) -> bool:
         return super().settled() and all(peer_state.settled() for peer_state in self.peer_states.values())
@@ -174,6 +215,9 @@ class Endpoint(RelayNode):
         return EndRole(
             self._context, node_plan, book.chain, book.start, book.expiry, book.request, self._chain_manager
         )
+
+    def make_circuit_role(self, plan: CircuitNodePlan, book: Book) -> CircuitRole:
+        return self._circuit_manager.follow(plan, book)
 
     def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
         message = decode_peer_message(payload)
@@ -196,6 +240,8 @@ class Endpoint(RelayNode):
             self.scheduler.prices.hear(now, sender, message.thousandths / 1000)
         elif isinstance(message, LinkDown):
             self.report_link_down(now, message.path)
+        elif isinstance(message, CircuitConfirm):
+            self._circuit_manager.on_confirm(now, message)
         else:
             self._chain_manager.on_peer_message(now, sender, message)
 
@@ -215,6 +261,14 @@ class Endpoint(RelayNode):
                     # Its booking may have carried a ledger update.
                     self._retry(now, self.peer_state(role.node_plan.nodes[-1]))
                     role.fail(now, records.UNWANTED)
+            for circuit in self.circuits.values():
+                if (
+                    not circuit.closed
+                    and not circuit.plan.last
+                    and touches(circuit.plan.nodes, self.failover.avoid)
+                ):
+                    self._retry(now, self.peer_state(circuit.plan.nodes[-1]))
+                    circuit.fail(now, records.UNWANTED)
 
     def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
         if self.failover.on_link_up(now, path):
@@ -248,7 +302,13 @@ class Endpoint(RelayNode):
         peer_state: PeerState
         if context.me < peer:
             peer_state = Sequencer(
-                context, ledger, self.scheduler, self.applications, self._dirty, self.roles
+                context,
+                ledger,
+                self.scheduler,
+                self.applications,
+                self._dirty,
+                self.roles,
+                self._circuit_manager.pairs,
             )
         else:
             peer_state = Follower(context, ledger, self.scheduler, self.applications, self._dirty)
@@ -265,6 +325,7 @@ class Endpoint(RelayNode):
                     end = max(end, end_role.expiry)
                     if not end_role.opened and end_role.may_be_open_at_peer():
                         unopened[end_role.chain] = end_role.request
+        end = max(end, self._circuit_manager.on_peer_restarted(now, peer_state.peer, unopened))
         peer_state.ledger.old_leases = OldLeases(end, unopened)
 
     def _on_reconciling(self, now: int, ledger: LedgerReplica) -> None:
@@ -292,17 +353,15 @@ class Endpoint(RelayNode):
             )
             return True
         base_timeout = self._context.network.base_timeout
-        route_states = route_set.route_states(self.failover.avoid)
+        broken = route_set.first(self.failover.avoid) is None
         if self.disk_full:
             reason, retry, note = DISK_FULL, 20 * base_timeout, "this site's disk takes no more writes"
         elif self._context.boot and request.id in peer_state.orphans:
             # Entered again, it would inherit those verdicts.
             reason, retry, note = UNREACHABLE, base_timeout, "the request was lost with both sites' disks"
-        elif not route_states and self.failover.may_be_pause(
-            now, route_set.offer.plans[0].table.nodes, request.deadline
-        ):
+        elif broken and self.failover.may_be_pause(now, route_set.usual_route().nodes, request.deadline):
             return False
-        elif not route_states:
+        elif broken:
             reason, retry, note = UNREACHABLE, 2 * base_timeout, "every route that would fit is broken"
         elif now - peer_state.ledger.waiting_since > 4 * peer_state.ledger.patience + 8 * base_timeout:
             reason, retry, note = UNREACHABLE, 2 * base_timeout, _SILENT
@@ -314,7 +373,7 @@ class Endpoint(RelayNode):
 
     def _apply(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> None:
         since = self._refused.take(now, peer_state.peer, request)
-        route_state = (route_set.route_states(self.failover.avoid) or route_set.usual)[0]
+        route_state = route_set.first(self.failover.avoid) or route_set.usual_route()
         applicant = Applicant(now, request, route_state, since)
         peer_state.admission.backlog = peer_state.backlog(now)
         if peer_state.admission.admits_new(now, applicant):
@@ -351,9 +410,17 @@ class Endpoint(RelayNode):
         peer_state.submit(now, request).route_set = route_set
 
     def _choose_planner(self, now: int, peer_state: PeerState, route_set: RouteSet) -> int:
-        """The busier end plans: it alone knows when its memories are free, and whose turn it is."""
+        """The busier end plans: it alone knows when its memories are free, and whose turn it is.
+
+        Circuits are the sequencer's to book, because it alone knows how many pairs a request is still owed.
+        """
         me, peer = self._context.me, peer_state.peer
+        if route_set.by_circuit:
+            return min(me, peer)
         busier = self.scheduler.booking_end.gives_way(
             now, peer, self.scheduler.backlog(now), peer_state.ledger.peer_backlog
         )
-        return peer if busier and self._planner.offer(peer, me, route_set.need).plans else me
+        if not busier:
+            return me
+        there = self._planner.offer(peer, me, route_set.need)
+        return peer if (peer < me if there.circuits else there.plans) else me

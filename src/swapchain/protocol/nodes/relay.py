@@ -5,9 +5,15 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats import records
-from swapchain.planning import timetable
+from swapchain.planning import circuit_table, timetable
+from swapchain.policies.actions import Policy
 from swapchain.protocol.chain.relay import RelayRole
 from swapchain.protocol.chain.role import ChainRole
+from swapchain.protocol.circuit.plan import CircuitNodePlan
+from swapchain.protocol.circuit.relay import CircuitRelay
+from swapchain.protocol.circuit.role import CircuitRole, MemorySharing
+from swapchain.protocol.circuit.sharing import GreedySharing
+from swapchain.protocol.circuit_messages import CircuitHerald, CircuitMessage
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
@@ -22,6 +28,7 @@ from swapchain.protocol.messages import (
     route_along,
 )
 from swapchain.protocol.node_plan import NodePlan
+from swapchain.protocol.route_place import RoutePlace
 from swapchain.protocol.routing.failover import report_link_down
 from swapchain.protocol.routing.pricing import OwnPrice
 from swapchain.protocol.scheduling.held_starts import HeldStarts
@@ -33,19 +40,23 @@ _PRUNE_BUDGET: Final = 256  # roles for each `prune`, on average: a lease may la
 class RelayNode:
     """The context is private to the protocol. An engine reads only the node's public attributes."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, policy: Policy) -> None:
         self._context: Final = context
         self.roles: Final = IdentityMap[ChainRole]()
         self.price: Final = OwnPrice(context)
         self._held: Final = HeldStarts(context.calendar)
         self._prune_at = 0
         self._prune_budget = 0
-        self._node_plans = IdentityMap[NodePlan]()
+        self._node_plans = IdentityMap[RoutePlace]()
         self.first_stamp = context.first_stamp
         self.network: Final = context.network
         self.me: Final = context.me
         self.boot: Final = context.boot
         self.trace: Final = context.trace
+        self.circuits: Final = IdentityMap[CircuitRole]()
+        memories = context.network.memories[context.me]
+        self.sharing: Final = GreedySharing(memories) if context.network.greedy else MemorySharing()
+        self._policy: Final = policy
         for monitor in context.monitors.values():
             monitor.on_down, monitor.on_up = self._on_down, self.report_link_up
 
@@ -66,6 +77,10 @@ class RelayNode:
         elif isinstance(message, Abort):
             if (role := self._live_role(message.chain)) is not None:
                 role.on_abort(now, sender, message)
+            elif len(self.circuits) and (circuit := self.circuits.get(message.chain)) is not None:
+                circuit.on_abort(now, sender, message)
+        elif isinstance(message, CircuitMessage):
+            self._on_circuit_message(now, sender, message)
         elif isinstance(message, Ping):
             self._context.monitors[sender].on_ping(now, message)
 
@@ -74,7 +89,9 @@ class RelayNode:
 
     def settled(self) -> bool:
         """Whether the node has nothing left to do."""
-        return all(role.idle() for role in self.roles.unordered())
+        return all(role.idle() for role in self.roles.unordered()) and all(
+            circuit.idle() for circuit in self.circuits.unordered()
+        )
 
     def memories_in_use(self) -> i64:
         return self._context.pool.in_use()
@@ -92,6 +109,11 @@ class RelayNode:
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
         return RelayRole(self._context, node_plan, book.chain, book.start, book.expiry, self.roles)
 
+    def make_circuit_role(self, plan: CircuitNodePlan, book: Book) -> CircuitRole:
+        return CircuitRelay(
+            self._context, plan, book.chain, book.start, book.request, self.sharing, self._policy
+        )
+
     def review_prices(self, now: int) -> None:
         self.price.review(now, 0)
 
@@ -100,6 +122,9 @@ class RelayNode:
         if now >= self._prune_at:
             self._prune_at = now + 4 * self._context.network.base_timeout
             self.review_prices(now)
+            for circuit in self.circuits.unordered() if len(self.circuits) else []:
+                if now > circuit.horizon and circuit.idle():
+                    del self.circuits[circuit.circuit]
             self._prune_budget += _PRUNE_BUDGET
             if self._prune_budget >= len(self.roles):
                 self._prune_budget = 0
@@ -131,30 +156,44 @@ class RelayNode:
         role = self.roles.get(chain)
         return None if role is None or role.over else role
 
-    def _node_plan(self, book: Book) -> NodePlan:
+    def _on_circuit_message(self, now: int, sender: int, message: CircuitMessage) -> None:
+        """A circuit is unknown if its booking was lost, or this node has restarted. To close it is always safe."""
+        circuit = self.circuits.get(message.circuit)
+        if circuit is not None:
+            circuit.receive(now, sender, message)
+        elif isinstance(message, CircuitHerald):
+            self._context.ports[sender].send(Abort(message.circuit, records.NO_HERALD, 0))
+
+    def _node_plan(self, book: Book) -> RoutePlace:
         node_plan = self._node_plans.get(book.table_id)
         if node_plan is None:
             if len(self._node_plans) >= _MOST_NODE_PLANS:
-                self._node_plans = IdentityMap[NodePlan]()
-            node_plan = self._node_plans[book.table_id] = NodePlan(
-                self._context, timetable.decode(book.table)
-            )
+                self._node_plans = IdentityMap[RoutePlace]()
+            if circuit_table.is_circuit(book.table):
+                node_plan = CircuitNodePlan(self._context, circuit_table.decode(book.table))
+            else:
+                node_plan = NodePlan(self._context, timetable.decode(book.table))
+            self._node_plans[book.table_id] = node_plan
         return node_plan
 
     def _on_down(self, now: int, neighbour: int) -> None:
-        """Give up the chains that are booked over a dead link, and tell the ends on this side of it at once."""
+        """Give up all that is booked over a dead link, and tell the ends on this side of it at once."""
         paths = self._context.monitors[neighbour].suspected_by.copy()
-        for role in [role for role in self.roles.values() if not role.over]:
-            nodes, place = role.node_plan.nodes, role.node_plan.place
-            if neighbour == role.node_plan.previous:
-                paths[nodes[-1]] = nodes[place - 1 :][::-1]
-            elif neighbour == role.node_plan.downstream.port.neighbour:
-                paths[nodes[0]] = nodes[: place + 2]
+        circuits = [circuit for circuit in self.circuits.values() if not circuit.closed]
+        places: list[RoutePlace] = [role.node_plan for role in self.roles.values() if not role.over]
+        for each in [*places, *[circuit.plan for circuit in circuits]]:
+            if neighbour == each.previous:
+                paths[each.nodes[-1]] = each.nodes[each.place - 1 :][::-1]
+            elif neighbour == each.next:
+                paths[each.nodes[0]] = each.nodes[: each.place + 2]
         for path in paths.values():
             self.report_link_down(now, path)
         for role in self.roles.values():  # the aborts go second, so that no retry takes the same route
             if neighbour in (role.node_plan.previous, role.node_plan.downstream.port.neighbour):
                 role.fail(now, records.UNWANTED)
+        for circuit in circuits:
+            if neighbour in (circuit.plan.previous, circuit.plan.next):
+                circuit.fail(now, records.UNWANTED)
 
     def _on_book(self, now: int, book: Book) -> None:
         """A booking that may be a repeat gets no answer: the node may already have contributed to its chain."""
@@ -164,6 +203,7 @@ class RelayNode:
             now < book.start + node_plan.first_load
             and stamp_of(chain) >= self.first_stamp
             and chain not in self.roles
+            and chain not in self.circuits
             and not (node_plan.last and self.planner_restarted(node_plan.nodes[0], chain))
         )
         booked = new and self._answer(now, node_plan, book)
@@ -173,32 +213,36 @@ class RelayNode:
             if book.payload:
                 self.on_peer_message(now, node_plan.nodes[0], book.payload)
         elif booked:
-            node_plan.downstream.port.send(book)
+            self._context.ports[node_plan.next].send(book)
         elif book.payload:
-            node_plan.downstream.port.send(
+            self._context.ports[node_plan.next].send(
                 route_along(node_plan.nodes, book.payload, place=node_plan.place + 1)
             )
 
-    def _answer(self, now: int, node_plan: NodePlan, book: Book) -> bool:
+    def _answer(self, now: int, node_plan: RoutePlace, book: Book) -> bool:
         """Take the booking, or decline it with the first start that would do."""
         self.prune(now)
-        context, role = self._context, self.make_role(node_plan, book)
+        context = self._context
         self._held.release(now, book.request, book.start)
         start = context.calendar.earliest(
-            now, node_plan.demand, max(role.start, context.usable_from), book.urgent
+            now, node_plan.demand, max(book.start, context.usable_from), book.urgent
         )
-        link_down = node_plan.downstream.port.down and not node_plan.last
+        link_down = not node_plan.last and context.ports[node_plan.next].down
         if link_down:
             self.report_link_down(now, node_plan.nodes[: node_plan.place + 2])
-        elif start == role.start and start < now + context.calendar.reach:
-            role.begin()
+        elif start == book.start and start < now + context.calendar.reach:
+            if isinstance(node_plan, NodePlan):
+                self.make_role(node_plan, book).begin()
+            elif isinstance(node_plan, CircuitNodePlan):
+                self.circuits[book.chain] = self.make_circuit_role(node_plan, book)
             return True
-        role.finish(now)
-        context.trace.record(records.ABORT, role.chain, 0, 0, 0, records.DECLINED)
-        if link_down or role.start < context.usable_from:
+        if isinstance(node_plan, NodePlan):
+            self.make_role(node_plan, book).finish(now)
+        context.trace.record(records.ABORT, book.chain, 0, 0, 0, records.DECLINED)
+        if link_down or book.start < context.usable_from:
             # This is no congestion, and must not be remembered as such. The wait after a restart may yet be cut short.
-            retry = min(context.usable_from, role.start + 2 * context.network.base_timeout)
-            node_plan.upstream.port.send(Abort(role.chain, records.UNWANTED, retry))
+            retry = min(context.usable_from, book.start + 2 * context.network.base_timeout)
+            context.ports[node_plan.previous].send(Abort(book.chain, records.UNWANTED, retry))
         else:
             # A relay names its first gap, even one before the start. An urgent booking must get past other nodes too.
             soonest = (
@@ -208,9 +252,9 @@ class RelayNode:
             )
             start = context.calendar.earliest(now, node_plan.demand, soonest, book.urgent)
             if node_plan.last:  # an end holds no start: it has a queue, which the booking would jump
-                self.on_postponed(now, node_plan.planner, start - role.start)
+                self.on_postponed(now, node_plan.planner, start - book.start)
             else:
                 self._held.hold(book.request, node_plan.demand, start, now + node_plan.rebooking)
-            node_plan.upstream.port.send(Abort(role.chain, records.DECLINED, start))
+            context.ports[node_plan.previous].send(Abort(book.chain, records.DECLINED, start))
             self.price.on_no_room()
         return False

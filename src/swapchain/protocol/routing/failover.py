@@ -17,8 +17,8 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.messages import Routed, route_along
-from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.peer_messages import LinkDown, PeerMessage, encode_peer_message
+from swapchain.protocol.route_place import RoutePlace
 
 
 def report_link_down(context: NodeContext, path: Path, recovered: bool = False) -> None:
@@ -86,7 +86,7 @@ class Failover(Timer):
         return delay
 
     def confirm_routes(
-        self, peer: int, node_plan: NodePlan, time_left: int, copied: bool
+        self, peer: int, place: RoutePlace, time_left: int, copied: bool
     ) -> tuple[PeerPath | None, PeerPath | None]:
         """The quickest route, and a second if the message is `copied`: a disjoint one or else the chain's own.
 
@@ -101,9 +101,9 @@ class Failover(Timer):
             if first is not None:
                 return first, second
             first = second
-        if node_plan.crossing > time_left or (first is not None and first.path == node_plan.onward):
+        if place.crossing > time_left or (first is not None and first.path == place.onward):
             return first, None
-        own = PeerPath(node_plan.onward, node_plan.crossing)
+        own = PeerPath(place.onward, place.crossing)
         return (own, None) if first is None else (first, own)
 
     def _disjoint(self, quickest: PeerPath) -> PeerPath | None:

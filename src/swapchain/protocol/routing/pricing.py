@@ -13,8 +13,8 @@ from swapchain.planning.prices import Prices
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.messages import route_along
-from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.peer_messages import Surcharge, encode_peer_message
+from swapchain.protocol.route_place import RoutePlace
 
 # The terms of a surcharge. The first grows steeply with the share of the calendar that was used.
 _FULL_RELAY: Final = 16.0
@@ -48,14 +48,14 @@ class OwnPrice:
         """A booking was declined for a full calendar. A restart or a broken link says nothing of the load."""
         self._declines += 1
 
-    def on_booking(self, node_plan: NodePlan) -> None:
+    def on_booking(self, place: RoutePlace) -> None:
         self._bookings += 1
         told = self._told
-        if told is not None and node_plan.planner not in told:
-            told[node_plan.planner] = True
+        if told is not None and place.planner not in told:
+            told[place.planner] = True
             payload = encode_peer_message(Surcharge(round(1000 * self.surcharge)))
-            node_plan.upstream.port.send(
-                route_along(node_plan.nodes[node_plan.place :: -1], payload, place=1)
+            self._context.ports[place.previous].send(
+                route_along(place.nodes[place.place :: -1], payload, place=1)
             )
 
     def review(self, now: int, backlog: int) -> None:

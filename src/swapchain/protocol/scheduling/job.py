@@ -5,14 +5,11 @@ from typing import Final
 from msgspec import msgpack
 from mypy_extensions import mypyc_attr
 
-from swapchain.formats.entries import OPEN, Request
-from swapchain.hardware.rng import hash_wide
+from swapchain.formats.entries import ID_NODES, OPEN, Request
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
-from swapchain.protocol.scheduling.route_set import RouteSet, RouteState
-
-_FAILURES_PER_JITTER: Final = 6  # failures of one booking under `greedy`
-
+from swapchain.protocol.scheduling.route import Route
+from swapchain.protocol.scheduling.route_set import RouteSet
 
 _decode: Final = msgpack.Decoder(Request).decode
 
@@ -86,10 +83,10 @@ class Job:
 
 @mypyc_attr(acyclic=True)
 class Booking:
-    """One wanted chain: first in the queue, then on its way."""
+    """One wanted chain, or one pair of a circuit: first in the queue, then on its way."""
 
     def __init__(self, job: Job, route_set: RouteSet, queued: int) -> None:
-        self.job: Final = job
+        self.job = job
         self.route_set: Final = route_set
         self.queued = queued
         # The time that a request has waited for admission counts for its first chains.
@@ -97,15 +94,20 @@ class Booking:
         self.first_booked = NEVER
         self.urgent = False
         self.delay = 0  # what the last decline asked for
-        self.route_state: RouteState | None = None
+        self.route_state: Route | None = None
         self.soonest = 0  # the start that it would have had in an empty network
         self.start = 0
         self.chain = 0
         self.next: Booking | None = None  # among its job's
         self.declines = 0  # in a row
-        self._failures = 0
+        self.not_before = 0
 
-    def jitter(self, chain: int, length: int) -> int:
-        """How much later than usual to try again, so that two chains that block each other fall out of step."""
-        self._failures += 1
-        return hash_wide(0, chain) % (2 * length + 1) if self._failures % _FAILURES_PER_JITTER == 0 else 0
+    def wanted(self, now: int) -> bool:
+        return self.job.wants_pairs()
+
+    def fit(self, route: Route) -> None:
+        """It is about to be placed on this route."""
+
+    def since(self) -> int:
+        """Orders bookings as identities do: by when their pairs were first waited for."""
+        return max(self.queued, 0) * ID_NODES if self.job.delivered else self.job.id

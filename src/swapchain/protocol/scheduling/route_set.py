@@ -1,6 +1,5 @@
 """The routes that serve one kind of request to one peer, and how crowded each has lately been."""
 
-from math import exp
 from typing import Final
 
 from mypy_extensions import i64
@@ -15,8 +14,8 @@ from swapchain.planning.stays import chains_to_fill, least_spacing
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.routing.pricing import HeardPrices
+from swapchain.protocol.scheduling.route import Route
 
-_LEARNING: Final = 0.3  # one decline may be bad luck, so a route believes only this much of its hint
 _REPRICE: Final = 4  # base timeouts between two looks at the nodes' prices
 _FIRST_REPLAN: Final = 16  # choices of a route before its set is planned again; then twice as many
 _RAREST_REPLAN: Final = 256
@@ -24,23 +23,22 @@ _DRIFT: Final = 1.2  # a route is planned again only once its cost has moved by 
 _GAIN: Final = 0.97  # a new timetable must cost less than this share of the one that it replaces
 _EXTRA_ROUTES: Final = 2  # than the first plans have
 _FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
-_GREEDY_CHAINS: Final = 16  # a request may have so many under `greedy`, however small the nodes
 _PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
 _HEAVY: Final = 0.15  # a route set that alone takes this share of a relay heeds prices by half
 _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
 
 
-class RouteState:
-    """One route. A node that declines a booking names a start that would do; the route then books further ahead."""
+class RouteState(Route):
+    """A route with its timetable."""
 
     def __init__(self, context: NodeContext, router: Router, plan: Plan) -> None:
+        self.node_plan: Final = NodePlan(context, plan.table)
+        super().__init__(context.network, plan.table.nodes, self.node_plan.demand, plan.lead)
         self.plan = plan
-        self.lead = plan.lead
-        self.usable_from = 0  # a node on it has restarted, and takes no chain that starts sooner
-        self.price = 0.0  # as waiting: its memory time for a pair as good as the first route gives
         self.cost = 0.0  # for the utility that it gives, at the nodes' prices
         self.planned_cost = 0.0  # when the planner last looked for a better timetable
-        self.quickest: int = plan.lead + plan.table.hold + (0 if context.network.greedy else plan.table.opens)
+        self.takes = plan.table.opens + plan.table.hold
+        self.pair_time = (self.lead + self.takes) / max(plan.chance, 1e-9)  # with one chain at a time
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
         self._network = context.network
@@ -51,12 +49,7 @@ class RouteState:
         self._second_routes: tuple[Path, ...] = ()
         self._avoided: Avoid = frozenset()  # when they were found
         self._avoid: Avoid | None = None  # when they were last checked
-        self.node_plan: Final = NodePlan(context, plan.table)
-        self._memory = 6.0 * context.network.base_timeout
-        self._backoff = 0.0
-        self._noted = 0
         self._gap = -1.0  # between chains that keep the fullest relay busy; found on first use
-        self._busy_until = 0.0
         self._load = 0.0
 
     def encoded_table(self, avoid: Avoid) -> bytes:
@@ -78,35 +71,16 @@ class RouteState:
         """Whether a second route is broken, or a link that the second routes had to avoid works again."""
         return not avoid >= self._avoided or any([touches(path, avoid) for path in self._second_routes])
 
-    def take_over_from(self, old: "RouteState") -> None:
-        """Take over from an earlier plan of the same route."""
-        self._backoff, self._noted = old._backoff, old._noted  # noqa: SLF001
-        self.usable_from, self._busy_until = old.usable_from, old._busy_until  # noqa: SLF001
-
-    def backoff(self, now: int) -> int:
-        """How much further ahead than the soonest possible a booking should start, to judge by recent declines."""
-        return int(self._backoff * exp((self._noted - now) / self._memory)) if self._backoff else 0
-
-    def wait(self, now: int) -> int:
-        """The crowding, and the time that the route's relays still need for its own bookings."""
-        return self.backoff(now) + max(int(self._busy_until) - now, 0)
-
     def on_booked(self, now: int, chains: int) -> None:
-        """So many chains have been booked or, if the number is negative, declined."""
         if self._gap < 0:
             self._gap = least_spacing(self._network, self.node_plan.nodes, self.plan.booked_times())
-        self._busy_until = max(self._busy_until, float(now)) + chains * self._gap
+        self.busy_until = max(self.busy_until, float(now)) + chains * self._gap
         self._load += chains * self._gap
 
     def take_load(self) -> float:
         """For how long its bookings since the last call would fill its fullest relay."""
         load, self._load = self._load, 0.0
         return load
-
-    def on_declined(self, now: int, wanted: int) -> None:
-        """A booking would have been taken with this much crowding."""
-        known = self.backoff(now)
-        self._backoff, self._noted = known + _LEARNING * max(0, wanted - known), now
 
 
 class RouteSet:
@@ -115,6 +89,7 @@ class RouteSet:
     ) -> None:
         self.offer = planner.offer(context.me, peer, need)
         self.reason = self.offer.reason  # why no route will do, or 0
+        self.by_circuit = False
         self._context = context
         self._planner = planner
         self._peer = peer
@@ -146,19 +121,25 @@ class RouteSet:
             self._route_states, self._reprice_at = route_states, 0
         return self._route_states
 
+    def first(self, avoid: Avoid) -> Route | None:
+        """The best route that is not broken."""
+        route_states = self.route_states(avoid)
+        return route_states[0] if route_states else None
+
+    def usual_route(self) -> Route:
+        return self.usual[0]
+
+    def has(self, route: Route, avoid: Avoid) -> bool:
+        return route in self.route_states(avoid)
+
     def most_chains(self) -> int:
         """Of one request at a time: enough to keep all its routes busy, so that more could only delay others."""
         if not self._most_chains:
             network, tables = self._context.network, [plan.table for plan in self.offer.plans]
-            if network.greedy:  # no calendar keeps its chains apart, so more would congest the smallest node
-                self._most_chains = max(
-                    min([network.memories[node] for node in tables[0].nodes]), _GREEDY_CHAINS
-                )
-            else:
-                self._most_chains = int(_FILL * sum([chains_to_fill(network, table) for table in tables])) + 1
+            self._most_chains = int(_FILL * sum([chains_to_fill(network, table) for table in tables])) + 1
         return self._most_chains
 
-    def choose(self, now: int, avoid: Avoid) -> RouteState | None:
+    def choose(self, now: int, avoid: Avoid) -> Route | None:
         """The route that should give a pair soonest, counting what its memory time costs others, and its fidelity."""
         best: RouteState | None = None
         least = 0.0
@@ -167,10 +148,7 @@ class RouteSet:
             self._reprice(now, avoid)
         self._choices += 1
         for route_state in self._route_states:
-            price = (
-                max(route_state.wait(now), route_state.usable_from - route_state.lead - now)
-                + route_state.price
-            )
+            price = route_state.delay(now)
             if best is None or price < least:
                 best, least = route_state, price
         return best

@@ -20,9 +20,10 @@ from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.booking_end import BookingEnd
-from swapchain.protocol.scheduling.congestion import CongestionWindow
+from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
 from swapchain.protocol.scheduling.job import Booking, Job
-from swapchain.protocol.scheduling.route_set import RouteSet, RouteState
+from swapchain.protocol.scheduling.route import Route
+from swapchain.protocol.scheduling.route_set import RouteSet
 
 _MOST_ROUTE_SETS: Final = 20_000
 _HORIZON: Final = 2  # base timeouts for which an end fills its own calendar
@@ -36,9 +37,9 @@ class ChainScheduler(Timer):
         self, context: NodeContext, planner: Planner, failover: Failover, identities: Identities
     ) -> None:
         super().__init__()
-        self.window = (
-            CongestionWindow(context.network.memories[context.me]) if context.network.greedy else None
-        )
+        self.for_circuits: list[
+            Booking
+        ] = []  # pairs that circuits are to make, until the endpoint queues them
         self.failover: Final = failover
         self.prices: Final = HeardPrices(context)
         self.booking_end: Final = BookingEnd(context.me, context.network.base_timeout)
@@ -75,9 +76,12 @@ class ChainScheduler(Timer):
         if route_set is None:
             if len(self._route_sets) >= _MOST_ROUTE_SETS:
                 self._route_sets.clear()
-            route_set = self._route_sets[key] = RouteSet(
-                self._context, self._planner, self.prices, peer, Need(*key[1:])
-            )
+            need = Need(*key[1:])
+            if self._planner.offer(self._context.me, peer, need).circuits:
+                route_set = CircuitRouteSet(self._context, self._planner, self.prices, peer, need)
+            else:
+                route_set = RouteSet(self._context, self._planner, self.prices, peer, need)
+            self._route_sets[key] = route_set
         return route_set
 
     def top_up(self, now: int, job: Job) -> None:
@@ -97,6 +101,13 @@ class ChainScheduler(Timer):
         return booking
 
     def enqueue(self, booking: Booking) -> None:
+        if booking.route_set.by_circuit:
+            self.for_circuits.append(booking)
+        else:
+            self.schedule(booking)
+
+    def schedule(self, booking: Booking) -> None:
+        """Queue a chain, or a whole circuit."""
         self._count += 1
         self._turns.push(float(booking.turn), self._count)
         self._queued[self._count] = booking
@@ -125,11 +136,11 @@ class ChainScheduler(Timer):
             # failure would make a wait a tenth longer. Jitter separates two ends that decline each other in step.
             booking.delay = max(booking.delay, booking.start - booking.soonest)
             beyond = max(booking.declines - _DECLINES_WITH_HINT, 0) * int(
-                route_state.node_plan.demand.length + self._context.slot
+                route_state.demand.length + self._context.slot
             )
             booking.delay += hash_wide(0, booking.chain) % (beyond + 1)
             booking.delay += min(now - booking.first_booked, _OLDEST * network.base_timeout) // 10
-        self.enqueue(booking)
+        self.schedule(booking)
 
     def retry_stranded(self, now: int) -> None:
         self._stranded_until = now
@@ -145,12 +156,10 @@ class ChainScheduler(Timer):
             return again
         if len(self._stranded) and now >= self._stranded_until:
             for stranded in self._stranded:
-                self.enqueue(stranded)
+                self.schedule(stranded)
             self._stranded = vec[Booking]()
         while (booking := self._head) is not None and now >= self._resume:
-            wanted = booking.job.wants_pairs() and not (
-                self._restoring and booking.job.peer in self._restoring
-            )
+            wanted = booking.wanted(now) and not (self._restoring and booking.job.peer in self._restoring)
             route_state = booking.route_set.choose(now, self.failover.avoid) if wanted else None
             if route_state is not None and not self._place(now, booking, route_state):
                 break
@@ -159,14 +168,10 @@ class ChainScheduler(Timer):
             if booking.first_booked == NEVER:
                 booking.first_booked = now
                 self._waited += (now - booking.queued - self._waited) // 8
-            if (
-                route_state is not None
-                and booking.start + route_state.node_plan.takes + route_state.node_plan.hold
-                < self._latest_opening(booking)
-            ):
+            if route_state is not None and booking.start + route_state.takes < self._latest_opening(booking):
                 route_state.on_booked(now, 1)
                 return booking
-            if booking.job.wants_pairs():
+            if booking.wanted(now):
                 self._strand(now, booking)
         if self._head is not None:
             self._context.runtime.set_timer_by(self, self._resume)
@@ -184,20 +189,18 @@ class ChainScheduler(Timer):
         network = self._context.network
         return booking.job.deadline - 3 * network.clock_error - network.margin
 
-    def _usable_from(self, route_state: RouteState) -> int:
+    def _usable_from(self, route_state: Route) -> int:
         """No chain may start sooner: a restarted end's memories may hold halves that its last incarnation leased."""
         return max(self._context.usable_from, route_state.usable_from)
 
-    def _place(self, now: int, booking: Booking, route_state: RouteState) -> bool:
+    def _place(self, now: int, booking: Booking, route_state: Route) -> bool:
         """Find the booking a start. If our own calendar is full that far, say when to look again."""
         context = self._context
         slot, base_timeout = context.slot, context.network.base_timeout
         if now < self._identities.available_at():
             self._resume = self._identities.available_at()
             return False
-        if self.window is not None and self.window.full():
-            self._resume = now + 2 * slot
-            return False
+        booking.fit(route_state)
         soonest = now + route_state.lead
         if context.usable_from > soonest + _HORIZON * base_timeout:
             # The wait after a restart may yet be cut short.
@@ -206,8 +209,8 @@ class ChainScheduler(Timer):
         booking.urgent = now - booking.first_booked > _URGENT_AFTER * base_timeout
         crowded = route_state is booking.route_state or booking.declines > _DECLINES_WITH_HINT
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
-        wanted = max(soonest + delay, self._usable_from(route_state))
-        start: int = context.calendar.earliest(now, route_state.node_plan.demand, wanted + 1, booking.urgent)
+        wanted = max(soonest + delay, self._usable_from(route_state), booking.not_before)
+        start: int = context.calendar.earliest(now, route_state.demand, wanted + 1, booking.urgent)
         too_far_ahead = start - max(wanted + base_timeout // 4 + slot, now + _HORIZON * base_timeout)
         if too_far_ahead > 0:
             self._resume = now + min(too_far_ahead, base_timeout // 4)
@@ -215,22 +218,23 @@ class ChainScheduler(Timer):
         booking.route_state, booking.soonest, booking.start, booking.delay = route_state, soonest, start, 0
         return True
 
-    def _place_at(self, now: int, booking: Booking, route_state: RouteState, start: int) -> bool:
+    def _place_at(self, now: int, booking: Booking, route_state: Route, start: int) -> bool:
         """Give the booking this very start, if it suits this end and no other route should give a pair sooner."""
-        node_plan, soonest = route_state.node_plan, now + route_state.lead
+        booking.fit(route_state)
+        soonest = now + route_state.lead
         possible = (
             max(soonest, self._usable_from(route_state))
             < start
-            < self._latest_opening(booking) - node_plan.takes - node_plan.hold
+            < self._latest_opening(booking) - route_state.takes
         )
-        if not possible or not booking.job.wants_pairs() or now < self._identities.available_at():
+        if not possible or not booking.wanted(now) or now < self._identities.available_at():
             return False
         best = booking.route_set.choose(now, self.failover.avoid)
-        if best is None or route_state not in booking.route_set.route_states(self.failover.avoid):
+        if best is None or not booking.route_set.has(route_state, self.failover.avoid):
             return False
         if best is not route_state and best.wait(now) + best.price <= start - soonest + route_state.price:
             return False
-        if self._context.calendar.earliest(now, node_plan.demand, start, True) != start:
+        if self._context.calendar.earliest(now, route_state.demand, start, True) != start:
             return False
         booking.soonest, booking.start, booking.delay = soonest, start, 0
         return True

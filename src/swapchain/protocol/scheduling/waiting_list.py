@@ -6,22 +6,22 @@ from mypy_extensions import mypyc_attr
 
 from swapchain.formats.entries import Request
 from swapchain.planning.heap import Heap
-from swapchain.protocol.scheduling.route_set import RouteState
+from swapchain.protocol.scheduling.route import Route
 
 
 @mypyc_attr(acyclic=True)
 class Applicant:
     """A request that has not entered the ledger. `since` is when its client was first kept out."""
 
-    def __init__(self, now: int, request: Request, route_state: RouteState, since: int) -> None:
+    def __init__(self, now: int, request: Request, route: Route, since: int) -> None:
         self.request: Final = request
         self.id: int = request.id
         self.pairs: int = request.pairs
         self.deadline: int = request.deadline
         self.allowed = self.deadline - now
-        self.chain_time = route_state.quickest
-        self.pair_time = route_state.quickest / max(route_state.plan.chance, 1e-9)  # with one chain at a time
-        self.least_gap = route_state.least_gap
+        self.chain_time = route.lead + route.takes
+        self.pair_time = route.pair_time
+        self.least_gap = route.least_gap
         self.since = since
         self.returned = since < now  # after a refusal
         self.gives_up = now

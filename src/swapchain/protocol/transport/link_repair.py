@@ -14,6 +14,7 @@ from mypy_extensions import i64
 
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.network import Network
+from swapchain.protocol.circuit_messages import CircuitMessage
 from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
 from swapchain.protocol.messages import Event, Herald, Lease, LinkMessage, LossReport, Routed
 from swapchain.protocol.peer_messages import is_confirm
@@ -215,5 +216,5 @@ def _decisive(message: LinkMessage) -> bool:
     return (
         is_confirm(message)
         if isinstance(message, Routed)
-        else isinstance(message, (Herald, Lease, LossReport))
+        else isinstance(message, (Herald, Lease, LossReport, CircuitMessage))
     )

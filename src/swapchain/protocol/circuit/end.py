@@ -1,0 +1,104 @@
+"""An end's role in a circuit. The follower leases each half at once, for whichever request the sequencer will name."""
+
+from typing import Final
+
+from swapchain.formats import records
+from swapchain.protocol.circuit.end_half import EndHalf, HalfListener
+from swapchain.protocol.circuit.plan import CircuitNodePlan
+from swapchain.protocol.circuit.role import CircuitRole, MemorySharing, reaches_further
+from swapchain.protocol.circuit.side import CircuitSide
+from swapchain.protocol.circuit_messages import SegmentLost, SwapResult
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.peer_messages import CircuitConfirm
+
+
+class EndOwner(HalfListener):
+    def may_lease(self, peer: int) -> bool:
+        """Whether this end's ledger with the peer is reconciled, so that it has every request that is agreed."""
+        raise NotImplementedError
+
+
+class CircuitEnd(CircuitRole):
+    """A `measure` circuit has `bases`, and its ends measure each half at its herald."""
+
+    def __init__(
+        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, seniority: int,
+        sharing: MemorySharing, bases: list[int], owner: EndOwner,
+    ) -> None:  # fmt: skip
+        super().__init__(context, plan, circuit, start, seniority, sharing)
+        self.peer: int = plan.onward[-1]
+        self.halves: Final[dict[int, EndHalf]] = {}  # by try: all but those whose segments are lost
+        self.unleased: Final[dict[int, EndHalf]] = {}
+        self._bases: Final = bases
+        self._owner: Final = owner
+
+    def on_linked(self, now: int, side: CircuitSide, memory: int, link_pair: SwapResult) -> None:
+        half = EndHalf(self.context, self.plan, side, memory, link_pair, self._owner)
+        self.halves[half.attempt] = self.unleased[half.attempt] = half
+        if now - half.start >= self.context.network.lifetime:
+            self.discard(now, half, records.TOO_LATE)
+        elif self.plan.measured:
+            half.measure(now, self._bases)
+
+    def on_result(self, now: int, index: int, result: SwapResult) -> bool:
+        half = self.halves.get(result.attempt)
+        if half is None:
+            self.sides[0].plan.port.send(SegmentLost(self.circuit, result.attempt))
+        elif reaches_further(result, half.known, self.plan.place):
+            half.known = result
+            half.read_commit(now)
+            return result.lease is not None
+        return False
+
+    def on_lost(self, now: int, index: int, attempt: int) -> bool:
+        half = self.halves.get(attempt)
+        if half is not None and half.terms is None:
+            self._forget(now, half)
+        return half is not None
+
+    def on_confirm(self, now: int, confirm: CircuitConfirm) -> None:
+        half = self.halves.get(confirm.attempt)
+        if half is not None:
+            half.on_confirm(now, confirm)
+            self.decide(now)
+
+    def on_peer_restarted(self, now: int) -> None:
+        """No application has seen a measured pair that lacks the commit, and the peer has forgotten it."""
+        self.fail(now, records.UNWANTED)
+        if self.plan.measured and self.plan.last:
+            for half in [half for half in self.halves.values() if half.terms is None]:
+                self._forget(now, half)
+
+    def shed(self, now: int, index: int, count: int) -> None:
+        """Measured halves take no memory, and go only when the circuit closes."""
+        if self.closed or (count > 0 and not self.plan.measured):
+            halves = list(self.unleased.values())
+            for half in halves if self.closed else halves[-count:]:
+                self.discard(now, half, records.UNWANTED)
+
+    def idle(self) -> bool:
+        return self.closed and all([half.due == NEVER for half in self.halves.values()])
+
+    def act(self, now: int) -> int:
+        for half in list(self.unleased.values()):
+            if now > self.last_lease(half) or not self._owner.may_lease(self.peer):
+                self.discard(now, half, records.TOO_LATE)
+            else:
+                del self.unleased[half.attempt]
+                half.lease(now, half.offer(now, self.horizon, 0, 0))
+        return NEVER
+
+    def last_lease(self, half: EndHalf) -> int:
+        """A later lease could not reach the other end in time for a pair."""
+        return NEVER if self.plan.measured else half.start + self.plan.longest_lease - self.plan.notice
+
+    def discard(self, now: int, half: EndHalf, cause: int) -> None:
+        """Only a half that is not leased."""
+        self.report_lost(self.sides[0], half.memory, half.attempt, cause)
+        self._forget(now, half)
+
+    def _forget(self, now: int, half: EndHalf) -> None:
+        del self.halves[half.attempt]
+        self.unleased.pop(half.attempt, None)
+        half.abort(now)

@@ -1,0 +1,176 @@
+"""A node's role in one circuit: what relays and ends have in common.
+
+    booked --start--> trying --last tick--> draining --close--> closed --horizon--> forgotten
+
+Closing, at its time or after an `Abort`, stops the tries and discards the halves that are neither swapped nor leased.
+It frees no lease, and a closed relay still passes results on, because the far end may already have the commit.
+
+Until the horizon, a node remembers every try that a commit could name. So any other can be answered as lost.
+"""
+
+from typing import Final
+
+from swapchain.formats import records
+from swapchain.protocol.circuit.plan import CircuitNodePlan
+from swapchain.protocol.circuit.side import CircuitSide, SideListener
+from swapchain.protocol.circuit_messages import (
+    CircuitHerald,
+    CircuitMessage,
+    ClearRelays,
+    SegmentLost,
+    SwapResult,
+)
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.messages import Abort
+
+
+class MemorySharing:
+    """What decides how many memories a circuit that is trying may have at this node."""
+
+    def join(self, now: int, role: "CircuitRole") -> None:
+        role.set_share(now, role.plan.memories)
+
+    def leave(self, now: int, role: "CircuitRole") -> None:
+        pass
+
+
+class CircuitRole(SideListener):
+    """Where memories are short, the lowest `seniority` comes first."""
+
+    def __init__(
+        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, seniority: int,
+        sharing: MemorySharing,
+    ) -> None:  # fmt: skip
+        super().__init__(context, circuit)
+        self.plan: Final = plan
+        self.start: Final = start
+        self.end: Final = start + plan.length
+        self.horizon: Final = self.end + plan.horizon
+        self.seniority: Final = seniority
+        self.closed = False
+        self.sides: Final = [CircuitSide(self, side, start, self.end) for side in plan.sides]
+        self._sharing: Final = sharing
+        self._trying = False
+        context.calendar.book(plan.demand, start)
+        context.runtime.set_timer(self, start + plan.first_load)
+
+    def receive(self, now: int, sender: int, message: CircuitMessage) -> None:
+        index = 0 if self.sides[0].plan.port.neighbour == sender else 1
+        side = self.sides[index]
+        if isinstance(message, CircuitHerald):
+            if self.closed:  # the abort may have been lost
+                side.plan.port.send(Abort(self.circuit, records.UNWANTED, 0))
+            held = side.held
+            side.on_herald(now, message)
+            changed = side.held != held
+        elif isinstance(message, ClearRelays):
+            changed = self.on_clear(now, index, message.relays)
+        else:
+            held = side.held
+            side.on_named(now, message.attempt)
+            changed = side.held != held
+            if isinstance(message, SwapResult):
+                changed = self.on_result(now, index, message) or changed
+            else:
+                changed = self.on_lost(now, index, message.attempt) or changed
+        if changed:
+            self.decide(now)
+
+    def on_abort(self, now: int, sender: int, abort: Abort) -> None:
+        if not self.closed:
+            self.close(now)
+            for side in self.sides:
+                if side.plan.port.neighbour != sender:
+                    side.plan.port.send(abort)
+
+    def fail(self, now: int, cause: int) -> None:
+        """Close the circuit early, here and at the other nodes."""
+        self.on_abort(now, -1, Abort(self.circuit, cause, 0))
+
+    def on_timer(self, now: int) -> None:
+        if now >= self.end + self.plan.drain:
+            self.close(now)
+            return
+        if now >= self.end:
+            self._stop_trying(now)
+        elif not self._trying:
+            self._trying = True
+            self._sharing.join(now, self)
+        self.decide(now)
+
+    def decide(self, now: int) -> None:
+        if not self.closed:
+            due = self.act(now) if self._trying or now >= self.end else NEVER
+            if self._trying:
+                due = min(due, self.end)
+            elif now < self.end:
+                due = self.start + self.plan.first_load
+            if not self.closed and (due := min(due, self.end + self.plan.drain)) != self.due:
+                self.context.runtime.set_timer(self, due)
+
+    def close(self, now: int) -> None:
+        self.closed = True
+        self.context.runtime.cancel(self)
+        if now < self.end:
+            self.context.calendar.book(self.plan.demand, self.start, -1)
+        for side in self.sides:
+            side.stop()
+        for index, side in enumerate(self.sides):
+            self.shed(now, index, side.held)
+        self._stop_trying(now)
+
+    def set_share(self, now: int, memories: int) -> None:
+        """Divide so many memories between the sides, and discard the halves that no longer fit."""
+        left = memories
+        for index, side in enumerate(self.sides):
+            side.quota = left if side is self.sides[-1] else self._first_sides_share(memories)
+            left -= side.quota
+            self.shed(now, index, side.held - side.quota)
+        self.decide(now)
+        for side in self.sides:
+            side.refill(now)
+
+    def idle(self) -> bool:
+        """Whether it holds no memory, and will do nothing unless a message comes."""
+        return self.closed
+
+    def report_lost(self, side: CircuitSide, memory: int, attempt: int, cause: int) -> None:
+        """This node ends a segment. It has passed no lease on through that try, and never will."""
+        self.context.trace.record(
+            records.ABORT, self.circuit, attempt, memory, side.plan.port.neighbour, cause
+        )
+        side.plan.port.send(SegmentLost(self.circuit, attempt))
+
+    def act(self, now: int) -> int:
+        """Do what is due. Returns when to look again."""
+        raise NotImplementedError
+
+    def on_result(self, now: int, index: int, result: SwapResult) -> bool:
+        """`index` is the side's. This and the next two return whether there is something to decide."""
+        raise NotImplementedError
+
+    def on_lost(self, now: int, index: int, attempt: int) -> bool:
+        raise NotImplementedError
+
+    def on_clear(self, now: int, index: int, relays: int) -> bool:
+        return False
+
+    def shed(self, now: int, index: int, count: int) -> None:
+        """Discard up to so many of a side's halves, if they are not leased."""
+        raise NotImplementedError
+
+    def _first_sides_share(self, memories: int) -> int:
+        share = memories * self.sides[0].plan.memories // self.plan.memories
+        return min(max(share, 1), memories - 1) if memories > 1 else 0
+
+    def _stop_trying(self, now: int) -> None:
+        if self._trying:
+            self._trying = False
+            self._sharing.leave(now, self)
+
+
+def reaches_further(result: SwapResult, known: SwapResult, place: int) -> bool:
+    return abs(result.far - place) > abs(known.far - place) or (
+        result.lease is not None and known.lease is None
+    )

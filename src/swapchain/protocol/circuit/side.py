@@ -1,0 +1,182 @@
+"""Making link pairs again and again: this node's side of one link of a circuit.
+
+The side reserves a memory for each slot on which it tries. The hardware knows which tries would work, so the side
+sleeps through the ticks at which none does. A try that the other side has not heralded in time made no link pair.
+"""
+
+from typing import Final
+
+from swapchain.planning.tries import MOST_TRIES
+from swapchain.protocol.circuit.plan import SidePlan
+from swapchain.protocol.circuit_messages import CircuitHerald, SegmentLost, SwapResult
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER, Timer
+
+
+class SideListener(Timer):
+    """The role that a `CircuitSide` reports to."""
+
+    def __init__(self, context: NodeContext, circuit: int) -> None:
+        super().__init__()
+        self.context: Final = context
+        self.circuit: Final = circuit
+
+    def on_linked(self, now: int, side: "CircuitSide", memory: int, link_pair: SwapResult) -> None:
+        """A half is heralded. It counts against the side's quota until `on_freed`."""
+        raise NotImplementedError
+
+    def decide(self, now: int) -> None:
+        """Act on whatever has changed."""
+        raise NotImplementedError
+
+
+class CircuitSide(Timer):
+    """Its ticks are a period apart, from `start` until before `end`."""
+
+    def __init__(self, owner: SideListener, plan: SidePlan, start: int, end: int) -> None:
+        super().__init__()
+        self.plan: Final = plan
+        self.quota = 0  # memories, whether they try or hold a half
+        self.held = 0
+        self.paused = False
+        self._owner: SideListener | None = owner
+        self._context: Final = owner.context
+        self._circuit: Final = owner.circuit
+        self._start: Final = start
+        self._end: Final = end
+        self._tries: Final = owner.context.pool.device.tries(owner.circuit, plan.quantum_link)
+        self._reserved: Final[list[int]] = []
+        self._newly_reserved = 0  # so many of those were not free before `_reserved_at`
+        self._reserved_at = 0
+        self._loaded: Final[list[int]] = []  # the memories that await a herald, from the try `_first` on
+        self._first = 0
+        self._tick_first = 0  # the first try of their tick, which is what a herald names
+        self._loaded_at = 0
+        self._heard: CircuitHerald | None = None  # the latest
+        self._given_up = (0, 0)  # the range of the last tries that had no herald
+        self._suspect_from = start + self._context.network.base_timeout // 2
+
+    def on_herald(self, now: int, herald: CircuitHerald) -> None:
+        self._suspect_from = now + self._context.network.base_timeout // 2
+        if self._heard is None or herald.attempt > self._heard.attempt:
+            self._heard = herald
+            self._resolve(now, herald)
+        if (
+            self._given_up[0] == herald.attempt
+        ):  # it is late, and the other side may take these for link pairs
+            for attempt in range(herald.attempt, min(self._given_up[1], herald.attempt + herald.count)):
+                self.plan.port.send(SegmentLost(self._circuit, attempt))
+            self._given_up = (0, 0)
+
+    def on_named(self, now: int, attempt: int) -> None:
+        """A message about a try shows that the other side loaded it, as its herald would have."""
+        if self._first <= attempt < self._first + len(self._loaded):
+            self._link(now, attempt + 1)
+            self.refill(now)
+
+    def on_freed(self, now: int) -> None:
+        self.held -= 1
+        self.refill(now)
+
+    def refill(self, now: int) -> None:
+        """Reserve or give back memories to suit the quota, and wait for the next tick at which something happens."""
+        if self._owner is None:
+            return
+        context, reserved = self._context, self._reserved
+        tick = self._next_tick(now)
+        trying = tick < self._end and not self.paused
+        wanted = min(self.plan.width, self.quota - self.held) - len(self._loaded) if trying else 0
+        if self._reserved_at != now:
+            self._reserved_at, self._newly_reserved = now, 0
+        while len(reserved) > max(wanted, 0):
+            context.pool.unreserve(reserved.pop())
+            self._newly_reserved = max(self._newly_reserved - 1, 0)
+        while len(reserved) < wanted and context.pool.has_room():
+            reserved.append(context.pool.reserve())
+            self._newly_reserved += 1
+        due = tick if reserved else NEVER
+        if len(reserved) < wanted:
+            due = min(due, now + max(self.plan.period // 2, context.network.margin // 2, 1))
+        if self._loaded:
+            due = min(due, self._loaded_at + max(self.plan.period, self.plan.herald + 1))
+        if due == NEVER:
+            context.runtime.cancel(self)
+        elif due != self.due:
+            context.runtime.set_timer(self, due)
+
+    def on_timer(self, now: int) -> None:
+        if self._loaded and now > self._loaded_at + self.plan.herald:
+            self._given_up = (self._first, self._first + len(self._loaded))
+            self._release_loaded()
+            if now >= self._suspect_from:
+                self._suspect_from = now + self._context.network.base_timeout // 2
+                self._context.monitors[self.plan.port.neighbour].suspect(now)
+        if self._next_tick(now) == now < self._end:
+            self._load(now)
+        self.refill(now)
+
+    def abandon(self) -> None:
+        """Give up the tries that await a herald."""
+        for attempt in range(self._first, self._first + len(self._loaded)):
+            self.plan.port.send(SegmentLost(self._circuit, attempt))
+        self._release_loaded()
+
+    def stop(self) -> None:
+        self.abandon()
+        self._owner = None
+        self._context.runtime.cancel(self)
+        while self._reserved:
+            self._context.pool.unreserve(self._reserved.pop())
+
+    def _next_tick(self, now: int) -> int:
+        """The first tick, from now on, with a try that would work and has not been made."""
+        tries, plan = self._tries, self.plan
+        while tries.attempt < MOST_TRIES:
+            tick = self._start + int(tries.index) // plan.width * plan.period
+            if tick >= min(now, self._end):
+                return tick
+            tries.advance()
+        return NEVER
+
+    def _load(self, now: int) -> None:
+        tries, width, pool = self._tries, self.plan.width, self._context.pool
+        first, row = tries.attempt, tries.index // width
+        slots = len(self._reserved) - (self._newly_reserved if self._reserved_at == now else 0)
+        if self._loaded or self.paused:
+            slots = 0
+        else:
+            self._tick_first, self._first, self._loaded_at = first, first, now
+        count = 0
+        while tries.index // width == row and tries.attempt < MOST_TRIES:
+            if tries.index % width < slots:
+                self._loaded.append(self._reserved.pop())
+                pool.load_reserved(self._loaded[-1], self._circuit, self.plan.quantum_link, tries.attempt)
+                count += 1
+            tries.advance()
+        if count:
+            self.plan.port.send(CircuitHerald(self._circuit, first, count))
+            # On a very short link, clock error can bring the herald before the load.
+            if self._heard is not None and self._heard.attempt == first and self._owner is not None:
+                owner = self._owner
+                self._resolve(now, self._heard)
+                owner.decide(now)
+
+    def _resolve(self, now: int, herald: CircuitHerald) -> None:
+        if self._loaded and herald.attempt == self._tick_first:
+            self._link(now, herald.attempt + herald.count)
+            self._release_loaded()
+            self.refill(now)
+
+    def _link(self, now: int, end: int) -> None:
+        while self._first < end and self._loaded and self._owner is not None:
+            loaded, attempt = self._loaded_at, self._first
+            link_pair = SwapResult(self._circuit, attempt, self.plan.far, 0, 0, loaded, loaded, 0, 0, None)
+            self._first += 1
+            self.held += 1
+            self._owner.on_linked(now, self, self._loaded.pop(0), link_pair)
+
+    def _release_loaded(self) -> None:
+        """Their memories stay reserved, and can try at the very next tick."""
+        while self._loaded:
+            self._reserved.append(self._loaded.pop())
+            self._context.pool.empty(self._reserved[-1], self._circuit)

@@ -1,0 +1,71 @@
+"""The messages between neighbours on a circuit. Times are readings of the cluster clock, in microseconds."""
+
+from typing import Final
+
+from mypy_extensions import i64, mypyc_attr
+
+from swapchain.protocol.messages import LinkMessage
+
+
+@mypyc_attr(acyclic=True)
+class CircuitMessage(LinkMessage):
+    def __init__(self, circuit: i64, attempt: i64) -> None:
+        self.circuit: Final = circuit
+        self.attempt: Final = attempt  # a try on our link
+
+
+@mypyc_attr(acyclic=True)
+class CircuitHerald(CircuitMessage):
+    """My side of our link loaded so many tries at one tick, numbered from `attempt` on."""
+
+    def __init__(self, circuit: i64, attempt: i64, count: i64) -> None:
+        super().__init__(circuit, attempt)
+        self.count: Final = count
+
+
+@mypyc_attr(acyclic=True)
+class EndLease:
+    """An end's lease on the half in its try. Only the sequencer's names the pair and its request."""
+
+    def __init__(self, attempt: i64, expiry: i64, pair: i64, request: i64) -> None:
+        self.attempt: Final = attempt
+        self.expiry: Final = expiry
+        self.pair: Final = pair
+        self.request: Final = request
+
+
+@mypyc_attr(acyclic=True)
+class SwapResult(CircuitMessage):
+    """The half in this try is entangled with one at the place `far`. If that end has leased it, this is the commit.
+
+    It says all that is known from there to here, so the one that reaches furthest replaces all others.
+    """
+
+    def __init__(
+        self, circuit: i64, attempt: i64, far: i64, correction: i64, stored: i64, oldest: i64, far_loaded: i64,
+        at_sequencer: i64, at_follower: i64, lease: EndLease | None,
+    ) -> None:  # fmt: skip
+        super().__init__(circuit, attempt)
+        self.far: Final = far
+        self.correction: Final = correction
+        self.stored: Final = stored  # storage time of the halves that have been swapped or measured
+        self.oldest: Final = oldest  # the earliest load
+        self.far_loaded: Final = far_loaded
+        # By when each end can have heard of all its swaps and of the lease.
+        self.at_sequencer: Final = at_sequencer
+        self.at_follower: Final = at_follower
+        self.lease: Final = lease
+
+
+@mypyc_attr(acyclic=True)
+class SegmentLost(CircuitMessage):
+    """The segment in this try will never be part of a pair, so the half at its end is free."""
+
+
+@mypyc_attr(acyclic=True)
+class ClearRelays(CircuitMessage):
+    """A policy asks so many relays, from the receiver on, to discard the halves that they have not swapped."""
+
+    def __init__(self, circuit: i64, relays: i64) -> None:
+        super().__init__(circuit, 0)
+        self.relays: Final = relays

@@ -1,0 +1,173 @@
+"""Starts an endpoint's circuits, and tells its queues and ledgers what becomes of their halves."""
+
+from typing import Final
+
+from swapchain.formats import records
+from swapchain.formats.entries import BASES, CONFIRMED, ID_NODES, MEASURED
+from swapchain.planning.circuits import CircuitPlan
+from swapchain.planning.planner import Need
+from swapchain.protocol.applications import Applications, Pair
+from swapchain.protocol.circuit.end import CircuitEnd
+from swapchain.protocol.circuit.end_half import EndHalf
+from swapchain.protocol.circuit.plan import CircuitNodePlan
+from swapchain.protocol.circuit.sequencer_end import SequencerEnd, SequencerOwner
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.identities import Identities
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.ledger.peer_state import PeerState
+from swapchain.protocol.messages import Book
+from swapchain.protocol.nodes.chain_manager import ChainManager
+from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.peer_messages import CircuitConfirm
+from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.pair_queue import CircuitBooking, PairQueue
+from swapchain.protocol.scheduling.scheduler import ChainScheduler
+
+_MOST_PLANS: Final = 4096
+
+
+class CircuitManager(SequencerOwner):
+    def __init__(
+        self, node: RelayNode, context: NodeContext, identities: Identities, scheduler: ChainScheduler,
+        applications: Applications, peer_states: IdentityMap[PeerState], chain_manager: ChainManager,
+    ) -> None:  # fmt: skip
+        self.pairs: Final = IdentityMap[EndHalf]()  # by the pair's identity, until the half is over
+        self.queues: Final = IdentityMap[dict[tuple[Need, str], PairQueue]]()  # by peer, need and bases
+        self._node: Final = node
+        self._context: Final = context
+        self._identities: Final = identities
+        self._scheduler: Final = scheduler
+        self._applications: Final = applications
+        self._peer_states: Final = peer_states
+        self._chain_manager: Final = chain_manager
+        self._plans: Final[dict[CircuitPlan, tuple[int, CircuitNodePlan]]] = {}  # with the table's identity
+
+    def want(self, now: int, bookings: list[Booking]) -> None:
+        """Queue pairs that circuits are to make."""
+        for booking in bookings:
+            job = booking.job
+            if job.peer not in self.queues:
+                self.queues[job.peer] = {}
+            queues, key = self.queues[job.peer], (booking.route_set.need, job.bases or "")
+            if key not in queues:
+                queues[key] = PairQueue(self._context, self._scheduler)
+            queues[key].add(booking)
+        for peer in dict.fromkeys([booking.job.peer for booking in bookings]):
+            self.review(now, peer)
+
+    def review(self, now: int, peer: int) -> None:
+        queues = self.queues.get(peer)
+        if queues is not None:
+            for key, queue in list(queues.items()):
+                queue.review(now)
+                if queue.idle():
+                    self._context.runtime.cancel(queue)
+                    del queues[key]
+            if not queues:
+                del self.queues[peer]
+
+    def book(self, now: int, booking: CircuitBooking) -> None:
+        context, plan = self._context, booking.plan
+        assert plan is not None
+        circuit = booking.chain = self._identities.take(now)
+        if len(self._plans) >= _MOST_PLANS:
+            self._plans.clear()
+        if plan not in self._plans:
+            self._plans[plan] = circuit, CircuitNodePlan(context, plan.table)
+        table_id, node_plan = self._plans[plan]
+        bases = [BASES[name] for name in booking.job.bases or ""]
+        booking.seniority = booking.seniority // ID_NODES * ID_NODES + context.me
+        self._node.prune(now)
+        end = SequencerEnd(context, booking, node_plan, self._identities, self._node.sharing, bases, self)
+        self._node.circuits[circuit] = end
+        context.trace.record(records.CIRCUIT, circuit, end.end, 0, end.peer)
+        booking.review = end.review
+        booking.queue.on_booked(now, booking)
+        payload = self._chain_manager.ledger_payload(now, self._peer_states[end.peer])
+        port = node_plan.sides[0].port
+        port.send(
+            Book(
+                circuit, table_id, plan.encoded_table, booking.start, _packed(bases), booking.seniority,
+                booking.urgent, payload,
+            )
+        )  # fmt: skip
+        if port.down:
+            self._node.report_link_down(now, node_plan.nodes[:2])
+
+    def follow(self, plan: CircuitNodePlan, book: Book) -> CircuitEnd:
+        bases = _unpacked(book.expiry)
+        return CircuitEnd(
+            self._context, plan, book.chain, book.start, book.request, self._node.sharing, bases, self
+        )
+
+    def on_confirm(self, now: int, confirm: CircuitConfirm) -> None:
+        end = self._node.circuits.get(confirm.circuit)
+        if isinstance(end, CircuitEnd):
+            end.on_confirm(now, confirm)
+
+    def on_peer_restarted(self, now: int, peer: int, unopened: dict[int, int]) -> int:
+        """Close the circuits with the peer, and note their pairs that are in doubt. Returns when their leases end."""
+        leases_end = 0
+        for end in self._node.circuits.values():
+            if isinstance(end, CircuitEnd) and end.peer == peer:
+                end.on_peer_restarted(now)
+                for half in [half for half in end.halves.values() if not half.over]:
+                    leases_end = max(leases_end, half.expiry)
+                    if half.chain and not half.opened and half.may_be_open_at_peer():
+                        unopened[half.chain] = half.request
+        return leases_end
+
+    # What the ends and their halves call
+
+    def may_lease(self, peer: int) -> bool:
+        peer_state = self._peer_states.get(peer)
+        return not self._context.boot if peer_state is None else peer_state.ready
+
+    def on_leased(self, half: EndHalf) -> None:
+        self.pairs[half.chain] = half
+
+    def on_named(self, half: EndHalf) -> Job | None:
+        self.pairs[half.chain] = half
+        peer_state = self._peer_states.get(half.peer)
+        job = None if peer_state is None else peer_state.jobs.get(half.request)
+        return job if job is not None and job.durable else None
+
+    def on_over(self, half: EndHalf) -> None:
+        self.pairs.pop(half.chain)
+
+    def confirm(self, now: int, half: EndHalf, confirm: CircuitConfirm, copied: bool) -> bool:
+        # The terms leave the hold to spare even where the two clocks differ most.
+        spare = min(2 * self._context.network.clock_error + 1, half.plan.hold)
+        return self._chain_manager.send_by(now, half.plan, confirm, half.closes - spare, copied)
+
+    def on_open(self, now: int, half: EndHalf, job: Job) -> None:
+        peer_state = self._peer_states[half.peer]
+        peer_state.notifier.accepted(now, job)
+        if half.grade != MEASURED:
+            pair = Pair(
+                half.chain, half.peer, job, half.grade, now, half.closes, half.correction, half.fidelity,
+                half.memory, half.circuit,
+            )  # fmt: skip
+            self._applications.opened(now, pair)
+        if half.fell_back():
+            self._chain_manager.suspect_confirm_path(now, peer_state)
+        peer_state.on_open(now, half, job)
+
+    def on_miss(self, now: int, half: EndHalf) -> None:
+        peer_state, job = self._peer_states.get(half.peer), half.job
+        booking = None if job is None or half.plan.last else job.take_booking(half.chain)
+        if booking is not None:
+            self._scheduler.enqueue(booking)
+        if peer_state is not None:
+            if half.terms is not None and half.grade == CONFIRMED:
+                self._chain_manager.suspect_confirm_path(now, peer_state)
+            peer_state.on_miss(now, half)
+
+
+def _packed(bases: list[int]) -> int:
+    """A basis is a number from 1 to 3."""
+    return sum([basis << 2 * place for place, basis in enumerate(bases)])
+
+
+def _unpacked(packed: int) -> list[int]:
+    return [packed >> shift & 3 for shift in range(0, packed.bit_length(), 2)]

@@ -1,0 +1,31 @@
+"""A node's place on a route: what taking or declining a booking needs to know, for a chain and a circuit alike."""
+
+from typing import Final
+
+from mypy_extensions import i64
+
+from swapchain.planning.stays import Stay
+from swapchain.protocol.calendar import MemoryDemand
+from swapchain.protocol.context import NodeContext
+
+
+class RoutePlace:
+    """Node 0 is the end that books. Its booking leaves `lead` before the start."""
+
+    def __init__(self, context: NodeContext, nodes: tuple[int, ...], lead: int, stays: list[Stay]) -> None:
+        network, place = context.network, nodes.index(context.me)
+        self.demand: Final = MemoryDemand(context.slot, stays)
+        self.previous: i64 = nodes[place - 1] if place else -1
+        self.planner: i64 = nodes[0]
+        self.last: bool = place == len(nodes) - 1
+        self.next: i64 = -1 if self.last else nodes[place + 1]
+        self.first_load: i64 = 0  # from the start
+        self.place: int = place
+        self.nodes: tuple[int, ...] = nodes
+        # At an end: the route as it leads to the other end, and a message's delay along it.
+        self.onward: tuple[int, ...] = nodes[::-1] if self.last else nodes
+        self.crossing = network.crossing(self.onward) if self.last or not place else 0
+        # How soon a booking that is declined here can be back, and how soon it can then start.
+        back = network.crossing(nodes[place::-1]) + 2 * network.clock_error
+        self.rebooking: int = back + network.crossing(nodes[: place + 1]) + network.margin
+        self.restart: int = back + lead + 2

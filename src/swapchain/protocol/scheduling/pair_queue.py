@@ -1,0 +1,190 @@
+"""At the sequencer: the pairs of one kind that a peer's requests are owed, and the circuits that are booked for them.
+
+Each such pair has a `Booking`, as it would for a chain. That waits here until a half is leased for it, and comes back
+if the half makes no pair. While any waits, a circuit is booked or in the scheduler's queue.
+"""
+
+from collections.abc import Callable
+from typing import Final
+
+from swapchain.formats import records
+from swapchain.planning.circuits import CircuitPlan
+from swapchain.planning.heap import Heap
+from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.messages import Abort
+from swapchain.protocol.scheduling.circuit_routes import CircuitRouteState
+from swapchain.protocol.scheduling.job import Booking
+from swapchain.protocol.scheduling.route import Route
+from swapchain.protocol.scheduling.scheduler import ChainScheduler
+
+_OUTGROWN: Final = 1.5  # a circuit is replaced by one that is so many times as fast
+_STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
+
+
+class CircuitBooking(Booking):
+    """A circuit's place in the scheduler's queue. Its `job` is the waiting request with the latest deadline."""
+
+    def __init__(self, queue: "PairQueue", first: Booking, now: int) -> None:
+        super().__init__(first.job, first.route_set, now)
+        self.queue: Final = queue
+        self.turn = first.turn
+        self.seniority = 0
+        self.pairs = 0  # for which it was sized
+        self.plan: CircuitPlan | None = None
+        self.linger = 0  # for how long it stays open with no pair wanted
+        self.review: Callable[[int], None] | None = None  # of its end, while that is open
+
+    def wanted(self, now: int) -> bool:
+        return self.queue.still_wants(now, self)
+
+    def fit(self, route: Route) -> None:
+        assert isinstance(route, CircuitRouteState)
+        self.pairs = self.queue.peak
+        self.plan = route.size_for(self.pairs)
+
+    def outgrown(self, now: int) -> bool:
+        """Whether so many more pairs are now wanted that a larger circuit should take its place."""
+        route, plan = self.route_state, self.plan
+        if self.queue.peak < 2 * self.pairs or not isinstance(route, CircuitRouteState) or plan is None:
+            return False
+        left = self.start + plan.table.length - max(now, self.start)
+        faster: bool = route.circuits.plan(self.queue.peak).rate > _OUTGROWN * plan.rate
+        return faster and left > 2 * (plan.table.lead + plan.first_pair)
+
+
+class PairQueue(Timer):
+    def __init__(self, context: NodeContext, scheduler: ChainScheduler) -> None:
+        super().__init__()
+        self.peak = 0  # the most pairs that have lately waited at once
+        self._recent_peak = 0  # since the last circuit was booked
+        self._context: Final = context
+        self._scheduler: Final = scheduler
+        self._unagreed: list[Booking] = []  # the follower may not have their requests yet
+        self._turns: Final = Heap()  # the others, as the numbers that `_ready` has them under
+        self._ready: Final[dict[int, Booking]] = {}
+        self._count = 0
+        self._queued: CircuitBooking | None = None  # with the scheduler
+        self._open: Final[list[CircuitBooking]] = []
+        self._prune_at = 0
+
+    def add(self, booking: Booking) -> None:
+        self._unagreed.append(booking)
+
+    def wanted(self) -> int:
+        return len(self._unagreed) + len(self._ready)
+
+    def ready(self) -> int:
+        return len(self._ready)
+
+    def idle(self) -> bool:
+        return not self.wanted() and not self._open and self._queued is None
+
+    def first(self) -> Booking | None:
+        """The pair whose turn it is, among those of requests that are on both disks."""
+        while self._ready:
+            booking = self._ready[self._turns.first()]
+            if booking.job.wants_pairs():
+                return booking
+            self.take()
+        return None
+
+    def take(self) -> None:
+        del self._ready[self._turns.pop()]
+
+    def review(self, now: int) -> None:
+        """Pairs have been added, or the ledger has moved on."""
+        if now >= self._prune_at:
+            self._prune(now)
+        unagreed, self._unagreed = self._unagreed, []
+        for booking in unagreed:
+            if booking.job.told_accepted:
+                self._push(booking)
+            else:
+                self._unagreed.append(booking)
+        self._recent_peak = max(self._recent_peak, self.wanted())
+        self.peak = max(self.peak, self._recent_peak)
+        for circuit in list(self._open):
+            if circuit.review is not None:
+                circuit.review(now)
+        self._book_next(now)
+
+    def on_timer(self, now: int) -> None:
+        self.review(now)
+
+    def still_wants(self, now: int, circuit: CircuitBooking) -> bool:
+        """The scheduler drops a booking that is not wanted."""
+        self._prune(now)
+        if self._queued is circuit and not self.wanted():
+            self._queued = None
+        for booking in self._waiting():
+            if not circuit.job.wants_pairs() or booking.job.deadline > circuit.job.deadline:
+                circuit.job = booking.job
+        return self._queued is circuit
+
+    def on_booked(self, now: int, circuit: CircuitBooking) -> None:
+        self._queued = None
+        self._open.append(circuit)
+        circuit.linger = self._context.network.base_timeout // 2 if circuit.pairs >= _STEADY else 0
+        self._book_next(now)
+
+    def on_closed(self, now: int, circuit: CircuitBooking, abort: Abort | None) -> None:
+        self._open.remove(circuit)
+        circuit.review = None
+        cause, route = 0 if abort is None else abort.cause, circuit.route_state
+        if abort is not None and cause in (records.DECLINED, records.NO_HERALD) and self._queued is None:
+            self._queued = circuit
+            self._scheduler.on_declined(now, circuit, abort.hint)
+            return
+        if abort is not None and route is not None and cause == records.UNWANTED:
+            route.usable_from = max(route.usable_from, abort.hint)
+        if self._queued is not None and not self._open:
+            self._queued.not_before = 0
+        if abort is None or not self.wanted():
+            self.peak, self._recent_peak = self._recent_peak, self.wanted()
+        self._book_next(now)
+
+    def _book_next(self, now: int) -> None:
+        if not self.wanted():
+            return
+        due = self._prune_at
+        if self._queued is None:
+            end, successor_due = self._successor() if self._open else (0, now)
+            if now >= successor_due:
+                first = min(self._waiting(), key=lambda booking: booking.turn)
+                self._queued = CircuitBooking(self, first, now)
+                self._queued.not_before = end
+                self._queued.seniority = min([booking.since() for booking in self._waiting()])
+                self._scheduler.schedule(self._queued)
+            else:
+                due = min(due, successor_due)
+        self._context.runtime.set_timer_by(self, max(due, now + 1))
+
+    def _successor(self) -> tuple[int, int]:
+        """When the last circuit stops trying, and when to book the next. A few pairs may yet come of this one."""
+        last = self._open[-1]
+        assert last.plan is not None
+        table = last.plan.table
+        end, notice = last.start + table.length, table.lead + self._context.network.late_after
+        coming = last.plan.rate * (notice + table.drain + table.lead)
+        return end, max(end - notice, last.start) if self.peak > max(coming, 1.0) else NEVER
+
+    def _waiting(self) -> list[Booking]:
+        return [*self._ready.values(), *self._unagreed]
+
+    def _push(self, booking: Booking) -> None:
+        self._count += 1
+        self._turns.push(float(booking.turn), self._count)
+        self._ready[self._count] = booking
+
+    def _prune(self, now: int) -> None:
+        """Forget the pairs of requests that are cancelled or over."""
+        self._prune_at = now + self._context.network.base_timeout // 2
+        self._unagreed = [booking for booking in self._unagreed if booking.job.wants_pairs()]
+        if not all([booking.job.wants_pairs() for booking in self._ready.values()]):
+            kept: list[Booking] = []
+            while (booking := self.first()) is not None:
+                kept.append(booking)
+                self.take()
+            for each in kept:
+                self._push(each)

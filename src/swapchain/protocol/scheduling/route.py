@@ -1,0 +1,52 @@
+"""One route as the scheduler sees it, whether chains or circuits run on it."""
+
+from math import exp
+from typing import Final
+
+from swapchain.planning.network import Network
+from swapchain.protocol.calendar import MemoryDemand
+
+_LEARNING: Final = 0.3  # one decline may be bad luck, so a route believes only this much of its hint
+
+
+class Route:
+    """A node that declines a booking names a start that would do; the route then books further ahead."""
+
+    def __init__(self, network: Network, nodes: tuple[int, ...], demand: MemoryDemand, lead: int) -> None:
+        self.nodes: Final = nodes
+        self.demand = demand  # of one booking, at this end
+        self.lead = lead
+        self.takes = 0  # from the start until the first pair can have been held
+        self.usable_from = 0  # a node on it has restarted, and takes no booking that starts sooner
+        self.price = 0.0  # as waiting: its memory time for a pair as good as the first route gives
+        self.pair_time = 0.0  # that one pair takes in a quiet network
+        self.least_gap = 0.0  # between pairs, however many are wanted
+        self.busy_until = 0.0
+        self._memory = 6.0 * network.base_timeout
+        self._backoff = 0.0
+        self._noted = 0
+
+    def take_over_from(self, old: "Route") -> None:
+        """Take over from an earlier plan of the same route."""
+        self._backoff, self._noted = old._backoff, old._noted  # noqa: SLF001
+        self.usable_from, self.busy_until = old.usable_from, old.busy_until
+
+    def backoff(self, now: int) -> int:
+        """How much further ahead than the soonest possible a booking should start, to judge by recent declines."""
+        return int(self._backoff * exp((self._noted - now) / self._memory)) if self._backoff else 0
+
+    def wait(self, now: int) -> int:
+        """The crowding, and the time that the route's relays still need for its own bookings."""
+        return self.backoff(now) + max(int(self.busy_until) - now, 0)
+
+    def delay(self, now: int) -> float:
+        """What choosing this route costs, as waiting."""
+        return max(self.wait(now), self.usable_from - self.lead - now) + self.price
+
+    def on_booked(self, now: int, chains: int) -> None:
+        """So many bookings have been sent or, if the number is negative, declined."""
+
+    def on_declined(self, now: int, wanted: int) -> None:
+        """A booking would have been taken with this much crowding."""
+        known = self.backoff(now)
+        self._backoff, self._noted = known + _LEARNING * max(0, wanted - known), now
