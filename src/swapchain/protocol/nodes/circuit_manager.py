@@ -45,15 +45,18 @@ class CircuitManager(SequencerOwner):
     def want(self, now: int, bookings: list[Booking]) -> None:
         """Queue pairs that circuits are to make."""
         for booking in bookings:
-            job = booking.job
-            if job.peer not in self.queues:
-                self.queues[job.peer] = {}
-            queues, key = self.queues[job.peer], (booking.route_set.need, job.bases or "")
-            if key not in queues:
-                queues[key] = PairQueue(self._context, self._scheduler)
-            queues[key].add(booking)
+            self._queue(booking)
         for peer in dict.fromkeys([booking.job.peer for booking in bookings]):
             self.review(now, peer)
+
+    def _queue(self, booking: Booking) -> None:
+        job = booking.job
+        if job.peer not in self.queues:
+            self.queues[job.peer] = {}
+        queues, key = self.queues[job.peer], (booking.route_set.need, job.bases or "")
+        if key not in queues:
+            queues[key] = PairQueue(self._context, self._scheduler)
+        queues[key].add(booking)
 
     def review(self, now: int, peer: int) -> None:
         queues = self.queues.get(peer)
@@ -157,7 +160,9 @@ class CircuitManager(SequencerOwner):
         peer_state, job = self._peer_states.get(half.peer), half.job
         booking = None if job is None or half.plan.last else job.take_booking(half.chain)
         if booking is not None:
-            self._scheduler.enqueue(booking)
+            # At once, or the circuit would find no pair wanted, and close with all its good segments.
+            self._queue(booking)
+            self._peer_states[half.peer].mark_dirty()
         if peer_state is not None:
             if half.terms is not None and half.grade == CONFIRMED:
                 self._chain_manager.suspect_confirm_path(now, peer_state)
