@@ -11,6 +11,9 @@
  * times, or never: that is loss, duplication and reordering. Time may pass between any two steps, and each reading of
  * a clock may be off by ERROR either way.
  *
+ * A node answers a result for a try that it does not know with a discard. So wherever it forgets a try before the
+ * horizon, the model sends that discard at once.
+ *
  * Heralds are left out, so a node may use a half whatever the other side of the link did. So are segments that carry
  * no lease, which only inform the policy. The sequencer's try stands for the pair's identity. A `late` swap is one
  * whose time stamp leaves a pair no time for its hold.
@@ -152,10 +155,10 @@ inline forget_record() { other = PARTNER; forget(other); forget(me) }
 
 #if defined(CLOSE_DROPS_RECORDS)
 #define RECORD_DONE true
-#elif defined(FORGET_AFTER_ONE_LEASE)
-#define RECORD_DONE H.passed
+#elif defined(FORGET_AFTER_BOTH_LEASES)
+#define RECORD_DONE (H.passed && half[PARTNER].passed)
 #else
-#define RECORD_DONE (H.passed && half[PARTNER].passed || PAST(HORIZON))
+#define RECORD_DONE PAST(HORIZON)
 #endif
 
 inline crash_relay() {
@@ -258,14 +261,18 @@ active [6 * TRIES] proctype Node() {
     :: d_step { MAY_SWAP(1) -> swap(1, PORT(me) == 1, 0) }
 #endif
     :: d_step { !END && H.state == SWAPPED && IN.expiry && !H.passed -> pass_lease() }
-    :: d_step { !END && H.state == SWAPPED && IN.discard -> other = PARTNER; send_discard(other); forget_record() }
-    :: d_step { !END && H.state == HELD && IN.discard -> forget(me) }
+    :: d_step { !END && H.state == SWAPPED && IN.discard -> other = PARTNER; send_discard(other); send_discard(me); forget_record() }
+    :: d_step { !END && H.state == HELD && IN.discard -> send_discard(me); forget(me) }
+#ifdef FORGET_AFTER_BOTH_LEASES
+    :: d_step { !END && H.state == SWAPPED && RECORD_DONE -> send_discard(me); forget_record() }
+#else
     :: d_step { !END && H.state == SWAPPED && RECORD_DONE -> forget_record() }
+#endif
 #ifdef CLEAR_THROUGH_RECORDS
     :: d_step { !END && H.state == SWAPPED -> send_discard(me) }
 #endif
-#ifdef ANSWER_UNKNOWN_TRIES
-    :: d_step { !END && H.state == GONE -> send_discard(me) }
+#ifdef ANSWER_AFTER_RESTART
+    :: d_step { !END && H.state == GONE && crashed -> send_discard(me) }
 #endif
     :: d_step { UPSTREAM && TRY(me) == 0 -> crash_relay() }
 
@@ -273,7 +280,7 @@ active [6 * TRIES] proctype Node() {
 #if TIMED
     :: d_step { MAY_LEASE && BEFORE_CLOSE(1) -> lease(1) }
 #endif
-    :: d_step { END && H.state != GONE && IN.discard -> release() }
+    :: d_step { END && (H.state == HELD || H.state == LEASED) && IN.discard -> send_discard(me); release() }
 #ifdef DISCARD_NAMES_NO_TRY
     :: d_step { END && H.state != GONE && inbox[AT(PORT(me), 1 - TRY(me))].discard -> release() }
 #endif

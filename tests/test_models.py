@@ -136,7 +136,8 @@ def test_the_circuit_model_reaches_a_use(tmp_path, tries, reached):
         ("DISCARD_AFTER_LEASING", "other_end_has_it"),
         ("USE_AFTER_DISCARD", "other_end_has_it"),
         ("CLEAR_THROUGH_RECORDS", "other_end_has_it"),
-        ("ANSWER_UNKNOWN_TRIES", "other_end_has_it"),
+        ("FORGET_AFTER_BOTH_LEASES", "other_end_has_it"),
+        ("ANSWER_AFTER_RESTART", "other_end_has_it"),
         # Leases end first, and both ends work out the same expiry.
         ("USER_TRUSTS_CLOCK", "other_end_has_it"),
         ("HOLDER_TRUSTS_CLOCK", "other_end_has_it"),
@@ -158,7 +159,6 @@ def test_the_circuit_model_reaches_a_use(tmp_path, tries, reached):
         ("LEASE_WHILE_RESTORING", "accepted"),
         # A sent lease decides.
         ("CLOSE_DROPS_RECORDS", "on_its_way"),
-        ("FORGET_AFTER_ONE_LEASE", "on_its_way"),
         ("LEASE_PAST_HORIZON", "on_its_way"),
     ],
 )
