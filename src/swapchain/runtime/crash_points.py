@@ -8,6 +8,7 @@ from swapchain.formats import records
 from swapchain.formats.scenario_model import Fault
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Observer
+from swapchain.protocol.circuit_messages import SegmentLost, SwapResult
 from swapchain.protocol.messages import Abort, Lease, LinkMessage
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.nodes.relay import RelayNode
@@ -83,7 +84,7 @@ class AfterSwap(CrashPoint):
 
     def allows_send(self, message: LinkMessage) -> bool:
         failed_swap = isinstance(message, Abort) and message.cause == records.SWAP_FAILED
-        return not (failed_swap or isinstance(message, Lease))
+        return not (failed_swap or isinstance(message, (Lease, SwapResult, SegmentLost)))
 
     def after_step(self) -> None:
         if self._device.swaps >= self._enough:
@@ -91,18 +92,30 @@ class AfterSwap(CrashPoint):
 
 
 class BetweenCommits(CrashPoint):
-    """A chain's result has gone one way, and is about to go the other."""
+    """A chain's result, or that of a swap in a circuit, has gone one way and is about to go the other."""
 
-    def __init__(self, nth: int) -> None:
+    def __init__(self, nth: int, device: Device) -> None:
         super().__init__(nth)
         self._sent_one_way: set[int] = set()
+        self._device = device
+        self._swaps_told = device.swaps
+        self._half_told = False  # a circuit's relay sends a swap's two results one straight after the other
 
     def allows_send(self, message: LinkMessage) -> bool:
-        if isinstance(message, Lease):
+        if isinstance(message, SwapResult):
+            if self._half_told:
+                self._count()
+            self._half_told, self._swaps_told = self._device.swaps > self._swaps_told, self._device.swaps
+        elif isinstance(message, SegmentLost):
+            self._swaps_told = self._device.swaps
+        elif isinstance(message, Lease):
             if message.chain in self._sent_one_way:
                 self._count()
             self._sent_one_way.add(message.chain)
         return True
+
+    def after_step(self) -> None:
+        self._swaps_told = self._device.swaps
 
 
 class MidStep(CrashPoint):
@@ -129,7 +142,7 @@ def make_crash_point(fault: Fault, node: RelayNode, device: Device) -> CrashPoin
     if fault.when == "after_swap":
         return AfterSwap(device, fault.in_flight)
     if fault.when == "between_commits":
-        return BetweenCommits(fault.nth)
+        return BetweenCommits(fault.nth, device)
     if fault.when == "mid_sync":
         return MidSync(fault.nth)
     if fault.when == "mid_reconcile":
