@@ -216,8 +216,11 @@ def test_a_witness_that_is_held_up_does_not_take_that_for_quiet(monkeypatch):
     assert next(looks) > 6
 
 
-@pytest.mark.parametrize(("hosts", "loss"), [(1, 0), (3, 0), (1, 0.02)])
-def test_a_real_cluster_keeps_its_promises(tmp_path, hosts, loss):
-    options = ("--seconds", 6, "--speed", 0.1, "--loss", loss, "--hosts", hosts)
+@pytest.mark.parametrize(
+    ("hosts", "loss", "scheduler"),
+    [(1, 0, "calendar"), (3, 0, "calendar"), (1, 0.02, "calendar"), (1, 0, "auto"), (1, 0.02, "greedy")],
+)
+def test_a_real_cluster_keeps_its_promises(tmp_path, hosts, loss, scheduler):
+    options = ("--seconds", 6, "--speed", 0.1, "--loss", loss, "--hosts", hosts, "--scheduler", scheduler)
     done = witness("--seed", 1, *options, "--out", tmp_path / "run")
     assert done.returncode == 0, done.stdout + done.stderr

@@ -12,6 +12,7 @@ from pathlib import Path
 from witness import record
 from witness.cluster import RunFailed
 from witness.judge import judge, show
+from witness.network import SWAP_SUCCESS
 from witness.session import observe
 
 
@@ -23,6 +24,7 @@ def _arguments() -> argparse.Namespace:
     add("--hosts", type=int, default=1, choices=range(1, 9), metavar="N", help="hosts on this machine (1)")
     add("--speed", default="0.25", help="simulated seconds per wall second, or auto (0.25)")
     add("--loss", type=float, help="the share of messages that are lost (drawn: 0, 0.003 or 0.02)")
+    add("--scheduler", choices=SWAP_SUCCESS, help="as in a scenario (drawn)")
     add("--out", type=Path, help="a new folder to keep (a temporary one, kept only if something is wrong)")
     add("--judge", type=Path, metavar="RECORD", help="start nothing, and judge this record.jsonl again")
     arguments = parser.parse_args()
@@ -49,7 +51,13 @@ def main() -> int:
     try:
         summary = asyncio.run(
             observe(
-                folder, arguments.seed, arguments.seconds, arguments.hosts, arguments.speed, arguments.loss
+                folder,
+                arguments.seed,
+                arguments.seconds,
+                arguments.hosts,
+                arguments.speed,
+                arguments.loss,
+                arguments.scheduler,
             )
         )
     except RunFailed as error:

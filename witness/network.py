@@ -5,6 +5,8 @@ import random
 from pathlib import Path
 
 FADE_MS = 50
+# Under `auto`, poor swaps give the longer routes circuits, while the shorter ones keep their timetables.
+SWAP_SUCCESS = {"calendar": 0.98, "auto": 0.6, "greedy": 0.9}
 ROWS, COLUMNS = 3, 4
 RELAYS = [f"r{row}{column}" for row in range(ROWS) for column in range(COLUMNS)]
 ATTACHED = {
@@ -26,8 +28,9 @@ LINKS = [
 ]
 
 
-def write_scenario(folder: Path, rng: random.Random, loss: float) -> None:
+def write_scenario(folder: Path, rng: random.Random, loss: float, scheduler: str) -> None:
     folder.mkdir(parents=True)
+    swap_success = SWAP_SUCCESS[scheduler]
     nodes = [f"{name},relay" for name in [*RELAYS, "reef"]] + [
         f"{name},endpoint" for name in [*SITES, ISLAND]
     ]
@@ -47,7 +50,7 @@ seed = {rng.randrange(10**6)}
 duration_ms = 1e9
 network = {{ nodes = "nodes.csv", links = "links.csv" }}
 load = {{ demand = "demand.csv", deadline_ms = 1000 }}
-hardware = {{ fade_ms = {FADE_MS}, coherence_ms = 1e18 }}
+hardware = {{ fade_ms = {FADE_MS}, coherence_ms = 1e18, swap_success = {swap_success} }}
 
 [channel]
 loss = {loss}
@@ -55,8 +58,9 @@ duplicate = {rng.choice([0, 0.02])}
 jitter_ms = {rng.choice([0, 0.5])}
 
 [protocol]
+scheduler = "{scheduler}"
 commit = "{rng.choice(["auto", "auto", "leased"])}"
-order = "{rng.choice(["auto", "auto", "parallel", "nested"])}"
+order = "{rng.choice(["auto", "auto", "parallel", "nested", "sequential"])}"
 """)
 
 

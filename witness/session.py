@@ -9,7 +9,7 @@ from pathlib import Path
 from witness import record
 from witness.cluster import TIMEOUT_S, Cluster, adopt_orphans
 from witness.faults import FaultDriver
-from witness.network import SITES, write_scenario
+from witness.network import SITES, SWAP_SUCCESS, write_scenario
 from witness.program import Program, Recorder
 from witness.record import Message
 
@@ -17,13 +17,15 @@ APPS = ("red", "blue")
 
 
 async def observe(
-    folder: Path, seed: int, seconds: float, hosts: int, speed: str, loss: float | None
+    folder: Path, seed: int, seconds: float, hosts: int, speed: str, loss: float | None, scheduler: str | None
 ) -> Message:
     """Leaves the record in `folder`, and returns the summary of swapchain's own audit."""
     rng = random.Random(seed)
     drawn = rng.choice([0, 0, 0.003, 0.02])
     loss = drawn if loss is None else loss
-    write_scenario(folder / "scenario", rng, loss)
+    scheduler = scheduler or random.Random(f"scheduler {seed}").choice(list(SWAP_SUCCESS))
+    print(f"Scheduler {scheduler}, loss {loss}", flush=True)
+    write_scenario(folder / "scenario", rng, loss, scheduler)
     adopt_orphans()
     cluster, recorder = Cluster(folder, hosts, speed), Recorder()
     at = {site: [Program(site, app, cluster.address, recorder, seed) for app in APPS] for site in SITES}
