@@ -9,18 +9,29 @@ import numpy as np
 from swapchain.audit.check import Tables
 from swapchain.audit.rows import RECORD, Rows
 from swapchain.client_protocol import messages
+from swapchain.explore import bad_policies
 from swapchain.explore.history import DISK_LOSSES, History
 from swapchain.formats import entries, records
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.scenario_model import Action, Moment
+from swapchain.formats.scenario_model import Action, Moment, Scenario
 from swapchain.protocol.identities import stamp_of
 from swapchain.storage.store import Store
 
 _REFUSALS: Final = ("too_far", "low_fidelity", "overloaded", "unreachable", "disk_full")
+_EMPTY_ONE: Final = (records.MEASURE, records.TELEPORT, records.RELEASE)
 PATHS: Final = (
     *(f"fault: {action}" for action in get_args(Action)),
     *(f"crash: {moment}" for moment in get_args(Moment)),
     *(f"chain aborted: {cause}" for cause in records.CAUSES[1:] if cause != "mismatch"),  # needs a bug
+    *(f"circuit: gave a pair under {scheduler}" for scheduler in ("auto", "greedy")),
+    *(f"circuit: gave a pair in {order} order" for order in ("auto", "parallel", "nested", "sequential")),
+    *(f"circuit: ran under the policy {name}" for name in bad_policies.NAMES),
+    "circuit: gave a pair with an attempt period",
+    "circuit: gave a pair with a cut-off of the scenario's",
+    "circuit: gave a pair after a swap had failed",
+    "circuit: shared a node with timetabled chains",
+    "circuit: a node restarted while it held halves",
+    "circuit: a pair opened at one end only",
     "pair: opened at one end only",
     "pair: void, though it opened at both ends",
     "pair: half stranded by a dead relay",
@@ -54,8 +65,9 @@ def rare_paths(folder: RunFolder, tables: Tables, history: History) -> frozenset
     reached = {*_in_tables(tables, scenario.duration_ms), *_in_faults(history), *_in_answers(history)}
     for event in folder.faults():
         reached |= {f"fault: {event.do}", f"crash: {scenario.faults[event.fault].when}"}
-    for number, node in enumerate(scenario.nodes):
-        trace = np.fromfile(folder.trace(number), RECORD)
+    traces = [np.fromfile(folder.trace(number), RECORD) for number in range(len(scenario.nodes))]
+    reached.update(_in_circuits(np.concatenate(traces), history))
+    for number, (node, trace) in enumerate(zip(scenario.nodes, traces, strict=True)):
         reached.update(_in_trace(trace))
         if node.endpoint:
             reached.update(_in_a_sites_trace(trace), _on_disk(folder, number))
@@ -118,6 +130,43 @@ def _in_answers(history: History) -> Iterator[str]:
 def _in_trace(trace: Rows) -> Iterator[str]:
     for cause in set(trace["c"][trace["kind"] == records.ABORT].tolist()):
         yield f"chain aborted: {records.CAUSES[cause]}"
+    kind = trace["kind"]
+    in_circuit = (kind == records.LOAD) & (trace["flags"] & records.IN_CIRCUIT != 0)
+    if 0 < in_circuit.sum() < (kind == records.LOAD).sum():
+        yield "circuit: shared a node with timetabled chains"
+    emptied = (np.isin(kind, _EMPTY_ONE) + 2 * (kind == records.SWAP)) * np.isin(
+        trace["id"], trace["id"][in_circuit]
+    )
+    if np.cumsum(in_circuit - emptied)[kind == records.BOOT].any():
+        yield "circuit: a node restarted while it held halves"
+
+
+def _in_circuits(rows: Rows, history: History) -> Iterator[str]:
+    """`rows` are those of all nodes."""
+    kind, protocol = rows["kind"], history.scenario.protocol
+    circuits = rows["id"][kind == records.CIRCUIT]
+    if len(circuits):
+        yield f"circuit: ran under the policy {protocol.policy.partition(':')[2]}"
+    commits = rows[(kind == records.COMMIT) & np.isin(rows["id"], circuits)]
+    if len(commits):
+        yield from (f"circuit: gave a pair {how}" for how in _settings(history.scenario))
+    last_commits = dict(np.sort(commits, order="time")[["id", "time"]].tolist())
+    failed = rows[["id", "time"]][(kind == records.ABORT) & (rows["c"] == records.SWAP_FAILED)].tolist()
+    if any(time < last_commits.get(circuit, 0) for circuit, time in failed):
+        yield "circuit: gave a pair after a swap had failed"
+    pairs = (history.pairs.get(str(pair)) for pair in rows["value"][kind == records.PAIR].tolist())
+    if any(pair and len(pair.openings) == 1 for pair in pairs):
+        yield "circuit: a pair opened at one end only"
+
+
+def _settings(scenario: Scenario) -> Iterator[str]:
+    yield f"under {scenario.protocol.scheduler}"
+    if not scenario.protocol.policy:
+        yield f"in {scenario.protocol.order} order"
+    if scenario.protocol.cutoff_ms is not None:
+        yield "with a cut-off of the scenario's"
+    if scenario.hardware.attempt_ms:
+        yield "with an attempt period"
 
 
 def _in_a_sites_trace(trace: Rows) -> Iterator[str]:

@@ -8,11 +8,12 @@ from random import Random
 from msgspec.structs import replace
 
 from swapchain.explore.case import ClientStep
+from swapchain.explore.first_pair import first_pair
 from swapchain.explore.random_clients import submit
 from swapchain.explore.random_networks import round_ms, usually
 from swapchain.formats.scenario_model import Action, Ask, Fault, Scenario
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Planner, need_of
+from swapchain.planning.planner import Planner
 
 _DEATHS: tuple[Action, ...] = ("kill", "kill", "wipe")
 _PEERS_FAULTS: tuple[Action, ...] = ("partition", "pause", "kill")
@@ -39,9 +40,7 @@ def draw_held_pairs(rng: Random, scenario: Scenario) -> tuple[tuple[Fault, ...],
             hold = round_ms(fade * rng.choice((0.01, 0.3, 0.6)))
             ask = Ask(src, dst, "keep", 2, round_ms(gap), hold, min_fidelity=0)
             ask_at(at, ask)
-            opens += [
-                plan.lead + plan.table.opens for plan in planner.offer(src, dst, need_of(ask)).plans[:1]
-            ]
+            opens.append(sum(first_pair(planner, ask) or ()))
         dies = round(at + hardware.disk_ms + max(opens) / 1000 * rng.uniform(0.2, 2), 3)
         faults.append(
             Fault(dies, rng.choice(_DEATHS), (site,), for_ms=usually(rng, 0.001, round_ms(fade / 20)))

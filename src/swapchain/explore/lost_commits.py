@@ -8,27 +8,24 @@ from random import Random
 from msgspec.structs import replace
 
 from swapchain.explore.case import ClientStep
+from swapchain.explore.first_pair import first_pair
 from swapchain.explore.random_clients import submit
 from swapchain.explore.random_networks import draw_ask, round_ms
 from swapchain.formats.scenario_model import Fault, Scenario
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Planner, need_of
+from swapchain.planning.planner import Planner
 
 
 def with_long_leases(rng: Random, scenario: Scenario) -> Scenario:
-    fade = round_ms(
-        max(
-            10 * sum(k.delay_ab_ms + k.delay_ba_ms + 2 * scenario.channel.jitter_ms for k in scenario.links),
-            2,
-        )
-    )
+    extra = 2 * scenario.channel.jitter_ms + scenario.hardware.attempt_ms
+    fade = round_ms(max(10 * sum(k.delay_ab_ms + k.delay_ba_ms + extra for k in scenario.links), 2))
     return replace(
         scenario,
         hardware=replace(
             scenario.hardware, fade_ms=fade, fade_spread_ms=0, clock_error_ms=round_ms(fade / 500)
         ),
         channel=replace(scenario.channel, loss=0.0),
-        protocol=replace(scenario.protocol, scheduler="calendar", commit=rng.choice(("leased", "confirmed"))),
+        protocol=replace(scenario.protocol, commit=rng.choice(("leased", "confirmed"))),
     )
 
 
@@ -46,9 +43,10 @@ def draw_lost_commits(rng: Random, scenario: Scenario) -> tuple[tuple[Fault, ...
         ask = replace(draw_ask(rng, scenario), kind="keep", pairs=4, deadline_ms=round_ms(gap), hold_ms=hold)
         ask = replace(ask, min_fidelity=0)
         steps.append(ClientStep(at, scenario.nodes[ask.src].name, submit(scenario, ask, f"k{number}")))
-        for plan in planner.offer(ask.src, ask.dst, need_of(ask)).plans[:1]:
-            cut = at + hardware.disk_ms + (plan.lead + plan.table.opens * rng.uniform(0.3, 1.2)) / 1000
-            lasts = rng.choice((plan.table.opens / 1000, hardware.fade_ms * rng.uniform(0.5, 0.9)))
+        if times := first_pair(planner, ask):
+            lead, opens = times
+            cut = at + hardware.disk_ms + (lead + opens * rng.uniform(0.3, 1.2)) / 1000
+            lasts = rng.choice((opens / 1000, hardware.fade_ms * rng.uniform(0.5, 0.9)))
             site = rng.choice((ask.src, ask.dst))
             faults.append(Fault(round(cut, 3), "partition", (site,), for_ms=round_ms(lasts)))
     return tuple(faults), steps

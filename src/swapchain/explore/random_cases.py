@@ -1,7 +1,7 @@
 """Draws a case: a network with clients, a phase of faults, and then a fault-free period that tests recovery.
 
 Every fault is undone. After that period, *probes* ask for one pair between the sites that had built-in clients.
-Their deadlines are all but endless.
+Their deadlines are all but endless. Where a policy or a cut-off may allow no pair, they are short and need only end.
 """
 
 from random import Random
@@ -13,6 +13,7 @@ from swapchain.client_protocol.messages import Submit
 from swapchain.explore.case import Case, ClientStep, Script
 from swapchain.explore.held_pairs import draw_held_pairs
 from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
+from swapchain.explore.random_circuits import may_give_no_pair, with_circuits
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
 from swapchain.explore.random_networks import draw_load, draw_network, round_ms, time_scale, usually
@@ -39,6 +40,7 @@ def recovery_ms(scenario: Scenario) -> float:
 def draw_case(seed: int) -> Case:
     rng = Random(seed)
     base, (kind,) = draw_network(rng), rng.choices(list(_KINDS), list(_KINDS.values()))
+    base = with_circuits(Random(f"circuits {seed}"), base)
     if kind == "no fault":
         # The two ends of a `leased` pair open it at different times, so a cancel can fall between.
         protocol = usually(rng, base.protocol, replace(base.protocol, commit="leased"), share=0.5)
@@ -77,13 +79,16 @@ def _probes(scenario: Scenario, steps: list[ClientStep], healed: float) -> list[
     deadlines += [row.ask.deadline_ms for row in scenario.arrivals]
     deadlines += [step.command.deadline_ms for step in steps if isinstance(step.command, Submit)]
     probe_at = round_ms(1.01 * (healed + max(deadlines) + recovery_ms(scenario) + 10 * unit))
-    # A lost message can cost a whole lease, and greedy chains may block each other until they fade.
-    unit += fade / 10 * (scenario.protocol.scheduler == "greedy")
+    # A lost message can cost a whole lease.
     deadline = round_ms(_PROBE_DEADLINE * (unit + min(fade, 200) * (scenario.channel.loss > 0)))
-    asks = [replace(row.ask, pairs=1, deadline_ms=deadline) for row in scenario.demand]
+    fair = not may_give_no_pair(scenario)
+    asks = [
+        replace(row.ask, pairs=1, deadline_ms=deadline if fair else round_ms(5 * unit))
+        for row in scenario.demand
+    ]
     return [
         ClientStep(
-            probe_at, scenario.nodes[ask.src].name, submit(scenario, ask, f"probe{number}"), probe=True
+            probe_at, scenario.nodes[ask.src].name, submit(scenario, ask, f"probe{number}"), probe=fair
         )
         for number, ask in enumerate(asks)
     ]

@@ -25,12 +25,9 @@ def draw_steps(
     """Requests come within `duration`. Their keys come again until just after the last fault has `healed`."""
     steps: list[ClientStep] = []
     unit, sites = time_scale(scenario), [node.name for node in scenario.nodes if node.endpoint]
-    fade = scenario.hardware.fade_ms
-    # Greedy chains that block each other go on trying until they fade, which on short links costs much CPU time.
-    sizes = (1, 3) if scenario.protocol.scheduler == "greedy" and fade > 5 * unit else (1, 3, 10, 40, 40)
     for number in range(requests):
         ask, at = draw_ask(rng, scenario), rng.uniform(0, duration)
-        ask = replace(ask, pairs=rng.choice(sizes), hold_ms=min(ask.hold_ms, unit / 3))
+        ask = replace(ask, pairs=rng.choice((1, 3, 10, 40, 40)), hold_ms=min(ask.hold_ms, unit / 3))
         ask = usually(rng, replace(ask, min_fidelity=0), ask)  # so that few are refused
         if rng.random() < 0.3:  # likely to pass while pairs are under way
             ask = replace(ask, deadline_ms=round_ms(unit * rng.uniform(0.3, 2.5)))

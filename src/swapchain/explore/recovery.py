@@ -9,6 +9,7 @@ from swapchain.explore.history import History
 from swapchain.explore.random_cases import recovery_ms
 from swapchain.formats.entries import PERMANENT, REASONS
 from swapchain.formats.scenario_model import micros
+from swapchain.planning.circuits import CircuitPlan
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.timetable import Timetable
@@ -74,9 +75,18 @@ def _chance(planner: Planner, site: str, probe: messages.Submit) -> float:
     assert probe.hold_ms is not None and probe.min_fidelity is not None
     network = planner.network
     need = Need(probe.kind == "measure", micros(probe.hold_ms), probe.confirmed, probe.min_fidelity)
-    plans = planner.offer(network.names.index(site), network.names.index(probe.peer), need).plans
+    offer = planner.offer(network.names.index(site), network.names.index(probe.peer), need)
     arrives = 1 - network.scenario.channel.loss
-    return min(plan.chance * pow(arrives, _messages(network, plan.table)) for plan in plans)
+    if offer.circuits:
+        return min(
+            _circuit_chance(route.plan(1), micros(probe.deadline_ms), arrives) for route in offer.circuits
+        )
+    return min(plan.chance * pow(arrives, _messages(network, plan.table)) for plan in offer.plans)
+
+
+def _circuit_chance(plan: CircuitPlan, deadline: int, arrives: float) -> float:
+    """That a circuit gives a pair in a thousandth of the deadline, which is about what one chain takes."""
+    return min(deadline / 1000 / max(plan.first_pair, 1), 1) * pow(arrives, 7 * len(plan.table.links))
 
 
 def _messages(network: Network, table: Timetable) -> float:

@@ -23,7 +23,6 @@ from swapchain.formats.scenario_model import micros
 from swapchain.planning.planner import Planner
 from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.interfaces import NEVER
-from swapchain.runtime.faults import KILLS
 
 _EXCHANGES: Final = 12  # round trips, each with a write at both ends, in which a small ledger is restored
 
@@ -37,6 +36,11 @@ class Rules:
         self._lossless = history.scenario.channel.loss == 0
         self._traces: dict[str, Rows] = {
             name: np.fromfile(folder.trace(node), RECORD) for node, name in enumerate(self._network.names)
+        }
+        self._circuits: dict[int, int] = {  # by pair
+            pair: circuit
+            for trace in self._traces.values()
+            for pair, circuit in trace[["value", "id"]][trace["kind"] == records.PAIR].tolist()
         }
 
     def sent_lease_decides(self) -> Iterator[str]:
@@ -54,10 +58,13 @@ class Rules:
         planned, closes = self._planned(opened.pair), micros(opened.closes_ms) - error
         if self._without_cause(opened.pair, closes + 2 * error):
             return "with no fault and no loss"
-        if history.stopped(site, planned, closes + 2 * error, (*KILLS, "pause")):
+        # In a circuit, the follower may have leased and died before the pair had an identity.
+        booked = self._planned(self._circuits.get(int(opened.pair), opened.pair))
+        if history.stopped(site, booked, closes + 2 * error) or history.stopped(
+            site, planned, closes + 2 * error, ("pause",)
+        ):
             return ""
-        trace = self._traces[site]
-        commits = trace["time"][(trace["kind"] == records.COMMIT) & (trace["id"] == int(opened.pair))]
+        commits = self._commits(site, int(opened.pair))
         if (
             opened.request not in history.strict
             and len(commits)
@@ -122,8 +129,18 @@ class Rules:
                 chain, time = trace["id"][row], ms(trace["time"][row])
                 yield f"{name} started at {ms(boot[row])}, and at {time} acted on the earlier chain {chain}"
 
-    def _planned(self, pair: str) -> int:
-        """No later than the true time at which a pair's chain was planned."""
+    def _commits(self, site: str, pair: int) -> list[int]:
+        """When an end had a pair's commit. In a circuit, that record names the half and not the pair."""
+        trace = self._traces[site]
+        commits = (trace["kind"] == records.COMMIT) & (trace["id"] == self._circuits.get(pair, pair))
+        if pair in self._circuits:
+            tries = trace["c"][(trace["kind"] == records.PAIR) & (trace["value"] == pair)]
+            commits &= np.isin(trace["c"], tries)
+        times: list[int] = trace["time"][commits].tolist()
+        return times
+
+    def _planned(self, pair: str | int) -> int:
+        """No later than the true time at which an identity was made: a chain's, a circuit's or that of its pair."""
         return stamp_of(int(pair)) - MAX_STAMP_LEAD - self._network.clock_error
 
     def _settled(self, pair: PairHistory) -> int:

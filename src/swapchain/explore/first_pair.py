@@ -1,0 +1,13 @@
+"""When a request's first pair should open, so that a fault can be aimed at it."""
+
+from swapchain.formats.scenario_model import Ask
+from swapchain.planning.planner import Planner, need_of
+
+
+def first_pair(planner: Planner, ask: Ask) -> tuple[int, int] | None:
+    """Microseconds from the booking to the start, and from then until the pair opens. None if no route fits."""
+    offer = planner.offer(ask.src, ask.dst, need_of(ask))
+    if offer.circuits:
+        circuit = offer.circuits[0].plan(ask.pairs)
+        return circuit.table.lead, circuit.first_pair
+    return (offer.plans[0].lead, offer.plans[0].table.opens) if offer.plans else None
