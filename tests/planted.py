@@ -19,6 +19,12 @@ import swapchain
 from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.chain.relay import RelayRole, _mismatched
+from swapchain.protocol.circuit.end import CircuitEnd
+from swapchain.protocol.circuit.end_half import EndHalf
+from swapchain.protocol.circuit.relay import CircuitRelay
+from swapchain.protocol.circuit.sequencer_end import SequencerEnd
+from swapchain.protocol.circuit.side import CircuitSide
+from swapchain.protocol.circuit.terms import terms_of
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities
 from swapchain.protocol.ledger.notifier import Notifier
@@ -29,6 +35,7 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 
 SHORT = ("duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
 LOSSY = ("channel.loss=0.03", "protocol.link_repair=false")
+CIRCUITS = ("protocol.scheduler=greedy", "hardware.swap_success=0.7", "hardware.link_success=0.5")
 RESTART = ('fault=[{at_ms = 200, do = "wipe", nodes = ["aspen"], for_ms = 100}]',)
 BLINKS = "fault=[{}]".format(
     ", ".join(f'{{at_ms = {at}, do = "kill", nodes = ["beech"], for_ms = 1}}' for at in (100, 237, 371))
@@ -117,7 +124,7 @@ BUGS = {
     "swap a faded half": Bug(
         "physics", "swapped memory",
         (
-            Edit(RelayRole.on_timer, "if faded or self._stored > self.node_plan.most_stored or", "if"),
+            Edit(RelayRole.on_timer, "if faded or self._stored > self.node_plan.most_stored:", "if False:"),
             Edit(RelayRole.on_linked, "if now < self.start + self.node_plan.swap:", "if True:"),
             Edit(RelayRole.on_linked, "self.node_plan.swap)", "self.node_plan.swap + 60_000)"),
         ),
@@ -133,6 +140,66 @@ BUGS = {
     ),
     "enter the wrong bit": bug(
         "physics", "hardware gave bit", Sequencer._judge, "(end_role.bit, there.bit)", "(end_role.bit, end_role.bit)",
+    ),
+    "discard after passing a lease on": bug(
+        "use", "lost the committed", CircuitRelay._pass_on, "known, plan = record.known, self.plan",
+        "known, plan = record.known, self.plan\n        if known.lease and index: "
+        "self.sides[index].plan.port.send(SegmentLost(self.circuit, known.attempt))",
+        CIRCUITS,
+    ),
+    "forward only some results": bug(
+        "use", "no fault, loss or late message", CircuitRelay.on_result,
+        "if record is not None and", "if record is not None and (index or now % 5) and",
+        (*CIRCUITS, "hardware.fade_ms=20"),
+    ),
+    "a wrong correction after forwarding": bug(
+        "physics", "swaps give", CircuitRelay.on_result,
+        "record.known = result", "result.correction = record.known.correction; record.known = result", CIRCUITS,
+    ),
+    "forward to the wrong try": bug(
+        "use", "never joined", CircuitRelay._pass_on, "self.circuit, record.other_attempt,",
+        "self.circuit, record.other_attempt ^ 1,", CIRCUITS,
+    ),
+    "take a failed swap for a good one": bug(
+        "use", "never joined", CircuitRelay._swap, "if outcome < 0:", "if (outcome := max(outcome, 0)) < 0:", CIRCUITS,
+    ),
+    "the ends work out different expiries": bug(
+        "use", "where the other end's expires", terms_of,
+        "min(own.lease.expiry, far.lease.expiry)", "own.lease.expiry", CIRCUITS,
+    ),
+    "a pair outlasts a lease": bug(
+        "use", "where a lease ends", terms_of,
+        "min(own.lease.expiry, far.lease.expiry)", "max(own.lease.expiry, far.lease.expiry)", CIRCUITS,
+    ),
+    "free a leased half as its commit comes": bug(
+        "use", "was released", CircuitEnd.on_result, "half.read_commit(now)",
+        "half.abort(now) if self.plan.last and half.attempt % 3 else half.read_commit(now)", CIRCUITS,
+    ),
+    "use a try twice": bug(
+        "memory", "reuses the identity", CircuitSide._load,
+        "self.plan.quantum_link, tries.attempt)", "self.plan.quantum_link, tries.attempt % 64)", CIRCUITS,
+    ),
+    "give a pair its circuit's identity": bug(
+        "memory", "that identity is used twice", SequencerEnd._lease,
+        "self._identities.take(now)", "self._identities.take(now) if half.attempt % 7 else self.circuit", CIRCUITS,
+    ),
+    "swap a try that only one side loaded": bug(
+        "physics", "made no link pair", CircuitSide._resolve, "herald.attempt + herald.count", "1 << 16", CIRCUITS,
+    ),
+    "swap a circuit's half before its herald": bug(
+        "physics", "before its herald", CircuitSide._load,
+        "self.plan.port.send(CircuitHerald(self._circuit, first, count))",
+        "self._heard = CircuitHerald(self._circuit, first, count)", CIRCUITS,
+    ),
+    "leave a relay's storage out of a circuit's fidelity": bug(
+        "physics", "at most", CircuitRelay._pass_on, "known.stored + record.stored", "known.stored", CIRCUITS,
+    ),
+    "open a circuit's pair unconfirmed": bug(
+        "use", "no commit to confirm", EndHalf.__init__, "self._confirmed = False", "self._confirmed = True", CIRCUITS,
+    ),
+    "open a circuit's pair after its request's deadline": bug(
+        "outcome", "past the deadline", SequencerEnd._lease, "min(self.horizon, job.deadline - 2 * error)",
+        "self.horizon", (*CIRCUITS, "load.deadline_ms=50"),
     ),
 }  # fmt: skip
 

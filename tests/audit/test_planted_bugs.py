@@ -11,7 +11,8 @@ from swapchain.sim.simulation import simulate
 
 
 @pytest.mark.parametrize("name", BUGS)
-def test_a_planted_bug_is_caught_under_its_own_heading(name, tmp_path):
+def test_a_planted_bug_is_caught_under_its_own_heading(name, tmp_path, monkeypatch):
+    monkeypatch.setattr("swapchain.audit.findings.SHOWN", 10_000)
     bug = BUGS[name]
     summary = audit(RunFolder(simulate_with(bug, tmp_path)))
     assert summary.exit_status == 1
