@@ -1,7 +1,8 @@
 """Drives real nodes by a script, one message at a time, and writes down what they do.
 
-A transcript has comments (#), commands (>) and, after each command, what it led to. Chains are called c1, c2 and so
-on, and a line that one command would repeat is written once. End a is the sequencer. The commands are the public
+A transcript has comments (#), commands (>) and, after each command, what it led to. Chains, circuits and their pairs
+are called c1, c2 and so on, and a line that one command would repeat is written once. Of a circuit's halves, only
+those that are leased or discarded are shown, by their tries. End a is the sequencer. The commands are the public
 methods of `Script`; times are milliseconds.
 """
 
@@ -38,8 +39,10 @@ _ACTS = {
     records.DELIVER: "is told that {chain} is delivered",
     records.VOID: "is told that {chain} is void",
 }
+_ON_A_HALF = {*_ACTS, records.PAIR, records.ABORT}
 _PEER_MESSAGES = {
     "Confirm": "confirms {chain}",
+    "CircuitConfirm": "confirms {chain}",
     "Query": "queries {chain}",
     "Poll": "polls",
     "Watermark": "answers the poll",
@@ -77,6 +80,8 @@ class Script:
         self._folder = folder
         self._now = 0
         self._chains = {}
+        self._circuits = set()
+        self._tries = {}  # by node and memory: the try of a circuit that it holds, and whether that is leased
         self._deadline = self._expiry = 0  # of the latest request, and of the latest lease
         self._rules = {}  # by kind of message, sender and receiver: "lose", "hold" or "garble"
         self._first = {}  # by the same: the first such message
@@ -240,10 +245,16 @@ class Script:
         runtime = self._runtimes[name]
         runtime.node.flush(runtime.clock())
         trace = runtime.trace
-        for _, identity, value, _, _, cause, flags, kind in records.RECORD.iter_unpack(
+        for _, identity, value, memory, _, cause, flags, kind in records.RECORD.iter_unpack(
             memoryview(trace.page)[: trace.used]
         ):
-            if kind in _ACTS:
+            if kind == records.LOAD:
+                self._tries[name, memory] = [cause, False] if flags & records.IN_CIRCUIT else None
+            elif kind in _ON_A_HALF and identity in self._circuits:
+                self._say_of_half(name, kind, identity, value, memory, cause)
+            elif kind == records.CIRCUIT:
+                self._circuits.add(identity)
+            elif kind in _ACTS:
                 self._say(name, _ACTS[kind], identity)
             elif kind == records.ABORT:
                 self._say(name, f"aborts {{chain}}: {records.CAUSES[cause]}", identity)
@@ -257,14 +268,31 @@ class Script:
                 self._note(name, message)
                 self._send(due, (_kind(message), name, receiver), message)
 
+    def _say_of_half(self, name, kind, circuit, value, memory, detail):
+        """`detail` is the try or, in an ABORT, the cause. A declined booking is an ABORT of no half."""
+        half = self._tries.get((name, memory))
+        if kind == records.SWAP:
+            self._say(name, _ACTS[kind], circuit)
+        elif kind == records.ABORT:
+            what = "aborts {chain}" if detail == records.DECLINED else f"discards {{chain}} try {value}"
+            self._say(name, f"{what}: {records.CAUSES[detail]}", circuit)
+        elif kind == records.PAIR:
+            self._say(name, f"names try {detail} {{chain}}", value)
+        elif kind in (records.LEASE, records.COMMIT):
+            half[1] = half[0] == detail or half[1]
+            self._say(name, f"{_ACTS[kind]} try {detail}", circuit)
+        elif kind != records.RELEASE or half[1]:
+            self._say(name, f"{_ACTS[kind]} try {half[0]}", circuit)
+
     def _note(self, name, message):
         if isinstance(message, Book):
             self._say(name, "books {chain}", message.chain)
         elif _kind(message) in _PEER_MESSAGES and message.place == 1:
+            content = decode_peer_message(message.payload)
             self._say(
                 name,
                 _PEER_MESSAGES[_kind(message)],
-                getattr(decode_peer_message(message.payload), "chain", None),
+                getattr(content, "chain", getattr(content, "pair", None)),
             )
 
     def _say(self, name, text, chain=None):

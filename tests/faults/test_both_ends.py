@@ -50,9 +50,19 @@ def with_cancels(scenario, path):
     return folder
 
 
+def opened_pairs(trace):
+    """Each with its request. A circuit's OPEN names the memory, which an earlier record has tied to the pair."""
+    named = {}
+    for row in trace:
+        if row["kind"] == records.PAIR:
+            named[row["id"], row["a"]] = row["value"]
+        elif row["kind"] == records.OPEN:
+            yield named.get((row["id"], row["a"]), row["id"]), row["value"]
+
+
 def assert_verdicts_come_first(run):
     """Each end hears of every pair that opened at either end, and before it hears that the request has ended."""
-    opened = {(row["id"], row["value"]) for end in "ab" for row in run.records(end, records.OPEN)}
+    opened = {pair for end in "ab" for pair in opened_pairs(run.records(end))}
     for end in "ab":
         trace = run.records(end)
         places = {(row["kind"], row["id"]): place for place, row in enumerate(trace)}

@@ -8,6 +8,9 @@ from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.chain.relay import RelayRole, _mismatched
 from swapchain.protocol.chain.role import ChainRole
+from swapchain.protocol.circuit.relay import CircuitRelay
+from swapchain.protocol.circuit.sequencer_end import SequencerEnd
+from swapchain.protocol.circuit.terms import terms_of
 from swapchain.protocol.identities import Identities, first_stamp
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.nodes.chain_manager import ChainManager
@@ -295,7 +298,7 @@ GUARDS = {
         "a_cancel_stops_a_lease", Job.wants_pairs, "self.outcome == OPEN and not self.closing", "True"
     ),
     "no lease on the herald for a finished request": seen(
-        "a_cancel_stops_a_lease", EndRole.lease_tries, " or not job.wants_pairs() or ", " or "
+        "a_cancel_stops_a_lease", EndRole.lease_tries, " or not job.wants_pairs()", ""
     ),
     "the follower acts on a cancel": seen(
         "a_cancel_at_the_follower_stops_a_lease",
@@ -319,11 +322,20 @@ GUARDS = {
     "a late end does not lease": seen(
         "a_late_end_does_not_lease", EndRole._lease_heralded, "now > latest or ", ""
     ),
-    "a deadline stops a greedy lease": seen(
-        "a_deadline_stops_a_greedy_lease", EndRole._lease_heralded, "stale or self.too_late(now)", "stale"
+    "a deadline stops a circuit's lease": seen(
+        "a_deadline_stops_a_circuits_lease",
+        SequencerEnd._lease,
+        "booking.job.deadline - 2 * error):",
+        "self.horizon):",
     ),
-    "a deadline stops a greedy swap": seen(
-        "a_deadline_stops_a_greedy_swap", RelayRole.on_timer, " or self.too_late(now)", ""
+    "a deadline stops a circuit's swap": seen(
+        "a_deadline_stops_a_circuits_swap",
+        CircuitRelay._last_use,
+        "known.lease.expiry - plan.notice",
+        "NEVER",
+    ),
+    "leases that meet too late make no pair": seen(
+        "leases_that_meet_too_late_make_no_pair", terms_of, "if needed > expiry:", "if False:"
     ),
     "no opening without a confirm in time": seen(
         "an_end_that_cannot_confirm_does_not_open",

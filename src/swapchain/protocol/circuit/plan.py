@@ -3,7 +3,7 @@
 from math import log
 from typing import Final
 
-from swapchain.formats.entries import MEASURED
+from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.planning.circuit_table import CircuitTable
 from swapchain.planning.circuits import circuit_stays
 from swapchain.protocol.context import NodeContext
@@ -65,7 +65,9 @@ class CircuitNodePlan(RoutePlace):
         self.round_trip: int = network.crossing(nodes) + network.crossing(nodes[::-1])
         # At an end: how long the other end's confirm takes.
         way_back = self.round_trip - self.crossing
-        self.confirm_delay: int = way_back if self.measured else table.confirms[0 if self.last else 1]
+        self.confirm_delay: int = (
+            table.confirms[0 if self.last else 1] if self.grade == CONFIRMED else way_back
+        )
         self.length: int = table.length
         # How long after the last tick the node still swaps or leases. An end waits for the last swap's result.
         self.drain: int = table.drain + (way_back if len(self.sides) == 1 else 0)

@@ -39,7 +39,7 @@ class SequencerEnd(CircuitEnd):
         self._sequencer_owner: Final = owner
         self._awaiting: list[EndHalf] = []  # leased, and without the commit when last looked at
         self._may_wait: bool = plan.measured or 2 * (plan.round_trip + plan.hold) <= plan.longest_lease
-        self._needed_at = booking.start  # when pairs were last wanted
+        self._closes_at = NEVER  # if no pair is wanted until then
         self._abort: Abort | None = None
 
     def on_abort(self, now: int, sender: int, abort: Abort) -> None:
@@ -63,14 +63,13 @@ class SequencerEnd(CircuitEnd):
         due = self._lease_halves(now)
         self._awaiting = [half for half in self._awaiting if half.terms is None and not half.over]
         wanted, side = self._queue.wanted() + len(self._awaiting), self.sides[0]
-        if wanted:
-            self._needed_at = now
-        elif now >= self._needed_at + self.booking.linger:
+        self._closes_at = NEVER if wanted else min(self._closes_at, now + self.booking.linger)
+        if now >= self._closes_at:
             self.fail(now, records.UNWANTED)
             return NEVER
         side.paused = not self._may_wait and wanted == len(self._awaiting)
         side.refill(now)
-        return min(due, NEVER if wanted else self._needed_at + self.booking.linger)
+        return min(due, self._closes_at)
 
     def _lease_halves(self, now: int) -> int:
         """Returns when to look again."""

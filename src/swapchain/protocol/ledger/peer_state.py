@@ -118,9 +118,9 @@ class PeerState(Timer):
         """A client that has its outcome will not send this key again."""
         self._by_key.pop(key, None)
 
-    def submit(self, now: int, request: Request) -> Job:
+    def submit(self, now: int, request: Request, urgent: bool = False) -> Job:
         index = self.ledger.own.length
-        return self._take_request(now, self._enter(request, False), request, True, index)
+        return self._take_request(now, self._enter(request, urgent), request, True, index)
 
     def append(
         self,

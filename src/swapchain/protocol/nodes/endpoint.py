@@ -407,7 +407,9 @@ class Endpoint(RelayNode):
         peer_state.admission.on_admitted(now, applicant)
         request = applicant.request
         request.planner = self._choose_planner(now, peer_state, route_set)
-        peer_state.submit(now, request).route_set = route_set
+        # A circuit leases only for a request that is agreed, so the acknowledgement must not wait.
+        urgent = route_set.by_circuit and request.planner == self._context.me
+        peer_state.submit(now, request, urgent).route_set = route_set
 
     def _choose_planner(self, now: int, peer_state: PeerState, route_set: RouteSet) -> int:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is.

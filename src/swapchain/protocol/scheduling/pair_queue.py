@@ -153,12 +153,19 @@ class PairQueue(Timer):
             if now >= successor_due:
                 first = min(self._waiting(), key=lambda booking: booking.turn)
                 self._queued = CircuitBooking(self, first, now)
-                self._queued.not_before = end
+                self._queued.not_before = max(end, 0 if self._ready else self._agreed_by(now, first))
                 self._queued.seniority = min([booking.since() for booking in self._waiting()])
                 self._scheduler.schedule(self._queued)
             else:
                 due = min(due, successor_due)
         self._context.runtime.set_timer_by(self, max(due, now + 1))
+
+    def _agreed_by(self, now: int, booking: Booking) -> int:
+        """When to start for a request that the follower does not have yet, if its halves could not wait for that."""
+        network, round_trip = self._context.network, 2 * booking.route_set.usual_route().takes
+        if booking.job.bases is not None or 2 * round_trip <= network.lifetime:
+            return 0
+        return now + round_trip + network.disk
 
     def _successor(self) -> tuple[int, int]:
         """When the last circuit stops trying, and when to book the next. A few pairs may yet come of this one."""
