@@ -1,5 +1,6 @@
 """Calls a researcher's own routing rule, and checks all that it returns."""
 
+from importlib import import_module
 from itertools import islice, pairwise
 from typing import Any
 
@@ -15,9 +16,8 @@ class CustomRoute:
     """`name` is `module:function`. It is tried out at once, so that a mistake in it stops a run before it starts."""
 
     def __init__(self, network: Network, name: str) -> None:
-        import networkx  # slow to import, and most runs do without
-
-        self._networkx: Any = networkx
+        # It is slow to import, most runs do without it, and the build does not have it.
+        self._networkx: Any = import_module("networkx")
         self._network = network
         self._plugin = Plugin("protocol.route", name)
         self._numbers = {name: number for number, name in enumerate(network.names)}
