@@ -24,7 +24,7 @@ def plan(
         ),
     ] = None,
 ) -> None:
-    """Show the route and timetable from site A to site B or, without them, what the network could deliver."""
+    """Show the route and plan from site A to site B or, without them, what the network could deliver."""
     from rich.console import Console
 
     from swapchain.formats.scenario_model import micros

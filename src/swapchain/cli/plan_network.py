@@ -3,15 +3,14 @@
 from collections import defaultdict
 from typing import Final
 
-from msgspec.structs import replace
 from rich.console import Console
 from rich.table import Table
 
-from swapchain.cli.plan_pair import columns
+from swapchain.cli.plan_text import columns, rate
 from swapchain.errors import BadInput
 from swapchain.planning.capacity.ceiling import Ceiling, ceiling
 from swapchain.planning.capacity.demand import DemandClass, demand_classes
-from swapchain.planning.network import Network
+from swapchain.planning.network import Network, Path
 from swapchain.planning.planner import Planner
 
 _SHOWN: Final = 8
@@ -33,11 +32,6 @@ def show_network(planner: Planner, console: Console) -> None:
         console.print("\nThe largest refusals:")
     for note in list(dict.fromkeys(stream.offer.note for stream in refused))[:3]:
         console.print(f"  {note}", soft_wrap=True)
-    if planner.network.greedy:  # its timetables give the longest that a chain may take, not the usual
-        planner = Planner(
-            Network(replace(scenario, protocol=replace(scenario.protocol, scheduler="calendar")))
-        )
-        served = [stream for stream in demand_classes(planner) if stream.offer.plans]
     if served:
         _show_ceiling(planner.network, ceiling(planner, served), console)
 
@@ -49,22 +43,29 @@ def _weight(group: list[DemandClass]) -> int:
 def _verdicts(asked: list[DemandClass]) -> Table:
     groups: dict[str, list[DemandClass]] = defaultdict(list)
     for stream in asked:
-        groups[stream.verdict if stream.offer.plans else f"refused: {stream.verdict}"].append(stream)
+        served = f"{stream.verdict}, by circuit" if stream.offer.circuits else stream.verdict
+        groups[served if stream.offer.plans else f"refused: {stream.verdict}"].append(stream)
     table = columns("Pairs", "Share", "Clients", "Trace rows", "Hops", "Lowest chance", "Lowest fidelity")
     for verdict, group in sorted(groups.items()):
-        plans = [stream.offer.plans[0] for stream in group if stream.offer.plans]
         counts = sum(stream.clients for stream in group), sum(stream.arrivals for stream in group)
         cells = [f"{_weight(group) / _weight(asked):.1%}", *(f"{count:,}" for count in counts)]
-        if plans:
-            hops = sorted({len(plan.table.tries) for plan in plans})
-            cells.append(f"{hops[0]} to {hops[-1]}" if len(hops) > 1 else str(hops[0]))
+        if circuits := [route for stream in group for route in stream.offer.circuits[:1]]:
+            fidelity = min(route.usual.fidelity for route in circuits)
+            cells += [_hops([route.nodes for route in circuits]), "", f"{fidelity:.3f}"]
+        elif plans := [plan for stream in group for plan in stream.offer.plans[:1]]:
+            cells.append(_hops([plan.table.nodes for plan in plans]))
             cells += [f"{min(p.chance for p in plans):.3g}", f"{min(p.fidelity for p in plans):.3f}"]
         table.add_row(verdict, *cells)
     return table
 
 
+def _hops(paths: list[Path]) -> str:
+    hops = sorted({len(path) - 1 for path in paths})
+    return f"{hops[0]} to {hops[-1]}" if len(hops) > 1 else str(hops[0])
+
+
 def _show_ceiling(network: Network, found: Ceiling, console: Console) -> None:
-    console.print(f"\nCeiling: {_rate(found.rate)} requests per simulated second", style="bold")
+    console.print(f"\nCeiling: {rate(found.rate)} requests per simulated second", style="bold")
     full = [int(node) for node in (-found.worth).argsort(kind="stable") if found.worth[node] > 0]
     if not full:
         busiest = int(found.use.argmax())
@@ -74,14 +75,10 @@ def _show_ceiling(network: Network, found: Ceiling, console: Console) -> None:
     sites = sum(network.is_endpoint[node] for node in full)
     console.print(
         f"That takes perfect packing, and no fairness. With memories to spare, the same demand would reach "
-        f"{_rate(found.unlimited)}. Full relays: {len(full) - sites}. Full sites: {sites}.\n"
+        f"{rate(found.unlimited)}. Full relays: {len(full) - sites}. Full sites: {sites}.\n"
     )
     table = columns("Bottleneck", "Role", "Memories", "Requests/s from one more")
     for node in full[:_SHOWN]:
         role = "site" if network.is_endpoint[node] else "relay"
-        table.add_row(network.names[node], role, str(network.memories[node]), _rate(found.worth[node]))
+        table.add_row(network.names[node], role, str(network.memories[node]), rate(found.worth[node]))
     console.print(table)
-
-
-def _rate(rate: float) -> str:
-    return f"{rate:,.0f}" if rate >= 100 else f"{rate:.3g}"

@@ -4,6 +4,8 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
+from swapchain.cli.plan_circuit import show_circuit
+from swapchain.cli.plan_text import columns, ms, route_facts
 from swapchain.errors import BadInput
 from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS, TOO_FAR
 from swapchain.formats.scenario_model import micros
@@ -16,14 +18,6 @@ from swapchain.planning.tries import link_chance
 from swapchain.scenario.rules import suggest, tidy
 
 
-def columns(first: str, *others: str) -> Table:
-    """A table with names on the left and figures on the right."""
-    table = Table(first, box=None, pad_edge=False)
-    for title in others:
-        table.add_column(title, justify="right")
-    return table
-
-
 def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) -> None:
     network = planner.network
     src, dst = _site(network, a), _site(network, b)
@@ -31,8 +25,11 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
         raise BadInput(f"A and B are the same site, {network.names[src]}")
     offer = planner.offer(src, dst, need)
     plan = offer.plans[0] if offer.plans else offer.nearest
-    verdict = (GRADES[plan.table.grade], "bold green") if plan and offer.plans else ("refused", "bold red")
+    verdict = (GRADES[offer.grade()], "bold green") if offer.plans else ("refused", "bold red")
     console.print(Text.assemble((f"{network.names[src]} to {network.names[dst]}: ", "bold"), verdict))
+    if offer.circuits:
+        show_circuit(network, offer, console)
+        return
     console.print(_why(planner, src, dst, need, offer))
     if plan is None:
         return
@@ -80,24 +77,16 @@ def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet) -> st
     return "A confirm would cost a dearer route, the slack, tries or fidelity. A request may insist on it."
 
 
-def _ms(time: float) -> str:
-    """A time under a tenth of a millisecond is shown in full, so that it does not read as none."""
-    return f"{time / 1000:,.{3 if 0 < abs(time) < 100 else 1}f}"
-
-
 def _facts(network: Network, offer: PlanSet, plan: Plan) -> Table:
     nodes, (left, right) = plan.table.nodes, plan.table.commit_points
     names = [network.names[node] for node in nodes]
-    facts = Table.grid(padding=(0, 2))
-    facts.add_column(style="bold", no_wrap=True)
-    facts.add_row("Route" if offer.plans else "Nearest miss", " - ".join(names))
-    crossings = f"{_ms(network.crossing(nodes))} ms out, {_ms(network.crossing(nodes[::-1]))} ms back"
-    facts.add_row("Length", f"{len(nodes) - 1} hop{'s' * (len(nodes) > 2)}, {crossings}")
+    facts = route_facts(network, "Route" if offer.plans else "Nearest miss", nodes)
     facts.add_row(
         "Commit", f"at {names[left]}" if left == right else f"on the link {names[left]} - {names[right]}"
     )
-    opens = f"{'by' if network.greedy else 'at'} {_ms(plan.table.opens)} ms"
-    facts.add_row("Opens", f"{opens}; the booking leaves {_ms(plan.lead)} ms before the first load")
+    facts.add_row(
+        "Opens", f"at {ms(plan.table.opens)} ms; the booking leaves {ms(plan.lead)} ms before the first load"
+    )
     if offer.plans:
         swaps = network.swap_success ** (len(nodes) - 2)
         facts.add_row(
@@ -119,12 +108,12 @@ def _facts(network: Network, offer: PlanSet, plan: Plan) -> Table:
 def _timetable(network: Network, plan: Plan, timing: Timing) -> Table:
     table = columns("Link", "Out, ms", "Back, ms", "Loads at", "Tries", "Late", "Chance", "Swap by")
     for i, hop in enumerate(timing.hops):
-        span, swap = hop.span, _ms(timing.ready[i + 1]) if i + 1 < len(timing.hops) else ""
+        span, swap = hop.span, ms(timing.ready[i + 1]) if i + 1 < len(timing.hops) else ""
         link, tries = f"{network.names[span.near]} - {network.names[span.far]}", plan.table.tries[i]
         planned = f"{tries.rounds} x {tries.first_width() if tries.rounds == 1 else tries.width}"
         late = f"{tries.late} x {tries.width}" if tries.late else ""
         chance = f"{link_chance(span, tries.most()):.3f}"
-        table.add_row(link, _ms(span.out), _ms(span.back), _ms(timing.loads[i]), planned, late, chance, swap)
+        table.add_row(link, ms(span.out), ms(span.back), ms(timing.loads[i]), planned, late, chance, swap)
     return table
 
 
@@ -149,5 +138,5 @@ def _budget(network: Network, plan: Plan, timing: Timing) -> Table:
         ends.append([*spent, fade - sum(spent) - 1])  # a half is given up just before it fades
     table = columns(f"Where the {fade / 1000:g} ms go", network.names[nodes[0]], network.names[nodes[-1]])
     for title, *times in zip(titles, *ends, strict=True):
-        table.add_row(title, *map(_ms, times))
+        table.add_row(title, *map(ms, times))
     return table

@@ -8,7 +8,7 @@ from itertools import accumulate
 from math import exp, prod
 from typing import Final
 
-from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
 from swapchain.planning.nesting import Nest
 from swapchain.planning.network import Network
 from swapchain.planning.timing import Requirements, most_storage
@@ -53,10 +53,9 @@ class CircuitTiming:
         self.needs[0] = self._first_end() + tail if keeps else hops[0].left + 1
         self.needs[-1] = self._last_end() + tail if keeps else hops[-1].right + 1
         self.slack: Final = network.lifetime - max(self.needs)
-        self.confirmed: Final = requirements.grade == CONFIRMED and (
-            requirements.strict or max(self.needs[0], self.needs[-1]) + confirm <= network.lifetime
-        )
-        self.opens += confirm if self.confirmed else 0
+        no_time = not requirements.strict and max(self.needs[0], self.needs[-1]) + confirm > network.lifetime
+        self.grade: Final = LEASED if no_time and keeps else requirements.grade
+        self.opens += confirm if self.grade == CONFIRMED else 0
         self.kept[0] = self.opens + requirements.hold - first if keeps else hops[0].left
         self.kept[-1] = self.opens + requirements.hold - last if keeps else hops[-1].right
         if not keeps:

@@ -51,6 +51,10 @@ class PlanSet:
         self.note = note
         self.nearest = nearest
 
+    def grade(self) -> int:
+        """That most of its pairs should have."""
+        return self.circuits[0].timing.grade if self.circuits else self.plans[0].table.grade
+
 
 class Planner:
     def __init__(self, network: Network) -> None:

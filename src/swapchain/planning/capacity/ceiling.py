@@ -1,11 +1,13 @@
-"""The most that the planner's timetables could deliver if they packed perfectly: a linear programme.
+"""The most that the planner's timetables and circuits could deliver if they packed perfectly: a linear programme.
 
 Each plan of each demand class has one variable: its requests per second. No node may give more memory time than
 it has. Every chain counts for what it books, so a request takes its pairs' memory time over their chance.
+A circuit counts at its estimated rate.
 
 A run plans again as it learns the nodes' prices. So does this, at the shadow prices, until it gains no more.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, Final
 
@@ -37,13 +39,13 @@ class Ceiling:
 
 def ceiling(planner: Planner, demand_classes: list[DemandClass]) -> Ceiling:
     """`demand_classes` must not be empty, and each must have plans."""
-    plans = [list(demand.offer.plans) for demand in demand_classes]
+    plans = [[] if demand.offer.circuits else list(demand.offer.plans) for demand in demand_classes]
     found = _solve(planner, demand_classes, plans)
     for _ in range(_MOST_ROUNDS):
         if found.worth.max() <= 0:
             break
         prices = _prices(planner.network, found.worth)
-        for known in plans:
+        for known in filter(None, plans):
             best = min(known, key=lambda plan: plan.cost_at(prices) / max(plan.chance, 1e-300))
             known_tables = {plan.encoded_table for plan in known}
             known += [
@@ -84,10 +86,9 @@ def _matrices(
     memories = planner.network.memories
     shares, nodes, columns, owners = [], [], [], list[int]()
     for number, demand in enumerate(demand_classes):
-        for plan in plans[number]:
-            chains = demand.ask.pairs / max(plan.chance, 1e-300)
-            for node, time in zip(plan.table.nodes, plan.booked_times(), strict=True):
-                shares.append(min(chains * time / 1e6 / memories[node], _HOPELESS))
+        for times in _memory_times(demand, plans[number]):
+            for node, time in times.items():
+                shares.append(min(demand.ask.pairs * time / 1e6 / memories[node], _HOPELESS))
                 nodes.append(node)
                 columns.append(len(owners))
             owners.append(number)
@@ -98,9 +99,21 @@ def _matrices(
     )
 
 
+def _memory_times(demand: DemandClass, plans: list[Plan]) -> Iterator[dict[int, float]]:
+    """For each way to serve the demand, the memory time that one pair takes at each node."""
+    for plan in plans:
+        times = zip(plan.table.nodes, plan.booked_times(), strict=True)
+        yield {node: time / max(plan.chance, 1e-300) for node, time in times}
+    for route in demand.offer.circuits:
+        circuit = route.plan(demand.ask.pairs * max(demand.clients, 1))
+        yield {node: circuit.table.memories(place) / circuit.rate for place, node in enumerate(route.nodes)}
+
+
 def _most_asked(planner: Planner, demand: DemandClass, plans: list[Plan]) -> float:
     """Requests per second. A client waits at least for its request's write, one chain, and the verdict."""
     network, ask = planner.network, demand.ask
-    chain = min(plan.lead + plan.table.opens for plan in plans)
+    chain = min(
+        [plan.lead + plan.table.opens for plan in plans] + [r.timing.opens for r in demand.offer.circuits]
+    )
     quickest = chain + sum(planner.router.round_trip(ask.src, ask.dst, frozenset())) + 2 * network.disk
     return demand.clients * 1e6 / quickest + demand.arrivals * 1000 / max(network.scenario.duration_ms, 1)

@@ -1,0 +1,56 @@
+"""What `swapchain plan` prints for two sites that a circuit serves."""
+
+from rich.console import Console
+from rich.table import Table
+
+from swapchain.cli.plan_text import columns, ms, rate, route_facts
+from swapchain.planning.circuit_timing import FOREVER
+from swapchain.planning.circuits import CircuitPlan, is_prescribed
+from swapchain.planning.network import Network
+from swapchain.planning.planner import PlanSet
+
+_BUSY = 1024  # pairs wanted
+
+
+def show_circuit(network: Network, offer: PlanSet, console: Console) -> None:
+    console.print(_why(network, offer))
+    for part in (_facts(network, offer), _links(network, offer.circuits[0].plan(_BUSY))):
+        console.print()
+        console.print(part)
+
+
+def _why(network: Network, offer: PlanSet) -> str:
+    if network.greedy:
+        return "Under the greedy scheduler every route has a circuit."
+    if is_prescribed(network):
+        return "A policy or a cut-off is set, so the route has a circuit."
+    dearer = offer.plans[0].cost_per_utility / offer.circuits[0].cost_per_utility
+    return f"A timetable would take {dearer:,.1f} times the memory time for pairs as good."
+
+
+def _facts(network: Network, offer: PlanSet) -> Table:
+    route = offer.circuits[0]
+    busy, single, protocol = route.plan(_BUSY), route.plan(1), network.scenario.protocol
+    facts = route_facts(network, "Route", route.nodes)
+    facts.add_row("Policy", protocol.policy or protocol.order)
+    facts.add_row("Nesting", route.timing.nest.describe())
+    cutoff = busy.table.cutoff
+    facts.add_row("Cut-off", f"{ms(cutoff)} ms" if cutoff < FOREVER else "none")
+    guess = "under doubling, " if protocol.policy else ""
+    facts.add_row(
+        "Estimate", f"{guess}{rate(busy.rate * 1e6)} pairs a second, at fidelity {busy.size.fidelity:.3f}"
+    )
+    facts.add_row("One pair", f"takes about {ms(single.table.lead + single.first_pair)} ms")
+    for other in offer.circuits[1:]:
+        facts.add_row("Or", " - ".join(network.names[node] for node in other.nodes))
+    return facts
+
+
+def _links(network: Network, plan: CircuitPlan) -> Table:
+    table = columns("Link", "Out, ms", "Back, ms", "Starts at", "Period", "Memories", "Link pairs a pair")
+    timing = plan.size.timing
+    for hop, link, used in zip(timing.hops, plan.table.links, timing.used, strict=True):
+        name = f"{network.names[hop.span.near]} - {network.names[hop.span.far]}"
+        times = map(ms, (hop.span.out, hop.span.back, link.start, link.period))
+        table.add_row(name, *times, f"{link.left} + {link.right}", f"{used:,.1f}")
+    return table

@@ -1,0 +1,32 @@
+"""The tables and figures that all of `swapchain plan`'s pages share."""
+
+from rich.table import Table
+
+from swapchain.planning.network import Network, Path
+
+
+def columns(first: str, *others: str) -> Table:
+    """A table with names on the left and figures on the right."""
+    table = Table(first, box=None, pad_edge=False)
+    for title in others:
+        table.add_column(title, justify="right")
+    return table
+
+
+def ms(time: float) -> str:
+    """A time under a tenth of a millisecond is shown in full, so that it does not read as none."""
+    return f"{time / 1000:,.{3 if 0 < abs(time) < 100 else 1}f}"
+
+
+def rate(per_second: float) -> str:
+    return f"{per_second:,.0f}" if per_second >= 100 else f"{per_second:.3g}"
+
+
+def route_facts(network: Network, title: str, nodes: Path) -> Table:
+    """A list of facts that starts with a route and its length."""
+    facts = Table.grid(padding=(0, 2))
+    facts.add_column(style="bold", no_wrap=True)
+    facts.add_row(title, " - ".join(network.names[node] for node in nodes))
+    crossings = f"{ms(network.crossing(nodes))} ms out, {ms(network.crossing(nodes[::-1]))} ms back"
+    facts.add_row("Length", f"{len(nodes) - 1} hop{'s' * (len(nodes) > 2)}, {crossings}")
+    return facts
