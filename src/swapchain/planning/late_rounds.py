@@ -22,8 +22,6 @@ def with_late_rounds(network: Network, timing: Timing, slack: int, leeway: int) 
 
     `slack` is the delay that the window allows, and `leeway` the storage that the fidelity allows a relay.
     """
-    if network.greedy:  # its rounds already go on until the memories fade
-        return [hop.tries() for hop in timing.hops], 0
     allowed = min(max(slack, 0), network.base_timeout)
     latest = _latest_ready(network, timing)
     tries: list[Tries] = []

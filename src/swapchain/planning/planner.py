@@ -7,7 +7,6 @@ from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
 from swapchain.planning.circuit_choice import circuit_wins, circuits_may_serve
 from swapchain.planning.circuits import CircuitRoute
 from swapchain.planning.custom_route import CustomRoute
-from swapchain.planning.greedy import GreedySearch
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.plan import Plan
@@ -188,8 +187,6 @@ class Planner:
         return plans
 
     def search_for(self, path: Path, requirements: Requirements) -> TimetableSearch:
-        if self.network.greedy:
-            return GreedySearch(self.network, self._order, self._aligned, path, requirements)
         return TimetableSearch(self.network, self._order, self._aligned, path, requirements)
 
     def _grades(self, need: Need, confirms: tuple[int, int]) -> list[int]:

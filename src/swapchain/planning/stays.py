@@ -31,7 +31,7 @@ class LinkUse:
         self.late: Final[int] = tries.late
         self.period: Final[int] = tries.period
         # An end that loses a try loses its whole wait for the commit, so it books all of them.
-        relay = 0 < place < len(table.tries) and not network.greedy
+        relay = 0 < place < len(table.tries)
         self.firm: Final[int] = tries.firm if relay else tries.first_width()
         # How long after a load the other side's herald has come, at the latest.
         self.herald: Final = self.span.back + network.jitter + 2 * network.clock_error
@@ -111,7 +111,7 @@ def least_spacing(network: Network, nodes: tuple[int, ...], booked: vec[float]) 
     """The time between chains that fills the fullest relay of a route."""
     # The bookings for two links are each rounded up to a whole slot, but are in whole ticks already.
     spacing, rounding = 0.0, 2 * (network.slot - network.attempt)
-    for place in range(1, 0 if network.greedy else len(nodes) - 1):
+    for place in range(1, len(nodes) - 1):
         spacing = max(spacing, (booked[place] + rounding) / network.memories[nodes[place]])
     return spacing
 

@@ -22,6 +22,8 @@ class SidePlan:
         self.quantum_link: Final = context.pool.device.quantum_links[neighbour]
         self.period: int = link.period
         self.width: int = link.width
+        self.start: int = link.start
+        self.end: int = link.start + table.length
         self.memories: int = link.left if place < far else link.right
         # How long after a load the other side's herald has come, at the latest.
         self.herald: int = (
@@ -68,7 +70,8 @@ class CircuitNodePlan(RoutePlace):
         self.confirm_delay: int = (
             table.confirms[0 if self.last else 1] if self.grade == CONFIRMED else way_back
         )
-        self.length: int = table.length
+        self.length: int = table.length + max([link.start for link in table.links])
+        self.lending: int = table.lending
         # How long after the last tick the node still swaps or leases. An end waits for the last swap's result.
         self.drain: int = table.drain + (way_back if len(self.sides) == 1 else 0)
         # How long after the last tick every lease is over. Until then, relays pass results on.

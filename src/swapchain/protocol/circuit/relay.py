@@ -114,11 +114,20 @@ class CircuitRelay(CircuitRole):
             side.paused = False
         for action in consult(self._policy, view):
             due = min(due, self._carry_out(now, action))
+        if plan.lending:
+            self._lend(now)
         for index, side in enumerate(self.sides):
             side.refill(now)
             for half in self._held[index].values():
                 due = min(due, half.last_use + 1)
         return due
+
+    def _lend(self, now: int) -> None:
+        """The side that holds more halves gives free memories to the other, whose pairs they wait for."""
+        fuller, other = self.sides if self.sides[LEFT].held > self.sides[RIGHT].held else self.sides[::-1]
+        other.borrowed = min(self.plan.lending, 2 * (fuller.held - other.held), fuller.quota - fuller.held)
+        fuller.borrowed = -other.borrowed
+        fuller.refill(now)
 
     def _last_use(self, half: _Half) -> int:
         """Until the cut-off, unless the half could fade or no pair could come of it in time."""

@@ -37,6 +37,7 @@ class CircuitSide(Timer):
         super().__init__()
         self.plan: Final = plan
         self.quota = 0  # memories, whether they try or hold a half
+        self.borrowed = 0  # from the other side's quota; negative if lent
         self.held = 0
         self.paused = False
         self._owner: SideListener | None = owner
@@ -83,9 +84,12 @@ class CircuitSide(Timer):
         if self._owner is None:
             return
         context, reserved = self._context, self._reserved
+        if now < self._start - 1:
+            context.runtime.set_timer(self, self._start - 1)
+            return
         tick = self._next_tick(now)
         trying = tick < self._end and not self.paused
-        wanted = min(self.plan.width, self.quota - self.held) - len(self._loaded) if trying else 0
+        wanted = min(self.plan.width, self.quota + self.borrowed - self.held) - len(self._loaded) if trying else 0
         if self._reserved_at != now:
             self._reserved_at, self._newly_reserved = now, 0
         while len(reserved) > max(wanted, 0):
