@@ -49,7 +49,9 @@ class CircuitRole(SideListener):
         self.horizon: Final = self.end + plan.horizon
         self.seniority: Final = seniority
         self.closed = False
-        self.sides: Final = [CircuitSide(self, side, start + side.start, start + side.end) for side in plan.sides]
+        self.sides: Final = [
+            CircuitSide(self, side, start + side.start, start + side.end) for side in plan.sides
+        ]
         self._sharing: Final = sharing
         self._trying = False
         context.calendar.book(plan.demand, start)

@@ -6,6 +6,8 @@ sleeps through the ticks at which none does. A try that the other side has not h
 
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 from swapchain.planning.tries import MOST_TRIES
 from swapchain.protocol.circuit.plan import SidePlan
 from swapchain.protocol.circuit_messages import CircuitHerald, SegmentLost, SwapResult
@@ -30,6 +32,17 @@ class SideListener(Timer):
         raise NotImplementedError
 
 
+@mypyc_attr(acyclic=True)
+class _Loads:
+    """The memories of one tick that await a herald."""
+
+    def __init__(self, time: int, first: int) -> None:
+        self.time: Final = time
+        self.named: Final = first  # the tick's first try, which is what a herald names
+        self.first = first  # the try of `memories[0]`
+        self.memories: Final[list[int]] = []
+
+
 class CircuitSide(Timer):
     """Its ticks are a period apart, from `start` until before `end`."""
 
@@ -49,10 +62,10 @@ class CircuitSide(Timer):
         self._reserved: Final[list[int]] = []
         self._newly_reserved = 0  # so many of those were not free before `_reserved_at`
         self._reserved_at = 0
-        self._loaded: Final[list[int]] = []  # the memories that await a herald, from the try `_first` on
-        self._first = 0
-        self._tick_first = 0  # the first try of their tick, which is what a herald names
-        self._loaded_at = 0
+        self._awaiting: Final[
+            list[_Loads]
+        ] = []  # oldest first. Clock error can delay a herald past the next tick
+        self._loaded = 0  # their memories
         self._heard: CircuitHerald | None = None  # the latest
         self._given_up = (0, 0)  # the range of the last tries that had no herald
         self._suspect_from = start + self._context.network.base_timeout // 2
@@ -61,7 +74,7 @@ class CircuitSide(Timer):
         self._suspect_from = now + self._context.network.base_timeout // 2
         if self._heard is None or herald.attempt > self._heard.attempt:
             self._heard = herald
-            self._resolve(now, herald)
+        self._resolve(now, herald)
         if (
             self._given_up[0] == herald.attempt
         ):  # it is late, and the other side may take these for link pairs
@@ -71,9 +84,11 @@ class CircuitSide(Timer):
 
     def on_named(self, now: int, attempt: int) -> None:
         """A message about a try shows that the other side loaded it, as its herald would have."""
-        if self._first <= attempt < self._first + len(self._loaded):
-            self._link(now, attempt + 1)
-            self.refill(now)
+        for loads in self._awaiting:
+            if loads.first <= attempt < loads.first + len(loads.memories):
+                self._link(now, loads, attempt + 1)
+                self.refill(now)
+                return
 
     def on_freed(self, now: int) -> None:
         self.held -= 1
@@ -89,7 +104,7 @@ class CircuitSide(Timer):
             return
         tick = self._next_tick(now)
         trying = tick < self._end and not self.paused
-        wanted = min(self.plan.width, self.quota + self.borrowed - self.held) - len(self._loaded) if trying else 0
+        wanted = min(self.plan.width, self.quota + self.borrowed - self.held) - self._loaded if trying else 0
         if self._reserved_at != now:
             self._reserved_at, self._newly_reserved = now, 0
         while len(reserved) > max(wanted, 0):
@@ -101,17 +116,18 @@ class CircuitSide(Timer):
         due = tick if reserved else NEVER
         if len(reserved) < wanted:
             due = min(due, now + max(self.plan.period // 2, context.network.margin // 2, 1))
-        if self._loaded:
-            due = min(due, self._loaded_at + max(self.plan.period, self.plan.herald + 1))
+        if self._awaiting:
+            due = min(due, self._awaiting[0].time + max(self.plan.period, self.plan.herald + 1))
         if due == NEVER:
             context.runtime.cancel(self)
         elif due != self.due:
             context.runtime.set_timer(self, due)
 
     def on_timer(self, now: int) -> None:
-        if self._loaded and now > self._loaded_at + self.plan.herald:
-            self._given_up = (self._first, self._first + len(self._loaded))
-            self._release_loaded()
+        while self._awaiting and now > self._awaiting[0].time + self.plan.herald:
+            loads = self._awaiting[0]
+            self._given_up = (loads.first, loads.first + len(loads.memories))
+            self._release(loads)
             if now >= self._suspect_from:
                 self._suspect_from = now + self._context.network.base_timeout // 2
                 self._context.monitors[self.plan.port.neighbour].suspect(now)
@@ -121,9 +137,11 @@ class CircuitSide(Timer):
 
     def abandon(self) -> None:
         """Give up the tries that await a herald."""
-        for attempt in range(self._first, self._first + len(self._loaded)):
-            self.plan.port.send(SegmentLost(self._circuit, attempt))
-        self._release_loaded()
+        while self._awaiting:
+            loads = self._awaiting[0]
+            for attempt in range(loads.first, loads.first + len(loads.memories)):
+                self.plan.port.send(SegmentLost(self._circuit, attempt))
+            self._release(loads)
 
     def stop(self) -> None:
         self.abandon()
@@ -146,18 +164,16 @@ class CircuitSide(Timer):
         tries, width, pool = self._tries, self.plan.width, self._context.pool
         first, row = tries.attempt, tries.index // width
         slots = len(self._reserved) - (self._newly_reserved if self._reserved_at == now else 0)
-        if self._loaded or self.paused:
-            slots = 0
-        else:
-            self._tick_first, self._first, self._loaded_at = first, first, now
-        count = 0
+        loads = _Loads(now, first)
         while tries.index // width == row and tries.attempt < MOST_TRIES:
-            if tries.index % width < slots:
-                self._loaded.append(self._reserved.pop())
-                pool.load_reserved(self._loaded[-1], self._circuit, self.plan.quantum_link, tries.attempt)
-                count += 1
+            if tries.index % width < slots and not self.paused:
+                loads.memories.append(self._reserved.pop())
+                pool.load_reserved(loads.memories[-1], self._circuit, self.plan.quantum_link, tries.attempt)
             tries.advance()
+        count = len(loads.memories)
         if count:
+            self._awaiting.append(loads)
+            self._loaded += count
             self.plan.port.send(CircuitHerald(self._circuit, first, count))
             # On a very short link, clock error can bring the herald before the load.
             if self._heard is not None and self._heard.attempt == first and self._owner is not None:
@@ -166,21 +182,30 @@ class CircuitSide(Timer):
                 owner.decide(now)
 
     def _resolve(self, now: int, herald: CircuitHerald) -> None:
-        if self._loaded and herald.attempt == self._tick_first:
-            self._link(now, herald.attempt + herald.count)
-            self._release_loaded()
-            self.refill(now)
+        for loads in self._awaiting:
+            if loads.named == herald.attempt:
+                self._link(now, loads, herald.attempt + herald.count)
+                self._release(loads)
+                self.refill(now)
+                return
 
-    def _link(self, now: int, end: int) -> None:
-        while self._first < end and self._loaded and self._owner is not None:
-            loaded, attempt = self._loaded_at, self._first
+    def _link(self, now: int, loads: _Loads, end: int) -> None:
+        while loads.first < end and loads.memories and self._owner is not None:
+            loaded, attempt = loads.time, loads.first
             link_pair = SwapResult(self._circuit, attempt, self.plan.far, 0, 0, loaded, loaded, 0, 0, None)
-            self._first += 1
+            loads.first += 1
+            self._loaded -= 1
             self.held += 1
-            self._owner.on_linked(now, self, self._loaded.pop(0), link_pair)
+            memory = loads.memories.pop(0)
+            if not loads.memories:
+                self._awaiting.remove(loads)
+            self._owner.on_linked(now, self, memory, link_pair)
 
-    def _release_loaded(self) -> None:
+    def _release(self, loads: _Loads) -> None:
         """Their memories stay reserved, and can try at the very next tick."""
-        while self._loaded:
-            self._reserved.append(self._loaded.pop())
+        if loads.memories:
+            self._awaiting.remove(loads)
+        while loads.memories:
+            self._loaded -= 1
+            self._reserved.append(loads.memories.pop())
             self._context.pool.empty(self._reserved[-1], self._circuit)
