@@ -12,7 +12,7 @@ from swapchain.planning.circuit_timing import FOREVER, CircuitTiming
 from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
 from swapchain.planning.stays import Stay
 from swapchain.planning.timing import Requirements
-from swapchain.planning.tries import MOST_TRIES, Hop
+from swapchain.planning.tries import MOST_TRIES, Hop, circuit_hop
 
 _MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
 _SHARES: Final = (0.125, 0.25, 0.5)  # of its fullest node, for a circuit that does not need all of it
@@ -89,7 +89,7 @@ class CircuitPlan:
 class CircuitRoute:
     def __init__(self, network: Network, path: Path, requirements: Requirements) -> None:
         self.nodes: Final = path
-        hops = [Hop(network, span, 1, 1) for span in network.along(path)]
+        hops = [circuit_hop(network, span) for span in network.along(path)]
         in_turn = network.scenario.protocol.order == "sequential" and not network.scenario.protocol.policy
         timings = [
             CircuitTiming(network, requirements, hops, nest, in_turn) for nest in _nests(network, hops)

@@ -16,6 +16,7 @@ from swapchain.planning.timetable import Tries
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
 _PACKING: Final = 4  # a booking as wide as a node's memories would waste so many times its own memory time
+_HERALDS_APART: Final = 4  # successes are rare if they come so many herald times apart
 _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of its cost with single tries
 
 
@@ -23,13 +24,15 @@ _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of 
 class Hop:
     """One link of a route, with its tries. Times are microseconds, and allow for jitter and clock error."""
 
-    def __init__(self, network: Network, span: DirectedLink, rounds: int, width: int) -> None:
+    def __init__(
+        self, network: Network, span: DirectedLink, rounds: int, width: int, period: int = 0
+    ) -> None:
         self.span: Final = span
         self.rounds: Final = rounds
         self.width: Final = width
         self.forward: Final = span.out + network.jitter  # a message's delay, left to right
         self.backward: Final = span.back + network.jitter
-        self.period: Final = _period(network, span)
+        self.period: Final = period or _period(network, span)
         self.retrying: Final = (rounds - 1) * self.period  # from the first round's load to the last's
         last_load = self.retrying + 2 * network.clock_error
         self.left: Final = (
@@ -56,6 +59,19 @@ class Hop:
 
     def tries(self) -> Tries:
         return Tries(self.rounds, self.period, self.width, self.firm())
+
+
+def circuit_hop(network: Network, span: DirectedLink) -> Hop:
+    """A link of a circuit. Its hardware knows of a failed try one delay later, whatever the nodes' clocks say.
+
+    But a side that awaits a herald, which clock error can delay, misses its ticks. So the period comes down to the
+    delay only as far as successes stay rare.
+    """
+    longest = _period(network, span)
+    shortest = max(span.out, span.back) + network.jitter
+    successes = span.success * min(network.widest(span.near), network.widest(span.far))
+    rare = int(_HERALDS_APART * successes * longest)
+    return Hop(network, span, 1, 1, min(network.on_tick(max(shortest, rare, 1)), longest))
 
 
 def link_chance(span: DirectedLink, tries: int) -> float:

@@ -67,6 +67,7 @@ class PairQueue(Timer):
         self._queued: CircuitBooking | None = None  # with the scheduler
         self._open: Final[list[CircuitBooking]] = []
         self._prune_at = 0
+        self._changed_at = 0
 
     def add(self, booking: Booking) -> None:
         self._unagreed.append(booking)
@@ -94,6 +95,10 @@ class PairQueue(Timer):
 
     def review(self, now: int) -> None:
         """Pairs have been added, or the ledger has moved on."""
+        self._changed_at = now
+        self._review(now)
+
+    def _review(self, now: int) -> None:
         if now >= self._prune_at:
             self._prune(now)
         unagreed, self._unagreed = self._unagreed, []
@@ -110,7 +115,7 @@ class PairQueue(Timer):
         self._book_next(now)
 
     def on_timer(self, now: int) -> None:
-        self.review(now)
+        self._review(now)
 
     def still_wants(self, now: int, circuit: CircuitBooking) -> bool:
         """The scheduler drops a booking that is not wanted."""
@@ -147,7 +152,7 @@ class PairQueue(Timer):
     def _book_next(self, now: int) -> None:
         if not self.wanted():
             return
-        due = self._prune_at
+        due = max(self._prune_at, 2 * now - self._changed_at)  # ever more seldom while nothing changes
         if self._queued is None:
             end, successor_due = self._successor() if self._open else (0, now)
             if now >= successor_due:
