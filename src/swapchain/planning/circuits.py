@@ -28,6 +28,7 @@ _THRIFT: Final = (
 _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
 _PRESCRIBED_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
+_MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
 _LENDING: Final = (
     4.0  # a relay lends a side's memories over the pairs that a link makes in a lifetime, times this
 )
@@ -201,8 +202,9 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int) -> int:
         length = min(
             wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
         )
-    for i, link in enumerate(
-        links
-    ):  # a try's number counts its slot's successes, and half of them are to spare
+    if not network.greedy:
+        length = min(length, float(_MOST_SLOTS * network.slot))
+    # A try's number counts its link's successes. Half of the numbers are to spare.
+    for i, link in enumerate(links):
         length = min(length, MOST_TRIES // link.width / 2 / size.timing.hops[i].chance * link.period)
     return max(int(min(length, float(FOREVER))), max([link.period for link in links]))
