@@ -182,6 +182,10 @@ class ChainScheduler(Timer):
     def _route_set_of(self, job: Job) -> RouteSet:
         if job.route_set is None:
             job.route_set = self.route_set(job.peer, job.request)
+            if job.route_set.by_circuit and job.peer < self._context.me:  # left to us under other settings
+                job.route_set = RouteSet(
+                    self._context, self._planner, self.prices, job.peer, job.route_set.need
+                )
         return job.route_set
 
     def _latest_opening(self, booking: Booking) -> int:
