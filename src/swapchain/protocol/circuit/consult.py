@@ -17,7 +17,10 @@ def consult(policy: Policy, view: View) -> list[Action]:
         checked = [_checked(action) for action in islice(policy(view), MOST_ACTIONS)]
     except (Exception, SystemExit):
         return []
-    return [action for action in checked if action is not None]
+    clears = {action.side: action for action in checked if isinstance(action, Clear)}  # one message a side
+    return [action for action in checked if action is not None and not isinstance(action, Clear)] + [
+        *clears.values()
+    ]
 
 
 def _checked(action: object) -> Action | None:

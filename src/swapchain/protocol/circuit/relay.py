@@ -20,6 +20,8 @@ from swapchain.protocol.circuit_messages import ClearRelays, SegmentLost, SwapRe
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 
+_FREE_WAITS: Final = 4
+
 
 @mypyc_attr(acyclic=True)
 class _Half:
@@ -54,6 +56,8 @@ class CircuitRelay(CircuitRole):
     ) -> None:  # fmt: skip
         super().__init__(context, plan, circuit, start, seniority, sharing)
         self._policy: Final = policy
+        self._asked_for = NEVER  # when the policy wants to be asked again
+        self._waits = 0  # in a row that nothing else has ended
         self._held: Final[list[dict[int, _Half]]] = [{}, {}]
         self._swapped: Final[list[dict[int, _SwapRecord]]] = [{}, {}]
 
@@ -88,11 +92,14 @@ class CircuitRelay(CircuitRole):
         return half is not None
 
     def on_clear(self, now: int, index: int, relays: int) -> bool:
+        """A relay that held nothing does not ask its policy, or two could clear each other for ever."""
+        held = any([side.held > 0 for side in self.sides])
         for each, side in enumerate(self.sides):
             side.abandon()
             self.shed(now, each, side.held)
+            side.refill(now)
         self._send_clear(1 - index, relays - 1)
-        return True
+        return held
 
     def shed(self, now: int, index: int, count: int) -> None:
         """The shortest segments go first."""
@@ -114,6 +121,8 @@ class CircuitRelay(CircuitRole):
             side.paused = False
         for action in consult(self._policy, view):
             due = min(due, self._carry_out(now, action))
+        due = max(due, now + self._least_wait(now))
+        self._asked_for = due
         if plan.lending:
             self._lend(now)
         for index, side in enumerate(self.sides):
@@ -128,6 +137,11 @@ class CircuitRelay(CircuitRole):
         other.borrowed = min(self.plan.lending, 2 * (fuller.held - other.held), fuller.quota - fuller.held)
         fuller.borrowed = -other.borrowed
         fuller.refill(now)
+
+    def _least_wait(self, now: int) -> int:
+        """A policy that asks for one short wait after another is asked less and less often."""
+        self._waits = self._waits + 1 if now >= self._asked_for else 0
+        return min(1 << min(max(self._waits - _FREE_WAITS, 0), 40), max(self.context.network.margin, 1))
 
     def _last_use(self, half: _Half) -> int:
         """Until the cut-off, unless the half could fade or no pair could come of it in time."""
