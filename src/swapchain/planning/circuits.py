@@ -27,7 +27,7 @@ _THRIFT: Final = (
 )
 _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
-_PRESCRIBED_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
+_STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
 _LENDING: Final = (
     4.0  # a relay lends a side's memories over the pairs that a link makes in a lifetime, times this
@@ -38,6 +38,11 @@ def is_prescribed(network: Network) -> bool:
     """Whether the scenario says how circuits are to run, so that the planner must not second-guess it."""
     protocol = network.scenario.protocol
     return bool(protocol.policy) or protocol.cutoff_ms is not None
+
+
+def _is_study(network: Network) -> bool:
+    """A prescribed circuit that has the network to itself gets every memory, and starts all its links at once."""
+    return is_prescribed(network) and len(network.endpoints) == 2
 
 
 class CircuitSize:
@@ -74,7 +79,7 @@ class CircuitPlan:
                 left = min(left + lending, network.memories[path[0]])
             if i == len(timing.hops) - 1:
                 right = min(right + lending, network.memories[path[-1]])
-            start = 0 if is_prescribed(network) else network.on_tick(timing.loads[i])
+            start = 0 if _is_study(network) else network.on_tick(timing.loads[i])
             links.append(CircuitLink(hop.period, min(left, right) + lending, left, right, start))
         self.size: Final = size
         self.rate: Final = size.rate
@@ -100,7 +105,7 @@ class CircuitRoute:
         ]
         sizes = [
             CircuitSize(
-                timing, all_memories(timing) if is_prescribed(network) else share_memories(timing, 1.0)
+                timing, all_memories(timing) if _is_study(network) else share_memories(timing, 1.0)
             )
             for timing in fitting
         ]
@@ -126,7 +131,7 @@ class CircuitRoute:
     def _size_for(self, pairs: int) -> CircuitSize:
         """The smallest that is not wasteful, and makes the pairs in about the time that one takes to cross it."""
         timing, best = self.timing, self.usual
-        if is_prescribed(timing.network):
+        if _is_study(timing.network):
             return best
         for share in _SHARES if pairs < _MANY_PAIRS else _SHARES + _SPARE_SHARES:
             size = CircuitSize(timing, share_memories(timing, share))
@@ -194,8 +199,8 @@ def _lead(timing: CircuitTiming, links: list[CircuitLink]) -> int:
 def _length(size: CircuitSize, links: list[CircuitLink], pairs: int) -> int:
     """Long enough for the pairs, and longer for many, since more are then likely to be asked for meanwhile."""
     network = size.timing.network
-    if is_prescribed(network):
-        length = float(_PRESCRIBED_PAIR_TIMES * size.first_pair)
+    if _is_study(network):
+        length = float(_STUDY_PAIR_TIMES * size.first_pair)
     else:
         wanted = pairs * (1 + log2(pairs) / 2) / size.rate
         filling = min(float(network.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
