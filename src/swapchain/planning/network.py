@@ -77,7 +77,9 @@ class Network:
         self.slot = self.on_tick(max(typical // 8, self.base_timeout // 256))
         if scenario.protocol.scheduler != "calendar":  # a circuit lasts for many of its links' pairs
             chance = median_low([link.success for link in scenario.links if link.success > 0] or [1.0])
-            self.slot = max(self.slot, self.on_tick(int(min(max(typical, self.attempt) / chance, 1e12)) // 512))
+            self.slot = max(
+                self.slot, self.on_tick(int(min(max(typical, self.attempt) / chance, 1e12)) // 512)
+            )
         # How far a window may run past its hold. A lost message keeps a half until then, and memories may last seconds.
         self.longest_tail = max(100_000, self.base_timeout)
         self.commit_gap = 3 * self.disk  # an endpoint groups its writes, and starts one at most this often

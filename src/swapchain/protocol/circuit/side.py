@@ -62,9 +62,8 @@ class CircuitSide(Timer):
         self._reserved: Final[list[int]] = []
         self._newly_reserved = 0  # so many of those were not free before `_reserved_at`
         self._reserved_at = 0
-        self._awaiting: Final[
-            list[_Loads]
-        ] = []  # oldest first. Clock error can delay a herald past the next tick
+        # Oldest first. Clock error can delay a herald past the next tick.
+        self._awaiting: Final[list[_Loads]] = []
         self._loaded = 0  # their memories
         self._heard: CircuitHerald | None = None  # the latest
         self._given_up = (0, 0)  # the range of the last tries that had no herald
@@ -75,9 +74,8 @@ class CircuitSide(Timer):
         if self._heard is None or herald.attempt > self._heard.attempt:
             self._heard = herald
         self._resolve(now, herald)
-        if (
-            self._given_up[0] == herald.attempt
-        ):  # it is late, and the other side may take these for link pairs
+        if self._given_up[0] == herald.attempt:
+            # It is late, and the other side may take these for link pairs.
             for attempt in range(herald.attempt, min(self._given_up[1], herald.attempt + herald.count)):
                 self.plan.port.send(SegmentLost(self._circuit, attempt))
             self._given_up = (0, 0)
@@ -103,7 +101,9 @@ class CircuitSide(Timer):
             context.runtime.set_timer(self, self._start - 1)
             return
         tick = self._next_tick(now)
-        trying = tick < self._end and not self.paused
+        trying = (
+            now < self._end and tick != NEVER and not self.paused
+        )  # tries that will fail take memories too
         wanted = min(self.plan.width, self.quota + self.borrowed - self.held) - self._loaded if trying else 0
         if self._reserved_at != now:
             self._reserved_at, self._newly_reserved = now, 0
@@ -113,7 +113,7 @@ class CircuitSide(Timer):
         while len(reserved) < wanted and context.pool.has_room():
             reserved.append(context.pool.reserve())
             self._newly_reserved += 1
-        due = tick if reserved else NEVER
+        due = min(tick, self._end) if reserved else NEVER
         if len(reserved) < wanted:
             due = min(due, now + max(self.plan.period // 2, context.network.margin // 2, 1))
         if self._awaiting:
