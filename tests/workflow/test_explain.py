@@ -8,6 +8,7 @@ import pytest
 import swapchain
 from swapchain.audit.rows import RECORD
 from swapchain.audit.traces import chain_records, read_chunks
+from swapchain.errors import BadInput
 from swapchain.formats import records
 from swapchain.report import pair_text
 from swapchain.report.pair_timeline import PairTimeline
@@ -112,3 +113,34 @@ def test_a_pair_has_one_status_in_the_list_and_in_its_explanation(command, copy,
     assert PairTimeline.read(folder, pair).status == "never opened"
     assert swapchain.Run(copy).pairs.filter(pair=pair)["status"][0] == "void"
     assert f"Pair {pair}: void" in command("explain", copy, pair)[1]
+
+
+CIRCUITS = {"duration_ms": 800, "protocol.scheduler": "greedy", "hardware.swap_success": 0.6, "fault": []}
+
+
+def test_a_circuits_pair_is_drawn_from_its_own_halves():
+    run = swapchain.simulate(None, CIRCUITS)
+    for pair, timeline in some(run, grade="confirmed") + some(run, grade="measured"):
+        assert (timeline.status, timeline.final_grade) == (pair["status"], pair["grade"])
+        strokes, last = Strokes(timeline).by_label, pair["hops"]
+        assert (len(strokes["load"]), len(strokes["swap"])) == (2 * last, last - 1)
+        assert not strokes["failed swap"] and not strokes["not seen to arrive"]
+        windows = [stroke[1][0] for stroke in strokes["window open"]]
+        assert windows == pytest.approx([pair["expiry_ms"]] * 2 * (pair["grade"] != "measured"))
+        said = " ".join(pair_text.explanation(timeline))
+        assert f"Circuit {timeline.circuit} loaded its halves" in said
+        for act in timeline.all(records.MEASURE) if pair["grade"] == "measured" else ():
+            assert f"measured its half at {act.ms:,.1f} ms" in said
+        assert len(pair_text.events(timeline)) == len(chain_records(run.folder, pair["pair"]))
+    with pytest.raises(BadInput, match="is a circuit; name one of its pairs, such as"):
+        PairTimeline.read(run.folder, timeline.circuit)
+
+
+def test_a_circuits_one_sided_pair_shows_the_lease_that_went_missing():
+    lossy = {"channel.loss": 0.05, "protocol.link_repair": False, "hardware.fade_ms": 25, "duration_ms": 2000}
+    run = swapchain.simulate(None, CIRCUITS | lossy)
+    for pair, timeline in some(run, one_sided=True):
+        strokes = Strokes(timeline).by_label
+        assert len(strokes["window open"]) == 1 and len(strokes["not seen to arrive"]) == pair["hops"]
+        assert "never saw the pair" in " ".join(pair_text.explanation(timeline))
+    assert "<svg" in run.report().read_text()

@@ -38,9 +38,10 @@ commit relay had both leases. COMMIT: an end learnt the commit, from the relay o
 node started an abort. SYNC: so many entries of this end's own stream, and of its copy of the other, are now
 on its disk; after a BOOT it says what the disk held.
 
-In a circuit, `chain` is the circuit in all records but DELIVER and VOID, which name the pair, and a LOAD has the
-flag IN_CIRCUIT. Tries that fail leave no record. Each end's LEASE follows the herald, and has its own expiry and the
-best grade that the circuit allows. PAIR gives a half its pair's identity: at the sequencer before the LEASE, and at
+In a circuit, `chain` is the circuit in all records but DELIVER and VOID, which name the pair, and a LOAD and a
+LEASE have the flag IN_CIRCUIT. Tries that fail leave no record. Each end's LEASE follows the herald, and has its own
+expiry and the best grade that the circuit allows. A measured half may be leased when its memory holds another.
+PAIR gives a half its pair's identity: at the sequencer before the LEASE, and at
 the follower just before the COMMIT. That COMMIT has the pair's expiry as its value, and `a`, `b` and `c` as in PAIR.
 Two leases that meet too late for a pair leave no COMMIT, and both halves are released. There is no DECIDE. An ABORT
 has the memory, neighbour and try of the half whose segment this node discards. CIRCUIT: the sequencer booked or
@@ -82,7 +83,7 @@ SEAL: Final = 19
 PAIR: Final = 20
 CIRCUIT: Final = 21
 
-IN_CIRCUIT: Final = 32  # a flag of LOAD
+IN_CIRCUIT: Final = 32  # a flag of LOAD and LEASE
 
 OUTSIDE: Final = -1
 FIRST_ARRIVAL: Final = -2

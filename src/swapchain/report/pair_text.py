@@ -76,9 +76,8 @@ def _at_end(timeline: PairTimeline, end: int) -> str:
     lease, commit, opened = timeline.lease(end), timeline.first(end, r.COMMIT), timeline.first(end, r.OPEN)
     if not lease:
         return f"{name} never leased a half."
-    began = (
-        f"{name} {'measured' if timeline.grade == 'measured' else 'leased'} its half at {lease.ms:,.1f} ms"
-    )
+    measured = timeline.first(end, r.MEASURE) if timeline.grade == "measured" else None
+    began = f"{name} {'measured' if measured else 'leased'} its half at {(measured or lease).ms:,.1f} ms"
     if not commit:
         return f"{began}, but no commit reached it, so its application never saw the pair."
     heard = f"{began}, had the commit at {commit.ms:,.1f} ms"

@@ -155,7 +155,7 @@ class Strokes:
                 arrives, swap.ms if swap else 0, decisions.get(there, 0) if place + 1 == commit_point else 0
             )
             self._add(label, (now, self._row[here]), (arrives, self._row[there]), (waits, self._row[there]))
-            if not (swap and swap.c and (decisions or learnt)):
+            if not (swap and swap.c and (decisions or learnt or timeline.circuit)):
                 return
             now = waits
 
