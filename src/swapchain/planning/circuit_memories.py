@@ -1,6 +1,6 @@
 """Shares a route's memories among a circuit's halves, each by the memory time that it takes for one pair."""
 
-from math import ceil, sqrt
+from math import ceil, fsum, sqrt
 from typing import Final
 
 from swapchain.planning.circuit_timing import CircuitTiming
@@ -14,7 +14,7 @@ def share_memories(timing: CircuitTiming, share: float) -> list[int]:
     network, hops = timing.network, timing.hops
     times = [cycle * timing.used[half // 2] for half, cycle in enumerate(timing.cycles)]
     sizes = [network.memories[hops[0].span.near], *[network.memories[hop.span.far] for hop in hops]]
-    rate = share * min([size / sum(times[max(2 * at - 1, 0) : 2 * at + 1]) for at, size in enumerate(sizes)])
+    rate = share * min([size / fsum(times[max(2 * at - 1, 0) : 2 * at + 1]) for at, size in enumerate(sizes)])
     memories = [min(ceil(rate * time + _HEADROOM * sqrt(rate * time) - 0.5), _MOST) or 1 for time in times]
     memories[0], memories[-1] = min(memories[0], sizes[0]), min(memories[-1], sizes[-1])
     for at in range(1, len(hops)):
