@@ -16,7 +16,7 @@ from swapchain.planning.timetable import Tries
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
 _PACKING: Final = 4  # a booking as wide as a node's memories would waste so many times its own memory time
-_HERALDS_APART: Final = 4  # successes are rare if they come so many herald times apart
+_POOR_LINK: Final = 0.4  # a chance of success
 _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of its cost with single tries
 
 
@@ -64,14 +64,12 @@ class Hop:
 def circuit_hop(network: Network, span: DirectedLink) -> Hop:
     """A link of a circuit. Its hardware knows of a failed try one delay later, whatever the nodes' clocks say.
 
-    But a side that awaits a herald, which clock error can delay, misses its ticks. So the period comes down to the
-    delay only as far as successes stay rare.
+    But a try that works keeps its memory until the herald, which clock error can delay past the next tick. So a good
+    link does better to wait for that.
     """
-    longest = _period(network, span)
-    shortest = max(span.out, span.back) + network.jitter
-    successes = span.success * min(network.widest(span.near), network.widest(span.far))
-    rare = int(_HERALDS_APART * successes * longest)
-    return Hop(network, span, 1, 1, min(network.on_tick(max(shortest, rare, 1)), longest))
+    if span.success >= _POOR_LINK:
+        return Hop(network, span, 1, 1)
+    return Hop(network, span, 1, 1, network.on_tick(max(max(span.out, span.back) + network.jitter, 1)))
 
 
 def link_chance(span: DirectedLink, tries: int) -> float:
