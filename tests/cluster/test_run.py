@@ -78,6 +78,19 @@ def test_real_processes_repair_loss_exactly_as_sim_does(rig):
     assert_same_as_sim(rig, *noise)
 
 
+@pytest.mark.parametrize("scheduler", ["auto", "greedy"])
+def test_real_processes_run_circuits_exactly_as_sim_does(rig, scheduler):
+    keys = (
+        f"protocol.scheduler={scheduler}",
+        "hardware.swap_success=0.5",
+        "channel.loss=0.01",
+        "duration_ms=600",
+    )
+    arguments = ["line8", "--set=warmup_ms=0", *(f"--set={key}" for key in keys)]
+    rig.do("run", *arguments, "--out", rig.out)
+    assert_same_as_sim(rig, *arguments)
+
+
 def test_a_speed_far_beyond_the_machine_changes_nothing(rig):
     rig.do("run", "crowd300", "--out", rig.out, "--speed", "3000")
     assert_clean(rig.summary())

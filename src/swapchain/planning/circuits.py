@@ -104,9 +104,7 @@ class CircuitRoute:
             max(timings, key=lambda timing: timing.slack)
         ]
         sizes = [
-            CircuitSize(
-                timing, all_memories(timing) if _is_study(network) else share_memories(timing, 1.0)
-            )
+            CircuitSize(timing, all_memories(timing) if _is_study(network) else share_memories(timing, 1.0))
             for timing in fitting
         ]
         # A lone circuit should be quick, and one of many should be cheap.

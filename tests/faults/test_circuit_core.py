@@ -1,0 +1,61 @@
+"""What a circuit's core does under any policy: skip failed tries, share memories, and outlive a fault."""
+
+from math import sqrt
+
+import pytest
+from faults.rig import SURE, A, B, audited, line, network
+
+from swapchain.formats import records
+from swapchain.formats.scenario_model import Ask, Link
+from swapchain.hardware.device import GoodTries, QuantumLink
+from swapchain.policies import LEFT, RIGHT, Clear, Discard, Segment, Swap, View, Wait
+from swapchain.protocol.circuit.consult import consult
+
+GREEDY = "protocol.scheduler=greedy"
+
+
+@pytest.mark.parametrize("success", [1.0, 0.9, 0.02, 1e-9])
+def test_the_tries_that_work_are_as_frequent_as_the_link_says(success):
+    tries, draws = GoodTries(7, QuantumLink(Link(0, 1, 1, 1, success, 1), 0).gain), 20_000
+    for _ in range(draws - 1):
+        tries.advance()
+    assert (tries.index + 1) * success / draws == pytest.approx(1, abs=4 * sqrt((1 - success) / draws))
+
+
+def test_a_failed_swap_costs_only_its_own_segments(tmp_path):
+    """Rebuilding all four links each time would take 32 link pairs for a pair, and doubling takes 16."""
+    settings = (*SURE, GREEDY, "hardware.swap_success=0.5", "protocol.order=nested")
+    run = audited(network(line(3, 1), *settings, clients=[(Ask(A, B), 32)]), tmp_path)
+    swaps = sum(len(run.records(f"r{n}", records.SWAP)) for n in (1, 3))
+    assert run.summary.pairs_delivered > 100
+    assert 2 * swaps / run.summary.pairs_delivered == pytest.approx(16, rel=0.25)
+
+
+def test_circuits_that_each_need_their_neighbours_relay_do_not_stall(tmp_path):
+    ring = [f"r{n} r{(n + 1) % 5} 1" for n in range(5)] + [f"{'abcde'[n]} r{n} 1" for n in range(5)]
+    clients = [(Ask(n, (n + 2) % 5), 2) for n in range(5)]
+    settings = (GREEDY, "hardware.relay_memories=2", "hardware.fade_ms=5000", "duration_ms=1500")
+    summary = audited(network(ring, *settings, clients=clients), tmp_path).summary
+    assert summary.starved_clients == 0 and summary.delivered > 40 and summary.expired == 0
+
+
+@pytest.mark.parametrize("kind", ["keep", "measure"])
+@pytest.mark.parametrize(
+    ("node", "do"), [("r2", "kill"), ("a", "kill"), ("b", "kill"), ("b", "wipe"), ("r1", "pause")]
+)
+def test_pairs_come_again_soon_after_a_fault(tmp_path, kind, node, do):
+    fault = f'at_ms = 150, do = "{do}", nodes = ["{node}"], for_ms = 30'
+    settings = (GREEDY, "hardware.swap_success=0.7", "duration_ms=450")
+    clients = [(Ask(A, B, kind=kind), 2), (Ask(B, A, kind=kind), 2)]
+    run = audited(network(line(3, 1), *settings, clients=clients, faults=[fault]), tmp_path)
+    delivered = run.records("a", records.DELIVER)["time"]
+    assert run.summary.expired == 0 and delivered[delivered > 200_000].min() < 350_000
+
+
+def test_a_policys_nonsense_is_left_out():
+    left, right = Segment(0, LEFT, 0, 1, 0, 0, 1.0), Segment(0, RIGHT, 2, 1, 0, 0, 1.0)
+    view, swap, clear = View(1, 2, (0, 2), [left], [right]), Swap(left, right), Clear(LEFT, 1)
+    nowhere = Segment(0, 2, 0, 1, 0, 0, 1.0)
+    nonsense = [Swap(left, left), Swap(right, left), Discard(nowhere), Wait(-1.0), Wait(float("nan")), None]
+    assert consult(lambda _: [*nonsense, swap, *[clear] * 100], view) == [swap, clear]
+    assert consult(lambda _: [swap, 1 / 0], view) == []
