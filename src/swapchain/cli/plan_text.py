@@ -7,7 +7,8 @@ from swapchain.planning.network import Network, Path
 
 def columns(first: str, *others: str) -> Table:
     """A table with names on the left and figures on the right."""
-    table = Table(first, box=None, pad_edge=False)
+    table = Table(box=None, pad_edge=False)
+    table.add_column(first, no_wrap=True)
     for title in others:
         table.add_column(title, justify="right")
     return table
