@@ -149,6 +149,18 @@ def test_a_gap_in_a_trace_is_unchecked_and_no_violation(run, name):
     assert summary.findings == {} and summary.unchecked
 
 
+@pytest.mark.parametrize("name", ["beech", "clover"])
+@pytest.mark.parametrize("kind", [r.LOAD, r.PAIR, r.LEASE, r.COMMIT, r.OPEN])
+def test_one_lost_record_of_a_pair_is_no_violation(run, name, kind):
+    def blank(records, at):
+        records[at] = 0
+        return records
+
+    forge_pair(run, kept_pairs(run)[5], name, kind, blank)
+    summary = audit(run)
+    assert summary.findings == {} and summary.unchecked
+
+
 @pytest.fixture
 def long_run(demo):
     """Short memories make a short horizon. Forged corrections give findings to compare."""

@@ -335,8 +335,10 @@ def rounds(folder):
     return msgpack.decode(file.read_bytes())["rounds"] if file.exists() else 0
 
 
-def test_hosts_that_drop_their_traces_find_what_sim_does(rig, fleet):
+@pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
+def test_hosts_that_drop_their_traces_find_what_sim_does(rig, fleet, scheduler):
     scenario = ["demo", "--set", "duration_ms=4000", "--set", "hardware.fade_ms=20"]
+    scenario += ["--set", f"protocol.scheduler={scheduler}"]
     for host in [fleet.start(rank, *scenario, "--speed", "0.15", "--drop-traces") for rank in range(3)]:
         rig.finish(host)
     summary, merged = rig.summary(fleet.folder(1)), rig.path / "merged"
@@ -351,10 +353,13 @@ def test_hosts_that_drop_their_traces_find_what_sim_does(rig, fleet):
         assert rig.summary(merged)[name] == summary[name] == rig.summary(rig.path / "sim")[name]
 
 
-@pytest.mark.parametrize("comes_back", ["whole", "empty", "old", "never"])
-def test_dropped_traces_and_a_lost_machine_make_no_false_violation(rig, fleet, comes_back):
+@pytest.mark.parametrize(
+    ("comes_back", "scheduler"),
+    [*((how, "calendar") for how in ("whole", "empty", "old", "never")), ("empty", "greedy")],
+)
+def test_dropped_traces_and_a_lost_machine_make_no_false_violation(rig, fleet, comes_back, scheduler):
     options, old = ("--up", "--speed", "auto", "--wait", "240", "--drop-traces", *FOREVER), rig.path / "old"
-    options += ("--set", "load.deadline_ms=200")
+    options += ("--set", "load.deadline_ms=200", "--set", f"protocol.scheduler={scheduler}")
     for rank in range(3):
         fleet.start(rank, *options)
     until(lambda: rounds(fleet.folder(1)), "a round is done")

@@ -202,7 +202,7 @@ class Auditor:
             made = pick(acts, acts["kind"] == IDENTITY)
             check_pair_identities(self.context, made, distinct(halves["chain"].copy()), totals.findings)
             acts = pick(acts, (acts["kind"] != IDENTITY) & (acts["kind"] != r.CIRCUIT))
-            segments = split(self.context, pick(halves, in_circuit), acts, totals.findings)
+            segments = split(self.context, pick(halves, in_circuit), acts, trace_states, totals.findings)
             self._check_chains(*segments, trace_states, totals)
             halves, acts = pick(halves, ~in_circuit), pick(acts, acts["kind"] != r.PAIR)
         chains = Chains(self.context, halves, totals.findings)

@@ -10,6 +10,7 @@ from swapchain.audit.context import RunContext
 from swapchain.audit.entanglement import Chains
 from swapchain.audit.findings import Findings, ms
 from swapchain.audit.rows import IDENTITY, Rows, find, firsts, pick
+from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 
@@ -26,7 +27,9 @@ def segment_numbers(across: Rows, partner: Rows) -> Rows:
         numbers = least
 
 
-def split(context: RunContext, halves: Rows, acts: Rows, findings: Findings) -> tuple[Chains, Rows]:
+def split(
+    context: RunContext, halves: Rows, acts: Rows, trace_states: list[TraceState], findings: Findings
+) -> tuple[Chains, Rows]:
     """The segments of some whole circuits, and their LEASE, COMMIT and OPEN acts, which now name their segments.
 
     A half's `chain` becomes its pair's identity. It stays the circuit if no end gave the segment one.
@@ -40,9 +43,10 @@ def split(context: RunContext, halves: Rows, acts: Rows, findings: Findings) -> 
     names = acts["kind"] == r.PAIR
     halves = circuits.halves.copy()
     halves["chain"] = _identities(circuits, numbers, pick(acts, names), held[names], findings)
+    whole = np.array([not trace_state.gaps for trace_state in trace_states]).take(acts["node"])
     findings.flag(
         "use",
-        (acts["kind"] == r.COMMIT) & ~np.isin(held, held[names]),
+        (acts["kind"] == r.COMMIT) & whole & ~np.isin(held, held[names]),
         acts["time"],
         lambda i: f"{circuits.describe(held[i])} had a commit at {ms(acts['time'][i])}, but was never named",
     )
