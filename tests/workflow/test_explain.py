@@ -146,6 +146,10 @@ def test_a_circuits_one_sided_pair_shows_the_lease_that_went_missing():
         strokes = Strokes(timeline).by_label
         assert len(strokes["window open"]) == 1 and len(strokes["not seen to arrive"]) == pair["hops"]
         assert "never saw the pair" in " ".join(pair_text.explanation(timeline))
+    voids = run.pairs.filter(status="void").head(20)
+    reasons = void_reasons(RunContext(run.folder), voids)
+    assert all("the commit did not reach" in reason for reason in reasons), reasons
+    assert reasons[0] == pair_text.explanation(PairTimeline.read(run.folder, voids["pair"][0], "void"))[0]
     assert "<svg" in run.report().read_text()
 
 

@@ -18,7 +18,7 @@ from swapchain.audit.traces import read_chunks
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.report.fault_intervals import FaultInterval, fault_intervals
-from swapchain.report.pair_timeline import Record
+from swapchain.report.pair_timeline import PairTimeline, Record
 
 
 def why_void(context: RunContext, acts: Sequence[Record]) -> str:
@@ -27,22 +27,36 @@ def why_void(context: RunContext, acts: Sequence[Record]) -> str:
 
 
 def void_reasons(context: RunContext, pairs: pl.DataFrame) -> list[str]:
-    """For each of these rows of `Run.pairs`. Each end's trace is read once."""
+    """For each of these rows of `Run.pairs`. Each end's trace is read once, but for a circuit's pairs."""
     acts: dict[int, list[Record]] = defaultdict(list)
+    in_circuits: set[int] = set()
     for name in {*pairs["a"], *pairs["b"]}:
         node = context.names.index(name)
         wanted = pairs.filter((pl.col("a") == name) | (pl.col("b") == name))["pair"].to_numpy()
         for _, chunk in read_chunks(context.folder.trace(node)):
+            in_circuits.update(np.intersect1d(chunk["value"][chunk["kind"] == r.PAIR], wanted).tolist())
             rows = pick(chunk, np.isin(chunk["id"].copy(), wanted))
             for time, pair, value, a, b, c, flags, kind in rows.tolist():
                 acts[pair].append(Record(time / 1000, node, kind, value, a, b, c, flags))
+    for pair in in_circuits:  # an end that never learnt its identity is found only by way of the swaps
+        if timeline := PairTimeline.find(context, pair):
+            acts[pair] = timeline.acts
     faults = fault_intervals(context.faults)
     return [_VoidPair(context, faults, sorted(acts[pair])).reason() for pair in pairs["pair"]]
 
 
+def _as_in_a_chain(acts: Sequence[Record]) -> Sequence[Record]:
+    """Gives a circuit's two leases the pair's expiry, and their grade as their only flag."""
+    leases = [act for act in acts if act.kind == r.LEASE and act.flags & r.IN_CIRCUIT]
+    if not leases:
+        return acts
+    expiry = min(act.value for act in acts if act.kind in (r.LEASE, r.COMMIT))
+    return [act._replace(value=expiry, flags=act.flags & 3) if act in leases else act for act in acts]
+
+
 class _VoidPair:
     def __init__(self, context: RunContext, faults: Sequence[FaultInterval], acts: Sequence[Record]) -> None:
-        self._context, self._acts, self._name = context, acts, context.name
+        self._context, self._acts, self._name = context, _as_in_a_chain(acts), context.name
         self._stops = [interval for interval in faults if not interval.event.links]
 
     def reason(self) -> str:
