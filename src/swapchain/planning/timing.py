@@ -37,7 +37,7 @@ class Timing:
         self.requirements = requirements
         self.hops = hops
         self.schedule = schedule
-        loads, swaps = schedule
+        loads, swaps = _on_ticks(network, schedule) if network.attempt else schedule
         origin = min(loads)
         self.loads = [load - origin for load in loads]
         self.ready = [0] * (len(hops) + 1) if swaps is None else [0, *[at - origin for at in swaps], 0]
@@ -71,7 +71,7 @@ class Timing:
         self.decay = exp(-stored / network.coherence)
         self.fidelity = (1 + 3 * self.werner * self.decay) / 4  # the lowest, at the end of the hold
         self.utility: float = max(self.werner * self.decay, _NOISIEST) ** UTILITY_EXPONENT
-        self.spare_storage = _most_storage(network, self.werner, requirements) - stored
+        self.spare_storage = most_storage(network, self.werner, requirements) - stored
         self.clean = self.spare_storage > 0
         self.fits = self.slack >= requirements.slack and self.clean
         # A chain also takes up a client's time, which counts as much as one of its end's memories would.
@@ -101,7 +101,15 @@ class Timing:
         return self.requirements.grade != MEASURED and (node == 0 or node == len(self.hops))
 
 
-def _most_storage(network: Network, werner: float, requirements: Requirements) -> float:
+def _on_ticks(network: Network, schedule: Schedule) -> Schedule:
+    """Each load moves to the nearest tick. The swaps all wait for the load that moves furthest on."""
+    origin = min(schedule.loads)
+    loads = [origin + network.on_tick(load - origin - network.attempt // 2) for load in schedule.loads]
+    later = max([loads[i] - load for i, load in enumerate(schedule.loads)])
+    return Schedule(loads, None if schedule.swaps is None else [at + later for at in schedule.swaps])
+
+
+def most_storage(network: Network, werner: float, requirements: Requirements) -> float:
     """The storage, over all halves, that would bring a pair from links of this Werner value down to its minimum."""
     if requirements.min_werner <= 0:
         return inf

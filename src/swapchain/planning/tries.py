@@ -16,6 +16,7 @@ from swapchain.planning.timetable import Tries
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
 _PACKING: Final = 4  # a booking as wide as a node's memories would waste so many times its own memory time
+_POOR_LINK: Final = 0.4  # a chance of success
 _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of its cost with single tries
 
 
@@ -23,13 +24,15 @@ _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of 
 class Hop:
     """One link of a route, with its tries. Times are microseconds, and allow for jitter and clock error."""
 
-    def __init__(self, network: Network, span: DirectedLink, rounds: int, width: int) -> None:
+    def __init__(
+        self, network: Network, span: DirectedLink, rounds: int, width: int, period: int = 0
+    ) -> None:
         self.span: Final = span
         self.rounds: Final = rounds
         self.width: Final = width
         self.forward: Final = span.out + network.jitter  # a message's delay, left to right
         self.backward: Final = span.back + network.jitter
-        self.period: Final = _period(network, span)
+        self.period: Final = period or _period(network, span)
         self.retrying: Final = (rounds - 1) * self.period  # from the first round's load to the last's
         last_load = self.retrying + 2 * network.clock_error
         self.left: Final = (
@@ -37,10 +40,16 @@ class Hop:
         )  # from the first load until the left node knows the result
         self.right: Final = last_load + self.forward
         self.chance: Final = link_chance(span, rounds * width)
-        # Memory time until the heralds; at each node's price.
-        near = (width * self.left + network.slot) * span.near_price
-        self.cost: Final = near + (width * self.right + network.slot) * span.far_price
+        self.attempt: Final = network.attempt
+        # Memory time until the heralds, or the tick after them; at each node's price.
+        least = self.retrying + network.attempt
+        near = (width * max(self.left, least) + network.slot) * span.near_price
+        self.cost: Final = near + (width * max(self.right, least) + network.slot) * span.far_price
         self.burden: Final = self.cost * (1 + _waste(network, span, width))
+
+    def tick_after(self, time: int) -> int:
+        """When a link can load that waits for something at this time."""
+        return (time // self.attempt + 1) * self.attempt if self.attempt else time
 
     def firm(self) -> int:
         firm = 1
@@ -50,6 +59,17 @@ class Hop:
 
     def tries(self) -> Tries:
         return Tries(self.rounds, self.period, self.width, self.firm())
+
+
+def circuit_hop(network: Network, span: DirectedLink) -> Hop:
+    """A link of a circuit. Its hardware knows of a failed try one delay later, whatever the nodes' clocks say.
+
+    But a try that works keeps its memory until the herald, which clock error can delay past the next tick. So a good
+    link does better to wait for that.
+    """
+    if span.success >= _POOR_LINK:
+        return Hop(network, span, 1, 1)
+    return Hop(network, span, 1, 1, network.on_tick(max(max(span.out, span.back) + network.jitter, 1)))
 
 
 def link_chance(span: DirectedLink, tries: int) -> float:
@@ -98,7 +118,9 @@ def choose_within(
     """The best width, and the best number of rounds within these bounds."""
     near, far = chain_cost / span.near_price, chain_cost / span.far_price
     margin = network.jitter + 2 * network.clock_error
-    first_round = (span.back + margin) / near + (span.out + margin) / far
+    first_round = (
+        max(span.back + margin, network.attempt) / near + max(span.out + margin, network.attempt) / far
+    )
     period = _period(network, span)
     rate = span.gain
     best, best_width, best_rounds = 1e300, 1, fewest
@@ -129,4 +151,5 @@ def _waste(network: Network, span: DirectedLink, width: int) -> float:
 
 def _period(network: Network, span: DirectedLink) -> int:
     """Another round waits until both sides know of the last."""
-    return max(span.out, span.back) + network.jitter + 2 * network.clock_error + 1
+    herald = max(span.out, span.back) + network.jitter + 2 * network.clock_error
+    return network.on_tick(max(herald, 1)) if network.attempt else herald + 1
