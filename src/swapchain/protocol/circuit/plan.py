@@ -62,8 +62,11 @@ class CircuitNodePlan(RoutePlace):
         self.longest_lease: int = network.lifetime - 3 * network.clock_error - 1  # from the load
         self.to_sequencer: int = network.crossing(nodes[place::-1])
         self.to_follower: int = network.crossing(nodes[place:])
-        # How long before a lease expires this node must swap or lease, for the pair to open at both ends.
-        self.notice: int = max(self.to_sequencer, self.to_follower) + self.hold + 3 * network.clock_error
+        # How long before a lease expires this node must swap or lease, for a pair of the planned grade.
+        out, back = table.confirms if table.grade == CONFIRMED else (0, 0)
+        self.notice: int = (
+            max(self.to_sequencer + out, self.to_follower + back) + self.hold + 3 * network.clock_error
+        )
         self.round_trip: int = network.crossing(nodes) + network.crossing(nodes[::-1])
         # At an end: how long the other end's confirm takes.
         way_back = self.round_trip - self.crossing
