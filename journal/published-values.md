@@ -1,0 +1,51 @@
+# Reproducing published waiting times
+
+## The problem
+
+Our audit shows that a run kept its promises, and not that its rates are those that others would compute. Five published
+values can show that, but only if we match what their models assume. The [manual](../docs/published-values.md) has the results.
+
+## What the models assume
+
+We read both groups' code before writing any policy, since a summary leaves out what moves the third digit.
+
+- **Iñesta et al.** cut off after the swaps of a slot, so a link is usable *at* age m. `cutoff_ms` is therefore inclusive. The
+  inner links of a swapped segment try again, as ours do. The wait counts from an *empty* chain. Solving the Markov chain of
+  their `Environment` class gave 1.388770 and 5.6.
+- **Li, Coopmans and Elkouss** cut off the wait for a partner, and not a link's age. After a cut-off or a failed swap, *both*
+  sides start from nothing. Only the waiting segment decays, with a pair's time constant. Our own convolution of that model gave
+  471.97 and 242.35 slots. Their example stops at 3,000 slots, and the plain mean up to there is 467.8, so the tail matters.
+
+## What the interface needed
+
+A view has `waited`, the time since a segment last grew, beside its age. Restarting both sides could not be said at all, since a
+relay knows nothing of the unfinished side's inner relays. We considered showing a policy its live swap records, so that inner
+relays could stay idle. That covers a failed swap, but not the unfinished side after a cut-off. One action, `Clear`, covers both.
+It only drops unswapped halves at relays, so it cannot break a promise.
+
+Is it needed? With 4,000 pairs it seemed not: the results without it were within two standard errors. With ten times as many:
+
+| | Published | Without `Clear` |
+|---|---|---|
+| No cut-off (the built-in `nested`) | 242 | 238.6 ± 1.0 |
+| Cut-offs | 472 | 461.1 ± 2.1 |
+| Their fidelity | 0.780 | 0.7789 ± 0.0001 |
+
+## Starting from an empty chain
+
+One request for many pairs is the obvious load, and it is wrong. An inner link that came up for one pair is still there for the
+next. A small slotted model of our own gave 1.3792 ± 0.0006 slots that way, and 1.3886 ± 0.0006 from empty. The examples have one
+client that asks for a pair at a time. Its circuit closes with each pair, and the next is booked within the same slot.
+
+## What the comparison found
+
+The first run of doubling with cut-offs gave 692 ± 68 slots, with a clean audit. The trace had 1,113 circuits for 43 pairs. When
+the sequencer's only leased half was lost, its circuit saw for an instant that no pair was wanted, and closed with all its good
+segments (mended in 5c85e95). Any lone request on a poor route paid for that, and a busy route hid it.
+
+Two scares were chance. A Monte Carlo of Li's model, written to check our reading, gave 476.6 ± 1.9, and we suspected the
+published value until the convolution confirmed it. And `rare_links` is two standard errors high on the benchmark's eight seeds.
+Forty further seeds give 149.74 ± 0.22. We kept the first eight.
+
+`scheduler = "auto"` gave the same figures as `greedy`. The examples say `greedy`, since a booked circuit's length is limited by
+the calendar, and its end loses half-built segments.
