@@ -15,23 +15,23 @@ from swapchain.planning.timing import Requirements
 from swapchain.planning.tries import MOST_TRIES, Hop, circuit_hop
 
 _MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
-_SHARES: Final = (0.125, 0.25, 0.5)  # of its fullest node, for a circuit that does not need all of it
-_SPARE_SHARES: Final = (
-    1.5,
-    3.0,
-)  # the fullest node has no more to give, but more at the others spares it waits
-_MANY_PAIRS: Final = 16  # only so many are worth those
-_WORTH_MORE: Final = 1.02
-_THRIFT: Final = (
-    1.3  # a smaller circuit may cost so many times more a pair than the usual one, which just fills that node
+# Of its fullest node. Above 1 that node has no more to give, but more memories at the others spare it waits.
+_SHARES: Final = (0.125, 0.25, 0.5, 1.0, 1.5, 3.0)
+_FAIR_SHARE: Final = (
+    0.25  # where there are other sites: a wide circuit packs badly, and holds up all their chains
 )
+_PAIRS_TO_FILL: Final = 32  # a circuit for so many pairs may fill a node all the same
+_THRIFT: Final = (
+    1.3  # a circuit that is smaller than it may be can cost so many times more a pair than a full one
+)
+_FAIR_THRIFT: Final = 4.0  # and one that keeps to its fair share so many times
+_WORTH_MORE: Final = 1.02  # more memories must raise the rate by this factor
+_FAIR_LENGTH: Final = 0.7  # of the time that its pairs should take, whose number has been rounded up
 _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
-_LENDING: Final = (
-    4.0  # a relay lends a side's memories over the pairs that a link makes in a lifetime, times this
-)
+_LENDING: Final = 4.0  # a relay lends this share of a side's memories, over its link pairs in a lifetime
 
 
 def is_prescribed(network: Network) -> bool:
@@ -40,9 +40,13 @@ def is_prescribed(network: Network) -> bool:
     return bool(protocol.policy) or protocol.cutoff_ms is not None
 
 
+def _is_shared(network: Network) -> bool:
+    return len(network.endpoints) > 2
+
+
 def _is_study(network: Network) -> bool:
     """A prescribed circuit that has the network to itself gets every memory, and starts all its links at once."""
-    return is_prescribed(network) and len(network.endpoints) == 2
+    return is_prescribed(network) and not _is_shared(network)
 
 
 class CircuitSize:
@@ -127,16 +131,21 @@ class CircuitRoute:
         return self._plans[pairs]
 
     def _size_for(self, pairs: int) -> CircuitSize:
-        """The smallest that is not wasteful, and makes the pairs in about the time that one takes to cross it."""
-        timing, best = self.timing, self.usual
+        """The smallest that is not wasteful, and either makes the pairs in a crossing's time or has its fair share."""
+        timing, best = self.timing, None
         if _is_study(timing.network):
-            return best
-        for share in _SHARES if pairs < _MANY_PAIRS else _SHARES + _SPARE_SHARES:
+            return self.usual
+        fair = max(_FAIR_SHARE, pairs / _PAIRS_TO_FILL) if _is_shared(timing.network) else inf
+        for share in _SHARES:
             size = CircuitSize(timing, share_memories(timing, share))
-            if size.cost_per_pair < _THRIFT * self.usual.cost_per_pair and pairs / size.rate < timing.opens:
-                return size
-            best = size if size.rate > _WORTH_MORE * best.rate else best
-        return best
+            if best is None or size.rate > _WORTH_MORE * best.rate:
+                best = size
+            waste = best.cost_per_pair / self.usual.cost_per_pair
+            if (waste < _THRIFT and pairs / best.rate < timing.opens) or (
+                waste < _FAIR_THRIFT and share >= fair
+            ):
+                break
+        return best or self.usual
 
 
 def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
@@ -144,13 +153,8 @@ def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
     stays: list[Stay] = []
     for i in range(max(place - 1, 0), min(place + 1, len(table.links))):
         link = table.links[i]
-        stays.append(
-            (
-                link.start,
-                link.start + table.length + link.period,
-                float(link.right if i < place else link.left),
-            )
-        )
+        memories = link.right if i < place else link.left
+        stays.append((link.start, link.start + table.length + link.period, float(memories)))
     return stays
 
 
@@ -195,12 +199,12 @@ def _lead(timing: CircuitTiming, links: list[CircuitLink]) -> int:
 
 
 def _length(size: CircuitSize, links: list[CircuitLink], pairs: int) -> int:
-    """Long enough for the pairs, and longer for many, since more are then likely to be asked for meanwhile."""
+    """About long enough for the pairs. With nobody to make way for, it also allows for more to be asked for."""
     network = size.timing.network
     if _is_study(network):
         length = float(_STUDY_PAIR_TIMES * size.first_pair)
     else:
-        wanted = pairs * (1 + log2(pairs) / 2) / size.rate
+        wanted = pairs * (_FAIR_LENGTH if _is_shared(network) else 1 + log2(pairs) / 2) / size.rate
         filling = min(float(network.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
         length = min(
             wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
