@@ -3,7 +3,7 @@
 from math import prod
 from typing import Final
 
-from swapchain.planning.circuits import CircuitRoute, is_prescribed
+from swapchain.planning.circuits import CircuitRoute, is_prescribed, is_shared
 from swapchain.planning.network import Network
 from swapchain.planning.orders import ORDERS
 from swapchain.planning.plan import Plan
@@ -13,6 +13,7 @@ _GOOD_SWAPS: Final = 0.6  # the chance that all of a route's swaps do
 _GAIN: Final = (
     1.3  # a circuit must be so many times cheaper, to make up for the time in which it fills and empties
 )
+_SHARED_GAIN: Final = 2.0  # and so many where there are other sites, since it packs worse than chains do
 _MANY_TRIES: Final = 1000  # for one link pair. A circuit skips those that fail, so it need not be cheaper
 
 
@@ -35,4 +36,5 @@ def circuit_wins(network: Network, route: CircuitRoute, plan: Plan) -> bool:
     if not route.timing.fits or is_prescribed(network):
         return route.timing.fits
     many_tries = min([hop.chance for hop in route.timing.hops]) * _MANY_TRIES < 1
-    return route.cost_per_utility * (1 / _GAIN if many_tries else _GAIN) < plan.cost_per_utility
+    gain = 1 / _GAIN if many_tries else _SHARED_GAIN if is_shared(network) else _GAIN
+    return route.cost_per_utility * gain < plan.cost_per_utility

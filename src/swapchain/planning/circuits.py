@@ -40,13 +40,13 @@ def is_prescribed(network: Network) -> bool:
     return bool(protocol.policy) or protocol.cutoff_ms is not None
 
 
-def _is_shared(network: Network) -> bool:
+def is_shared(network: Network) -> bool:
     return len(network.endpoints) > 2
 
 
 def _is_study(network: Network) -> bool:
     """A prescribed circuit that has the network to itself gets every memory, and starts all its links at once."""
-    return is_prescribed(network) and not _is_shared(network)
+    return is_prescribed(network) and not is_shared(network)
 
 
 class CircuitSize:
@@ -135,7 +135,7 @@ class CircuitRoute:
         timing, best = self.timing, None
         if _is_study(timing.network):
             return self.usual
-        fair = max(_FAIR_SHARE, pairs / _PAIRS_TO_FILL) if _is_shared(timing.network) else inf
+        fair = max(_FAIR_SHARE, pairs / _PAIRS_TO_FILL) if is_shared(timing.network) else inf
         for share in _SHARES:
             size = CircuitSize(timing, share_memories(timing, share))
             if best is None or size.rate > _WORTH_MORE * best.rate:
@@ -204,7 +204,7 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int) -> int:
     if _is_study(network):
         length = float(_STUDY_PAIR_TIMES * size.first_pair)
     else:
-        wanted = pairs * (_FAIR_LENGTH if _is_shared(network) else 1 + log2(pairs) / 2) / size.rate
+        wanted = pairs * (_FAIR_LENGTH if is_shared(network) else 1 + log2(pairs) / 2) / size.rate
         filling = min(float(network.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
         length = min(
             wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
