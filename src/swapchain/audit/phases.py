@@ -59,7 +59,7 @@ from swapchain.audit.verdicts import Miss, Verdicts
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 
-_TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME)
+_TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR)
 _OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
 _unpack_acts: Final = layout(ACT).iter_unpack
 _RECORDS_A_CHAIN_BUCKET: Final = 500_000
@@ -237,8 +237,10 @@ class Auditor:
         totals, requests, pairs, context = PartialResult(), [], [], self.context
         told = self.exchange.rows("told", bucket, ACT)
         synced, submitted = told["kind"] == r.SYNC, told["kind"] == r.SUBMIT
+        naming = told["kind"] == r.PAIR
+        named = _by_ledger(pick(told, naming), "b")
         syncs = _by_ledger(pick(told, synced), "b")
-        acts = _by_ledger(join([pick(told, submitted), pick(told, ~synced & ~submitted)]), "b")
+        acts = _by_ledger(join([pick(told, submitted), pick(told, ~(synced | submitted | naming))]), "b")
         ends = _by_ledger(self.exchange.rows("ends", bucket, END), "far")
         misses = _by_ledger(self.exchange.rows("misses", bucket, MISS), "far")
         copies = Copies(self.exchange.read("disks", bucket))
@@ -256,9 +258,13 @@ class Auditor:
             notifications = Notifications(histories, _unpack_acts(acts[key].tobytes()))
             if drained:
                 notifications.check_complete()
-            verdicts = Verdicts(
-                notifications, histories, list(map(Miss._make, misses[key].tolist())), self._faults, resumed
+            circuits = (
+                dict(zip(named[key]["value"].tolist(), named[key]["id"].tolist(), strict=True))
+                if key in named
+                else {}
             )
+            missed = list(map(Miss._make, misses[key].tolist()))
+            verdicts = Verdicts(notifications, histories, missed, circuits, self._faults, resumed)
             pairs.append(PairCheck(histories, notifications, ends[key].tobytes()).check(drained, verdicts))
             requests.append(request_rows(histories))
             ledger.skip("requests and pairs that were lost with both ends' disks", len(notifications.gone))

@@ -32,26 +32,29 @@ class Verdicts:
         notifications: Notifications,
         histories: RequestHistories,
         misses: list[Miss],
+        circuits: dict[int, int],
         faults: FaultMap,
         resumed: int,
     ) -> None:
-        """`resumed` is when a host last took up its folder again."""
+        """`circuits` is by pair, for those that a circuit made. `resumed` is when a host last took up its folder."""
         self._histories, self._notifications, self._ledger = histories, notifications, histories.ledger
         self._context = context = histories.ledger.context
         self._misses, self._faults = {miss.chain: miss for miss in misses}, faults
+        self._circuits = circuits
         # A host that stops cuts chains short with no fault in its log, and may lose its count of late messages.
         self._punctual_from = resumed if context.drained and not machine_trouble(context) else NEVER
 
     def check(self, chain: int, both: tuple[End, End]) -> None:
         """For a pair that is not delivered, and that opened at some end or is void."""
-        planned = chain // e.ID_NODES - _STAMP_LEAD - self._context.clock_error
+        # An end that has restarted since a circuit was planned has forgotten it, and all its later pairs.
+        planned = self._made_at(self._circuits.get(chain, chain))
         if planned <= self._ledger.lost_at:
             return
         void, miss = self._histories.voided.get(chain), self._misses.get(chain)
         opened = [end for end in both if end.opened < NEVER]
         history = self._histories.requests.get(opened[0].request) if opened else None
         if miss and miss.heard == HEARD_COMMIT and self._falls_back(history):
-            faulted = self._faults.on_nodes([miss.node], planned, miss.expiry)
+            faulted = self._faults.on_nodes([miss.node], self._made_at(chain), miss.expiry)
             miss = miss._replace(heard=HEARD_ALL, faulted=faulted)
         if miss:
             self._check_miss(miss, planned, "opened" if opened else "is void, and had its commit")
@@ -59,6 +62,10 @@ class Verdicts:
             self._check_void(chain, both, planned, void)
         if history and history.last_entry < NEVER:
             self._check_verdict(chain, both, planned, history, void)
+
+    def _made_at(self, identity: int) -> int:
+        """At the earliest."""
+        return identity // e.ID_NODES - _STAMP_LEAD - self._context.clock_error
 
     def _falls_back(self, history: RequestHistory | None) -> bool:
         """Whether the commit is all that an end needs, since the request takes a `leased` pair too."""
