@@ -177,7 +177,7 @@ BUGS = {
     ),
     "use a try twice": bug(
         "memory", "reuses the identity", CircuitSide._load,
-        "self.plan.quantum_link, tries.attempt)", "self.plan.quantum_link, tries.attempt % 64)", CIRCUITS,
+        "self.plan.quantum_link, tries.attempt)", "self.plan.quantum_link, tries.attempt % 8)", CIRCUITS,
     ),
     "give a pair its circuit's identity": bug(
         "memory", "that identity is used twice", SequencerEnd._lease,
