@@ -1,6 +1,6 @@
 """When a request's first pair should open, so that a fault can be aimed at it."""
 
-from swapchain.formats.scenario_model import Ask
+from swapchain.formats.scenario_model import Ask, micros
 from swapchain.planning.planner import Planner, need_of
 
 
@@ -9,5 +9,5 @@ def first_pair(planner: Planner, ask: Ask) -> tuple[int, int] | None:
     offer = planner.offer(ask.src, ask.dst, need_of(ask))
     if offer.circuits:
         circuit = offer.circuits[0].plan(ask.pairs)
-        return circuit.table.lead, circuit.first_pair
+        return circuit.table.lead, min(circuit.first_pair, micros(ask.deadline_ms))
     return (offer.plans[0].lead, offer.plans[0].table.opens) if offer.plans else None

@@ -229,9 +229,9 @@ class Sequencer(PeerState):
     def _report_may_be_lost(self, end_role: PairEnd) -> bool:
         """Whether the follower may have opened the pair, and crashed before its report was on disk."""
         restarted: int = max(self.ledger.copy.epochs.values(), default=-NEVER)
-        return (
-            end_role.may_be_open_at_peer() and restarted + self._context.network.clock_error >= end_role.start
-        )
+        # In a circuit, the half may be much older than its pair, which cannot open before it has an identity.
+        earliest = max(end_role.start, stamp_of(end_role.chain) - MAX_STAMP_LEAD)
+        return end_role.may_be_open_at_peer() and restarted + self._context.network.clock_error >= earliest
 
     def _release(self, now: int, job: Job) -> None:
         job.leases -= 1
