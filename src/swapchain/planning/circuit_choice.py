@@ -10,10 +10,10 @@ from swapchain.planning.plan import Plan
 
 _GOOD_HOP: Final = 0.86  # the chance that one try and one swap both work
 _GOOD_SWAPS: Final = 0.6  # the chance that all of a route's swaps do
-_GAIN: Final = (
-    1.3  # a circuit must be so many times cheaper, to make up for the time in which it fills and empties
-)
-_SHARED_GAIN: Final = 2.0  # and so many where there are other sites, since it packs worse than chains do
+# A circuit must be so many times cheaper, since it takes time to fill and to empty. Beside other sites' bookings it
+# also packs worse than chains do, and a timetable's estimate leaves out the time that aborts give back.
+_GAIN: Final = 1.3
+_SHARED_GAIN: Final = 3.5
 _MANY_TRIES: Final = 1000  # for one link pair. A circuit skips those that fail, so it need not be cheaper
 
 

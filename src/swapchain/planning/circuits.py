@@ -27,6 +27,7 @@ _THRIFT: Final = (
 _FAIR_THRIFT: Final = 4.0  # and one that keeps to its fair share so many times
 _WORTH_MORE: Final = 1.02  # more memories must raise the rate by this factor
 _FAIR_LENGTH: Final = 0.7  # of the time that its pairs should take, whose number has been rounded up
+_END_USE: Final = 0.6  # of an end's memories for a circuit, which it books. Relays must book all of theirs
 _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
@@ -153,8 +154,10 @@ def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
     stays: list[Stay] = []
     for i in range(max(place - 1, 0), min(place + 1, len(table.links))):
         link = table.links[i]
-        memories = link.right if i < place else link.left
-        stays.append((link.start, link.start + table.length + link.period, float(memories)))
+        memories = (link.right if i < place else link.left) * (
+            1.0 if 0 < place < len(table.links) else _END_USE
+        )
+        stays.append((link.start, link.start + table.length + link.period, memories))
     return stays
 
 
