@@ -23,13 +23,13 @@ relay knows nothing of the unfinished side's inner relays. We considered showing
 relays could stay idle. That covers a failed swap, but not the unfinished side after a cut-off. One action, `Clear`, covers both.
 It only drops unswapped halves at relays, so it cannot break a promise.
 
-Is it needed? With 4,000 pairs it seemed not: the results without it were within two standard errors. With ten times as many:
+Is it needed? With 4,000 pairs it seemed not: the results without it were within two standard errors. With more, it is:
 
-| | Published | Without `Clear` |
-|---|---|---|
-| No cut-off (the built-in `nested`) | 242 | 238.6 ± 1.0 |
-| Cut-offs | 472 | 461.1 ± 2.1 |
-| Their fidelity | 0.780 | 0.7789 ± 0.0001 |
+| | Seeds | Published | With `Clear` | Without |
+|---|---|---|---|---|
+| No cut-off | 140 | 242 | 241.3 ± 0.5 | 239.6 ± 0.5 (the built-in `nested`) |
+| Cut-offs | 40 | 472 | 471.6 ± 2.2 | 461.1 ± 2.1 |
+| Their fidelity | 40 | 0.780 | 0.7803 ± 0.0002 | 0.7789 ± 0.0001 |
 
 ## Starting from an empty chain
 
@@ -43,9 +43,10 @@ The first run of doubling with cut-offs gave 692 ± 68 slots, with a clean audit
 the sequencer's only leased half was lost, its circuit saw for an instant that no pair was wanted, and closed with all its good
 segments (mended in 5c85e95). Any lone request on a poor route paid for that, and a busy route hid it.
 
-Two scares were chance. A Monte Carlo of Li's model, written to check our reading, gave 476.6 ± 1.9, and we suspected the
+Three scares seem to have been chance. A Monte Carlo of Li's model, written to check our reading, gave 476.6 ± 1.9, and we suspected the
 published value until the convolution confirmed it. And `rare_links` is two standard errors high on the benchmark's eight seeds.
-Forty further seeds give 149.74 ± 0.22. We kept the first eight.
+Forty further seeds give 149.74 ± 0.22. We kept the first eight. `doubling` gave 239.1 ± 1.1 on seeds 9 to 40, but
+241.9 ± 0.6 on the next hundred.
 
 `scheduler = "auto"` gave the same figures as `greedy`. The examples say `greedy`, since a booked circuit's length is limited by
 the calendar, and its end loses half-built segments.
