@@ -3,7 +3,7 @@
 from math import sqrt
 
 import pytest
-from faults.rig import SURE, A, B, audited, line, network
+from faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask, Link
@@ -59,3 +59,20 @@ def test_a_policys_nonsense_is_left_out():
     nonsense = [Swap(left, left), Swap(right, left), Discard(nowhere), Wait(-1.0), Wait(float("nan")), None]
     assert consult(lambda _: [*nonsense, swap, *[clear] * 100], view) == [swap, clear]
     assert consult(lambda _: [swap, 1 / 0], view) == []
+
+
+def test_a_booking_that_arrives_in_time_for_a_nodes_own_links_is_taken(tmp_path):
+    """Later links start later, so the booking reaches them after the circuit's start."""
+    settings = (*SURE, GREEDY, "protocol.order=sequential", "protocol.commit=leased")
+    run = audited(network(line(4), *settings, requests=one(kind="measure")), tmp_path)
+    assert run.summary.delivered == 1 and len(run.records("a", records.CIRCUIT)) == 1
+
+
+def test_a_sequencer_leases_early_where_the_fidelity_leaves_no_time_to_wait(tmp_path):
+    settings = (*SURE, GREEDY, "protocol.commit=leased", "hardware.coherence_ms=20", "hardware.fade_ms=100")
+    assert (
+        audited(
+            network(["a b 2.6 4.6"], *settings, requests=one(deadline_ms=400)), tmp_path
+        ).summary.delivered
+        == 1
+    )

@@ -83,7 +83,10 @@ class CircuitTiming:
             relay = parts[i].low
             earliest = self._place(parts[i])
             arrives = loads[relay - 1] + kept[2 * relay - 1]
-            shift = arrives - loads[relay] - (0 if self._in_turn else kept[2 * relay])
+            if self._in_turn:  # a link that misses its tick waits a whole period, so allow for the clocks
+                shift = self.network.on_tick(arrives + 2 * self.network.clock_error + 1) - loads[relay]
+            else:
+                shift = arrives - loads[relay] - kept[2 * relay]
             for link in range(relay, parts[i].high):
                 loads[link] += shift
             swap = loads[relay] + kept[2 * relay]
@@ -110,7 +113,7 @@ class CircuitTiming:
         while nest.parts:
             nest = nest.parts[0]
             longest = max(longest, self._out[nest.high] + self._back[nest.high])
-        return self._out[-1] + self._back[-1] if self._in_turn else longest
+        return self.loads[-1] + self.hops[-1].right + self._back[-1] if self._in_turn else longest
 
     def _last_end(self) -> int:
         nest, longest = self.nest, self.hops[-1].right + self._back[-1]

@@ -42,11 +42,12 @@ class CircuitNodePlan(RoutePlace):
         network, nodes = context.network, table.nodes
         place = nodes.index(context.me)
         super().__init__(context, nodes, table.lead, [] if network.greedy else circuit_stays(table, place))
-        self.first_load = -1  # its memories must be ready before the first tick
         self.hops: Final = len(nodes) - 1
         self.sides: Final = [
             SidePlan(context, table, place, far) for far in (place - 1, place + 1) if 0 <= far <= self.hops
         ]
+        # Its memories must be ready before the first tick.
+        self.first_load = min([side.start for side in self.sides]) - 1
         self.memories: int = table.memories(place)
         self.reach: tuple[int, int] = table.reaches[place]
         self.cutoff: int = table.cutoff
@@ -62,12 +63,15 @@ class CircuitNodePlan(RoutePlace):
         self.longest_lease: int = network.lifetime - 3 * network.clock_error - 1  # from the load
         self.to_sequencer: int = network.crossing(nodes[place::-1])
         self.to_follower: int = network.crossing(nodes[place:])
-        # How long before a lease expires this node must swap or lease, for a pair of the planned grade.
-        out, back = table.confirms if table.grade == CONFIRMED else (0, 0)
+        self.round_trip: int = network.crossing(nodes) + network.crossing(nodes[::-1])
+        # Whether an end's half lasts, and keeps its fidelity, through a whole handshake with as much time to spare.
+        lasts = min(self.longest_lease, self.most_stored // 4)
+        self.has_time: bool = self.measured or 2 * (self.round_trip + self.hold) <= lasts
+        # How long before a lease expires this node must swap or lease, for a pair that is worth its partners.
+        out, back = table.confirms if table.grade == CONFIRMED and (self.strict or self.has_time) else (0, 0)
         self.notice: int = (
             max(self.to_sequencer + out, self.to_follower + back) + self.hold + 3 * network.clock_error
         )
-        self.round_trip: int = network.crossing(nodes) + network.crossing(nodes[::-1])
         # At an end: how long the other end's confirm takes.
         way_back = self.round_trip - self.crossing
         self.confirm_delay: int = (

@@ -38,7 +38,6 @@ class SequencerEnd(CircuitEnd):
         self._identities: Final = identities
         self._sequencer_owner: Final = owner
         self._awaiting: list[EndHalf] = []  # leased, and without the commit when last looked at
-        self._may_wait: bool = plan.measured or 2 * (plan.round_trip + plan.hold) <= plan.longest_lease
         self._closes_at = NEVER  # if no pair is wanted until then
         self._abort: Abort | None = None
 
@@ -67,7 +66,7 @@ class SequencerEnd(CircuitEnd):
         if now >= self._closes_at:
             self.fail(now, records.UNWANTED)
             return NEVER
-        side.paused = not self._may_wait and wanted == len(self._awaiting)
+        side.paused = not self.plan.has_time and wanted == len(self._awaiting)
         side.refill(now)
         return min(due, self._closes_at)
 
@@ -82,7 +81,7 @@ class SequencerEnd(CircuitEnd):
             if now < self._identities.available_at():
                 return self._identities.available_at()
             if not (self._queue.ready() > (0 if joined else self._kept_back()) and self._lease(now, half)):
-                if not self._may_wait and not joined:
+                if not self.plan.has_time and not joined:
                     self.discard(now, half, records.UNWANTED)
                 elif half.attempt in self.unleased:
                     due = min(due, self.last_lease(half) + 1)
@@ -97,7 +96,7 @@ class SequencerEnd(CircuitEnd):
         return joined + sorted(others, key=lambda half: -half.known.far)
 
     def _kept_back(self) -> int:
-        return len(self._awaiting) + 1 if self._may_wait and self.sides[0].quota > 1 else 0
+        return len(self._awaiting) + 1 if self.plan.has_time and self.sides[0].quota > 1 else 0
 
     def _lease(self, now: int, half: EndHalf) -> bool:
         """Returns whether the half is dealt with."""
