@@ -232,3 +232,14 @@ def test_bookings_that_are_too_late_to_send_do_not_make_their_route_seem_busy(tm
     settings = (*(f"hardware.{key}" for key in hardware), "duration_ms=2001")
     run = audited(network(line(1, 0.003), *settings, requests=requests), tmp_path)
     assert run.tables.requests["pairs"][-1] == 1
+
+
+def test_a_pair_that_got_its_identity_after_the_follower_died_is_not_void(tmp_path):
+    """The sequencer leases once the request is agreed. By then the follower has leased, died and come back."""
+    settings = (*SURE, "protocol.scheduler=greedy", "protocol.commit=confirmed", "hardware.fade_ms=500")
+    slow = (*settings, "hardware.disk_ms=25", "hardware.endpoint_memories=1")
+    calm = audited(network(line(1, 5), *slow, requests=one()), tmp_path)
+    named = calm.records("a", records.PAIR)["time"][0] / 1000
+    kill = f'at_ms = {named - 3}, do = "kill", nodes = ["b"], for_ms = 0.001'
+    run = audited(network(line(1, 5), *slow, requests=one(), faults=[kill]), tmp_path)
+    assert len(run.records("a", records.COMMIT)) == 2 and not len(run.records("a", records.VOID))

@@ -18,14 +18,17 @@ def packaged(name, *settings):
     return load_scenario(PACKAGED / name, settings)
 
 
+def assert_sites_emptied_their_memories(run):
+    for site in (node.name for node in run.folder.scenario().nodes if node.endpoint):
+        emptied = len(run.records(site, records.RELEASE)) + len(run.records(site, records.MEASURE))
+        assert len(run.records(site, records.LOAD)) == emptied
+
+
 def test_crash8_strands_sixteen_endpoints_and_gets_every_memory_back(tmp_path):
     run = audited(packaged("crash8"), tmp_path)
     assert (run.summary.faults_fired, run.summary.peak_stranded_endpoints) == (2, 16)
     assert run.summary.starved_clients == 0
-    sites = [node.name for node in run.folder.scenario().nodes if node.endpoint]
-    for site in sites:
-        emptied = len(run.records(site, records.RELEASE)) + len(run.records(site, records.MEASURE))
-        assert len(run.records(site, records.LOAD)) == emptied
+    assert_sites_emptied_their_memories(run)
     swaps = run.records("hub", records.SWAP)
     assert len(set(swaps["id"])) == len(swaps)
     assert swaps["time"].max() > 3_100_000  # the hub works again after its wipe
@@ -67,6 +70,44 @@ def test_no_pair_is_one_sided_without_faults_or_loss(tmp_path, order, commit):
     run = audited(scenario, tmp_path)
     assert run.summary.pairs_delivered > 50
     assert not run.tables.pairs["one_sided"].any() and not run.tables.pairs["void"].any()
+
+
+POLICIES = ["swap_asap", "nested", "sequential"]
+
+
+def circuits(policy, scheduler="greedy"):
+    """Settings under which every route has circuits, with one of the built-in policies."""
+    if scheduler == "auto":
+        return "protocol.scheduler=auto", f"protocol.policy=swapchain.policies.{policy}:policy"
+    return "protocol.scheduler=greedy", f"protocol.order={'parallel' if policy == 'swap_asap' else policy}"
+
+
+@pytest.mark.parametrize("scheduler", ["greedy", "auto"])
+@pytest.mark.parametrize("policy", ["swap_asap", "nested"])
+def test_circuits_deliver_kept_pairs_over_the_twelve_skewed_hops(tmp_path, policy, scheduler):
+    summary = audited(packaged("skew12", *SHORT, *circuits(policy, scheduler)), tmp_path).summary
+    assert summary.by_hops["12"].keep_delivered > 10 and summary.pairs_one_sided == 0
+
+
+def test_the_twelve_skewed_hops_are_too_far_for_a_sequential_circuit(tmp_path):
+    summary = audited(packaged("skew12", *SHORT, *circuits("sequential")), tmp_path).summary
+    assert summary.reasons.keys() == {"too_far"} and summary.accepted == 0
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_circuits_starve_none_of_300_clients(tmp_path, policy):
+    scenario = packaged("crowd300", "duration_ms=2500", "warmup_ms=500", *circuits(policy))
+    summary = audited(scenario, tmp_path).summary
+    assert (summary.starved_clients, summary.pairs_one_sided) == (0, 0)
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_circuits_get_every_memory_back_after_the_hub_dies_with_eight_swaps_in_flight(tmp_path, policy):
+    run = audited(packaged("crash8", *circuits(policy)), tmp_path)
+    assert (run.summary.faults_fired, run.summary.peak_stranded_endpoints) == (2, 16)
+    assert run.summary.starved_clients == 0
+    assert_sites_emptied_their_memories(run)
+    assert run.records("hub", records.SWAP)["time"].max() > 3_100_000
 
 
 _SIMULATE = """
