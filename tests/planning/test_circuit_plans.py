@@ -70,6 +70,11 @@ def test_it_beats_textbook_doubling_and_the_estimate_is_near(success, swap_succe
     assert rate == pytest.approx(offer(scenario).circuits[0].plan(64).rate * 1e6, rel=0.25)
 
 
+def test_a_circuit_serves_its_requests_in_turn(tmp_path):
+    summary = run(line8(0.3, 0.75, clients=64, duration_ms=1500), tmp_path).summary
+    assert summary.wait_ms.max < 3 * 64_000 / summary.delivered_per_sim_s
+
+
 def test_a_policy_does_not_take_a_shared_network_for_one_pair_of_sites(tmp_path):
     settings = ["protocol.scheduler=auto", "protocol.policy=swapchain.policies.nested:policy"]
     summary = run(load_scenario("crash8", settings), tmp_path).summary

@@ -114,7 +114,8 @@ class ChainScheduler(Timer):
         self._head = self._queued[self._turns.first()]
 
     def on_delivered(self, now: int, booking: Booking) -> None:
-        booking.route_set.service += (now - booking.first_booked - booking.route_set.service) // 4
+        if not booking.route_set.by_circuit:  # a circuit's pair is never booked itself
+            booking.route_set.service += (now - booking.first_booked - booking.route_set.service) // 4
         booking.job.chains -= 1
         self.top_up(now, booking.job)
 
