@@ -32,6 +32,11 @@ The last kind may also have these sequences, which chance alone would hardly eve
 | Second loss | A site has a ledger back, but cannot store it yet, when the other site loses its disk too. The ledger may be gone, but must not contradict itself. |
 | Quick restarts | Nodes are back so soon that bookings from before their deaths are still on their way. |
 
+About two cases in five may have [circuits](checking-circuits.md): under `greedy`, or under `auto` with poor swaps and links. A
+quarter of those set a cut-off, and three in ten a policy that is random, raises exceptions, returns nonsense, never swaps
+or discards everything. With such a policy, or a cut-off below the fade time, probes need only end. One case in ten has an
+attempt period, and half of those have links with no delay.
+
 Every fault is undone. After a calm, *probes* ask for one more pair between the sites that had built-in clients.
 
 ## Failures
