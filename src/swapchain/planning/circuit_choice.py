@@ -13,7 +13,7 @@ _GOOD_SWAPS: Final = 0.6  # the chance that all of a route's swaps do
 # A circuit must be so many times cheaper, since it takes time to fill and to empty. Beside other sites' bookings it
 # also packs worse than chains do, and a timetable's estimate leaves out the time that aborts give back.
 _GAIN: Final = 1.3
-_SHARED_GAIN: Final = 3.5
+_SHARED_GAIN: Final = 5.0
 _MANY_TRIES: Final = 1000  # for one link pair. A circuit skips those that fail, so it need not be cheaper
 
 
