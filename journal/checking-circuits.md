@@ -38,6 +38,7 @@ None of these is in the model's reach, and none let an application use a bad pai
 | A `void` verdict on a pair that nobody saw | The sequencer doubted any pair whose *half* was older than the follower's restart. A pair cannot open before it has an identity, so that time now counts. |
 | Routes that never gave a pair | Links start just in time, so a booking may reach a far node after the circuit's start. That node ignored it as late. |
 | Seconds of CPU for one booking, and starved clients | With a policy, a circuit booked all memories for 1,000 times its wait for a pair. The calendar walks every slot of that. |
+| A slow restore under a long `attempt_ms` | The gaps between a ledger's retries grew with the attempt period, although messages wait for no tick. |
 | Every planned circuit raised `TypeError`, but only when compiled | mypyc took a sum of floats for an integer. |
 
 The explorer's checks needed two changes. A circuit's `COMMIT` names a try, so the check finds it through `PAIR`. And an end

@@ -243,3 +243,15 @@ def test_a_pair_that_got_its_identity_after_the_follower_died_is_not_void(tmp_pa
     kill = f'at_ms = {named - 3}, do = "kill", nodes = ["b"], for_ms = 0.001'
     run = audited(network(line(1, 5), *slow, requests=one(), faults=[kill]), tmp_path)
     assert len(run.records("a", records.COMMIT)) == 2 and not len(run.records("a", records.VOID))
+
+
+@pytest.mark.parametrize("cut_ms", [2300, 2350, 2400])
+def test_a_long_attempt_period_does_not_hold_up_a_restore(tmp_path, cut_ms):
+    """Messages wait for no tick, so the gaps between a ledger's retries must not grow to that period."""
+    faults = [
+        'at_ms = 100, do = "wipe", nodes = ["a"], for_ms = 1',
+        f'at_ms = 100, do = "partition", nodes = ["b"], one_way = true, for_ms = {cut_ms}',
+    ]
+    hardware = ("hardware.attempt_ms=80", "hardware.fade_ms=200", "hardware.disk_ms=0")
+    scenario = network(line(1, 0.005), *SURE, *hardware, requests=one(), faults=faults)
+    assert judge(Case(scenario)).failures == ()

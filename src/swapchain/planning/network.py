@@ -70,9 +70,9 @@ class Network:
         # The protocol's own timers are fractions and multiples of this: how long a chain can usefully last.
         self.base_timeout = _base_timeout(micros(hardware.fade_ms), max(typical, self.attempt))
         # Messages do not wait for a tick, so what is allowed for them stays well within one.
-        for_messages = max(_base_timeout(micros(hardware.fade_ms), typical), self.base_timeout // 16)
-        self.late_after = for_messages // 10  # how late a message may be before it counts as lost
-        self.margin = for_messages // 50  # slack that a timetable leaves for a host that runs late
+        self.message_timeout = max(_base_timeout(micros(hardware.fade_ms), typical), self.base_timeout // 16)
+        self.late_after = self.message_timeout // 10  # how late a message may be before it counts as lost
+        self.margin = self.message_timeout // 50  # slack that a timetable leaves for a host that runs late
         # The calendar's unit. Chains start on the edges of slots, and so on ticks.
         self.slot = self.on_tick(max(typical // 8, self.base_timeout // 256))
         if scenario.protocol.scheduler != "calendar":  # a circuit lasts for many of its links' pairs

@@ -213,7 +213,7 @@ class LedgerReplica:
         # The peer starts its write after the one that is under way or, once both are ready, with its next group.
         writing = network.disk + (network.disk if self.reconciling() else network.commit_gap)
         wait, doublings = self._fetch_timeout() + writing, min(max(self._retries - _QUICK_RETRIES, 0), 16)
-        return min(wait << doublings, max(wait, self.patience, network.base_timeout))
+        return min(wait << doublings, max(wait, self.patience, network.message_timeout))
 
     def _fetch_timeout(self) -> int:
         return self._round_trip + self._context.network.late_after
