@@ -163,12 +163,16 @@ def test_one_lost_record_of_a_pair_is_no_violation(run, name, kind):
 
 def test_a_pair_may_be_void_for_a_restart_that_came_before_its_identity(demo):
     """The sequencer goes on leasing until it hears that the follower has forgotten the circuit."""
-    kill = '{{at_ms = {}, do = "kill", nodes = ["dogwood", "fern"], for_ms = 0.1}}'
-    kills = ", ".join(map(kill.format, range(100, 4000, 373)))
-    run = demo("protocol.scheduler=greedy", "duration_ms=4000", "hardware.fade_ms=200", f"fault=[{kills}]")
+    kill = '{{at_ms = {}, do = "kill", nodes = ["clover", "dogwood", "fern"], for_ms = 0.1}}'
+    kills = ", ".join(map(kill.format, range(300, 4000, 473)))
+    run = demo(
+        "protocol.scheduler=greedy", "duration_ms=4000", "protocol.commit=confirmed", f"fault=[{kills}]"
+    )
     tables, boots = audit_tables(run), run.read("fern")
     boots = boots["time"][boots["kind"] == r.BOOT]
-    void = tables.pairs[tables.pairs["void"] & (tables.pairs["opened"] < 0).all(axis=1)]
+    void = tables.pairs[
+        tables.pairs["void"] & (tables.pairs["loaded"] < 0).all(axis=1)
+    ]  # opened at neither end
     since_boot = (void["chain"] // e.ID_NODES)[:, None] - boots
     assert ((since_boot > 1500) & (since_boot < 10_000)).any()
     assert tables.summary.findings == {}
