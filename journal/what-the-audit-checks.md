@@ -74,7 +74,8 @@ because a host logs a crash only when it notices it.
 - Every pair that opened has its verdict in the ledger before its request ends, unless each end that opened it has
   crashed since. If it opened at the sequencer only, the follower must have crashed too, unless it is a circuit's pair whose commit,
   and so whose identity, never reached the follower. An end that stayed up is told the verdict before the outcome.
-- A pair that opened at both ends is delivered, unless an end crashed between the opening and the verdict.
+- A pair that opened at both ends is delivered, unless an end crashed between the opening and the verdict. One that neither end
+  missed or opened is void only if an end has crashed since its chain or circuit was planned.
 - No fault wipes or rolls back the same disk twice, or takes hold of a node again once it has been undone there.
 - An end opens a pair only for an accepted request whose outcome it has not been told, under a lease that ends
   before the deadline.
