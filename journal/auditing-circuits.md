@@ -40,7 +40,7 @@ tries, which bounds what waits. A circuit that goes on after it was audited is r
 
 - **A pair's stamp is not when it began.** A restart excuses a void pair only if it came after the chain was planned, and we read that time from
   the identity. But a sequencer goes on leasing until it hears that the follower has restarted, and rightly voids those pairs. The explorer met this once in 3,627 cases.
-  A pair now dates from its circuit. Our first three tests of this passed without the fix, because their void pairs were measured ones, which another rule excuses.
+  A pair now dates from its circuit. Tests that killed a follower proved little: their void pairs were mostly measured ones, which another rule excuses. The test forges the case instead.
 - **A lost record of the identity.** We blanked random runs of records in a circuit's traces. In 20 of 600 trials the auditor reported a commit for a half that was never
   named. After the fix, 1,000 trials gave no violation.
 - A pair that opened only at a sequencer that then crashed can have no verdict, if the follower never learnt its identity. For chains the follower must supply it, so

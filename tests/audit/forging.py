@@ -1,12 +1,17 @@
 """Ways to forge a run's records, and to compare what audits make of them."""
 
+from contextlib import closing
+from itertools import permutations
+
 import numpy as np
 from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.rows import RECORD
+from swapchain.formats import entries as e
 from swapchain.formats.folder import RunFolder
+from swapchain.storage.store import Store, fold
 
 
 class Run(RunFolder):
@@ -62,3 +67,13 @@ def result(run, workers=1):
 
 def blocks(run):
     return sum(trace.stat().st_blocks for trace in (run.path / "traces").iterdir())
+
+
+def void_pair(run, pair):
+    """On both disks of beech and clover."""
+    for here, there in permutations([run.number("beech"), run.number("clover")]):
+        with closing(Store(run.disk(here))) as store:
+            stream = fold(store.frames())[there][0]
+            at = next(at for at, entry in enumerate(stream) if getattr(entry, "chain", 0) == pair)
+            stream[at] = e.Void(stream[at].chain, stream[at].request)
+            store.append(1 << 40, [e.Frame(there, 0, 0, stream)])

@@ -4,7 +4,7 @@ import shutil
 
 import numpy as np
 import pytest
-from audit.forging import Run, blocks, change, flip, remove, repeat, result
+from audit.forging import Run, blocks, change, flip, remove, repeat, result, void_pair
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
@@ -161,21 +161,20 @@ def test_one_lost_record_of_a_pair_is_no_violation(run, name, kind):
     assert summary.findings == {} and summary.unchecked
 
 
-def test_a_pair_may_be_void_for_a_restart_that_came_before_its_identity(demo):
+def test_a_pair_may_be_void_for_a_restart_that_came_before_its_identity(run):
     """The sequencer goes on leasing until it hears that the follower has forgotten the circuit."""
-    kill = '{{at_ms = {}, do = "kill", nodes = ["clover", "dogwood", "fern"], for_ms = 0.1}}'
-    kills = ", ".join(map(kill.format, range(300, 4000, 473)))
-    run = demo(
-        "protocol.scheduler=greedy", "duration_ms=4000", "protocol.commit=confirmed", f"fault=[{kills}]"
-    )
-    tables, boots = audit_tables(run), run.read("fern")
-    boots = boots["time"][boots["kind"] == r.BOOT]
-    void = tables.pairs[
-        tables.pairs["void"] & (tables.pairs["loaded"] < 0).all(axis=1)
-    ]  # opened at neither end
-    since_boot = (void["chain"] // e.ID_NODES)[:, None] - boots
-    assert ((since_boot > 1500) & (since_boot < 10_000)).any()
-    assert tables.summary.findings == {}
+    pair = next(p for p in kept_pairs(run)[5:] if p - chain_records(run, p)["id"][0] > 10_000 * e.ID_NODES)
+    booked = chain_records(run, pair)["id"][0] // e.ID_NODES
+    for name in ("beech", "clover"):
+        forge_pair(run, pair, name, r.OPEN, remove)
+    void_pair(run, pair)
+    records = run.read("clover")
+    for time, excused in ((booked - 2000, False), (booked + 2000, True)):
+        boot = records[:1].copy()
+        boot["time"] = time
+        run.write("clover", np.insert(records, np.searchsorted(records["time"], time), boot))
+        found = audit(run).findings["outcome"]
+        assert any(f"pair {pair} is void, but neither end missed it" in words for words in found) != excused
 
 
 @pytest.fixture

@@ -1,11 +1,10 @@
 """A pair may open at one end only, or be void, only where a fault, a loss or a late message can be the cause."""
 
-from contextlib import closing
-from itertools import permutations
 from shutil import rmtree
 
 import numpy as np
 import pytest
+from audit.forging import void_pair
 from msgspec import json
 from msgspec.structs import replace
 
@@ -14,7 +13,6 @@ from swapchain.audit.check import audit, audit_tables
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
 from swapchain.formats.folder import FaultEvent
-from swapchain.storage.store import Store, fold
 
 UNEXPLAINED = "no fault, loss or late message explains it"
 
@@ -43,12 +41,7 @@ def withhold(run, *kinds):
     records = run.read("clover")
     opening = records[(records["kind"] == r.OPEN) & (records["b"] == run.number("beech"))][-20]
     run.write("clover", records[(records["id"] != opening["id"]) | ~np.isin(records["kind"], kinds)])
-    for here, there in permutations([run.number("beech"), run.number("clover")]):
-        with closing(Store(run.disk(here))) as store:
-            stream = fold(store.frames())[there][0]
-            at = next(at for at, entry in enumerate(stream) if getattr(entry, "chain", 0) == opening["id"])
-            stream[at] = e.Void(stream[at].chain, stream[at].request)
-            store.append(1 << 40, [e.Frame(there, 0, 0, stream)])
+    void_pair(run, opening["id"])
     return int(opening["time"])
 
 
