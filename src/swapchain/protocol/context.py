@@ -5,7 +5,8 @@ from typing import Final
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
-from swapchain.protocol.calendar import Calendar
+from swapchain.protocol.calendar import Calendar, MemoryDemand
+from swapchain.protocol.circuit_calendar import CircuitCalendar
 from swapchain.protocol.identities import first_stamp
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import LinkPort, Runtime
@@ -28,6 +29,7 @@ class NodeContext:
         # A slot that is finer than the clocks would only cost time.
         self.slot = network.on_tick(max(network.slot, network.clock_error // 2))
         self.calendar: Final = Calendar(network.memories[me], self.slot, not network.is_endpoint[me])
+        self.circuit_calendar: Final = CircuitCalendar(self.calendar, network.memories[me], self.slot, network.base_timeout)
         self.ports: Final = IdentityMap[LinkPort]()
         for other in network.spans[me]:
             self.ports[other] = runtime.port(other)
@@ -42,3 +44,10 @@ class NodeContext:
         self.usable_from = (
             boot + longest + 2 * network.clock_error + 1 if boot and network.is_endpoint[me] else 0
         )
+
+    def earliest(self, now: int, demand: MemoryDemand, soonest: int, urgent: bool, circuit: bool) -> int:
+        """The first start, from `soonest` on, at which a chain or a circuit fits."""
+        if circuit:
+            return self.circuit_calendar.earliest(now, demand, soonest, urgent)
+        self.circuit_calendar.last_chain = now
+        return self.calendar.earliest(now, demand, soonest, urgent)

@@ -54,7 +54,7 @@ class CircuitRole(SideListener):
         ]
         self._sharing: Final = sharing
         self._trying = False
-        context.calendar.book(plan.demand, start)
+        context.circuit_calendar.book(plan.demand, start)
         context.runtime.set_timer(self, start + plan.first_load)
 
     def receive(self, now: int, sender: int, message: CircuitMessage) -> None:
@@ -115,7 +115,7 @@ class CircuitRole(SideListener):
         self.closed = True
         self.context.runtime.cancel(self)
         if now < self.end:
-            self.context.calendar.book(self.plan.demand, self.start, -1)
+            self.context.circuit_calendar.book(self.plan.demand, self.start, -1)
         for side in self.sides:
             side.stop()
         for index, side in enumerate(self.sides):

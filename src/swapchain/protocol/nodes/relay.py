@@ -222,10 +222,10 @@ class RelayNode:
     def _answer(self, now: int, node_plan: RoutePlace, book: Book) -> bool:
         """Take the booking, or decline it with the first start that would do."""
         self.prune(now)
-        context = self._context
+        context, circuit = self._context, isinstance(node_plan, CircuitNodePlan)
         self._held.release(now, book.request, book.start)
-        start = context.calendar.earliest(
-            now, node_plan.demand, max(book.start, context.usable_from), book.urgent
+        start = context.earliest(
+            now, node_plan.demand, max(book.start, context.usable_from), book.urgent, circuit
         )
         link_down = not node_plan.last and context.ports[node_plan.next].down
         if link_down:
@@ -250,7 +250,7 @@ class RelayNode:
                 if node_plan.last or book.urgent
                 else now + node_plan.restart
             )
-            start = context.calendar.earliest(now, node_plan.demand, soonest, book.urgent)
+            start = context.earliest(now, node_plan.demand, soonest, book.urgent, circuit)
             if node_plan.last:  # an end holds no start: it has a queue, which the booking would jump
                 self.on_postponed(now, node_plan.planner, start - book.start)
             else:

@@ -1,0 +1,43 @@
+"""Where a node serves chains too, it keeps most of its memories from circuits.
+
+Circuits last long and are booked far ahead. Left alone they would fill a node, and every chain would wait for them.
+"""
+
+import os
+from typing import Final
+
+from swapchain.protocol.calendar import Calendar, MemoryDemand
+
+_ROOM: Final = float(os.environ.get("ROOM", "0.25"))  # a circuit is taken only where the others have less than this share
+_REMEMBERED: Final = 20  # base timeouts for which a chain's booking shows that the node serves chains
+
+
+class CircuitCalendar:
+    """Enters circuits in the node's calendar, and in a second one that holds only them."""
+
+    def __init__(self, calendar: Calendar, memories: int, slot: int, base_timeout: int) -> None:
+        self.last_chain = -1 << 60
+        self._calendar: Final = calendar
+        self._memories: Final = memories
+        self._slot: Final = slot
+        self._remembered: Final = _REMEMBERED * base_timeout
+        self._circuits: Calendar | None = None  # made on first use
+
+    def earliest(self, now: int, demand: MemoryDemand, soonest: int, urgent: bool) -> int:
+        start: int = self._calendar.earliest(now, demand, soonest, urgent)
+        circuits = self._own_calendar()
+        one_more = MemoryDemand(self._slot, [(0, demand.length, 1.0)] if demand.length else [])
+        while (later := int(circuits.earliest(now, one_more, start, False))) != start:
+            if now > self.last_chain + self._remembered:
+                break
+            start = self._calendar.earliest(now, demand, later, urgent)
+        return start
+
+    def book(self, demand: MemoryDemand, start: int, sign: int = 1) -> None:
+        self._calendar.book(demand, start, sign)
+        self._own_calendar().book(demand, start, sign)
+
+    def _own_calendar(self) -> Calendar:
+        if self._circuits is None:
+            self._circuits = Calendar(int(_ROOM * self._memories) + 1, self._slot, False)
+        return self._circuits
