@@ -9,7 +9,9 @@ from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask, Link
 from swapchain.hardware.device import GoodTries, QuantumLink
 from swapchain.policies import LEFT, RIGHT, Clear, Discard, Segment, Swap, View, Wait
+from swapchain.protocol.calendar import Calendar, MemoryDemand
 from swapchain.protocol.circuit.consult import consult
+from swapchain.protocol.circuit_calendar import CircuitCalendar
 
 GREEDY = "protocol.scheduler=greedy"
 
@@ -76,3 +78,14 @@ def test_a_sequencer_leases_early_where_the_fidelity_leaves_no_time_to_wait(tmp_
         ).summary.delivered
         == 1
     )
+
+
+@pytest.mark.parametrize("chains", [False, True])
+def test_circuits_fill_a_node_only_if_it_serves_no_chains(chains):
+    calendar = CircuitCalendar(Calendar(16, 100, False), 16, 100, 50_000)
+    calendar.last_chain = 0 if chains else calendar.last_chain
+    demand, starts = MemoryDemand(100, [(0, 10_000, 4.0)]), []
+    for _ in range(5):
+        starts.append(calendar.earliest(0, demand, 1000, False))
+        calendar.book(demand, starts[-1])
+    assert starts.count(1000) == (3 if chains else 4) and starts[-1] >= 11_000

@@ -1,14 +1,13 @@
-"""Where a node serves chains too, it keeps most of its memories from circuits.
+"""Where a node serves chains too, it keeps some of its memories from circuits.
 
 Circuits last long and are booked far ahead. Left alone they would fill a node, and every chain would wait for them.
 """
 
-import os
 from typing import Final
 
 from swapchain.protocol.calendar import Calendar, MemoryDemand
 
-_ROOM: Final = float(os.environ.get("ROOM", "0.25"))  # a circuit is taken only where the others have less than this share
+_ROOM: Final = 0.5  # a circuit is taken only where the others have at most this share
 _REMEMBERED: Final = 20  # base timeouts for which a chain's booking shows that the node serves chains
 
 

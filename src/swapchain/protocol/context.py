@@ -29,7 +29,9 @@ class NodeContext:
         # A slot that is finer than the clocks would only cost time.
         self.slot = network.on_tick(max(network.slot, network.clock_error // 2))
         self.calendar: Final = Calendar(network.memories[me], self.slot, not network.is_endpoint[me])
-        self.circuit_calendar: Final = CircuitCalendar(self.calendar, network.memories[me], self.slot, network.base_timeout)
+        self.circuit_calendar: Final = CircuitCalendar(
+            self.calendar, network.memories[me], self.slot, network.base_timeout
+        )
         self.ports: Final = IdentityMap[LinkPort]()
         for other in network.spans[me]:
             self.ports[other] = runtime.port(other)

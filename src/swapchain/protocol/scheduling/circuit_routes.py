@@ -19,7 +19,6 @@ class CircuitRouteState(Route):
         network, least = context.network, route.plan(1)
         super().__init__(network, route.nodes, MemoryDemand(context.slot, []), least.table.lead)
         self.circuits: Final = route
-        self.memory_time = least.size.cost_per_pair
         self.takes = network.crossing(route.nodes) + least.table.hold
         self.pair_time = float(self.lead + max(least.first_pair, self.takes))
         self.least_gap = 1 / max(route.plan(_MANY).rate, 1e-15)

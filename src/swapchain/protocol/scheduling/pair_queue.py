@@ -8,8 +8,6 @@ from collections.abc import Callable
 from typing import Final
 
 from swapchain.formats import records
-from swapchain.hardware.rng import RANGE, hash_wide
-from swapchain.protocol.identities import stamp_of
 from swapchain.planning.circuits import CircuitPlan
 from swapchain.planning.heap import Heap
 from swapchain.protocol.context import NodeContext
@@ -21,9 +19,6 @@ from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 _OUTGROWN: Final = 1.5  # a circuit is replaced by one that is so many times as fast
-import os
-_LONGEST_YIELD: Final = float(os.environ.get("CAP","0.4"))  # of the time that a request is given
-_LEAST: Final = float(os.environ.get("LEAST","0"))
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
@@ -142,8 +137,7 @@ class PairQueue(Timer):
         self._open.remove(circuit)
         circuit.review = None
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
-        declined = cause in (records.DECLINED, records.NO_HERALD) and self._queued is None
-        if abort is not None and declined and now >= self._yields_until(now):
+        if abort is not None and cause in (records.DECLINED, records.NO_HERALD) and self._queued is None:
             self._queued = circuit
             self._scheduler.on_declined(now, circuit, abort.hint)
             return
@@ -161,7 +155,6 @@ class PairQueue(Timer):
         due = max(self._prune_at, 2 * now - self._changed_at)  # ever more seldom while nothing changes
         if self._queued is None:
             end, successor_due = self._successor() if self._open else (0, now)
-            successor_due = max(successor_due, self._yields_until(now))
             if now >= successor_due:
                 first = min(self._waiting(), key=lambda booking: booking.turn)
                 self._queued = CircuitBooking(self, first, now)
@@ -171,19 +164,6 @@ class PairQueue(Timer):
             else:
                 due = min(due, successor_due)
         self._context.runtime.set_timer_by(self, max(due, now + 1))
-
-    def _yields_until(self, now: int) -> int:
-        """Until when the waiting pairs leave the network to chains. Queues that began together must not stay in step."""
-        until = NEVER
-        for booking in self._waiting():
-            job, since = booking.job, stamp_of(booking.since())
-            cost = booking.route_set.usual_route().memory_time
-            fair = max(self._scheduler.chain_waits.fair_wait(now, cost), _LEAST * cost)
-            if not fair:
-                return 0
-            longest = _LONGEST_YIELD * (job.deadline - since) / (job.pairs - job.delivered + 1) * 2
-            until = min(until, since + int(min(fair, longest) * (1 - float(hash_wide(0, job.id)) / RANGE / 2)))
-        return until
 
     def _agreed_by(self, now: int, booking: Booking) -> int:
         """When to start for a request that the follower does not have yet, if its halves could not wait for that."""

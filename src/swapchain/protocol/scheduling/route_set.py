@@ -35,7 +35,6 @@ class RouteState(Route):
         self.node_plan: Final = NodePlan(context, plan.table)
         super().__init__(context.network, plan.table.nodes, self.node_plan.demand, plan.lead)
         self.plan = plan
-        self.memory_time = plan.cost
         self.cost = 0.0  # for the utility that it gives, at the nodes' prices
         self.planned_cost = 0.0  # when the planner last looked for a better timetable
         self.takes = plan.table.opens + plan.table.hold

@@ -20,16 +20,11 @@ from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.booking_end import BookingEnd
-from swapchain.protocol.scheduling.chain_waits import ChainWaits
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
 from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 
-import os
-_FIT: Final = os.environ.get("FIT","1")!="0"
-_BACK: Final = os.environ.get("FIT","1")!="2"
-_NOHOL: Final = os.environ.get("NOHOL","1")=="1"
 _MOST_ROUTE_SETS: Final = 20_000
 _HORIZON: Final = 2  # base timeouts for which an end fills its own calendar
 _URGENT_AFTER: Final = 6  # base timeouts since a request's first booking
@@ -45,7 +40,6 @@ class ChainScheduler(Timer):
         self.for_circuits: list[
             Booking
         ] = []  # pairs that circuits are to make, until the endpoint queues them
-        self.chain_waits: Final = ChainWaits(context.network.base_timeout)
         self.failover: Final = failover
         self.prices: Final = HeardPrices(context)
         self.booking_end: Final = BookingEnd(context.me, context.network.base_timeout)
@@ -129,14 +123,8 @@ class ChainScheduler(Timer):
         """Book again. A node named a start that would do. Without one, the booking may have come too late."""
         route_state, network = booking.route_state, self._context.network
         assert route_state is not None
-        if hint and _FIT and booking.route_set.by_circuit:
-            if _BACK:
-                route_state.on_declined(now, hint - booking.soonest)
-            if self._place_at(now, booking, route_state, hint):
-                self._again = append(self._again, booking)
-            else:
-                booking.delay = hint - now - route_state.lead
-                self.schedule(booking)
+        if hint and booking.route_set.by_circuit:
+            self._move_circuit(now, booking, route_state, hint)
             return
         had = min(route_state.backoff(now), booking.start - booking.soonest)  # so one outage counts once
         booking.delay = hint - booking.soonest if hint else had + network.late_after
@@ -186,9 +174,6 @@ class ChainScheduler(Timer):
                 self._waited += (now - booking.queued - self._waited) // 8
             if route_state is not None and booking.start + route_state.takes < self._latest_opening(booking):
                 route_state.on_booked(now, 1)
-                if not booking.route_set.by_circuit:
-                    wait = self._waited + booking.start - booking.soonest
-                    self.chain_waits.on_booked(now, wait, route_state.memory_time)
                 return booking
             if booking.wanted(now):
                 self._strand(now, booking)
@@ -197,6 +182,14 @@ class ChainScheduler(Timer):
         if len(self._stranded):
             self._context.runtime.set_timer_by(self, self._stranded_until)
         return None
+
+    def _move_circuit(self, now: int, booking: Booking, route: Route, start: int) -> None:
+        """Gaps for circuits are rare, so one takes each start that is named, until all nodes of its route have room."""
+        if self._place_at(now, booking, route, start):
+            self._again = append(self._again, booking)
+        else:
+            booking.delay = start - now - route.lead
+            self.schedule(booking)
 
     def _route_set_of(self, job: Job) -> RouteSet:
         if job.route_set is None:
@@ -230,13 +223,13 @@ class ChainScheduler(Timer):
             self._resume = now + base_timeout // 4
             return False
         circuit = booking.route_set.by_circuit
-        booking.urgent = (circuit and _FIT) or now - booking.first_booked > _URGENT_AFTER * base_timeout
+        booking.urgent = circuit or now - booking.first_booked > _URGENT_AFTER * base_timeout
         crowded = route_state is booking.route_state or booking.declines > _DECLINES_WITH_HINT
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, self._usable_from(route_state), booking.not_before)
         start = context.earliest(now, route_state.demand, wanted + 1, booking.urgent, circuit)
         too_far_ahead = start - max(wanted + base_timeout // 4 + slot, now + _HORIZON * base_timeout)
-        if too_far_ahead > 0 and not (booking.route_set.by_circuit and _NOHOL):  # no queue should wait for so large a gap
+        if too_far_ahead > 0 and not circuit:  # the queue must not wait for a gap as large as a circuit
             self._resume = now + min(too_far_ahead, base_timeout // 4)
             return False
         booking.route_state, booking.soonest, booking.start, booking.delay = route_state, soonest, start, 0
@@ -258,7 +251,10 @@ class ChainScheduler(Timer):
             return False
         if best is not route_state and best.wait(now) + best.price <= start - soonest + route_state.price:
             return False
-        if self._context.earliest(now, route_state.demand, start, True, booking.route_set.by_circuit) != start:
+        if (
+            self._context.earliest(now, route_state.demand, start, True, booking.route_set.by_circuit)
+            != start
+        ):
             return False
         booking.soonest, booking.start, booking.delay = soonest, start, 0
         return True
