@@ -1,5 +1,7 @@
 # A fair greedy scheduler
 
+This is the first `greedy`, which [circuits](circuit-plans.md) have replaced.
+
 ## The problem
 
 The calendar needs a rival that its doubters would accept: chains take free memories hop by hop and hold them until
@@ -14,7 +16,7 @@ auditor passes it under crashes and loss.
 
 Links start as the booking passes. The first end then holds its half for a round trip, which `skew12` cannot afford, so
 such routes start their links as `auto` would. Starting all together (`order = "parallel"`) turned out better on most
-loads, and [the study](../docs/orders.md) shows both.
+loads, as the study of that time showed.
 
 ## The window
 

@@ -65,7 +65,10 @@ included the quickest round trip as well as the quickest crossing.
 We had expected skew to hurt every order. It hurts `parallel` and helps `sequential`, which in the slow direction comes close to
 being `auto`. The runs are in [the study](../docs/orders.md).
 
-## The study's method
+## The first study's method
+
+This was the study of timetables alone, up to 686537b. Its verdict on nesting was misleading, as [circuits](circuit-plans.md) showed. Its finding that `auto` loses up to a
+sixth on one crowded, even line has shrunk: on six seeds `auto` now gives 2 to 6% less than `parallel` at 5 hops, and the same within 2% at 8.
 
 | Term | Means |
 |---|---|
