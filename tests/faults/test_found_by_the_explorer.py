@@ -5,14 +5,16 @@ from contextlib import closing
 import pytest
 from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network, one
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from swapchain.audit.check import audit
 from swapchain.client_protocol.messages import Submit
 from swapchain.explore.case import Case, ClientStep, FullDisk, Script
+from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
 from swapchain.formats import records
 from swapchain.formats.entries import Delivered, Frame, Request
-from swapchain.formats.scenario_model import Ask
+from swapchain.formats.scenario_model import Arrival, Ask
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.runtime.applications import SiteApplications
@@ -255,3 +257,28 @@ def test_a_long_attempt_period_does_not_hold_up_a_restore(tmp_path, cut_ms):
     hardware = ("hardware.attempt_ms=80", "hardware.fade_ms=200", "hardware.disk_ms=0")
     scenario = network(line(1, 0.005), *SURE, *hardware, requests=one(), faults=faults)
     assert judge(Case(scenario)).failures == ()
+
+
+def test_the_two_sides_of_a_poor_link_meet_although_their_clocks_differ_by_many_delays(tmp_path):
+    """Each side held its one memory for a herald, through nearly all the tries that the other made."""
+    case = draw_case(107934)
+    scenario = replace(
+        case.scenario, faults=(), demand=(), arrivals=(Arrival(Ask(0, 5, "keep", 1, 30_000, 20, 0), 0),)
+    )
+    assert scenario.hardware.clock_error_ms > 50 * max(link.delay_ab_ms for link in scenario.links)
+    assert audited(scenario, tmp_path).summary.delivered == 1
+
+
+def test_a_short_circuit_waits_for_a_follower_whose_clock_is_behind(tmp_path):
+    hardware = ("clock_error_ms=0.002", "fade_ms=0.1", "fade_spread_ms=0", "link_success=0.3", "disk_ms=0.05")
+    settings = (
+        *(f"hardware.{key}" for key in hardware),
+        "protocol.scheduler=auto",
+        "protocol.cutoff_ms=1",
+        "duration_ms=1",
+    )
+    for seed in range(1, 13):
+        scenario = network(
+            ["a b 0.001", "b c 0.001"], *settings, f"seed={seed}", requests=one(kind="measure", deadline_ms=3)
+        )
+        assert audited(scenario, tmp_path).summary.delivered == 1

@@ -69,7 +69,9 @@ def circuit_hop(network: Network, span: DirectedLink) -> Hop:
     """
     if span.success >= _POOR_LINK:
         return Hop(network, span, 1, 1)
-    return Hop(network, span, 1, 1, network.on_tick(max(max(span.out, span.back) + network.jitter, 1)))
+    # If tries worked more often than heralds come, each side could wait through all that the other makes.
+    apart = int(2 * span.success * _period(network, span))
+    return Hop(network, span, 1, 1, network.on_tick(max(max(span.out, span.back) + network.jitter, apart, 1)))
 
 
 def link_chance(span: DirectedLink, tries: int) -> float:

@@ -80,6 +80,6 @@ class CircuitNodePlan(RoutePlace):
         self.length: int = table.length + max([link.start for link in table.links])
         self.lending: int = table.lending
         # How long after the last tick the node still swaps or leases. An end waits for the last swap's result.
-        self.drain: int = table.drain + (way_back if len(self.sides) == 1 else 0)
+        self.drain: int = table.drain + (way_back + 2 * network.clock_error if len(self.sides) == 1 else 0)
         # How long after the last tick every lease is over. Until then, relays pass results on.
         self.horizon: int = table.drain + 2 * self.round_trip + self.hold + network.longest_tail
