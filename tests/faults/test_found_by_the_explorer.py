@@ -5,16 +5,14 @@ from contextlib import closing
 import pytest
 from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, network, one
 from msgspec import msgpack
-from msgspec.structs import replace
 
 from swapchain.audit.check import audit
 from swapchain.client_protocol.messages import Submit
 from swapchain.explore.case import Case, ClientStep, FullDisk, Script
-from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
 from swapchain.formats import records
 from swapchain.formats.entries import Delivered, Frame, Request
-from swapchain.formats.scenario_model import Arrival, Ask
+from swapchain.formats.scenario_model import Ask
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.runtime.applications import SiteApplications
@@ -261,12 +259,22 @@ def test_a_long_attempt_period_does_not_hold_up_a_restore(tmp_path, cut_ms):
 
 def test_the_two_sides_of_a_poor_link_meet_although_their_clocks_differ_by_many_delays(tmp_path):
     """Each side held its one memory for a herald, through nearly all the tries that the other made."""
-    case = draw_case(107934)
-    scenario = replace(
-        case.scenario, faults=(), demand=(), arrivals=(Arrival(Ask(0, 5, "keep", 1, 30_000, 20, 0), 0),)
+    hardware = (
+        "clock_error_ms=20",
+        "fade_ms=1000",
+        "link_success=0.3",
+        "relay_memories=2",
+        "swap_success=0.5",
     )
-    assert scenario.hardware.clock_error_ms > 50 * max(link.delay_ab_ms for link in scenario.links)
-    assert audited(scenario, tmp_path).summary.delivered == 1
+    settings = (*(f"hardware.{key}" for key in hardware), "protocol.scheduler=greedy")
+    for seed in range(1, 5):
+        scenario = network(line(3, 0.2), *settings, f"seed={seed}", requests=one(pairs=3, min_fidelity=0))
+        run = audited(scenario, tmp_path)
+        loads = run.records("r1", records.LOAD), run.records("r2", records.LOAD)
+        here, there = (
+            set(rows[["id", "c"]][rows["b"] == far].tolist()) for rows, far in zip(loads, (3, 2), strict=True)
+        )
+        assert len(here & there) > min(len(here), len(there)) / 4
 
 
 def test_a_short_circuit_waits_for_a_follower_whose_clock_is_behind(tmp_path):
