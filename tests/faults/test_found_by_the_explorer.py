@@ -290,3 +290,11 @@ def test_a_short_circuit_waits_for_a_follower_whose_clock_is_behind(tmp_path):
             ["a b 0.001", "b c 0.001"], *settings, f"seed={seed}", requests=one(kind="measure", deadline_ms=3)
         )
         assert audited(scenario, tmp_path).summary.delivered == 1
+
+
+def test_links_that_should_start_together_are_not_put_on_different_ticks(tmp_path):
+    """The long link should start a little sooner. A whole tick sooner, its pair is too old for this fidelity."""
+    settings = ("protocol.scheduler=greedy", "hardware.attempt_ms=80", "hardware.fade_ms=200")
+    requests = one(kind="measure", min_fidelity=0.95)
+    scenario = network(["a r1 0.8", "r1 r2 0.8", "r2 b 2.8"], *settings, requests=requests)
+    assert audited(scenario, tmp_path).summary.delivered == 1

@@ -86,6 +86,9 @@ def _chance(planner: Planner, site: str, probe: messages.Submit) -> float:
 
 def _circuit_chance(plan: CircuitPlan, deadline: int, arrives: float) -> float:
     """That a circuit gives a pair in a thousandth of the deadline, which is about what one chain takes."""
+    timing = plan.size.timing
+    if timing.network.scenario.protocol.cutoff_ms is not None and plan.table.cutoff < timing.oldest:
+        return 0.0  # the scenario's own cut-off discards every segment before its last swap
     return min(deadline / 1000 / max(plan.first_pair, 1), 1) * pow(arrives, 7 * len(plan.table.links))
 
 

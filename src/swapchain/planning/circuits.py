@@ -84,7 +84,7 @@ class CircuitPlan:
                 left = min(left + lending, network.memories[path[0]])
             if i == len(timing.hops) - 1:
                 right = min(right + lending, network.memories[path[-1]])
-            start = 0 if _is_study(network) else network.on_tick(timing.loads[i])
+            start = 0 if _is_study(network) else timing.loads[i] - timing.loads[i] % (network.attempt or 1)
             links.append(CircuitLink(hop.period, min(left, right) + lending, left, right, start))
         self.size: Final = size
         self.rate: Final = size.rate
