@@ -34,6 +34,12 @@ We misread two of these. The hot site's starved clients had been passed by later
 stale queue was found on another network. And for the outage, we first counted simultaneous expiries once. That gave 1,320 pairs a
 second, and 10 after the next change of a constant.
 
+**One end kept out by the other's slow, steady load.** The outside check failed on a network with poor swaps: a request for
+one pair, with 10 s to spare, waited 7.5 s and was refused, while the other end got a pair every 150 ms. Its site's earlier
+requests had expired, so it was pausing between trials, and the forecast was above a newcomer's limit of 4% of the deadline.
+We first blamed circuits, but a line of three relays showed the same under the calendar. A site with no open request now has
+the full limit of 55%, if the other end's pairs have come since its own last request ended.
+
 ## What was tried and dropped
 
 These were constants or a few lines each, and were not committed. The load is ten times `crowd300`'s capacity.

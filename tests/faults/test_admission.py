@@ -90,3 +90,15 @@ def test_both_ends_grow_cautious_whichever_made_the_requests_that_expire():
             admission.on_ended(1_000_000, job, 600_000)
         cautions.append(admission._caution)
     assert cautions[0] == cautions[1] > 1
+
+
+def test_a_site_whose_requests_expired_gets_in_while_the_other_ends_are_served(tmp_path):
+    """Its pause between trials lasts longer than the patient request may wait."""
+    hopeless = [(Ask(A, B, pairs=1000, deadline_ms=2000), 0)]
+    patient = [(Ask(A, B, deadline_ms=3000), 3500)]
+    scenario = network(
+        line(3), "duration_ms=7000", "hardware.swap_success=0.25",
+        clients=[(Ask(B, A), 2)], requests=hopeless + patient,
+    )  # fmt: skip
+    summary = audited(scenario, tmp_path).summary
+    assert (summary.expired, summary.refused) == (1, 0)

@@ -180,6 +180,9 @@ class Admission:
             return False
         age = now - applicant.since
         limit = self._limit(applicant) * (1.0 + _SENIORITY * age / (age + allowed))
+        if not self._mine and self.forecast.requests and self.forecast.last_pair > self._last_end:
+            # The other end's pairs show what a trial would. Its load must not keep this end out altogether.
+            limit = max(limit, _NEWCOMER * allowed)
         if self._forecast(now, applicant) * self._caution <= min(limit, _MOST_OF_REST * left):
             return True
         if applicant.pairs * applicant.least_gap > allowed:
