@@ -298,3 +298,16 @@ def test_links_that_should_start_together_are_not_put_on_different_ticks(tmp_pat
     requests = one(kind="measure", min_fidelity=0.95)
     scenario = network(["a r1 0.8", "r1 r2 0.8", "r2 b 2.8"], *settings, requests=requests)
     assert audited(scenario, tmp_path).summary.delivered == 1
+
+
+def test_the_sequencer_does_not_wait_for_a_lease_where_clock_error_leaves_no_time(tmp_path):
+    hardware = ("clock_error_ms=3", "fade_spread_ms=0", "link_success=0.1", "swap_success=0.5")
+    settings = (
+        *(f"hardware.{key}" for key in hardware),
+        "protocol.scheduler=greedy",
+        "protocol.order=nested",
+    )
+    links = ["a r1 1.5 3.4", "r1 r2 1 3.4", "r2 b 8.3 1.2"]
+    for seed in range(1, 5):
+        scenario = network(links, *settings, f"seed={seed}", requests=one(deadline_ms=5000))
+        assert audited(scenario, tmp_path).summary.delivered == 1

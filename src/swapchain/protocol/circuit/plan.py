@@ -64,9 +64,11 @@ class CircuitNodePlan(RoutePlace):
         self.to_sequencer: int = network.crossing(nodes[place::-1])
         self.to_follower: int = network.crossing(nodes[place:])
         self.round_trip: int = network.crossing(nodes) + network.crossing(nodes[::-1])
-        # Whether an end's half lasts, and keeps its fidelity, through a whole handshake with as much time to spare.
+        # Whether an end's half lasts, and keeps its fidelity, through a handshake and as long again, or all the swaps.
         lasts = min(self.longest_lease, self.most_stored // 4)
-        self.has_time: bool = self.measured or 2 * (self.round_trip + self.hold) <= lasts
+        spent = self.round_trip + self.hold
+        swapping = table.drain + 6 * network.clock_error  # from the first load until the last swap
+        self.has_time: bool = self.measured or spent + max(spent, swapping) <= lasts
         # How long before a lease expires this node must swap or lease, for a pair that is worth its partners.
         out, back = table.confirms if table.grade == CONFIRMED and (self.strict or self.has_time) else (0, 0)
         self.notice: int = (
