@@ -23,3 +23,6 @@ Our wrong guess was that circuits were what held the rate down. With every circu
 Sites serve chains in the order of their requests, so a four-hop chain, which works one time in eight, is retried ahead of the two-hop chains that would
 make most pairs. The target of 7,500 needs queues that favour cheap chains. The target of 1% starved needs circuits to avoid crowded relays: they now
 keep to their first route and heed no prices, and half of their bookings end more than 0.8 s ahead. Neither is built.
+
+The whole scenario, with 12 simulated seconds, gave 3,985 pairs a second with 963 of 5,000 clients starved and no violation (f4c0056, `run`, compiled).
+Timetables alone gave about 2,500 with 3,249 starved.
