@@ -35,7 +35,7 @@ def plan(command):
             "49.0 ms are available. A measure request would be",
         ),
         ("skew12 west east --set protocol.scheduler=greedy", "every route has a circuit"),
-        ("crowd300 --set protocol.scheduler=auto --set hardware.link_success=0.1", "by circuit"),
+        ("crowd300 --set protocol.scheduler=auto --set hardware.swap_success=0.2", "by circuit"),
         ("skew12 west east --kind measure", "west to east: measured"),
         ("skew12 west east --min-fidelity 0.95", "Refused as low_fidelity"),
         ("skew12", "100% of the demand can be served"),

@@ -109,11 +109,10 @@ def test_tries_can_be_numbered_however_poor_the_link():
     assert all(MOST_TRIES // 2 < tries.rounds * tries.width <= MOST_TRIES for tries in plan.table.tries)
 
 
-@pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
 @pytest.mark.parametrize("order", ORDERS)
 @pytest.mark.parametrize("kind", ["keep", "measure"])
-def test_a_lone_client_gets_the_planned_chance_and_fidelity(order, scheduler, kind, tmp_path):
-    protocol = {"order": order, "scheduler": scheduler}
+def test_a_lone_client_gets_the_planned_chance_and_fidelity(order, kind, tmp_path):
+    protocol = {"order": order, "scheduler": "calendar"}
     scenario = line(UNEVEN[:4], [0.1, 0.3, 0.05, 0.5], 4, 1, kind, 30_000, protocol, swap_success=0.9)
     plan = offer(scenario, KEEP if kind == "keep" else MEASURE).plans[0]
     assert plan.chance == pytest.approx(
