@@ -1,18 +1,22 @@
 """Asks a policy what to do. It may be anyone's code, so its mistakes must cost only pairs."""
 
+from collections.abc import Callable, Iterable
 from itertools import islice
 from math import ceil
 from typing import Final
 
-from swapchain.policies.actions import Action, Clear, Discard, Pause, Policy, Swap, Wait
+from swapchain.policies.actions import Action, Clear, Discard, Pause, Swap, Wait
 from swapchain.policies.loading import MOST_ACTIONS
 from swapchain.policies.view import LEFT, RIGHT, View
 
 _LONGEST_WAIT: Final = float(1 << 50)
 
 
-def consult(policy: Policy, view: View) -> list[Action]:
-    """The actions that make sense. A policy that fails is taken to wait."""
+def consult(policy: Callable[[View], Iterable[object]], view: View) -> list[Action]:
+    """The actions that make sense. A policy that fails is taken to wait.
+
+    Its items are typed as objects, or compiled code would reject them all for one that is no action.
+    """
     try:
         checked = [_checked(action) for action in islice(policy(view), MOST_ACTIONS)]
     except (Exception, SystemExit):
