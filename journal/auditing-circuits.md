@@ -46,6 +46,10 @@ tries, which bounds what waits. A circuit that goes on after it was audited is r
 - A pair that opened only at a sequencer that then crashed can have no verdict, if the follower never learnt its identity. For chains the follower must supply it, so
   this is a new exception. It holds only where the follower has no commit.
 
+**A booked end that was lost with its machine.** A circuit's rows wait for its booked end, which only the sequencer records.
+When that machine was replaced between two rounds, the circuit suddenly looked long past, its rows were dropped as already
+audited, and the ledger's pairs seemed never to have opened. A circuit with rows from an earlier round is now always audited.
+
 ## Falling back
 
 An end that has the commit of a `confirmed` pair must open it as `leased` if the confirm is lost ([falling-back.md](falling-back.md)). The auditor did not demand that, because

@@ -8,6 +8,7 @@ from audit.forging import Run, blocks, change, flip, remove, repeat, result, voi
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
+from swapchain.audit.rows import ACT
 from swapchain.audit.segments import segment_numbers
 from swapchain.audit.traces import chain_records
 from swapchain.formats import entries as e
@@ -213,3 +214,18 @@ def test_a_circuit_that_outlasts_the_horizon_waits_for_its_end(run):
         live.advance(each, 40_000_000)
     says(run, "memory", "reuses the identity")
     assert any("went on after they had been audited" in line for line in audit(early).unchecked)
+
+
+def test_a_waiting_circuit_is_audited_even_if_its_booked_end_is_lost(run):
+    """As when the sequencer's machine is replaced between two live rounds."""
+    records = run.read("beech")
+    records["value"][records["kind"] == r.CIRCUIT], records["time"][-1] = 50_000_000, 60_000_000
+    run.write("beech", records)
+    live.advance(run, 20_000_000)
+    lost = 0
+    for file in run.path.glob("audit/0/acts-waiting/*/*"):
+        acts = np.fromfile(file, ACT)
+        lost += np.count_nonzero(acts["kind"] == r.CIRCUIT)
+        acts[acts["kind"] != r.CIRCUIT].tofile(file)
+    summary = audit(run)
+    assert lost and not any(summary.violations.values()) and not summary.unchecked

@@ -190,6 +190,9 @@ class Round(Auditor):
         totals.findings.skip(
             "the tries of circuits that went on after they had been audited", int(np.count_nonzero(resumed))
         )
+        # One that has waited until now is still to be audited, even if its booked end was lost with a machine.
+        waited = first < self._read_before
+        last[waited] = np.maximum(last[waited], self._settled_before)
         return circuits, last
 
     def _settled(self, rows: Rows, table: str, last: Rows, bucket: int) -> Rows:
