@@ -42,6 +42,7 @@ None of these is in the model's reach, and none let an application use a bad pai
 | No pair in 437 s, with 20 ms of clock error and links of 0.1 ms | A poor link tried once a delay. Each side then held its one memory for a herald while the other made different tries. A slot's successes are now two herald times apart on average. On one such link alone, which did not stall, that halves the rate. |
 | No pair under a long `attempt_ms` | A link that should start 1 ms after another was rounded up to the next tick, long past the cut-off. Starts are now rounded down. |
 | No pair with 3 ms of clock error | The sequencer waited for the far lease, since a handshake seemed to fit twice. That test now counts the swaps and the clock error. |
+| A run that all but stopped | A `measure` end frees a memory at its herald, so its count of held halves did not change, and it did not notice the half. The follower leased only at its next timer, in a burst of over a thousand messages. Jitter reordered those beyond link repair's window, and its reports then fed on each other. It now leases at the herald, and the sequencer keeps only 128 spare pairs. |
 | A slow restore under a long `attempt_ms` | The gaps between a ledger's retries grew with the attempt period, although messages wait for no tick. |
 | Every planned circuit raised `TypeError`, but only when compiled | mypyc took a sum of floats for an integer. |
 

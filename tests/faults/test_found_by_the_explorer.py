@@ -1,5 +1,6 @@
 """Bugs that `swapchain explore` found, each cut down to its cause."""
 
+from collections import Counter
 from contextlib import closing
 
 import pytest
@@ -311,3 +312,19 @@ def test_the_sequencer_does_not_wait_for_a_lease_where_clock_error_leaves_no_tim
     for seed in range(1, 5):
         scenario = network(links, *settings, f"seed={seed}", requests=one(deadline_ms=5000))
         assert audited(scenario, tmp_path).summary.delivered == 1
+
+
+def test_spare_measured_pairs_do_not_pile_up(tmp_path):
+    """The link makes thousands while the request goes to disk. Discarded at once, they swamped link repair."""
+    settings = (*SURE, "protocol.scheduler=greedy", "hardware.disk_ms=5", "duration_ms=1")
+    run = audited(network(["a b 0.1"], *settings, requests=one(kind="measure", pairs=100)), tmp_path)
+    times = run.records("a", records.ABORT)["time"].tolist()
+    assert run.summary.delivered == 1 and len(times) > 500
+    assert max(Counter(times).values()) < 256
+
+
+def test_a_follower_leases_a_measured_half_at_its_herald(tmp_path):
+    run = audited(
+        network(line(1), *SURE, "protocol.scheduler=greedy", requests=one(kind="measure")), tmp_path
+    )
+    assert run.records("b", records.LEASE)["time"][0] == run.records("b", records.MEASURE)["time"][0]

@@ -63,15 +63,15 @@ class CircuitRole(SideListener):
         if isinstance(message, CircuitHerald):
             if self.closed:  # the abort may have been lost
                 side.plan.port.send(Abort(self.circuit, records.UNWANTED, 0))
-            held = side.held
+            linked = side.linked
             side.on_herald(now, message)
-            changed = side.held != held
+            changed = side.linked != linked
         elif isinstance(message, ClearRelays):
             changed = self.on_clear(now, index, message.relays)
         else:
-            held = side.held
+            linked = side.linked
             side.on_named(now, message.attempt)
-            changed = side.held != held
+            changed = side.linked != linked
             if isinstance(message, SwapResult):
                 changed = self.on_result(now, index, message) or changed
             else:

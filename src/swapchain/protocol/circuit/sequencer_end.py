@@ -19,6 +19,9 @@ from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.messages import Abort
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 
+# Measured pairs that no request can take yet need no memory, so they would pile up, and be discarded in one burst.
+_MOST_SPARE: Final = 128
+
 
 class SequencerOwner(EndOwner):
     def on_leased(self, half: EndHalf) -> None:
@@ -85,6 +88,9 @@ class SequencerEnd(CircuitEnd):
                     self.discard(now, half, records.UNWANTED)
                 elif half.attempt in self.unleased:
                     due = min(due, self.last_lease(half) + 1)
+        if self.plan.measured and len(self.unleased) > _MOST_SPARE:
+            for half in self._by_promise()[:-_MOST_SPARE]:
+                self.discard(now, half, records.UNWANTED)
         return due
 
     def _by_promise(self) -> list[EndHalf]:

@@ -52,6 +52,7 @@ class CircuitSide(Timer):
         self.quota = 0  # memories, whether they try or hold a half
         self.borrowed = 0  # from the other side's quota; negative if lent
         self.held = 0
+        self.linked = 0  # all the halves that it has made, of which a `measure` end holds none
         self.paused = False
         self._owner: SideListener | None = owner
         self._context: Final = owner.context
@@ -196,6 +197,7 @@ class CircuitSide(Timer):
             loads.first += 1
             self._loaded -= 1
             self.held += 1
+            self.linked += 1
             memory = loads.memories.pop(0)
             if not loads.memories:
                 self._awaiting.remove(loads)
