@@ -105,3 +105,10 @@ delivers over 90,000 pairs. No client starves, except that under the cuts 4 of t
 | 5% loss | 98% | 0 | 329 |
 | 1% loss on one link in twenty | 100% | 0 | 138 |
 | Every link cut for 2 ms, once a second | 94% | 166 | 158 |
+
+## A storm of reports
+
+The explorer found a case that never ended, in which an end sent thousands of leases at once over a link with jitter. Numbers
+then arrive more than a window apart, so the receiver keeps starting a new sequence. Each time it abandoned its list of gaps
+but left that list's timer running, so every gap in it was reported as lost. A burst of 4,000 messages caused more than 4,000
+reports, which were a burst in their turn. The timer is now cancelled with the list.

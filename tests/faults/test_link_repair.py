@@ -27,8 +27,8 @@ GAP = 1000  # between messages
 class Link:
     """Two relays 2 ms apart. They send to stand-ins, and `lose` picks what does not get from there to the other."""
 
-    def __init__(self):
-        self.planner = Planner(Network(network(line(2), "hardware.clock_error_ms=0")))
+    def __init__(self, *settings):
+        self.planner = Planner(Network(network(line(2), "hardware.clock_error_ms=0", *settings)))
         self.routed = SimScheduler(self.planner)
         self.routed.runtimes = [self.runtime(node, 0) for node in range(4)]
         self.nodes = {node: self.runtime(node, 0) for node in (SENDER, RECEIVER)}
@@ -192,3 +192,14 @@ def test_short_cuts_cost_less_than_without_repair(tmp_path):
     assert (
         summary(tmp_path, faults=cuts).delivered > 1.2 * summary(tmp_path, UNREPAIRED, faults=cuts).delivered
     )
+
+
+@pytest.mark.parametrize("burst", [1500, 4000, 20_000])
+def test_a_link_falls_quiet_after_jitter_has_shuffled_a_large_burst(burst):
+    link = Link("channel.jitter_ms=1")
+    for number in range(burst):
+        link.nodes[SENDER].channels[RECEIVER].send(Abort(number, 0, 0))
+    for _ in range(100):
+        link.wait(GAP)
+        assert link.reports < burst
+    assert not link.flying and set(link.passed_on) == set(range(burst))

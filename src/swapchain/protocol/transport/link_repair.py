@@ -121,6 +121,8 @@ class NumberedPort(LinkPort):
         if ahead > _WINDOW or ahead < -_WINDOW or not self.link_repair.enabled:
             if not repeat:
                 self.expected += ahead + 1
+                if self._gaps is not None:  # they can no longer be filled, so all would be reported as lost
+                    self.link_repair.runtime.cancel(self._gaps)
                 self._gaps = None
             return not repeat
         gaps, number = self._gaps, self.expected + ahead
