@@ -19,7 +19,7 @@ We saw three ways, and built only the last.
 
 A circuit goes whole into one bucket. There the auditor first checks what holds for all of it: no try is loaded twice, and it keeps to
 one route. It then numbers the segments from link pairs and swaps alone, by passing the least number along and jumping pointers, and
-hands them to the checks for chains (`audit/segments.py`). What the ends call a segment is only a claim, which must be the same at both.
+hands them to the checks for chains (`audit/checks/segments.py`). What the ends call a segment is only a claim, which must be the same at both.
 
 Three things needed checks of their own.
 

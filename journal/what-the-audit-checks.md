@@ -153,7 +153,7 @@ told although it was told a later one. Requests between two sites that a lasting
 
 ## Large and long runs
 
-The audit has three phases, in `swapchain/audit/phases.py`. The calls of one phase are independent, and hand rows
+The audit has three phases, in `swapchain/audit/pipeline/phases.py`. The calls of one phase are independent, and hand rows
 to the next as files named `TABLE/BUCKET/SOURCE`. Their results are small and merge in any order, so each machine
 of a cluster can map its own nodes and reduce a share of the buckets.
 

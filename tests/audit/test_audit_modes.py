@@ -11,9 +11,9 @@ from audit.forging import blocks, result
 from swapchain.audit import live
 from swapchain.audit.check import audit
 from swapchain.audit.context import RunContext
-from swapchain.audit.exchange import FileExchange
-from swapchain.audit.partial_result import PartialResult
-from swapchain.audit.phases import Auditor, Buckets
+from swapchain.audit.pipeline.exchange import FileExchange
+from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.summary import summarise
 from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r

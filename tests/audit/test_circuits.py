@@ -8,8 +8,8 @@ from audit.forging import Run, blocks, change, flip, remove, repeat, result, voi
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
+from swapchain.audit.checks.segments import segment_numbers
 from swapchain.audit.rows import ACT
-from swapchain.audit.segments import segment_numbers
 from swapchain.audit.traces import chain_records
 from swapchain.formats import entries as e
 from swapchain.formats import records as r

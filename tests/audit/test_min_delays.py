@@ -1,8 +1,8 @@
 import networkx as nx
 import numpy as np
 
+from swapchain.audit.checks.min_delays import MinDelays, delays_near
 from swapchain.audit.context import RunContext
-from swapchain.audit.min_delays import MinDelays, delays_near
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import micros
 from swapchain.scenario.load import load_scenario

@@ -16,11 +16,11 @@ from typing import Any, Final
 
 import numpy as np
 
-from swapchain.audit.checkpoint import Round, RoundExchange, checkpoint_of
 from swapchain.audit.context import RunContext
-from swapchain.audit.exchange import Exchange, FileExchange
-from swapchain.audit.partial_result import PartialResult
-from swapchain.audit.phases import Auditor, Buckets
+from swapchain.audit.pipeline.checkpoint import Round, RoundExchange, checkpoint_of
+from swapchain.audit.pipeline.exchange import Exchange, FileExchange
+from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.rows import PAIR, REQUEST, Rows
 from swapchain.audit.summary import Summary, summarise
 from swapchain.audit.traces import TraceState

@@ -10,7 +10,9 @@ from shutil import rmtree
 import msgspec
 
 from swapchain.audit.check import default_workers, run_phases, unread
-from swapchain.audit.checkpoint import (
+from swapchain.audit.context import RunContext
+from swapchain.audit.findings import Findings
+from swapchain.audit.pipeline.checkpoint import (
     KEPT,
     Checkpoint,
     Round,
@@ -19,9 +21,7 @@ from swapchain.audit.checkpoint import (
     checkpoint_of,
     pack,
 )
-from swapchain.audit.context import RunContext
-from swapchain.audit.exchange import FileExchange
-from swapchain.audit.findings import Findings
+from swapchain.audit.pipeline.exchange import FileExchange
 from swapchain.audit.traces import TraceState
 from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import RunFolder

@@ -10,10 +10,10 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from swapchain.audit.checks.disturbances import check_faults_fired_once
 from swapchain.audit.context import RunContext
-from swapchain.audit.disturbances import check_faults_fired_once
 from swapchain.audit.findings import HEADINGS, Findings, Heading, ms
-from swapchain.audit.partial_result import WAIT, PartialResult
+from swapchain.audit.pipeline.partial_result import WAIT, PartialResult
 from swapchain.audit.rows import NEVER, Rows
 from swapchain.audit.traces import TraceState
 from swapchain.files.durable import sync

@@ -10,7 +10,7 @@ from typing import Any, Final
 import polars as pl
 from matplotlib.figure import Figure
 
-from swapchain.audit.min_delays import delays_to
+from swapchain.audit.checks.min_delays import delays_to
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED
 from swapchain.report.figures import BLUE, GREEN, GREY, INK, ORANGE, PURPLE, RED, SKY

@@ -15,10 +15,16 @@ from msgspec.structs import replace
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, default_workers, map_phase, reduce_phase, unread
-from swapchain.audit.checkpoint import Checkpoint, Round, RoundExchange, checkpoint_of, kept_trace_states
 from swapchain.audit.context import RunContext
-from swapchain.audit.partial_result import PartialResult
-from swapchain.audit.phases import Auditor, Buckets
+from swapchain.audit.pipeline.checkpoint import (
+    Checkpoint,
+    Round,
+    RoundExchange,
+    checkpoint_of,
+    kept_trace_states,
+)
+from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.summary import Summary, summarise
 from swapchain.audit.traces import TraceState
 from swapchain.cluster.control.api import AuditInput, GetAuditInput, GetRows, PhaseRequest, PhaseResult

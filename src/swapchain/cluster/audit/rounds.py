@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from swapchain.audit import live
 from swapchain.audit.check import default_workers, map_phase, reduce_phase, unread
-from swapchain.audit.checkpoint import WAITING, Checkpoint, Round, checkpoint_of, save_trace_states
 from swapchain.audit.context import RunContext
-from swapchain.audit.exchange import FileExchange, Scatter
-from swapchain.audit.partial_result import PartialResult
+from swapchain.audit.pipeline.checkpoint import WAITING, Checkpoint, Round, checkpoint_of, save_trace_states
+from swapchain.audit.pipeline.exchange import FileExchange, Scatter
+from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.rows import ACT, END, HALF, MISS
 from swapchain.audit.traces import TraceState
 from swapchain.cluster.audit.final import (

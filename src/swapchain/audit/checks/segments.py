@@ -6,8 +6,8 @@ pair, and the ends' PAIR records give it the identity that the ledger knows.
 
 import numpy as np
 
+from swapchain.audit.checks.entanglement import Chains
 from swapchain.audit.context import RunContext
-from swapchain.audit.entanglement import Chains
 from swapchain.audit.findings import Findings, ms
 from swapchain.audit.rows import IDENTITY, Rows, find, firsts, pick
 from swapchain.audit.traces import TraceState

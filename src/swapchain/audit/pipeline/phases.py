@@ -19,20 +19,22 @@ from typing import Final
 import numpy as np
 from msgspec import Struct
 
+from swapchain.audit.checks.disturbances import FaultMap
+from swapchain.audit.checks.entanglement import Chains
+from swapchain.audit.checks.leases import Ends
+from swapchain.audit.checks.ledgers import MergedLedger
+from swapchain.audit.checks.memories import TraceChunk, names_no_memory
+from swapchain.audit.checks.min_delays import MIN_DELAY, MinDelays, delays_near
+from swapchain.audit.checks.notifications import Notifications
+from swapchain.audit.checks.pairs import PairCheck, request_rows
+from swapchain.audit.checks.request_history import RequestHistories
+from swapchain.audit.checks.segments import check_pair_identities, pair_identities, split
+from swapchain.audit.checks.verdicts import Miss, Verdicts
 from swapchain.audit.context import RunContext
 from swapchain.audit.disks import Copies, encode_frame, read_disk
-from swapchain.audit.disturbances import FaultMap
-from swapchain.audit.entanglement import Chains
-from swapchain.audit.exchange import Exchange, Scatter
 from swapchain.audit.findings import Findings
-from swapchain.audit.leases import Ends
-from swapchain.audit.ledgers import MergedLedger
-from swapchain.audit.memories import TraceChunk, names_no_memory
-from swapchain.audit.min_delays import MIN_DELAY, MinDelays, delays_near
-from swapchain.audit.notifications import Notifications
-from swapchain.audit.pairs import PairCheck, request_rows
-from swapchain.audit.partial_result import PartialResult
-from swapchain.audit.request_history import RequestHistories
+from swapchain.audit.pipeline.exchange import Exchange, Scatter
+from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.rows import (
     ACT,
     END,
@@ -53,9 +55,7 @@ from swapchain.audit.rows import (
     pick,
     stable_order,
 )
-from swapchain.audit.segments import check_pair_identities, pair_identities, split
 from swapchain.audit.traces import TraceState, read_chunks
-from swapchain.audit.verdicts import Miss, Verdicts
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 

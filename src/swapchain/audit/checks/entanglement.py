@@ -6,9 +6,9 @@ from typing import Final
 
 import numpy as np
 
+from swapchain.audit.checks.min_delays import MinDelays
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, ms
-from swapchain.audit.min_delays import MinDelays
 from swapchain.audit.rows import NEVER, RowIndex, Rows, distinct, find, firsts, one_of, pick, stable_order
 from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r

@@ -23,9 +23,9 @@ import numpy as np
 from msgspec import Struct, field
 
 from swapchain.audit.context import RunContext
-from swapchain.audit.exchange import FileExchange
-from swapchain.audit.partial_result import PartialResult
-from swapchain.audit.phases import Auditor, Buckets
+from swapchain.audit.pipeline.exchange import FileExchange
+from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.rows import ACT, END, IDENTITY, MISS, NEVER, Rows, find, pick
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.errors import BadInput

@@ -3,13 +3,13 @@
 from math import nan
 from typing import Final
 
-from swapchain.audit.disturbances import drain_trouble
-from swapchain.audit.ends import UNSEEN, End
+from swapchain.audit.checks.disturbances import drain_trouble
+from swapchain.audit.checks.ends import UNSEEN, End
+from swapchain.audit.checks.notifications import Notifications, corrected
+from swapchain.audit.checks.request_history import DeliveredEntry, RequestHistories, RequestHistory
+from swapchain.audit.checks.verdicts import Verdicts
 from swapchain.audit.findings import Heading, ms
-from swapchain.audit.notifications import Notifications, corrected
-from swapchain.audit.request_history import DeliveredEntry, RequestHistories, RequestHistory
 from swapchain.audit.rows import END, NEVER, NONE, PAIR, REFUSED, REQUEST, layout
-from swapchain.audit.verdicts import Verdicts
 from swapchain.formats import entries as e
 
 _unpack_ends: Final = layout(END).iter_unpack

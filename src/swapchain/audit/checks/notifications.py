@@ -4,8 +4,8 @@ from collections import Counter
 from collections.abc import Iterable
 from typing import Final
 
+from swapchain.audit.checks.request_history import RequestHistories, RequestHistory
 from swapchain.audit.findings import Heading, ms
-from swapchain.audit.request_history import RequestHistories, RequestHistory
 from swapchain.audit.rows import NEVER
 from swapchain.formats import entries as e
 from swapchain.formats import records as r

@@ -1,7 +1,7 @@
 """Reads one ledger's entries into the history of each request, and checks that they make sense together."""
 
+from swapchain.audit.checks.ledgers import MergedLedger
 from swapchain.audit.findings import ms
-from swapchain.audit.ledgers import MergedLedger
 from swapchain.audit.rows import NEVER
 from swapchain.formats import entries as e
 from swapchain.formats.records import OUTSIDE

@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from swapchain.audit.checks.disturbances import drain_trouble
 from swapchain.audit.context import RunContext
-from swapchain.audit.disturbances import drain_trouble
 from swapchain.audit.findings import Findings, Heading
 from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState

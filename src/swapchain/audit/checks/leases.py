@@ -4,10 +4,10 @@ from collections.abc import Callable
 
 import numpy as np
 
-from swapchain.audit.disturbances import FaultMap
-from swapchain.audit.entanglement import Chains
+from swapchain.audit.checks.disturbances import FaultMap
+from swapchain.audit.checks.entanglement import Chains
+from swapchain.audit.checks.min_delays import MinDelays
 from swapchain.audit.findings import Findings, Heading, ms
-from swapchain.audit.min_delays import MinDelays
 from swapchain.audit.rows import (
     ACT,
     END,

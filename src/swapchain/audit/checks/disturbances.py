@@ -7,9 +7,9 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from swapchain.audit.checks.min_delays import delays_from, delays_to
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, ms
-from swapchain.audit.min_delays import delays_from, delays_to
 from swapchain.audit.rows import NEVER, Rows
 from swapchain.formats.scenario_model import Fault, micros
 

@@ -2,11 +2,11 @@
 
 from typing import Final, NamedTuple
 
-from swapchain.audit.disturbances import FaultMap, machine_trouble
-from swapchain.audit.ends import End
+from swapchain.audit.checks.disturbances import FaultMap, machine_trouble
+from swapchain.audit.checks.ends import End
+from swapchain.audit.checks.notifications import Notifications
+from swapchain.audit.checks.request_history import RequestHistories, RequestHistory, VoidEntry
 from swapchain.audit.findings import Heading, ms
-from swapchain.audit.notifications import Notifications
-from swapchain.audit.request_history import RequestHistories, RequestHistory, VoidEntry
 from swapchain.audit.rows import HEARD_ALL, HEARD_COMMIT, NEVER
 from swapchain.formats import entries as e
 

@@ -1,0 +1,1 @@
+"""What the auditor checks. A check takes rows and adds to the findings; it reads and writes no file."""

@@ -1,0 +1,1 @@
+"""How rows reach the checks: in phases, buckets and rounds, in any number of processes."""
