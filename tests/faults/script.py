@@ -22,7 +22,7 @@ from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.ledger.update import decode_peer_message
-from swapchain.protocol.messages import Book, Herald, Lease, Routed
+from swapchain.protocol.messages import BookRoute, Herald, Lease, Routed
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.workload import Workload
 from swapchain.sim.disk import SimDisk
@@ -71,7 +71,7 @@ def _kind(message):
     content = (
         decode_peer_message(message.payload) if isinstance(message, Routed) and message.payload else message
     )
-    return type(content).__name__
+    return "Book" if isinstance(content, BookRoute) else type(content).__name__
 
 
 class Script:
@@ -285,8 +285,8 @@ class Script:
             self._say(name, f"{_ACTS[kind]} try {half[0]}", circuit)
 
     def _note(self, name, message):
-        if isinstance(message, Book):
-            self._say(name, "books {chain}", message.chain)
+        if isinstance(message, BookRoute):
+            self._say(name, "books {chain}", message.identity)
         elif _kind(message) in _PEER_MESSAGES and message.place == 1:
             content = decode_peer_message(message.payload)
             self._say(

@@ -5,8 +5,6 @@ Times are microseconds. Node 0 is the end that plans, and link i joins node i, o
 
 from msgspec import Struct, msgpack
 
-_LONG_ARRAY = 0xDC  # in MessagePack, 16 or more items; their number follows in two bytes
-
 
 class CircuitLink(Struct, array_like=True, frozen=True):
     """At each tick a side tries on the first slots, as many as it has memories free for, up to `width`."""
@@ -18,7 +16,7 @@ class CircuitLink(Struct, array_like=True, frozen=True):
     start: int = 0  # of its tries, after the circuit's start
 
 
-class CircuitTable(Struct, array_like=True, frozen=True, tag=0):
+class CircuitTable(Struct, array_like=True, frozen=True):
     nodes: tuple[int, ...]
     links: tuple[CircuitLink, ...]
     reaches: tuple[tuple[int, int], ...]  # for each node, the two places that it joins in the nesting tree
@@ -42,8 +40,3 @@ class CircuitTable(Struct, array_like=True, frozen=True, tag=0):
 
 encode = msgpack.Encoder().encode
 decode = msgpack.Decoder(CircuitTable).decode
-
-
-def is_circuit(encoded_table: bytes) -> bool:
-    """Whether a booking's table is a circuit's. That starts with its tag, and a timetable with its nodes."""
-    return encoded_table[3 if encoded_table[0] == _LONG_ARRAY else 1] == 0

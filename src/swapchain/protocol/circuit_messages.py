@@ -4,7 +4,23 @@ from typing import Final
 
 from mypy_extensions import i64, mypyc_attr
 
-from swapchain.protocol.messages import LinkMessage
+from swapchain.protocol.messages import BookRoute, LinkMessage
+
+
+@mypyc_attr(acyclic=True)
+class BookCircuit(BookRoute):
+    """Books a circuit. Where memories are short, the lowest `seniority` comes first."""
+
+    def __init__(
+        self, circuit: i64, table_id: i64, table: bytes, start: i64, seniority: i64, bases: bytes, urgent: bool,
+        payload: bytes,
+    ) -> None:  # fmt: skip
+        super().__init__(circuit, table_id, table, start, urgent, payload)
+        self.seniority: Final = seniority
+        self.bases: Final = bases  # in which the ends of a `measure` circuit measure, a byte each
+
+    def claimant(self) -> i64:
+        return self.seniority
 
 
 @mypyc_attr(acyclic=True)

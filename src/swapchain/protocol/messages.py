@@ -20,25 +20,39 @@ class LinkMessage(Event):
     """Never changed once it is sent."""
 
 
-@mypyc_attr(acyclic=True, free_list_len=1)
-class Book(LinkMessage):
-    """Asks each node of a route in turn to take part in a chain or a circuit.
+@mypyc_attr(acyclic=True)
+class BookRoute(LinkMessage):
+    """Asks each node of a route in turn to take part in a chain or a circuit."""
 
-    For a circuit, `expiry` holds the bases in which its ends measure, and `request` is its seniority.
-    """
+    def __init__(
+        self, identity: i64, table_id: i64, table: bytes, start: i64, urgent: bool, payload: bytes
+    ) -> None:
+        self.identity: Final = identity
+        self.table_id: Final = table_id  # the first chain or circuit that had this table
+        self.table: Final = table  # a node reads it only if `table_id` is new to it
+        self.start: Final = start
+        self.payload: Final = payload  # a ledger update or empty; goes on even if the booking is declined
+        self.urgent: Final = urgent  # its request has waited long, so it may overbook
+
+    def claimant(self) -> i64:
+        """What stays the same when a declined booking is sent again, so that a node can hold a start for it."""
+        raise NotImplementedError
+
+
+@mypyc_attr(acyclic=True, free_list_len=1)
+class Book(BookRoute):
+    """Books a chain. Its table is a timetable."""
 
     def __init__(
         self, chain: i64, table_id: i64, table: bytes, start: i64, expiry: i64, request: i64, urgent: bool,
         payload: bytes,
     ) -> None:  # fmt: skip
-        self.chain: Final = chain
-        self.table_id: Final = table_id  # the first chain that had this timetable
-        self.table: Final = table  # the timetable, which a node reads only if `table_id` is new to it
-        self.start: Final = start
+        super().__init__(chain, table_id, table, start, urgent, payload)
         self.expiry: Final = expiry
         self.request: Final = request
-        self.payload: Final = payload  # a ledger update or empty; goes on even if the booking is declined
-        self.urgent: Final = urgent  # its request has waited long, so it may overbook
+
+    def claimant(self) -> i64:
+        return self.request
 
 
 @mypyc_attr(acyclic=True, free_list_len=1)

@@ -179,7 +179,11 @@ def decode_short_message(data: bytes) -> PeerMessage:
         return Query(number_at(data, 0))
     if kind == _SURCHARGE:
         return Surcharge(number_at(data, 0))
-    return Poll() if kind == _POLL else Watermark(number_at(data, 0), number_at(data, 1))
+    if kind == _POLL:
+        return Poll()
+    if kind == _WATERMARK:
+        return Watermark(number_at(data, 0), number_at(data, 1))
+    raise ValueError(f"no peer message is of kind {kind}")
 
 
 def number_at(data: bytes, place: i64) -> i64:

@@ -15,8 +15,25 @@ from librt.strings import (
 )
 from mypy_extensions import i64
 
-from swapchain.protocol.circuit_messages import CircuitHerald, ClearRelays, EndLease, SegmentLost, SwapResult
-from swapchain.protocol.messages import Abort, Book, Herald, Lease, LinkMessage, LossReport, Ping, Routed
+from swapchain.protocol.circuit_messages import (
+    BookCircuit,
+    CircuitHerald,
+    ClearRelays,
+    EndLease,
+    SegmentLost,
+    SwapResult,
+)
+from swapchain.protocol.messages import (
+    Abort,
+    Book,
+    BookRoute,
+    Herald,
+    Lease,
+    LinkMessage,
+    LossReport,
+    Ping,
+    Routed,
+)
 from swapchain.protocol.transport.link_repair import TAG_BITS
 
 _LONGEST_DELAY: Final = (1 << 62 - TAG_BITS) - 1  # twelve days
@@ -33,6 +50,7 @@ _CIRCUIT_HERALD: Final = 8
 _SWAP_RESULT: Final = 9
 _SEGMENT_LOST: Final = 10
 _CLEAR_RELAYS: Final = 11
+_BOOK_CIRCUIT: Final = 12
 
 
 def write_head(out: BytesWriter, link: int) -> None:
@@ -51,14 +69,7 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         _write(out, due, _ROUTED, len(message.body), message.last, 2 * message.place + i64(message.suspect))
         out.write(message.body)
     elif isinstance(message, Book):
-        _write(out, due, _BOOK, message.chain, len(message.payload), int(message.urgent))
-        write_i64_le(out, message.table_id)
-        write_i64_le(out, message.start)
-        write_i64_le(out, message.expiry)
-        write_i64_le(out, message.request)
-        write_i64_le(out, len(message.table))
-        out.write(message.table)
-        out.write(message.payload)
+        _write_booking(out, due, _BOOK, message, message.expiry, message.request)
     elif isinstance(message, Abort):
         _write(out, due, _ABORT, message.chain, message.cause, 0)
         write_i64_le(out, message.hint)
@@ -75,6 +86,23 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         _write(out, due, _SEGMENT_LOST, message.circuit, message.attempt, 0)
     elif isinstance(message, ClearRelays):
         _write(out, due, _CLEAR_RELAYS, message.circuit, message.relays, 0)
+    elif isinstance(message, BookCircuit):
+        _write_booking(out, due, _BOOK_CIRCUIT, message, message.seniority, len(message.bases))
+        out.write(message.bases)
+    else:
+        out.truncate(len(out) - 8)
+        raise TypeError(f"the codec cannot write a {type(message).__name__}")
+
+
+def _write_booking(out: BytesWriter, due: i64, kind: i64, book: BookRoute, first: i64, second: i64) -> None:
+    _write(out, due, kind, book.identity, len(book.payload), int(book.urgent))
+    write_i64_le(out, book.table_id)
+    write_i64_le(out, book.start)
+    write_i64_le(out, first)
+    write_i64_le(out, second)
+    write_i64_le(out, len(book.table))
+    out.write(book.table)
+    out.write(book.payload)
 
 
 def _write_swap_result(out: BytesWriter, result: SwapResult) -> None:
@@ -144,7 +172,18 @@ class BatchReader:
             return self._swap_result(wide, first, second)
         if kind in (_SEGMENT_LOST, _CLEAR_RELAYS):
             return SegmentLost(wide, first) if kind == _SEGMENT_LOST else ClearRelays(wide, first)
-        return Abort(wide, first, self._number()) if kind == _ABORT else Ping(wide, first == 1, second == 1)
+        if kind == _ABORT:
+            return Abort(wide, first, self._number())
+        if kind == _PING:
+            return Ping(wide, first == 1, second == 1)
+        if kind == _BOOK_CIRCUIT:
+            table_id, start, seniority, bases = self._number(), self._number(), self._number(), self._number()
+            table = self._bytes(self._number())
+            payload = self._bytes(first)
+            return BookCircuit(
+                wide, table_id, table, start, seniority, self._bytes(bases), second == 1, payload
+            )
+        raise ValueError(f"the codec cannot read a message of kind {kind}")
 
     def _swap_result(self, circuit: i64, attempt: i64, far: i64) -> SwapResult:
         head, oldest, far_loaded = self._number(), self._number(), self._number()

@@ -11,11 +11,11 @@ from swapchain.protocol.circuit.end import CircuitEnd
 from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.sequencer_end import SequencerEnd, SequencerOwner
+from swapchain.protocol.circuit_messages import BookCircuit
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.ledger.peer_state import PeerState
-from swapchain.protocol.messages import Book
 from swapchain.protocol.nodes.chain_manager import ChainManager
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.peer_messages import CircuitConfirm
@@ -89,18 +89,18 @@ class CircuitManager(SequencerOwner):
         payload = self._chain_manager.ledger_payload(now, self._peer_states[end.peer])
         port = node_plan.sides[0].port
         port.send(
-            Book(
-                circuit, table_id, plan.encoded_table, booking.start, _packed(bases), booking.seniority,
+            BookCircuit(
+                circuit, table_id, plan.encoded_table, booking.start, booking.seniority, bytes(bases),
                 booking.urgent, payload,
             )
         )  # fmt: skip
         if port.down:
             self._node.report_link_down(now, node_plan.nodes[:2])
 
-    def follow(self, plan: CircuitNodePlan, book: Book) -> CircuitEnd:
-        bases = _unpacked(book.expiry)
+    def follow(self, plan: CircuitNodePlan, book: BookCircuit) -> CircuitEnd:
+        bases = list(book.bases)
         return CircuitEnd(
-            self._context, plan, book.chain, book.start, book.request, self._node.sharing, bases, self
+            self._context, plan, book.identity, book.start, book.seniority, self._node.sharing, bases, self
         )
 
     def on_confirm(self, now: int, confirm: CircuitConfirm) -> None:
@@ -167,12 +167,3 @@ class CircuitManager(SequencerOwner):
             if half.terms is not None and half.grade == CONFIRMED:
                 self._chain_manager.suspect_confirm_path(now, peer_state)
             peer_state.on_miss(now, half)
-
-
-def _packed(bases: list[int]) -> int:
-    """A basis is a number from 1 to 3."""
-    return sum([basis << 2 * place for place, basis in enumerate(bases)])
-
-
-def _unpacked(packed: int) -> list[int]:
-    return [packed >> shift & 3 for shift in range(0, packed.bit_length(), 2)]

@@ -20,6 +20,7 @@ from swapchain.protocol.chain.role import ChainRole
 from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.role import CircuitRole
+from swapchain.protocol.circuit_messages import BookCircuit
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, first_stamp, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
@@ -213,10 +214,16 @@ class Endpoint(RelayNode):
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
         return EndRole(
-            self._context, node_plan, book.chain, book.start, book.expiry, book.request, self._chain_manager
+            self._context,
+            node_plan,
+            book.identity,
+            book.start,
+            book.expiry,
+            book.request,
+            self._chain_manager,
         )
 
-    def make_circuit_role(self, plan: CircuitNodePlan, book: Book) -> CircuitRole:
+    def make_circuit_role(self, plan: CircuitNodePlan, book: BookCircuit) -> CircuitRole:
         return self._circuit_manager.follow(plan, book)
 
     def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:

@@ -13,13 +13,14 @@ from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.relay import CircuitRelay
 from swapchain.protocol.circuit.role import CircuitRole, MemorySharing
 from swapchain.protocol.circuit.sharing import GreedySharing
-from swapchain.protocol.circuit_messages import CircuitHerald, CircuitMessage
+from swapchain.protocol.circuit_messages import BookCircuit, CircuitHerald, CircuitMessage
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.messages import (
     Abort,
     Book,
+    BookRoute,
     Event,
     Herald,
     Lease,
@@ -81,6 +82,8 @@ class RelayNode:
                 circuit.on_abort(now, sender, message)
         elif isinstance(message, CircuitMessage):
             self._on_circuit_message(now, sender, message)
+        elif isinstance(message, BookCircuit):
+            self._on_book(now, message)
         elif isinstance(message, Ping):
             self._context.monitors[sender].on_ping(now, message)
 
@@ -107,11 +110,11 @@ class RelayNode:
         """The last node of a chain has declined its booking, and named a start so much later."""
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
-        return RelayRole(self._context, node_plan, book.chain, book.start, book.expiry, self.roles)
+        return RelayRole(self._context, node_plan, book.identity, book.start, book.expiry, self.roles)
 
-    def make_circuit_role(self, plan: CircuitNodePlan, book: Book) -> CircuitRole:
+    def make_circuit_role(self, plan: CircuitNodePlan, book: BookCircuit) -> CircuitRole:
         return CircuitRelay(
-            self._context, plan, book.chain, book.start, book.request, self.sharing, self._policy
+            self._context, plan, book.identity, book.start, book.seniority, self.sharing, self._policy
         )
 
     def review_prices(self, now: int) -> None:
@@ -164,12 +167,12 @@ class RelayNode:
         elif isinstance(message, CircuitHerald):
             self._context.ports[sender].send(Abort(message.circuit, records.NO_HERALD, 0))
 
-    def _node_plan(self, book: Book) -> RoutePlace:
+    def _node_plan(self, book: BookRoute) -> RoutePlace:
         node_plan = self._node_plans.get(book.table_id)
         if node_plan is None:
             if len(self._node_plans) >= _MOST_NODE_PLANS:
                 self._node_plans = IdentityMap[RoutePlace]()
-            if circuit_table.is_circuit(book.table):
+            if isinstance(book, BookCircuit):
                 node_plan = CircuitNodePlan(self._context, circuit_table.decode(book.table))
             else:
                 node_plan = NodePlan(self._context, timetable.decode(book.table))
@@ -195,10 +198,10 @@ class RelayNode:
             if neighbour in (circuit.plan.previous, circuit.plan.next):
                 circuit.fail(now, records.UNWANTED)
 
-    def _on_book(self, now: int, book: Book) -> None:
+    def _on_book(self, now: int, book: BookRoute) -> None:
         """A booking that may be a repeat gets no answer: the node may already have contributed to its chain."""
         node_plan = self._node_plan(book)
-        chain = book.chain
+        chain = book.identity
         new = (
             now < book.start + node_plan.first_load
             and stamp_of(chain) >= self.first_stamp
@@ -219,11 +222,11 @@ class RelayNode:
                 route_along(node_plan.nodes, book.payload, place=node_plan.place + 1)
             )
 
-    def _answer(self, now: int, node_plan: RoutePlace, book: Book) -> bool:
+    def _answer(self, now: int, node_plan: RoutePlace, book: BookRoute) -> bool:
         """Take the booking, or decline it with the first start that would do."""
         self.prune(now)
         context, circuit = self._context, isinstance(node_plan, CircuitNodePlan)
-        self._held.release(now, book.request, book.start)
+        self._held.release(now, book.claimant(), book.start)
         start = context.earliest(
             now, node_plan.demand, max(book.start, context.usable_from), book.urgent, circuit
         )
@@ -231,18 +234,18 @@ class RelayNode:
         if link_down:
             self.report_link_down(now, node_plan.nodes[: node_plan.place + 2])
         elif start == book.start and start < now + context.calendar.reach:
-            if isinstance(node_plan, NodePlan):
+            if isinstance(node_plan, NodePlan) and isinstance(book, Book):
                 self.make_role(node_plan, book).begin()
-            elif isinstance(node_plan, CircuitNodePlan):
-                self.circuits[book.chain] = self.make_circuit_role(node_plan, book)
+            elif isinstance(node_plan, CircuitNodePlan) and isinstance(book, BookCircuit):
+                self.circuits[book.identity] = self.make_circuit_role(node_plan, book)
             return True
-        if isinstance(node_plan, NodePlan):
+        if isinstance(node_plan, NodePlan) and isinstance(book, Book):
             self.make_role(node_plan, book).finish(now)
-        context.trace.record(records.ABORT, book.chain, 0, 0, 0, records.DECLINED)
+        context.trace.record(records.ABORT, book.identity, 0, 0, 0, records.DECLINED)
         if link_down or book.start < context.usable_from:
             # This is no congestion, and must not be remembered as such. The wait after a restart may yet be cut short.
             retry = min(context.usable_from, book.start + 2 * context.network.base_timeout)
-            context.ports[node_plan.previous].send(Abort(book.chain, records.UNWANTED, retry))
+            context.ports[node_plan.previous].send(Abort(book.identity, records.UNWANTED, retry))
         else:
             # A relay names its first gap, even one before the start. An urgent booking must get past other nodes too.
             soonest = (
@@ -254,7 +257,7 @@ class RelayNode:
             if node_plan.last:  # an end holds no start: it has a queue, which the booking would jump
                 self.on_postponed(now, node_plan.planner, start - book.start)
             else:
-                self._held.hold(book.request, node_plan.demand, start, now + node_plan.rebooking)
-            context.ports[node_plan.previous].send(Abort(book.chain, records.DECLINED, start))
+                self._held.hold(book.claimant(), node_plan.demand, start, now + node_plan.rebooking)
+            context.ports[node_plan.previous].send(Abort(book.identity, records.DECLINED, start))
             self.price.on_no_room()
         return False

@@ -1,0 +1,72 @@
+"""Every kind of message crosses a socket unchanged, and what the codec does not know raises."""
+
+import pytest
+from librt.strings import BytesWriter
+
+from swapchain.cluster.net.codec import BatchReader, write_head, write_message
+from swapchain.protocol import circuit_messages as circuit
+from swapchain.protocol import messages
+from swapchain.protocol.peer_messages import decode_short_message
+
+BIG = (1 << 50) + 3
+SAMPLES = [
+    messages.Book(BIG, BIG + 1, b"table", 5, 6, BIG + 2, True, b"update"),
+    messages.Herald(BIG, 2, 3, True),
+    messages.Lease(BIG, 2, 3, -4, 5),
+    messages.Abort(BIG, 2, 3),
+    messages.Ping(BIG, True, False),
+    messages.LossReport(1, 2, 3),
+    messages.route_along((7, 8, 9), b"peer message", True, 1),
+    circuit.BookCircuit(BIG, BIG + 1, b"table", 5, BIG + 2, b"\1\3", False, b"update"),
+    circuit.CircuitHerald(BIG, 2, 3),
+    circuit.SwapResult(BIG, 1, 2, 3, 4, 5, 6, 7, 8, circuit.EndLease(9, 10, BIG + 1, BIG + 2)),
+    circuit.SegmentLost(BIG, 2),
+    circuit.ClearRelays(BIG, 2),
+]
+
+
+def fields(value):
+    if not type(value).__module__.startswith("swapchain"):
+        return value
+    found = {name: getattr(value, name) for name in dir(value) if not name.startswith("_")}
+    return type(value), {name: fields(field) for name, field in found.items() if not callable(field)}
+
+
+def leaves(kind):
+    return {leaf for child in kind.__subclasses__() for leaf in leaves(child)} or {kind}
+
+
+def batch_of(*sent):
+    out = BytesWriter()
+    write_head(out, 3)
+    for message in sent:
+        write_message(out, 100, 250, message, 6)
+    return out
+
+
+def test_every_kind_of_message_is_read_as_it_was_written():
+    assert {type(message) for message in SAMPLES} == leaves(messages.LinkMessage)
+    reader = BatchReader()
+    assert reader.start(batch_of(*SAMPLES).getvalue()) == 3
+    for message in SAMPLES:
+        assert fields(reader.next()) == fields(message)
+        assert (reader.sent, reader.due, reader.tag) == (100, 250, 6)
+    assert reader.next() is None
+
+
+def test_an_unknown_message_raises_and_leaves_the_batch_whole():
+    out = batch_of(SAMPLES[0])
+    before = out.getvalue()
+    with pytest.raises(TypeError, match="LinkMessage"):
+        write_message(out, 100, 250, messages.LinkMessage(), 8)
+    assert out.getvalue() == before
+
+
+def test_an_unknown_kind_is_not_read_as_another():
+    batch, reader = bytearray(batch_of(SAMPLES[1]).getvalue()), BatchReader()
+    batch[10] |= 15
+    reader.start(bytes(batch))
+    with pytest.raises(ValueError, match="kind 15"):
+        reader.next()
+    with pytest.raises(ValueError, match="kind 99"):
+        decode_short_message(bytes([99, *range(16)]))
