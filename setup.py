@@ -53,9 +53,9 @@ INTERPRETED = [
     "storage/mapped_cells.py",
     "planning/capacity/*.py",
     "policies/loading.py",
-    "planning/custom_route.py",
-    "planning/circuit_table.py",
-    "planning/timetable.py",
+    "planning/routes/custom_route.py",
+    "planning/circuits/table.py",
+    "planning/timetables/table.py",
     "protocol/ledger/repair_messages.py",
 ]
 

@@ -18,7 +18,7 @@ from swapchain.formats import records
 from swapchain.formats.entries import GRADES
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import Network
-from swapchain.planning.routes import Router
+from swapchain.planning.routes.router import Router
 from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import simulate
 

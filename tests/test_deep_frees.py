@@ -7,7 +7,7 @@ import sys
 import pytest
 
 LONG_ROUTE = """
-from swapchain.planning.shortest_paths import _Label
+from swapchain.planning.routes.shortest_paths import _Label
 label = None
 for node in range(2000):
     label = _Label(node, label, 0.0, 0.0)

@@ -3,9 +3,9 @@
 import pytest
 from faults.rig import line, network
 
-from swapchain.planning.backup_routes import backup_route, risks_along
 from swapchain.planning.network import Network
-from swapchain.planning.routes import Router
+from swapchain.planning.routes.backup_routes import backup_route, risks_along
+from swapchain.planning.routes.router import Router
 
 # The first route takes 4 ms. Going round r3, which is nearest to b, takes 5; round r2 as well 7; round all, 12.
 LINKS = [*line(3, 1), "r2 r4 1.5", "r4 b 1.5", "r1 r5 3", "r5 b 3", "a r6 6", "r6 b 6"]

@@ -6,7 +6,7 @@ import pytest
 from lines import KEEP, line, offer, run
 
 from swapchain.formats.entries import TOO_FAR
-from swapchain.planning import nesting
+from swapchain.planning.circuits import nesting
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner, need_of
 from swapchain.scenario.load import load_scenario

@@ -11,7 +11,7 @@ from swapchain.formats.entries import CONFIRMED, LOW_FIDELITY, NO_ROUTE
 from swapchain.formats.scenario_model import Link, Node, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
-from swapchain.planning.routes import Router
+from swapchain.planning.routes.router import Router
 from swapchain.scenario.load import load_scenario
 
 SITES = range(4)

@@ -6,7 +6,7 @@ from itertools import pairwise
 import networkx as nx
 import pytest
 
-from swapchain.planning.shortest_paths import AStar, Graph, Tree
+from swapchain.planning.routes.shortest_paths import AStar, Graph, Tree
 
 
 @pytest.mark.parametrize("nodes", [40, 300])

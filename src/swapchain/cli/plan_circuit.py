@@ -4,8 +4,8 @@ from rich.console import Console
 from rich.table import Table
 
 from swapchain.cli.plan_text import columns, ms, rate, route_facts
-from swapchain.planning.circuit_timing import FOREVER
-from swapchain.planning.circuits import CircuitPlan, is_prescribed
+from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
+from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.planner import PlanSet
 

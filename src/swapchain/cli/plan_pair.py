@@ -10,10 +10,10 @@ from swapchain.errors import BadInput
 from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS, TOO_FAR
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.network import Network
-from swapchain.planning.plan import Plan
 from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.refusals import decimals_to_tell_apart
-from swapchain.planning.timing import Timing
+from swapchain.planning.timetables.plan import Plan
+from swapchain.planning.timetables.timing import Timing
 from swapchain.planning.tries import link_chance
 from swapchain.scenario.rules import suggest, tidy
 

@@ -9,7 +9,7 @@ from swapchain.explore.case import FullDisk
 from swapchain.explore.random_networks import round_ms, time_scale, usually
 from swapchain.formats.scenario_model import Action, Ask, Fault, Moment, Scenario
 from swapchain.planning.network import Network
-from swapchain.planning.routes import Router
+from swapchain.planning.routes.router import Router
 
 
 class FaultMix:

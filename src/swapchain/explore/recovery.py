@@ -9,10 +9,10 @@ from swapchain.explore.history import History
 from swapchain.explore.random_cases import recovery_ms
 from swapchain.formats.entries import PERMANENT, REASONS
 from swapchain.formats.scenario_model import micros
-from swapchain.planning.circuits import CircuitPlan
+from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
-from swapchain.planning.timetable import Timetable
+from swapchain.planning.timetables.table import Timetable
 
 _FAIR_CHANCE: Final = 0.03  # of one chain; with less, a probe may expire by bad luck
 _FOR_GOOD: Final = [REASONS[reason] for reason in PERMANENT]

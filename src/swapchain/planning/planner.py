@@ -4,18 +4,18 @@ from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
 from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
-from swapchain.planning.circuit_choice import circuit_wins, circuits_may_serve
-from swapchain.planning.circuits import CircuitRoute
-from swapchain.planning.custom_route import CustomRoute
+from swapchain.planning.circuits.choice import circuit_wins, circuits_may_serve
+from swapchain.planning.circuits.plan import CircuitRoute
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
-from swapchain.planning.plan import Plan
-from swapchain.planning.plugins import CustomOrder
 from swapchain.planning.prices import Prices
 from swapchain.planning.refusals import no_circuit_note, no_route_note, too_far_note, too_noisy_note
-from swapchain.planning.routes import Router
-from swapchain.planning.timetable_search import TimetableSearch
-from swapchain.planning.timing import Requirements, Timing
+from swapchain.planning.routes.custom_route import CustomRoute
+from swapchain.planning.routes.router import Router
+from swapchain.planning.timetables.plan import Plan
+from swapchain.planning.timetables.plugins import CustomOrder
+from swapchain.planning.timetables.search import TimetableSearch
+from swapchain.planning.timetables.timing import Requirements, Timing
 from swapchain.planning.tries import Hop
 from swapchain.policies.loading import find_policy
 

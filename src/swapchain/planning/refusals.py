@@ -3,9 +3,9 @@
 from collections import deque
 from collections.abc import Callable
 
-from swapchain.planning.circuit_timing import CircuitTiming
+from swapchain.planning.circuits.timing import CircuitTiming
 from swapchain.planning.network import Network, Path
-from swapchain.planning.plan import Plan
+from swapchain.planning.timetables.plan import Plan
 
 
 def decimals_to_tell_apart(first: float, second: float, fewest: int) -> int:

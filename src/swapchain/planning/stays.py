@@ -11,7 +11,7 @@ from librt.vecs import vec
 
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import Network
-from swapchain.planning.timetable import Timetable
+from swapchain.planning.timetables.table import Timetable
 from swapchain.planning.tries import link_chance
 
 _STEPS: Final = 4  # a link's rounds are booked in so many segments at most

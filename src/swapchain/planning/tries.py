@@ -11,7 +11,7 @@ from typing import Final
 from mypy_extensions import mypyc_attr
 
 from swapchain.planning.network import DirectedLink, Network
-from swapchain.planning.timetable import Tries
+from swapchain.planning.timetables.table import Tries
 
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance

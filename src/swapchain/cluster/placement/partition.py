@@ -10,7 +10,7 @@ import pymetis
 from swapchain.cluster.control.api import HostOffer
 from swapchain.errors import BadInput
 from swapchain.planning.network import Network
-from swapchain.planning.routes import Router
+from swapchain.planning.routes.router import Router
 
 _UNIT: Final = 100  # METIS takes whole weights
 _HIGH_COST: Final = 10_000

@@ -19,9 +19,9 @@ from scipy.sparse import csr_array, vstack
 from swapchain.errors import RunFailed
 from swapchain.planning.capacity.demand import DemandClass
 from swapchain.planning.network import Network
-from swapchain.planning.plan import Plan
 from swapchain.planning.planner import Planner
 from swapchain.planning.prices import Prices
+from swapchain.planning.timetables.plan import Plan
 
 _MOST_ROUNDS: Final = 12
 _SETTLED: Final = 1.002  # a round that raises the rate by less than this factor is the last

@@ -4,8 +4,8 @@ from math import log
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
-from swapchain.planning.circuit_table import CircuitTable
-from swapchain.planning.circuits import circuit_stays
+from swapchain.planning.circuits.plan import circuit_stays
+from swapchain.planning.circuits.table import CircuitTable
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
 

@@ -4,7 +4,7 @@ from typing import Final
 
 from swapchain.formats import records
 from swapchain.formats.entries import BASES, CONFIRMED, ID_NODES, MEASURED
-from swapchain.planning.circuits import CircuitPlan
+from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.planner import Need
 from swapchain.protocol.applications import Applications, Pair
 from swapchain.protocol.circuit.end import CircuitEnd

@@ -13,7 +13,7 @@ from swapchain.formats.entries import (
     Request,
 )
 from swapchain.planning.planner import Planner
-from swapchain.planning.routes import touches
+from swapchain.planning.routes.router import touches
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.role import ChainRole

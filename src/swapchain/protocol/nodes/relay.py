@@ -5,7 +5,8 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats import records
-from swapchain.planning import circuit_table, timetable
+from swapchain.planning.circuits import table as circuit_table
+from swapchain.planning.timetables import table as timetable
 from swapchain.policies.actions import Policy
 from swapchain.protocol.chain.relay import RelayRole
 from swapchain.protocol.chain.role import ChainRole

@@ -11,8 +11,8 @@ from typing import Final
 from librt.strings import BytesWriter
 from mypy_extensions import mypyc_attr
 
-from swapchain.planning.backup_routes import disjoint_route
-from swapchain.planning.routes import Avoid, Path, Router, touches
+from swapchain.planning.routes.backup_routes import disjoint_route
+from swapchain.planning.routes.router import Avoid, Path, Router, touches
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer

@@ -2,9 +2,9 @@
 
 from typing import Final
 
-from swapchain.planning.circuits import CircuitPlan, CircuitRoute, circuit_stays
+from swapchain.planning.circuits.plan import CircuitPlan, CircuitRoute, circuit_stays
 from swapchain.planning.planner import Need, Planner
-from swapchain.planning.routes import Avoid, touches
+from swapchain.planning.routes.router import Avoid, touches
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.routing.pricing import HeardPrices

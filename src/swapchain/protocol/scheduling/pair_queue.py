@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Final
 
 from swapchain.formats import records
-from swapchain.planning.circuits import CircuitPlan
+from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.heap import Heap
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer

@@ -4,9 +4,9 @@ from functools import lru_cache
 from math import log
 from typing import Final
 
-from swapchain.planning import shortest_paths
 from swapchain.planning.network import UTILITY_EXPONENT, Avoid, DirectedLink, Network, Path
-from swapchain.planning.shortest_paths import AStar, Graph, Tree
+from swapchain.planning.routes import shortest_paths
+from swapchain.planning.routes.shortest_paths import AStar, Graph, Tree
 from swapchain.planning.tries import Hop, choose_hop, choose_hops
 
 __all__ = ["Avoid", "Path", "Router", "touches"]

@@ -7,7 +7,7 @@ passes. A route's risk is that of the relays that it shares with the first route
 from itertools import accumulate
 
 from swapchain.planning.network import Avoid, Network, Path
-from swapchain.planning.routes import Router
+from swapchain.planning.routes.router import Router
 
 Risks = dict[int, float]
 

@@ -9,9 +9,9 @@ from math import exp, prod
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
-from swapchain.planning.nesting import Nest
+from swapchain.planning.circuits.nesting import Nest
 from swapchain.planning.network import Network
-from swapchain.planning.timing import Requirements, most_storage
+from swapchain.planning.timetables.timing import Requirements, most_storage
 from swapchain.planning.tries import Hop
 
 FOREVER: Final = 1 << 50

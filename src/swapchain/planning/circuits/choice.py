@@ -3,10 +3,10 @@
 from math import prod
 from typing import Final
 
-from swapchain.planning.circuits import CircuitRoute, is_prescribed, is_shared
+from swapchain.planning.circuits.plan import CircuitRoute, is_prescribed, is_shared
 from swapchain.planning.network import Network
 from swapchain.planning.orders import ORDERS
-from swapchain.planning.plan import Plan
+from swapchain.planning.timetables.plan import Plan
 
 _GOOD_HOP: Final = 0.86  # the chance that one try and one swap both work
 _GOOD_SWAPS: Final = 0.6  # the chance that all of a route's swaps do

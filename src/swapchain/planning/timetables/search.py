@@ -7,7 +7,7 @@ from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import Network, Path
 from swapchain.planning.orders import Order, natural_head_start, tilted
 from swapchain.planning.prices import Prices
-from swapchain.planning.timing import Requirements, Timing
+from swapchain.planning.timetables.timing import Requirements, Timing
 from swapchain.planning.tries import MOST_TRIES, Hop, choose_hops, choose_within
 
 _BISECTIONS: Final = 10

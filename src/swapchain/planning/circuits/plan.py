@@ -4,14 +4,14 @@ from math import inf, log2, sqrt
 from typing import Final
 
 from swapchain.formats.scenario_model import micros
-from swapchain.planning import nesting
-from swapchain.planning.circuit_memories import all_memories, share_memories
-from swapchain.planning.circuit_rate import CircuitRate
-from swapchain.planning.circuit_table import CircuitLink, CircuitTable, encode
-from swapchain.planning.circuit_timing import FOREVER, CircuitTiming
+from swapchain.planning.circuits import nesting
+from swapchain.planning.circuits.memories import all_memories, share_memories
+from swapchain.planning.circuits.rate import CircuitRate
+from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
+from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
 from swapchain.planning.stays import Stay
-from swapchain.planning.timing import Requirements
+from swapchain.planning.timetables.timing import Requirements
 from swapchain.planning.tries import MOST_TRIES, Hop, circuit_hop
 
 _MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit

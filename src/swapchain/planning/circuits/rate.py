@@ -9,8 +9,8 @@ from math import exp, log, sqrt
 from typing import Final
 
 from swapchain.formats.entries import MEASURED
-from swapchain.planning.circuit_timing import FOREVER, CircuitTiming
-from swapchain.planning.nesting import Nest
+from swapchain.planning.circuits.nesting import Nest
+from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 
 _HELD_UP: Final = 0.04  # weighs the loss from memories that wait
 _FADED: Final = 0.12  # and that from segments that wait in vain

@@ -8,8 +8,8 @@ from math import ceil
 from typing import Final
 
 from swapchain.planning.network import Network
-from swapchain.planning.timetable import Tries
-from swapchain.planning.timing import Timing
+from swapchain.planning.timetables.table import Tries
+from swapchain.planning.timetables.timing import Timing
 from swapchain.planning.tries import MOST_TRIES, Hop
 
 _SURE: Final = 6.5  # a link needs no more tries once its chance to fail is e to minus this, or 0.15%

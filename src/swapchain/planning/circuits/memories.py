@@ -3,7 +3,7 @@
 from math import ceil, fsum, sqrt
 from typing import Final
 
-from swapchain.planning.circuit_timing import CircuitTiming
+from swapchain.planning.circuits.timing import CircuitTiming
 
 _MOST: Final = 1024  # for one half: its slots share the 16 bits of a try's number with the count of successes
 _HEADROOM: Final = 0.7  # times the root of what a half needs on average

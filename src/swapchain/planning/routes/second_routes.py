@@ -7,10 +7,10 @@ that shares no relay with the first would be too slow, the copy goes round the r
 from msgspec.structs import replace
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
-from swapchain.planning.backup_routes import Risks, backup_route, left_by, risk_of, risks_along
 from swapchain.planning.network import Avoid, Network, Path
-from swapchain.planning.routes import Router
-from swapchain.planning.timetable import Timetable
+from swapchain.planning.routes.backup_routes import Risks, backup_route, left_by, risk_of, risks_along
+from swapchain.planning.routes.router import Router
+from swapchain.planning.timetables.table import Timetable
 
 
 def leases_meet(network: Network, table: Timetable, place: int) -> int:

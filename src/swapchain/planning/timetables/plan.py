@@ -5,12 +5,12 @@ from typing import Final
 from librt.vecs import vec
 
 from swapchain.formats.entries import MEASURED
-from swapchain.planning.late_rounds import with_late_rounds
 from swapchain.planning.network import UTILITY_EXPONENT, Network
 from swapchain.planning.prices import Prices
 from swapchain.planning.stays import booked_time, links_chance
-from swapchain.planning.timetable import Timetable, encode
-from swapchain.planning.timing import Timing
+from swapchain.planning.timetables.late_rounds import with_late_rounds
+from swapchain.planning.timetables.table import Timetable, encode
+from swapchain.planning.timetables.timing import Timing
 
 _PER_NODE: Final = 0.06  # each node's messages count as this share of a chain's cost
 _TRIPS: Final = 1.5  # round trips of its route for which a client waits for one chain

@@ -1,0 +1,1 @@
+"""Plans for circuits, whose relays swap segments as they become ready."""

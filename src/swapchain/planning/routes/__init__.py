@@ -1,0 +1,1 @@
+"""Paths through the network, for pairs and for messages."""

@@ -1,0 +1,1 @@
+"""Plans for chains, in which every try and every swap has its time."""
