@@ -11,7 +11,6 @@ from typing import Final
 from mypy_extensions import mypyc_attr
 
 from swapchain.planning.network import DirectedLink, Network
-from swapchain.planning.timetables.table import Tries
 
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
@@ -56,9 +55,6 @@ class Hop:
         while link_chance(self.span, firm * self.rounds) < _FIRM_SHARE * self.chance:
             firm += 1
         return firm
-
-    def tries(self) -> Tries:
-        return Tries(self.rounds, self.period, self.width, self.firm())
 
 
 def circuit_hop(network: Network, span: DirectedLink) -> Hop:

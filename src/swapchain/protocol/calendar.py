@@ -8,7 +8,7 @@ from typing import Final
 from librt.vecs import vec
 from mypy_extensions import i32, i64, mypyc_attr
 
-from swapchain.planning.stays import Stay
+from swapchain.planning.timetables.stays import Stay
 
 _FEWEST_SLOTS: Final = 1 << 10  # the ring buffer doubles whenever a booking lies beyond it
 _MOST_SLOTS: Final = 1 << 22

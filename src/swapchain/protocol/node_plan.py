@@ -5,7 +5,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
-from swapchain.planning.stays import LinkUse, expected_stays, link_uses
+from swapchain.planning.timetables.stays import LinkUse, expected_stays, link_uses
 from swapchain.planning.timetables.table import Timetable
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace

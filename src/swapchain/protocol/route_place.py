@@ -4,7 +4,7 @@ from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.planning.stays import Stay
+from swapchain.planning.timetables.stays import Stay
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
 

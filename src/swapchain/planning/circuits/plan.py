@@ -10,7 +10,7 @@ from swapchain.planning.circuits.rate import CircuitRate
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
-from swapchain.planning.stays import Stay
+from swapchain.planning.timetables.stays import Stay
 from swapchain.planning.timetables.timing import Requirements
 from swapchain.planning.tries import MOST_TRIES, Hop, circuit_hop
 

@@ -7,8 +7,8 @@ from librt.vecs import vec
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import UTILITY_EXPONENT, Network
 from swapchain.planning.prices import Prices
-from swapchain.planning.stays import booked_time, links_chance
 from swapchain.planning.timetables.late_rounds import with_late_rounds
+from swapchain.planning.timetables.stays import booked_time, links_chance
 from swapchain.planning.timetables.table import Timetable, encode
 from swapchain.planning.timetables.timing import Timing
 

@@ -8,9 +8,9 @@ from swapchain.formats.entries import CONFIRMED
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.routes.router import Avoid, Path, Router, touches
 from swapchain.planning.routes.second_routes import with_second_routes
-from swapchain.planning.stays import chains_to_fill, least_spacing
 from swapchain.planning.timetables import table as timetable
 from swapchain.planning.timetables.plan import Plan
+from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.routing.pricing import HeardPrices
