@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import subprocess
+from contextlib import ExitStack
 
 import pytest
 from cluster.rig import FOREVER, assert_clean, parent_of, until
@@ -82,6 +83,20 @@ def test_a_cluster_stays_up_for_clients_here_and_a_lost_machine_comes_back(rig, 
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     rig.expect_no_processes()
+
+
+def test_the_usual_limit_on_open_files_keeps_no_client_here_out(rig, ssh):
+    rig.run_first(
+        "import resource\n"
+        "resource.setrlimit(resource.RLIMIT_NOFILE, (40, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))\n"
+    )
+    rig.do("up", *ssh, *FOREVER)
+    with ExitStack() as stack:
+        *_, last = [stack.enter_context(connect(rig.out, "aspen")) for _ in range(40)]
+        request = last.submit("dogwood", kind="measure")
+        assert any(isinstance(event, Delivered) for event in last.follow(request))
+    rig.do("down", rig.out)
+    assert (rig.out / "tunnel.log").read_text() == ""
 
 
 def test_a_machine_without_swapchain_is_named_and_the_others_stop(rig, ssh):

@@ -1,7 +1,7 @@
 """`sim` goes straight to the next event, however distant."""
 
 import pytest
-from faults.rig import SURE, line, network, one
+from faults.rig import SURE, audited, line, network, one
 
 from swapchain.audit.check import audit
 from swapchain.sim.simulation import simulate
@@ -30,3 +30,15 @@ def test_idle_hours_take_a_few_steps(tmp_path, requests, faults):
     summary = audit(simulate(scenario, tmp_path / "out", lambda time, delivered: steps.append(time)))
     assert steps[-1] >= HOURS * 1000 and len(steps) < 100
     assert summary.findings == {}
+
+
+def test_the_drain_waits_for_a_route_that_is_far_longer_than_any_link(tmp_path):
+    """The request's deadline comes while it is still on its way to the other site."""
+    scenario = network(
+        line(300, delay=20),
+        *SURE,
+        "hardware.link_fidelity=1",
+        requests=one(kind="measure", min_fidelity=0.25, deadline_ms=19_000),
+    )
+    summary = audited(scenario, tmp_path).summary
+    assert summary.accepted == 1

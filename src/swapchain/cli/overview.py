@@ -35,6 +35,7 @@ class Overview(Struct):
     machines: dict[str, str]  # each one's phase, or "silent"
     faults: dict[int, dict[str, Any]]
     disk_full: list[str]  # the machines whose run folder has no room
+    disk_errors: list[str]  # why else some machines' write logs cannot be written
     waiting_for: str  # why time stands still, or why the drain is not over; empty if neither is so
     nodes_in_all: int
     nodes: dict[str, NodeView]  # of the machines that answered
@@ -60,6 +61,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         {str(m): statuses[rank].phase if rank in statuses else "silent" for rank, m in enumerate(machines)},
         {n: fault_table(fault, scenario.nodes) for status in shares for n, fault in status.faults.items()},
         [str(machines[rank]) for rank, status in statuses.items() if status.disk_full],
+        [status.disk_error for status in shares if status.disk_error],
         waiting_for(shares),
         len(scenario.nodes),
         dict(sorted(nodes.items())),
@@ -76,6 +78,8 @@ def describe(view: Overview) -> Iterator[str]:
     if view.disk_full:
         where = _aside(view.disk_full) if len(view.machines) > 1 else ""
         yield f"Disk      The disk is full, so new requests are refused as disk_full until it has room{where}"
+    for error in view.disk_errors:
+        yield f"Disk      {error}"
     odd = [f"{name} is {node.state}" for name, node in view.nodes.items() if node.state != "up"]
     yield f"Nodes     {len(view.nodes) - len(odd):,} of {view.nodes_in_all:,} up" + _aside(odd)
     rate = view.delivered_per_wall_s

@@ -2,6 +2,7 @@
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <poll.h>
 #include <semaphore.h>
 #include <sys/socket.h>
 
@@ -28,6 +29,18 @@ static PyObject *await_post(PyObject *self, PyObject *address) {
     while (!sem_trywait(semaphore)) {}
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
+}
+
+static PyObject *await_readable(PyObject *self, PyObject *args) {
+    struct pollfd wanted = {.events = POLLIN};
+    double seconds;
+    int ready;
+    if (!PyArg_ParseTuple(args, "id", &wanted.fd, &seconds)) return NULL;
+    struct timespec timeout = {(time_t)seconds, (long)(1e9 * (seconds - (time_t)seconds))};
+    Py_BEGIN_ALLOW_THREADS
+    ready = ppoll(&wanted, 1, &timeout, NULL);
+    Py_END_ALLOW_THREADS
+    return PyBool_FromLong(ready > 0);
 }
 
 static PyObject *receive(PyObject *self, PyObject *file) {
@@ -72,6 +85,7 @@ static PyMethodDef functions[] = {
     {"fence", fence, METH_NOARGS, NULL},
     {"post", post, METH_O, NULL},
     {"await_post", await_post, METH_O, NULL},
+    {"await_readable", await_readable, METH_VARARGS, NULL},
     {"receive", receive, METH_O, NULL},
     {"send", (PyCFunction)(void (*)(void))send_one, METH_FASTCALL, NULL},
     {NULL},

@@ -2,6 +2,8 @@
 
 import ctypes
 import os
+import select
+import struct
 from contextlib import suppress
 
 _LONGEST = 1 << 17  # bytes of one datagram
@@ -28,6 +30,13 @@ def await_post(semaphore: int) -> None:
         pass
     while not _libc.sem_trywait(address):
         pass
+
+
+def await_readable(file: int, seconds: float) -> bool:
+    """Python's `poll` waits whole milliseconds, and its `select` takes no descriptor above 1,023."""
+    wanted = ctypes.create_string_buffer(struct.pack("ihh", file, select.POLLIN, 0))
+    timeout = struct.pack("ll", *divmod(int(seconds * 1e9), 10**9))
+    return bool(_libc.ppoll(wanted, ctypes.c_ulong(1), timeout, None) > 0)
 
 
 def receive(inbox: int) -> list[bytes]:

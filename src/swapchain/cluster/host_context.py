@@ -2,7 +2,6 @@
 
 import mmap
 import os
-import resource
 import socket
 from collections import defaultdict
 from collections.abc import Callable, Container
@@ -22,6 +21,7 @@ from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.placement.exchange import find_placement
 from swapchain.cluster.writes.slots import Slots
 from swapchain.errors import RunFailed
+from swapchain.files.descriptors import allow_most_files
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
@@ -45,8 +45,7 @@ class HostContext:
         self.needs = _needs(scenario, self.places)
         self.counters = SharedCells(counter_layout.SLOT * max(len(mine), 1))
         self.cells = self.counters.view()[: counter_layout.SLOT * max(len(mine), 1)]
-        most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        allow_most_files()
         self.bounds = Bounds(self.planner.network, mine)
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.hosts))

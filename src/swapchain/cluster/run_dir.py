@@ -3,6 +3,7 @@
 import fcntl
 import os
 import secrets
+from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
@@ -65,8 +66,10 @@ def open_folder(path: Path, scenario: Scenario, machines: tuple[Machine, ...], r
         folder = RunFolder.create(path, scenario, "run")
         for part in (path, *path.glob("*/")):
             overwrite_in_place(part)
-        for name in ("scenario.json", "run.json", ".", ".."):
+        for name in ("scenario.json", "run.json", "."):
             sync(path / name)
+        with suppress(PermissionError):  # a folder that cannot be listed cannot be synced either
+            sync(path / "..")
         return folder
     folder, before = RunFolder(path), read_cluster_info(path)
     if fingerprint(folder.scenario()) != fingerprint(scenario):

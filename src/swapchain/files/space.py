@@ -22,7 +22,7 @@ _RESERVE: Final = 2 << 20  # bytes
 _ENOUGH: Final = 512 << 10  # with less than this free besides the reserve, a disk counts as full
 _FIRST_PART: Final = 16 << 10
 _RETRY: Final = 0.05  # wall seconds
-_NO_ROOM: Final = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+NO_ROOM: Final = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _SQLITE_NO_ROOM: Final = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
 _FS_IOC_GETFLAGS: Final = 0x80086601
 _FS_IOC_SETFLAGS: Final = 0x40086602
@@ -39,14 +39,25 @@ _WAITING: Final = 1  # set by any node that waits for room, and cleared by the h
 
 def is_no_room(error: BaseException) -> bool:
     if isinstance(error, OSError):
-        return error.errno in _NO_ROOM
+        return error.errno in NO_ROOM
     code = getattr(error, "sqlite_errorcode", None)
     # SQLite does not say why it could not make a file, which on XFS takes room too.
     return code in _SQLITE_NO_ROOM or (code == sqlite3.SQLITE_CANTOPEN and announced_full())
 
 
+def error_number(error: OSError | sqlite3.Error) -> int:
+    """What a failed write of either kind comes to."""
+    if isinstance(error, OSError) and error.errno:
+        return error.errno
+    return errno.ENOSPC if is_no_room(error) else errno.EIO
+
+
 def extend(file: int, size: int) -> None:
-    """Make the file at least this long, with blocks of its own. Some file systems want room even to do nothing."""
+    """Make the file at least this long, with blocks of its own. Some file systems want room even to do nothing.
+
+    It must be open for reading and writing, and not for appending: where a file system has no `fallocate`, the C
+    library writes a byte into each block.
+    """
     length = os.fstat(file).st_size
     if length < size:
         os.posix_fallocate(file, length, size - length)
@@ -99,7 +110,8 @@ def has_room(folder: Path) -> bool:
 
     def probe() -> None:
         assert _reserve is not None
-        with _reserve.open("ab") as reserve, TemporaryFile(dir=folder) as spare:
+        _reserve.touch()
+        with _reserve.open("r+b") as reserve, TemporaryFile(dir=folder) as spare:
             extend(reserve.fileno(), _RESERVE)
             extend(spare.fileno(), _ENOUGH)
 

@@ -29,6 +29,7 @@ REASONS: Final = (
     "cancelled",
     "disk_full",
     "low_fidelity",
+    "disk_error",
 )
 TOO_FAR: Final = 1
 NO_ROUTE: Final = 2
@@ -37,6 +38,7 @@ UNREACHABLE: Final = 4
 CANCELLED: Final = 5
 DISK_FULL: Final = 6
 LOW_FIDELITY: Final = 7
+DISK_ERROR: Final = 8
 PERMANENT: Final = (TOO_FAR, NO_ROUTE, LOW_FIDELITY)
 
 # A basis, a Pauli correction and a qubit's hidden bits all use two bits: 1 for X and 2 for Z.

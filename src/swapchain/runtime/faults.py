@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Sequence
 from heapq import heappop, heappush
 
+import rustworkx
+
 from swapchain.formats.folder import FaultEvent
 from swapchain.formats.scenario_model import Fault, Scenario, micros
 from swapchain.planning.network import Network
@@ -12,6 +14,8 @@ from swapchain.runtime.crash_points import CrashPoint, CrashPoints
 from swapchain.runtime.node_runtime import NodeRuntime
 
 KILLS = ("kill", "wipe", "rollback")
+# Of the whole network. A request that is cut short takes about ten to end, and a fault may double its route.
+_CROSSINGS = 20
 
 
 class ActiveFaults:
@@ -148,4 +152,23 @@ def drain_allowance(network: Network) -> int:
     # The chance that a ledger update gets there and back.
     answered = max((1 - scenario.channel.loss) ** (2 * min(len(network.spans), 16)), 0.001)
     one_try = network.base_timeout + network.disk + longest + network.jitter + network.clock_error
-    return micros(max(deadlines, default=0)) + round(100 * one_try / answered)
+    return micros(max(deadlines, default=0)) + round(
+        max(100 * one_try, _CROSSINGS * _across(network)) / answered
+    )
+
+
+def _across(network: Network) -> int:
+    """No quickest way between two relays is longer than this. It is at most twice the longest."""
+    graph: rustworkx.PyGraph[None, int] = rustworkx.PyGraph()
+    graph.add_nodes_from([None] * len(network.spans))
+    graph.add_edges_from(
+        [
+            (span.near, span.far, max(span.out, span.back) + network.jitter)
+            for spans in network.spans
+            for span in spans.values()
+            if span.near < span.far and not (network.is_endpoint[span.near] or network.is_endpoint[span.far])
+        ]
+    )
+    parts = (part for part in rustworkx.connected_components(graph) if len(part) > 1)
+    reaches = (rustworkx.dijkstra_shortest_path_lengths(graph, min(part), float).values() for part in parts)
+    return round(2 * max(map(max, reaches), default=0.0))

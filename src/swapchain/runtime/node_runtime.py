@@ -8,8 +8,9 @@ from typing import Final
 
 from mypy_extensions import i64
 
+from swapchain.files.space import NO_ROOM
 from swapchain.formats import records
-from swapchain.formats.entries import Entry
+from swapchain.formats.entries import DISK_ERROR, DISK_FULL, Entry
 from swapchain.formats.scenario_model import Fault
 from swapchain.hardware.device import Device
 from swapchain.hardware.rng import hash32, hash_wide, offset, seed_hash, threshold
@@ -63,9 +64,12 @@ class Disk:
         """Whether the last write is durable. It is asked no sooner than `disk_ms` after that began."""
         raise NotImplementedError
 
+    def error(self) -> int:
+        """The number of the error that the last write has met, such as a full disk, or 0. It is being tried again."""
+        return 0
+
     def failing(self) -> bool:
-        """Whether the last write has met an error, such as a full disk, and is being tried again."""
-        return False
+        return self.error() != 0
 
     def outlines(self) -> Outlines:
         raise NotImplementedError
@@ -243,7 +247,8 @@ class _Write(Timer):
         if self._runtime.crash_point is not None:
             self._runtime.crash_point.before_sync()
         self._runtime.await_write()
-        self.endpoint.disk_full = self.disk.failing()
+        error = self.disk.error()
+        self.endpoint.disk_refusal = error and (DISK_FULL if error in NO_ROOM else DISK_ERROR)
         if self.disk.done():
             self.endpoint.stored(now)
         else:

@@ -89,11 +89,11 @@ class BridgeLoop:
         bounds.leave([])  # the last bridge may have died as it was about to wake a node
 
     def run(self) -> None:
-        bounds, poll, waiting = self._bounds, self._poll, [self._poll.fileno()]
+        bounds, poll, any_file = self._bounds, self._poll, self._poll.fileno()
         look_at = 0.0  # 0: once there is an update
         while True:
             if look_at:  # `epoll` alone would wait whole milliseconds
-                ready = select.select(waiting, [], [], max(look_at - monotonic(), 0.0))[0]
+                ready = _native.await_readable(any_file, max(look_at - monotonic(), 0.0))
                 events = poll.poll(0) if ready else []
             else:
                 events = poll.poll()

@@ -36,6 +36,7 @@ class HostStatus(Struct):
     memories: dict[int, float] = {}  # in use lately
     faults: dict[int, Fault] = {}  # in force, or waiting for their moment
     disk_full: bool = False
+    disk_error: str = ""  # why else the write log cannot be written
 
 
 class FaultSet(Struct, tag=True):

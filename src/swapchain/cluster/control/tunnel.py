@@ -8,7 +8,8 @@ import fcntl
 import socket
 import subprocess
 import sys
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 from threading import Thread
@@ -21,6 +22,10 @@ from swapchain.client_protocol.address import listen, read_address
 from swapchain.cluster.control.api import Tunnel
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.errors import RunFailed
+from swapchain.failures import describe
+from swapchain.files.descriptors import allow_most_files
+from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 
 _LONGEST_HELLO: Final = 1 << 16
@@ -51,8 +56,18 @@ def _copy_both_ways(plain: socket.socket, connection: RpcConnection) -> None:
         plain.shutdown(socket.SHUT_RDWR)
 
 
+@contextmanager
+def _logging_errors() -> Iterator[None]:
+    try:
+        yield
+    except (ConnectionError, TimeoutError):  # the site or the client is gone, as the other can tell
+        pass
+    except OSError as error:
+        log(f"a client was turned away: {describe(error)}")
+
+
 def _forward_client(path: Path, rank: int, site: int, token: str, client: socket.socket) -> None:
-    with client, suppress(OSError):
+    with client, _logging_errors():
         control = ControlClient(path)  # the cluster may have been brought up again, with a new key
         machine = control.info.machines[rank]
         client.settimeout(10)
@@ -68,21 +83,26 @@ def _forward_client(path: Path, rank: int, site: int, token: str, client: socket
 
 def _accept_clients(path: Path, rank: int, site: int, server: socket.socket, token: str) -> None:
     while True:
-        with suppress(OSError):
-            Thread(
-                target=_forward_client, args=(path, rank, site, token, server.accept()[0]), daemon=True
-            ).start()
+        try:
+            client = server.accept()[0]
+            Thread(target=_forward_client, args=(path, rank, site, token, client), daemon=True).start()
+        except (OSError, RuntimeError) as error:
+            log(f"a client has to wait: {describe(error)}")
+            sleep(1)
 
 
 def start_tunnel(path: Path) -> None:
     command = [sys.executable, "-P", "-m", __name__, str(path.absolute())]
-    process = subprocess.Popen(command, stdin=DEVNULL, stdout=PIPE, stderr=DEVNULL, start_new_session=True)
+    with (path / "tunnel.log").open("ab") as errors:
+        process = subprocess.Popen(command, stdin=DEVNULL, stdout=PIPE, stderr=errors, start_new_session=True)
     assert process.stdout is not None
-    process.stdout.readline()
+    if failure := process.stdout.readline().decode().strip():
+        raise RunFailed(f"the cluster is up, but clients on this machine cannot reach it: {failure}")
 
 
 def main(path: Path) -> None:
-    """Prints a line once every site has its file, and ends when no host answers any more."""
+    """Prints a line once every site has its file, or says why not. It ends when no host answers any more."""
+    allow_most_files()
     with (path / "scenario.json").open("r+b") as lock, suppress(BlockingIOError):  # one is there already
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         _forward(path)
@@ -90,11 +110,14 @@ def main(path: Path) -> None:
 
 def _forward(path: Path) -> None:
     control, nodes = ControlClient(path), RunFolder(path).scenario().nodes
-    for rank, status in control.fetch_statuses(in_detail=True).items():
-        for site in (node for node in status.pids if nodes[node].endpoint):
-            Thread(
-                target=_accept_clients, args=(path, rank, site, *listen(path, nodes[site].name)), daemon=True
-            ).start()
+    try:
+        for rank, status in control.fetch_statuses(in_detail=True).items():
+            for site in (node for node in status.pids if nodes[node].endpoint):
+                listener = listen(path, nodes[site].name)
+                Thread(target=_accept_clients, args=(path, rank, site, *listener), daemon=True).start()
+    except (OSError, RuntimeError) as error:
+        print(describe(error), flush=True)
+        return
     print(flush=True)
     while ControlClient(path).fetch_statuses():
         sleep(2)

@@ -29,6 +29,7 @@ from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.run_control import RunController
+from swapchain.cluster.host.write_log_service import failure_of
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask, serve
 from swapchain.cluster.run_dir import fingerprint
@@ -109,6 +110,7 @@ class ControlServer:
         status = HostStatus(phase, self._time.reached(), speed, len(places), up, *counts, rate)
         status.waiting_for = self._controller.waiting_for()
         status.disk_full = announced_full()
+        status.disk_error = failure_of(self._context.folder, self._context.slots)
         if in_detail:
             with self._lock:
                 status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}

@@ -230,6 +230,7 @@ class Host:
         """Wait that long at most, and see to the nodes' reports and to the faults that are due."""
         self._processes.wait(max(min(seconds, self._injector.seconds_until_due()), 0.0))
         self._space.check(self._membership.state)
+        self._write_log.check(self._membership.state, self._config.options.stay_up)
         with self._lock:
             self._injector.poll()
 

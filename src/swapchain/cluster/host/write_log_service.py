@@ -1,19 +1,24 @@
 """A host's part in the write log: it makes and removes the log, runs its two processes, and rolls disks back."""
 
+import os
 import sqlite3
 from functools import partial
+from time import monotonic
 
 from swapchain.cluster.control.child_messages import AppendWrites, MoveWrites
 from swapchain.cluster.control.fork_server import ForkServer
+from swapchain.cluster.control.heartbeat import HostState
 from swapchain.cluster.host.supervisor import Supervisor
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.writes.slots import Slots
-from swapchain.files.space import announced_full, is_no_room
+from swapchain.errors import RunFailed
+from swapchain.files.space import NO_ROOM, announced_full, is_no_room, log
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 
 _LAP_FOR_EACH_SITE = 256 << 10  # bytes. Moving a lap costs a commit for each site, however little it wrote
 _LONGEST_LAP = 64 << 20  # a site that restarts reads the whole log
+_LASTING = 5.0  # wall seconds after which an error ends a `run`
 
 
 class WriteLogService:
@@ -23,6 +28,7 @@ class WriteLogService:
         self._mirror = mirror
         self.last_times: dict[int, int] = {}  # by site, of a write that is known to be on its disk
         self._cuts: dict[int, int] = {}
+        self._failing_since = 0.0
         self._lap_size = min(_LAP_FOR_EACH_SITE * len(slots.of), _LONGEST_LAP)
         self._appender = Supervisor(fork_server, AppendWrites(self._lap_size), "the write log's appender")
         self._mover = Supervisor(fork_server, MoveWrites(), "the write log's mover")
@@ -37,6 +43,16 @@ class WriteLogService:
         write_log.create(self._folder.disks, self._lap_size)
         self._appender.start()
         self._mover.start()
+
+    def check(self, state: HostState, stay_up: bool) -> None:
+        """For the host's main loop. While writes fail no request can end, so a closing cluster stops at once."""
+        failure = failure_of(self._folder, self._slots)
+        if bool(failure) != bool(self._failing_since):
+            self._failing_since = monotonic() if failure else 0.0
+            log(failure or f"{self._folder.disks}: the write log can be written again")
+        if failure and not stay_up and monotonic() > self._failing_since + _LASTING:
+            raise RunFailed(failure)
+        state.interrupted |= bool(failure) and state.closing
 
     def roll_back(self, site: int, time: int, now: int) -> None:
         """The site must be dead."""
@@ -59,10 +75,11 @@ class WriteLogService:
         return sum(self.last_times.get(site, -1) for site in self._slots.of)
 
     def stop(self) -> None:
-        """The sites must be dead. On a full disk the log stays, and whoever reads the disks reads it too."""
+        """The sites must be dead. On a full or failing disk the log stays, and whoever reads the disks reads it too."""
         self._appender.stop()
         self._mover.stop()
-        if announced_full():  # SQLite maps a file with holes, so an attempt could end the host with SIGBUS
+        # SQLite maps a file with holes, so an attempt could end the host with SIGBUS.
+        if announced_full() or self._slots.error():
             return
         try:
             self._remove()
@@ -71,4 +88,12 @@ class WriteLogService:
                 raise
 
     def errors(self) -> list[str]:
-        return [*self._appender.errors, *self._mover.errors]
+        failures = [failure_of(self._folder, self._slots)] if self._slots.error() not in NO_ROOM else []
+        return [*self._appender.errors, *self._mover.errors, *filter(None, failures)]
+
+
+def failure_of(folder: RunFolder, slots: Slots) -> str:
+    """Why writes cannot be made durable just now. Empty if they can, or if `SpaceMonitor` has said why not."""
+    if not (error := slots.error()) or announced_full():
+        return ""
+    return f"{folder.disks}: the write log cannot be written: {os.strerror(error)}"

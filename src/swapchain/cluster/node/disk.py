@@ -21,9 +21,13 @@ _encode: Final = msgpack.Encoder().encode
 
 
 class RealDisk(Disk):
-    """It only reads the site's own file, and remembers the writes that have not been moved there yet."""
+    """It only reads the site's own file, and remembers the writes that have not been moved there yet.
 
-    def __init__(self, path: Path, site: int, slots: Slots) -> None:
+    If it `hides_errors`, a write that fails is only slow. That keeps the results of a `run` those of `sim`.
+    """
+
+    def __init__(self, path: Path, site: int, slots: Slots, hides_errors: bool = False) -> None:
+        self._hides_errors = hides_errors
         self._path = path
         self._site = site
         self._slots = slots
@@ -59,10 +63,10 @@ class RealDisk(Disk):
 
     def wait(self) -> None:
         """Until the last write is done, however slow the disk is. A failing disk is not waited for."""
-        self._slots.wait(self._slot)
+        self._slots.wait(self._slot, self._hides_errors)
 
-    def failing(self) -> bool:
-        return self._slots.failing() and not self._slots.durable(self._slot)
+    def error(self) -> int:
+        return 0 if self._hides_errors or self._slots.durable(self._slot) else int(self._slots.error())
 
     def outlines(self) -> Outlines:
         return self._index.outlines(self._store)

@@ -88,10 +88,10 @@ def _runtime(context: HostContext, command: StartNode, inboxes: list[int]) -> So
 
 
 def _disk(context: HostContext, me: int) -> RealDisk:
-    path = context.folder.disk(me)
+    path, hides_errors = context.folder.disk(me), not context.config.options.stay_up
     if len(context.hosts) == 1:
-        return RealDisk(path, me, context.slots)
-    return MirroredDisk(path, me, context.slots, context.mirror, context.planner.network.disk)
+        return RealDisk(path, me, context.slots, hides_errors)
+    return MirroredDisk(path, me, context.slots, context.mirror, context.planner.network.disk, hides_errors)
 
 
 def _make_endpoint(context: HostContext, command: StartNode, runtime: SocketRuntime) -> None:

@@ -19,8 +19,16 @@ from swapchain.storage.store import peers_in
 class MirroredDisk(RealDisk):
     """A write takes at least `duration`, and its entries are sent to no peer before that."""
 
-    def __init__(self, path: Path, site: int, slots: Slots, mirror: MirrorState, duration: int) -> None:
-        super().__init__(path, site, slots)
+    def __init__(
+        self,
+        path: Path,
+        site: int,
+        slots: Slots,
+        mirror: MirrorState,
+        duration: int,
+        hides_errors: bool = False,
+    ) -> None:
+        super().__init__(path, site, slots, hides_errors)
         self._mirror = mirror
         self._duration: i64 = duration
         self._peers: list[int] = []  # the slots of the last write's peers

@@ -4,7 +4,6 @@ Nothing here checks that they have: a host with another placement is rejected wh
 """
 
 import os
-import select
 import signal
 import socket
 from collections.abc import Callable
@@ -17,6 +16,7 @@ from typing import Final
 
 from msgspec import DecodeError, json, msgpack
 
+from swapchain.cluster import _native
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import GetOffer, HostOffer
 from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey, ask, serve
@@ -139,7 +139,7 @@ def _in_a_child(
             os._exit(0)
     os.close(writing)
     with open(reading, "rb") as answer:
-        while not select.select([answer], [], [], 0.05)[0]:
+        while not _native.await_readable(reading, 0.05):
             if stopped():
                 os.kill(pid, signal.SIGKILL)
                 raise RunFailed("stopped before the run had begun")

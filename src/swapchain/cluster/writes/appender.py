@@ -1,12 +1,14 @@
 """The process that appends all pending writes to the write log, syncs once, and tells their sites."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from time import monotonic, sleep
 from typing import Final
 
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.writes.slots import Slots
+from swapchain.files.space import error_number
 from swapchain.storage.write_log import LapWriter
 
 _RETRY: Final = 0.05  # wall seconds
@@ -58,15 +60,15 @@ class Appender:
         try:
             lap = self._lap_for(sum([len(write) for write in writes]))
             if lap is None:
-                if slots.mover_failing():
-                    slots.fail()
+                if error_of_mover := slots.mover_error():
+                    slots.fail(error_of_mover)
                 return False
             if self._mirror is not None:
                 self._mirror(writes)
             lap.append(writes)
-        except OSError:
+        except OSError as error:
             self._end_lap()
-            slots.fail()
+            slots.fail(error_number(error))
             sleep(_RETRY)
         else:
             slots.acknowledge(pending)
@@ -84,4 +86,5 @@ class Appender:
     def _end_lap(self) -> None:
         lap, self._lap = self._lap, None
         if lap is not None:
-            lap.close()
+            with suppress(OSError):  # NFS repeats a write's error here
+                lap.close()

@@ -1,11 +1,12 @@
 """The process that moves each finished lap of the write log into the sites' own files, to free its space."""
 
+import errno
 import sqlite3
 from time import sleep
 from typing import Final
 
 from swapchain.cluster.writes.slots import Slots
-from swapchain.files.space import announced_full, is_no_room
+from swapchain.files.space import announced_full, error_number
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 
@@ -21,9 +22,10 @@ def move_laps(folder: RunFolder, slots: Slots) -> None:
 
 def move_lap(folder: RunFolder, slots: Slots) -> bool:
     """Waits for the next. False if it must be tried again. Moving a write twice does no harm."""
-    lap, moved = slots.await_lap(), False
+    lap, failure = slots.await_lap(), errno.EIO
     try:
         if announced_full():  # as in `WriteLogService.stop`
+            failure = errno.ENOSPC
             return False
         with write_log.lock(folder.disks):
             write_log.move_all(
@@ -32,10 +34,9 @@ def move_lap(folder: RunFolder, slots: Slots) -> bool:
                     slots.of[site], write_log.move(folder.disk(site), writes)
                 ),
             )
-        moved = True
+        failure = 0
     except (OSError, sqlite3.OperationalError) as error:
-        if isinstance(error, OSError) and not is_no_room(error):
-            raise
+        failure = error_number(error)
     finally:
-        slots.end_move(moved)
-    return moved
+        slots.end_move(failure)
+    return not failure

@@ -26,10 +26,10 @@ _ROOM: Final = 1 << 16  # bytes of a slot. A longer write goes through a file in
 # The head
 _APPENDER: Final = 0  # a semaphore
 _MOVER: Final = 8  # another
-_FAILING: Final = 16  # writes cannot be made durable just now
+_ERROR: Final = 16  # the number of the error for which writes cannot be made durable just now, or 0
 _LAP: Final = 17  # the one that is being written; the first is 1
 _MOVED_LAP: Final = 18
-_MOVER_FAILING: Final = 19
+_MOVER_ERROR: Final = 19
 _HANDED: Final = 24  # a cell for each slot, side by side, so that the appender reads little
 
 # A row for each slot, which starts with the site's semaphore
@@ -89,15 +89,15 @@ class Slots:
     def durable(self, slot: i64) -> bool:
         return self._cells[self._durable + slot] == self._cells[self._handed + slot]
 
-    def failing(self) -> bool:
-        return self._cells[self._head + _FAILING] != 0
+    def error(self) -> i64:
+        return self._cells[self._head + _ERROR]
 
-    def wait(self, slot: i64) -> None:
-        """Until the last write is durable, or writes are failing."""
+    def wait(self, slot: i64, through_errors: bool) -> None:
+        """Until the last write is durable or, unless `through_errors`, writes are failing."""
         cells, row = self._cells, self._rows + _ROW * slot
         cells[row + _WAITING] = 1
         _fence()
-        while not self.durable(slot) and not self.failing():
+        while not self.durable(slot) and (through_errors or not self.error()):
             _await_post(self._address + 8 * row)
         cells[row + _WAITING] = 0
 
@@ -132,14 +132,14 @@ class Slots:
         cells = self._cells
         for slot in slots:
             cells[self._durable + slot] += 1
-        if cells[self._head + _FAILING]:
-            cells[self._head + _FAILING] = 0
+        if cells[self._head + _ERROR]:
+            cells[self._head + _ERROR] = 0
         _fence()
         for slot in slots:
             self._wake(slot)
 
-    def fail(self) -> None:
-        self._cells[self._head + _FAILING] = 1
+    def fail(self, error: i64) -> None:
+        self._cells[self._head + _ERROR] = error
         self.wake_sites()
 
     def wake_sites(self) -> None:
@@ -156,8 +156,8 @@ class Slots:
         _post(self._address + 8 * (self._head + _MOVER))
         return lap if cells[self._head + _LAP] == lap else 0
 
-    def mover_failing(self) -> bool:
-        return self._cells[self._head + _MOVER_FAILING] != 0
+    def mover_error(self) -> i64:
+        return self._cells[self._head + _MOVER_ERROR]
 
     def _wake(self, slot: i64) -> None:
         row = self._rows + _ROW * slot
@@ -173,9 +173,9 @@ class Slots:
             _await_post(self._address + 8 * (self._head + _MOVER))
         return cells[self._head + _MOVED_LAP] + 1
 
-    def end_move(self, moved: bool) -> None:
-        self._cells[self._head + _MOVER_FAILING] = 0 if moved else 1
-        if moved:
+    def end_move(self, error: i64) -> None:
+        self._cells[self._head + _MOVER_ERROR] = error
+        if not error:
             self._cells[self._head + _MOVED_LAP] += 1
         self.wake_appender()
 

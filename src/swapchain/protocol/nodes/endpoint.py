@@ -5,7 +5,6 @@ from typing import Final
 from swapchain.formats import records
 from swapchain.formats.entries import (
     CANCELLED,
-    DISK_FULL,
     NO_ROUTE,
     OPEN,
     OVERLOADED,
@@ -59,7 +58,7 @@ class Endpoint(RelayNode):
         self.identities: Final = Identities(context.me, self.first_stamp)
         self.peer_states: Final = IdentityMap[PeerState]()
         self.applications: Final = applications
-        self.disk_full = False
+        self.disk_refusal = 0  # the reason to give while the disk takes no writes
         self.failover: Final = Failover(context, planner.router, self.forward)
         self.scheduler: Final = ChainScheduler(context, planner, self.failover, self.identities)
         self._planner = planner
@@ -361,8 +360,12 @@ class Endpoint(RelayNode):
             return True
         base_timeout = self._context.network.base_timeout
         broken = route_set.first(self.failover.avoid) is None
-        if self.disk_full:
-            reason, retry, note = DISK_FULL, 20 * base_timeout, "this site's disk takes no more writes"
+        if self.disk_refusal:
+            reason, retry, note = (
+                self.disk_refusal,
+                20 * base_timeout,
+                "this site's disk takes no more writes",
+            )
         elif self._context.boot and request.id in peer_state.orphans:
             # Entered again, it would inherit those verdicts.
             reason, retry, note = UNREACHABLE, base_timeout, "the request was lost with both sites' disks"
