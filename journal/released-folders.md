@@ -12,4 +12,6 @@ and a sweep. `make.py` made them. The expected figures are that version's own au
 - The killed folder named the machine's boot, so it would have resumed in one way there and in another everywhere else. That is blanked.
 - The sweep's test failed within ten minutes of being written. A run's key digests its encoded scenario, so one new scenario field made every
   finished run look stale.
-- The folders hold pairs that opened at one end with no fault, so they show both that the later rules catch that version and that they are not applied to its folders.
+- `format4/` holds the same from 08233b4, and a folder of two hosts with a shared audit checkpoint. Folders of formats 2 and 3 were stored
+  for a while too. No release wrote them, so they and the audit's two switches for them are gone.
+- The folders of format 1 hold pairs that opened at one end with no fault, so they show both that the later rules catch that version and that they are not applied to its folders.

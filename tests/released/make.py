@@ -1,5 +1,4 @@
-"""Makes the archives of one format. Run it with the Python of an installed swapchain: 2da377c for 1, c4320e5 for 2,
-and 686537b for 3.
+"""Makes the archives of one format. Run it with the Python of an installed swapchain: 2da377c for 1, and 08233b4 for 4.
 
 Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
 folder, and what its outside client was told.
@@ -75,7 +74,7 @@ def anonymous(member):
 
 def store(name, told=None):
     boot = Path("/proc/sys/kernel/random/boot_id").read_bytes().strip()
-    for file in Path(name).glob("*"):
+    for file in [*Path(name).glob("*"), *Path(name).glob("host-*/*")]:
         if file.is_file():  # so that the folder is a stranger to every machine alike
             file.write_bytes(file.read_bytes().replace(boot, b"0" * len(boot)))
     with tarfile.open(STORED / f"{name}.tar.xz", "w:xz") as archive:
@@ -86,14 +85,24 @@ def store(name, told=None):
         (STORED / f"{name}.json").write_text(json.dumps(expected) + "\n")
 
 
-def two_hosts():
+def two_hosts(name, *options):
     """The first has the mirror of the second, which has two sites."""
     Path("hosts.txt").write_text("127.77.2.1\n127.77.2.2\n")
     Path("key").write_text(os.urandom(32).hex())
-    command = ["host", "scenario", "--hosts", "hosts.txt", "--key", "key", "--out", "hosts", "--rank"]
+    command = ["host", "scenario", "--hosts", "hosts.txt", "--key", "key", "--out", name, *options, "--rank"]
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda rank: swapchain(*command, rank), "01"))
-    store("hosts")
+
+
+def shared_checkpoint():
+    """Two hosts that audit as they go, with their folders copied into one."""
+    with ThreadPoolExecutor() as pool:
+        pool.submit(two_hosts, "parts", "--up", "--drop-traces", "--speed", "0.4")
+        wait_for("parts/host-0/audit/1/ends-packed")
+        swapchain("down", "parts/host-0")
+    for rank in range(2):
+        shutil.copytree(f"parts/host-{rank}", "shared", dirs_exist_ok=True)
+    store("shared")
 
 
 def main():
@@ -116,7 +125,10 @@ def main():
     wait_for("checkpoint/audit/1/ends-packed")
     swapchain("down", "checkpoint")
     store("checkpoint", told)
-    two_hosts()
+    two_hosts("hosts")
+    store("hosts")
+    if FORMAT > 1:
+        shared_checkpoint()
 
 
 if __name__ == "__main__":

@@ -32,10 +32,9 @@ class RunContext:
         self.folder = folder
         self.header = folder.header()
         first_format = self.header.first_format or self.header.format
-        # Format 1 predates the rules on verdicts, on faults that fire twice and on the scenario's least fidelity.
-        self.strict = first_format >= 2
-        self.recovers_leases = first_format >= 3  # for a restarted sequencer
-        self.falls_back = first_format >= 4  # to `leased`, when only the confirm is missing
+        # Format 1 predates the rules on verdicts, on falling back to `leased`, on faults that fire twice and on the
+        # scenario's least fidelity.
+        self.strict = first_format > 1
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()

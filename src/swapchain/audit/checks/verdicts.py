@@ -69,7 +69,7 @@ class Verdicts:
 
     def _falls_back(self, history: RequestHistory | None) -> bool:
         """Whether the commit is all that an end needs, since the request takes a `leased` pair too."""
-        if history is None or history.entry is None or not self._context.falls_back:
+        if history is None or history.entry is None or not self._context.strict:
             return False
         return not history.entry.confirmed and self._context.scenario.protocol.commit != "confirmed"
 
@@ -127,7 +127,7 @@ class Verdicts:
             forgotten = all(
                 self._restarted(side, end.opened) for side, end in enumerate(both) if end.opened < NEVER
             )
-            if self._context.recovers_leases and both[1].opened == NEVER and not both[0].unknown_there:
+            if self._context.strict and both[1].opened == NEVER and not both[0].unknown_there:
                 forgotten = forgotten and self._restarted(1, planned)
             if not forgotten:
                 self._report(

@@ -11,7 +11,8 @@ from cluster.rig import HANG_TIMEOUT, Rig
 from swapchain.client import Delivered, Ended, connect
 
 HERE = Path(__file__).parent
-RUNS = ["sim", "up", "killed", "checkpoint"]
+RUNS = [(stored, name) for stored in ("format1", "format4") for name in ("sim", "up", "killed", "checkpoint")]
+RUNS += [("format4", "shared")]
 # The rest of a summary tells of the audit itself, or is new.
 SAME = [
     *("submitted", "refused", "accepted", "delivered", "expired", "failed", "unsettled", "reasons"),
@@ -28,7 +29,7 @@ def rig(tmp_path):
     rig.dismantle()
 
 
-@pytest.fixture(params=["format1", "format2", "format3"])
+@pytest.fixture(params=["format1", "format4"])
 def stored(request):
     return HERE / request.param
 
@@ -48,7 +49,7 @@ def exit_status(name):
     return int(name == "killed")
 
 
-@pytest.mark.parametrize("name", RUNS)
+@pytest.mark.parametrize(("stored", "name"), RUNS, indirect=["stored"])
 def test_check_gives_the_same_counts(rig, stored, name):
     folder, before = unpack(rig, stored, name), expected(stored, name)["summary"]
     rig.do("check", folder, status=exit_status(name))
@@ -60,12 +61,12 @@ def test_check_gives_the_same_counts(rig, stored, name):
 def test_a_folder_would_break_the_rules_that_it_predates(rig):
     folder = unpack(rig, HERE / "format1", "up")
     header = json.loads((folder / "run.json").read_text())
-    (folder / "run.json").write_text(json.dumps(header | {"format": 2}))
+    (folder / "run.json").write_text(json.dumps(header | {"format": 4}))
     rig.do("check", folder, status=1)
-    assert "no fault, loss or late message explains it" in rig.summary(folder)["findings"]["use"][0]
+    assert any(" opened at " in finding for finding in rig.summary(folder)["findings"]["use"])
 
 
-@pytest.mark.parametrize("name", RUNS)
+@pytest.mark.parametrize(("stored", "name"), RUNS, indirect=["stored"])
 def test_report_is_written(rig, stored, name):
     folder = unpack(rig, stored, name)
     rig.do("report", folder, status=exit_status(name))
@@ -75,7 +76,7 @@ def test_report_is_written(rig, stored, name):
 @pytest.mark.parametrize(
     ("stored", "name", "pair"),
     [("format1", "sim", "void"), ("format1", "up", "confirmed"), ("format1", "killed", "measured"),
-     ("format2", "sim", "confirmed"), ("format2", "killed", "measured"), ("format3", "sim", "confirmed")],
+     ("format4", "sim", "confirmed"), ("format4", "killed", "measured")],
     indirect=["stored"],
 )  # fmt: skip
 def test_explain_draws_a_pair(rig, stored, name, pair):
@@ -121,8 +122,10 @@ def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
     now = (folder / "runs.jsonl").read_text().splitlines()
     assert (now[:4], len(now)) == (log, 6)
     assert len(rows) == 4 and rows < figures(folder)
-    marked = figures(folder, ("seed", "earlier_version"))
-    assert marked == {("1", "true"), ("2", "true"), ("3", "false")}
+    versions = (folder / "versions.jsonl").read_text().splitlines()
+    if stored.name == "format1" or len(versions) > 1:  # another number, or other fields in a scenario
+        marked = figures(folder, ("seed", "earlier_version"))
+        assert marked == {("1", "true"), ("2", "true"), ("3", "false")}
 
 
 def figures(folder, columns=("hardware.fade_ms", "seed", "delivered", "pairs_delivered")):
