@@ -19,20 +19,20 @@ class SmallDiskRig(Rig):
     The disk is roomy except from `fill` to `make_room`, so that a fast cluster does not fill it ahead of the test.
     """
 
-    def __init__(self, path):
+    def __init__(self, path, kind="tmpfs"):
         super().__init__(path)
         self.disk = path / "disk"
         self.out = self.disk / "out"
         self.disk.mkdir()
         self._filler = self.disk / "filler"
-        mount = f'mount -t tmpfs -o size={ROOMY} small "$0" && echo mounted && exec cat'
+        mount = f'mount -t {kind} -o size={ROOMY} small "$0" && echo mounted && exec cat'
         self._holder = subprocess.Popen(
             ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, self.disk],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
         )  # fmt: skip
         if (text := self._holder.stdout.readline()) != "mounted\n":
             self._holder.communicate()
-            pytest.skip(f"this machine allows no tmpfs of a test's own: {text}")
+            pytest.skip(f"this machine allows no {kind} of a test's own: {text}")
         self._enter = [
             "nsenter",
             f"--target={self._holder.pid}",

@@ -44,6 +44,13 @@ def expected(stored, name):
     return json.loads((stored / f"{name}.json").read_text())
 
 
+def keys_of(old, new):
+    """`new`, without the keys that were added since `old`. No length of route, or reason, is such a key."""
+    if not isinstance(old, dict) or (old.keys() != new.keys() and not old.keys() & {"p50", "delivered"}):
+        return new
+    return {key: keys_of(old[key], new[key]) for key in old}
+
+
 def exit_status(name):
     """A killed host's traces are unsealed, so something stays unchecked."""
     return int(name == "killed")
@@ -54,7 +61,8 @@ def test_check_gives_the_same_counts(rig, stored, name):
     folder, before = unpack(rig, stored, name), expected(stored, name)["summary"]
     rig.do("check", folder, status=exit_status(name))
     after = rig.summary(folder)
-    assert {key: after[key] for key in SAME} == {key: before[key] for key in SAME}
+    before = {key: before[key] for key in SAME}
+    assert keys_of(before, after) == before
     assert after["delivered"] > 20
 
 

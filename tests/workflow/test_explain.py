@@ -3,6 +3,7 @@
 import re
 
 import numpy as np
+import polars as pl
 import pytest
 
 import swapchain
@@ -200,3 +201,23 @@ def test_a_void_pairs_sentence_names_the_message_that_the_fault_stopped(commit, 
     if fault["do"] == "cut":
         assert said == set(sentences)
     assert pair_text.explanation(PairTimeline.read(run.folder, voids["pair"][0], "void"))[0] == reasons[0]
+
+
+def test_no_message_is_drawn_through_a_dead_relay():
+    """While the hub is dead, confirms can only take the spare relay, over which the pairs are made too."""
+    overrides = {"channel.loss": 0.05, "protocol.link_repair": False, "protocol.commit": "confirmed"}
+    run = swapchain.simulate("crash8", overrides)
+    died = run.folder.faults()[0].time / 1000
+    pairs = run.pairs.filter(pl.col("loaded_a_ms").is_between(died + 100, died + 900))
+    assert pairs["one_sided"].any()
+    for pair in pairs.sort("one_sided", descending=True)["pair"].head(12):
+        timeline = PairTimeline.read(run.folder, pair)
+        strokes, (a, spare, b) = Strokes(timeline).by_label, timeline.route
+        across = [
+            s for s in strokes["confirm"] + strokes["not seen to arrive"] if abs(s[0][1] - s[-1][1]) == 2
+        ]
+        assert across
+        for (sent, row), *_, (arrives, _) in across:
+            sender, receiver = (b, a) if row else (a, b)
+            least = timeline.delay_ms(sender, spare) + timeline.delay_ms(spare, receiver)
+            assert arrives - sent == pytest.approx(least)

@@ -112,7 +112,7 @@ def rank(values, percent):
 
 
 def number(text):
-    return float(re.match(r"[\d,.]+", text)[0].replace(",", ""))
+    return float(re.match(r"[\d,.]+", text.removeprefix("at least "))[0].replace(",", ""))
 
 
 def test_who_is_served_worst(run, report, view):

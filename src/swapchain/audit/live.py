@@ -10,7 +10,7 @@ from shutil import rmtree
 import msgspec
 
 from swapchain.audit.check import default_workers, run_phases, unread
-from swapchain.audit.context import RunContext
+from swapchain.audit.context import RunContext, in_use
 from swapchain.audit.findings import Findings
 from swapchain.audit.pipeline.checkpoint import (
     KEPT,
@@ -24,6 +24,7 @@ from swapchain.audit.pipeline.checkpoint import (
 from swapchain.audit.pipeline.exchange import FileExchange
 from swapchain.audit.traces import TraceState
 from swapchain.files.durable import sync, write_durably
+from swapchain.files.holes import free_start, shed
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
 
@@ -87,13 +88,11 @@ def save(folder: RunFolder, checkpoint: Checkpoint) -> None:
 
 
 def drop_traces(folder: RunFolder, trace_states: list[TraceState]) -> None:
+    """No offset moves. The last record stays: a restarted node writes on from it."""
+    running = in_use(folder)
     for trace_state in trace_states:
-        _drop(folder.trace(trace_state.node), trace_state.read)
-
-
-def _drop(trace: Path, records: int) -> None:
-    """Punch a hole, so that no offset moves. The last record stays: a restarted node writes on from it."""
-    length = (records - 1) * SIZE // mmap.PAGESIZE * mmap.PAGESIZE
-    if length > 0:
-        with trace.open("r+b") as file, mmap.mmap(file.fileno(), length) as pages:
-            pages.madvise(mmap.MADV_REMOVE)
+        trace = folder.trace(trace_state.node)
+        if (length := (trace_state.read - 1) * SIZE // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
+            free_start(trace, length)
+            if not running:
+                shed(trace)

@@ -31,11 +31,25 @@ class Waits(Struct):
     p50: float | None
     p99: float | None
     max: float | None
+    mean: float | None
+
+
+class AtLeast(Struct):
+    """Which of the `Waits` would be longer, had no request expired."""
+
+    p50: bool
+    p99: bool
+    max: bool
+    mean: bool
 
 
 class Share(Struct):
     delivered: int
+    pairs: int
+    wait_mean_ms: float | None
     wait_p99_ms: float | None
+    wait_p99_at_least: bool
+    expired_share: float | None
     fidelity: float | None
 
 
@@ -72,7 +86,10 @@ class Summary(Struct, kw_only=True):
     window_ms: tuple[float, float] | None  # None, like the rates, if the run ended during its warm-up
     delivered_per_sim_s: float | None
     delivered_per_wall_s: float | None
+    pairs_per_sim_s: float | None
     wait_ms: Waits
+    wait_at_least: AtLeast
+    expired_share: float | None
     by_hops: dict[str, HopShare]
     by_kind: dict[str, Share]
     starved_clients: int
@@ -130,6 +147,8 @@ def summarise(
     waits = np.frombuffer(b"".join(totals.waits), WAIT)
     by_hops, by_kind = _shares(totals, waits)
     rate = sum(share.delivered for share in by_kind.values()) / seconds
+    pair_rate = sum(share.pairs for share in by_kind.values()) / seconds
+    wait_ms, wait_at_least, expired_share = _wait_figures(waits)
     served = _served(context, trace_states, totals, window)
     late_share = facts.late_messages / max(facts.messages, 1)
     findings = Findings()
@@ -157,11 +176,14 @@ def summarise(
         window_ms=(start / 1000, stop / 1000) if start < stop else None,
         delivered_per_sim_s=rate if start < stop else None,
         delivered_per_wall_s=rate * facts.speed if start < stop else None,
-        wait_ms=Waits(*(_percentile(waits["ms"], p) for p in (50, 99, 100))),
+        pairs_per_sim_s=pair_rate if start < stop else None,
+        wait_ms=wait_ms,
+        wait_at_least=wait_at_least,
+        expired_share=expired_share,
         by_hops=by_hops,
         by_kind=by_kind,
         starved_clients=int(np.count_nonzero(served == 0)),
-        slowest_client_per_sim_s=_percentile(served / seconds, 1),
+        slowest_client_per_sim_s=_percentile(served, 1) / seconds if len(served) else None,
         messages_per_request=facts.messages / counts["delivered"]
         if counts["delivered"] and context.facts
         else None,
@@ -183,9 +205,23 @@ def summarise(
     )
 
 
-def _percentile(values: Rows, percent: int) -> float | None:
+def _percentile(values: Rows, percent: int) -> float:
     """By nearest rank, so that it is a value that occurred."""
-    return round(float(np.percentile(values, percent, method="inverted_cdf")), 3) if len(values) else None
+    return round(float(np.percentile(values, percent, method="inverted_cdf")), 3)
+
+
+def _wait_figures(waits: Rows) -> tuple[Waits, AtLeast, float | None]:
+    """With the share that expired. Such a request would have waited longer, so no figure from its wait up is known."""
+    if not len(waits):
+        return Waits(None, None, None, None), AtLeast(False, False, False, False), None
+    times, expired = waits["ms"], waits["ms"][waits["expired"]]
+    p50, p99, longest = (_percentile(times, percent) for percent in (50, 99, 100))
+    known_below = round(float(expired.min(initial=np.inf)), 3)
+    return (
+        Waits(p50, p99, longest, round(float(times.mean(dtype=np.float64)), 3)),
+        AtLeast(p50 >= known_below, p99 >= known_below, len(expired) > 0, len(expired) > 0),
+        len(expired) / len(times),
+    )
 
 
 def _shares(totals: PartialResult, waits: Rows) -> tuple[dict[str, HopShare], dict[str, Share]]:
@@ -196,18 +232,28 @@ def _shares(totals: PartialResult, waits: Rows) -> tuple[dict[str, HopShare], di
             for group in (kind, hops, f"{kind}/{hops}"):
                 sums[what, group] += amount
 
-    def share(group: str, chosen: Rows) -> tuple[int, float | None, float | None]:
-        pairs = sums["pairs", group]
-        fidelity = round(sums["fidelity", group] / pairs, 6) if pairs else None
-        return int(sums["delivered", group]), _percentile(waits["ms"][chosen], 99), fidelity
+    def share(group: str, chosen: Rows) -> dict[str, Any]:
+        wait_ms, at_least, expired_share = _wait_figures(waits[chosen])
+        known = sums["known", group]
+        return {
+            "delivered": int(sums["delivered", group]),
+            "pairs": int(sums["pairs", group]),
+            "wait_mean_ms": wait_ms.mean,
+            "wait_p99_ms": wait_ms.p99,
+            "wait_p99_at_least": at_least.p99,
+            "expired_share": expired_share,
+            "fidelity": round(sums["fidelity", group] / known, 6) if known else None,
+        }
 
     lengths = sorted({int(group) for _, group in sums if group.isdigit()} - {0})
     by_hops = {
-        str(n): HopShare(*share(str(n), waits["hops"] == n), int(sums["delivered", f"keep/{n}"]))
+        str(n): HopShare(
+            **share(str(n), waits["hops"] == n), keep_delivered=int(sums["delivered", f"keep/{n}"])
+        )
         for n in lengths
     }
     by_kind = {
-        kind: Share(*share(kind, waits["measure"] == (kind == "measure"))) for kind in ("keep", "measure")
+        kind: Share(**share(kind, waits["measure"] == (kind == "measure"))) for kind in ("keep", "measure")
     }
     return by_hops, by_kind
 

@@ -12,6 +12,7 @@ from swapchain.audit.check import audit
 from swapchain.audit.findings import Heading
 from swapchain.audit.summary import Summary, write_summary
 from swapchain.compiled import HOW_TO_COMPILE
+from swapchain.figure_text import ms_text, number_text, rate_text, share_text
 from swapchain.formats.folder import RunFolder
 
 _PROMISES: Final[dict[Heading, str]] = {
@@ -99,10 +100,6 @@ def _verdict(summary: Summary, console: Console) -> None:
         console.print(f"  ... and {len(summary.unchecked) - _UNCHECKED_SHOWN:,} more, in summary.json")
 
 
-def _number(value: float | None, digits: int = 0) -> str:
-    return "-" if value is None else f"{value:,.{digits}f}"
-
-
 def _counts(**counts: int) -> str:
     """The first count, and each of the others that is not zero."""
     shown = [f"{n:,} {name}" for i, (name, n) in enumerate(counts.items()) if n or not i]
@@ -119,18 +116,26 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
     yield "Pairs", _counts(delivered=s.pairs_delivered, **grades)
     if s.pairs_one_sided:
         yield "One-sided", f"{s.pairs_one_sided:,} opened at one end only, and did not count"
+    pair_rate = f"{rate_text(s.pairs_per_sim_s)} pairs per simulated second"
     if s.delivered_per_sim_s is None or s.delivered_per_wall_s is None:
         yield "Rate", "none: the run ended before its warm-up did, so the measuring window never began"
     elif not s.processes:  # the run is still going or was killed, so the engine has left no facts
-        yield "Rate", f"{s.delivered_per_sim_s:,.0f} delivered per simulated second"
+        yield "Rate", f"{rate_text(s.delivered_per_sim_s)} delivered per simulated second; {pair_rate}"
     else:
-        rates = f"{s.delivered_per_wall_s:,.0f} delivered per wall second"
-        yield "Rate", f"{rates}, {s.delivered_per_sim_s:,.0f} per simulated second"
+        rates = f"{rate_text(s.delivered_per_wall_s)} delivered per wall second"
+        yield "Rate", f"{rates}, {rate_text(s.delivered_per_sim_s)} per simulated second; {pair_rate}"
         yield "Speed", f"{s.speed:.3g} times real time, with {s.late_share:.2%} of messages late"
     if s.wait_ms.max is not None:
-        yield "Wait", f"p50 {s.wait_ms.p50:,.0f} ms, p99 {s.wait_ms.p99:,.0f} ms, max {s.wait_ms.max:,.0f} ms"
+        waits = (
+            f"{name} {ms_text(getattr(s.wait_ms, name), getattr(s.wait_at_least, name))}"
+            for name in ("p50", "p99", "max", "mean")
+        )
+        yield (
+            "Wait",
+            ", ".join(waits) + (f"; {share_text(s.expired_share)} expired" if s.expired_share else ""),
+        )
     if s.slowest_client_per_sim_s is not None:
-        slowest = f"the slowest 1% got {s.slowest_client_per_sim_s:.2f} per simulated second"
+        slowest = f"the slowest 1% got {rate_text(s.slowest_client_per_sim_s)} per simulated second"
         yield "Clients", f"{s.starved_clients:,} starved; {slowest}"
     if s.faults_fired:
         yield "Faults", f"{s.faults_fired} fired; at most {s.peak_stranded_endpoints} endpoints stranded"
@@ -144,9 +149,16 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
 
 def _lengths(summary: Summary) -> Table:
     table = Table(box=None, pad_edge=False)
-    for title in ("Hops", "Delivered in window", "Of them keep", "p99 wait, ms", "Fidelity"):
+    titles = ["Hops", "Delivered in window", "Of them keep", "Pairs", "Mean wait", "p99 wait", "Fidelity"]
+    for title in titles + ["Expired"] * bool(summary.expired_share):
         table.add_column(title, justify="right")
     for hops, share in summary.by_hops.items():
-        counts = (share.delivered, share.keep_delivered, share.wait_p99_ms)
-        table.add_row(hops, *map(_number, counts), _number(share.fidelity, 3))
+        table.add_row(
+            hops,
+            *map(number_text, (share.delivered, share.keep_delivered, share.pairs)),
+            ms_text(share.wait_mean_ms, bool(share.expired_share)),
+            ms_text(share.wait_p99_ms, share.wait_p99_at_least),
+            number_text(share.fidelity, 3),
+            *[share_text(share.expired_share or 0)] * bool(summary.expired_share),
+        )
     return table

@@ -14,6 +14,7 @@ import typer
 from swapchain.cli.options import SetOption, out_folder
 from swapchain.cli.report import FigureFormat, cut_overheads, echo_table
 from swapchain.errors import BadInput
+from swapchain.figure_text import places
 
 if TYPE_CHECKING:
     import polars as pl
@@ -75,7 +76,7 @@ def sweep(
         list[str] | None,
         typer.Option(
             metavar="COLUMN",
-            help="What to plot. May be repeated. Default: share served, rate, p99 wait and fidelity.",
+            help="What to plot. May be repeated. Default: share served, rates, waits and fidelity.",
         ),
     ] = None,
     x: Annotated[
@@ -101,10 +102,11 @@ def sweep(
     _collect(grid, result_log, jobs, out)
 
     from swapchain.sweep.plot import USUAL, Unplottable, plot_sweep
-    from swapchain.sweep.table import SERVED, all_intervals, tabulate, write_table
+    from swapchain.sweep.table import EXPIRED, SERVED, all_intervals, tabulate, write_table
 
     results, plotted = tabulate(grid, result_log), list(dict.fromkeys(plot or USUAL))
-    shown = list(dict.fromkeys([SERVED, *plotted]))
+    expired = results["expired"].sum() and any("wait" in figure for figure in plotted)
+    shown = list(dict.fromkeys([SERVED, *plotted, *[EXPIRED] * bool(expired)]))
     write_table(results, out / f"results.{table}")
     typer.echo(f"Wrote {out / f'results.{table}'}")
     try:
@@ -197,16 +199,18 @@ def _show(results: "pl.DataFrame", figures: list[str]) -> None:
         return
     columns = [[key, *map(str, means[0][key])] for key in keys]
     for figure, each in zip(figures, means, strict=True):
-        columns.append([figure, *(_interval(*row) for row in each.select("mean", "low", "high").rows())])
+        columns.append([figure, *(_interval(**row) for row in each.drop(*keys, "n").to_dicts())])
     typer.echo("\nMeans over seeds, with 95% confidence intervals:")
     echo_table(list(zip(*columns, strict=True)))
     typer.echo()
 
 
-def _interval(mean: float | None, low: float | None, high: float | None) -> str:
+def _interval(mean: float | None, low: float | None, high: float | None, at_least: bool = False) -> str:
     if mean is None:
         return "-"
-    form = ",.4f" if 0 < mean < 10 else ",.1f"
+    form = f",.{max(places(mean, 3), 4)}f" if 0 < mean < 10 else ",.1f"
+    if at_least:
+        return f"at least {mean:{form}}"
     if low is None or high is None:
         return f"{mean:{form}}"
     if f"{mean - low:{form}}" == f"{high - mean:{form}}":

@@ -5,8 +5,9 @@ from typing import Final
 import numpy as np
 import polars as pl
 
-from swapchain.report.frames import percentile
+from swapchain.report.frames import percentile, wait_figures
 from swapchain.report.results import RunResults
+from swapchain.report.site_pairs import with_sites
 
 OUTCOMES: Final = ("delivered", "refused", "expired", "failed")
 KINDS: Final = ("keep", "measure")
@@ -25,10 +26,12 @@ def time_table(run: RunResults) -> pl.DataFrame:
         ended = run.requests.filter(outcome=outcome)["ended_ms"].drop_nulls().to_numpy()
         per_second = np.histogram(ended, edges)[0] * 1000 / edges[1]
         table = table.with_columns(pl.Series(f"{outcome}_per_sim_s", per_second))
+    pairs = np.histogram(run.pairs["delivered_ms"].drop_nulls().to_numpy(), edges)[0]
+    table = table.with_columns(pairs_per_sim_s=pairs * 1000 / edges[1])
     waits = (
         run.requests.drop_nulls(["accepted_ms", "wait_ms"])
         .group_by(bin=(pl.col("submitted_ms") // edges[1]).cast(pl.Int64).clip(0, count - 1))
-        .agg(wait_p50_ms=percentile("wait_ms", 50), wait_p99_ms=percentile("wait_ms", 99))
+        .agg(wait_figures(50, 99))
     )
     return table.join(waits, on="bin", how="left").sort("bin").drop("bin")
 
@@ -49,20 +52,30 @@ def hops_table(run: RunResults, by_kind: bool = True) -> pl.DataFrame:
     table = pl.DataFrame(counts, schema, orient="row").with_columns(
         delivered_per_sim_s=pl.col("delivered") * 1000 / (stop - start)
     )
-    waited = run.requests.filter(pl.col("submitted_ms").is_between(start, stop, closed="left"))
+    waited = (
+        with_sites(run.requests)
+        .with_columns(pl.col("hops").fill_null(pl.min("hops").over("a", "b")))
+        .filter(pl.col("submitted_ms").is_between(start, stop, closed="left"))
+    )
     pairs = run.pairs.filter(pl.col("delivered_ms").is_between(start, stop, closed="left")).with_columns(
         kind=pl.when(grade="measured").then(pl.lit("measure")).otherwise(pl.lit("keep"))
     )
-    for frame, column, name in ((waited, "wait_ms", "wait_p{}_ms"), (pairs, "fidelity", "fidelity_p{}")):
-        groups = frame.drop_nulls(column).group_by("hops", kind="kind" if by_kind else pl.lit("all"))
-        spread = groups.agg(percentile(column, percent).alias(name.format(percent)) for percent in _SPREAD)
-        table = table.join(spread, on=["hops", "kind"], how="left")
+    of_pairs = [
+        (pl.len() * 1000 / (stop - start)).alias("pairs_per_sim_s"),
+        *(percentile("fidelity", percent).alias(f"fidelity_p{percent}") for percent in _SPREAD),
+    ]
+    for frame, figures in ((waited, wait_figures(*_SPREAD)), (pairs, of_pairs)):
+        groups = frame.group_by("hops", kind="kind" if by_kind else pl.lit("all"))
+        table = table.join(groups.agg(figures), on=["hops", "kind"], how="left")
     return table.sort("hops", "kind")
 
 
 def waits_table(run: RunResults) -> pl.DataFrame:
     """The percentiles of the waits that the summary counts."""
     inside = pl.col("submitted_ms").is_between(*run.window_ms, closed="left")
-    waits = run.requests.filter(inside).drop_nulls(["accepted_ms", "wait_ms"])["wait_ms"].sort()
+    waited = run.requests.filter(inside).drop_nulls(["accepted_ms", "wait_ms"])
+    waits = waited["wait_ms"].sort()
     percents = pl.Series("percent", np.arange(1, 101 if len(waits) else 1))
-    return pl.DataFrame([percents, waits.gather((len(waits) * percents + 99) // 100 - 1)])
+    table = pl.DataFrame([percents, waits.gather((len(waits) * percents + 99) // 100 - 1)])
+    known_below = waited.filter(outcome="expired")["wait_ms"].min()
+    return table.with_columns(at_least=pl.col("wait_ms") >= (np.inf if known_below is None else known_below))

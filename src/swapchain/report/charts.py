@@ -9,6 +9,7 @@ from matplotlib.artist import Artist
 from matplotlib.axes import Axes
 from matplotlib.collections import LineCollection, PolyCollection
 from matplotlib.figure import Figure
+from matplotlib.markers import CARETUPBASE
 from matplotlib.patches import Patch
 from matplotlib.ticker import MaxNLocator
 
@@ -20,6 +21,8 @@ from swapchain.report.panels import WIDE, arrange, new_panels
 
 PANEL_HEIGHT: Final = 105.0  # points
 RATE_TITLE: Final = "delivered per\nsimulated second"
+MIDDLE: Final = (pl.col("from_ms") + pl.col("to_ms")) / 2  # of a bin
+AT_LEAST: Final = "at least: requests expired"
 _MOST_LINES: Final = 50  # at the faults' starts; more would hide the chart
 _OUTCOME_COLOURS: Final = dict(zip(OUTCOMES, (BLUE, ORANGE, PURPLE, INK), strict=True))
 _KIND_STYLES: Final = dict(zip(KINDS, ((BLUE, "o", -0.12), (ORANGE, "s", 0.12)), strict=True))
@@ -28,14 +31,17 @@ _KIND_STYLES: Final = dict(zip(KINDS, ((BLUE, "o", -0.12), (ORANGE, "s", 0.12)),
 def over_time(
     table: pl.DataFrame, window_ms: tuple[float, float], faults: Sequence[FaultInterval], width: float
 ) -> Figure:
-    rates, waits = panels = time_panels(width, "requests ended per\nsimulated second", "wait, ms")
+    rates, waits = panels = time_panels(width, "ended per\nsimulated second", "wait, ms")
     key: list[tuple[Artist, str]] = [
         (steps(rates, table, f"{outcome}_per_sim_s", colour), outcome)
         for outcome, colour in _OUTCOME_COLOURS.items()
         if table[f"{outcome}_per_sim_s"].sum() or outcome == "delivered"
     ]
+    key.append((steps(rates, table, "pairs_per_sim_s", BLUE, ":"), "pairs delivered"))
     key.append((steps(waits, table, "wait_p50_ms", GREEN), "median wait"))
+    key.append((steps(waits, table, "wait_mean_ms", GREEN, ":"), "mean wait"))
     key.append((steps(waits, table, "wait_p99_ms", SKY), "p99 wait"))
+    key += mark_at_least(waits, table, MIDDLE, "wait_p50", "wait_p99")
     end_ms = table["to_ms"][-1]
     outside = [(0, window_ms[0]), (window_ms[1], max(window_ms[1], end_ms))]
     spans = _merged((interval.start_ms, min(interval.stop_ms, end_ms)) for interval in faults)
@@ -68,8 +74,16 @@ def steps(axes: Axes, table: pl.DataFrame, column: str, colour: str, dashes: str
     return axes.plot(times, np.repeat(table[column].to_numpy(), 2), color=colour, ls=dashes, lw=1)[0]
 
 
+def mark_at_least(axes: Axes, table: pl.DataFrame, x: pl.Expr, *waits: str) -> list[tuple[Artist, str]]:
+    """An arrowhead on each wait that is only a lower bound. Returns its entry in the key, if there is one."""
+    points = pl.concat(table.filter(f"{wait}_at_least").select(x=x, y=f"{wait}_ms") for wait in waits)
+    if points.is_empty():
+        return []
+    return [(axes.plot(*points, ls="", marker=CARETUPBASE, ms=3.5, color=RED, clip_on=False)[0], AT_LEAST)]
+
+
 def from_zero(axes: Axes) -> None:
-    axes.set_ylim(0, max(axes.get_ylim()[1], 1))
+    axes.set_ylim(0, axes.get_ylim()[1])
 
 
 def _merged(spans: Iterable[tuple[float, float]]) -> list[tuple[float, float]]:
@@ -118,6 +132,8 @@ def by_hops(table: pl.DataFrame, width: float) -> Figure:
             axes.vlines(hops + beside, low, high, color=colour, lw=0.9, alpha=0.6)
             (line,) = axes.plot(hops + beside, median, marker=marker, color=colour, ms=3, lw=0.8)
         key.append((line, f"{kind}: median, 1st to 99th percentile"))
+    beside_hops = pl.col("hops") + pl.col("kind").replace_strict({k: s[2] for k, s in _KIND_STYLES.items()})
+    key += mark_at_least(waits, table, beside_hops, "wait_p50", "wait_p99")
     counts.set_ylim(0, 1.05 * below.max(initial=0) or 1)
     from_zero(waits)
     return arrange(panels, PANEL_HEIGHT, key, across=width == WIDE)

@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 import polars as pl
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
+from matplotlib.markers import CARETRIGHTBASE
 
 from swapchain.errors import BadInput
 from swapchain.report import charts
@@ -108,11 +109,15 @@ def _figures(run: RunResults) -> pl.DataFrame:
     counts = ("submitted", "delivered", "refused", "expired", "failed", "starved_clients", "pairs_one_sided")
     rates = {
         "delivered_per_sim_s": summary.delivered_per_sim_s,
+        "pairs_per_sim_s": summary.pairs_per_sim_s,
+        "expired_share": summary.expired_share,
+        "wait_mean_ms": summary.wait_ms.mean,
         "wait_p50_ms": summary.wait_ms.p50,
         "wait_p99_ms": summary.wait_ms.p99,
         "fidelity": run.fidelity,
     }
     row = {"held": run.held} | {name: getattr(summary, name) for name in counts} | rates
+    row |= {f"wait_{name}_at_least": getattr(summary.wait_at_least, name) for name in ("p50", "p99")}
     return pl.DataFrame([row], schema_overrides=dict.fromkeys(rates, pl.Float64))
 
 
@@ -131,7 +136,12 @@ def _waits(table: pl.DataFrame, series: Sequence[Series], width: float) -> Figur
     axes.set(xlabel="wait, ms", xlim=(0, max(axes.get_xlim()[1], 1)), ylim=(0, 102))
     axes.set_yticks(range(0, 101, 25))
     axes.yaxis.set_major_formatter("{x:g}%")
-    return arrange([axes], 1.3 * charts.PANEL_HEIGHT, _key(series))
+    cut_short = table.filter("at_least")
+    marks = axes.plot(
+        cut_short["wait_ms"], cut_short["percent"], ls="", marker=CARETRIGHTBASE, ms=3, color=RED
+    )
+    key = [*_key(series), *[(marks[0], charts.AT_LEAST)] * bool(cut_short.height)]
+    return arrange([axes], 1.3 * charts.PANEL_HEIGHT, key)
 
 
 def _over_time(table: pl.DataFrame, series: Sequence[Series], width: float) -> Figure:
@@ -141,7 +151,8 @@ def _over_time(table: pl.DataFrame, series: Sequence[Series], width: float) -> F
             charts.steps(axes, table.filter(run=number), column, each.colour, each.dashes)
         axes.set(xlim=(0, table["to_ms"].max()))
         charts.from_zero(axes)
-    return arrange(panels, charts.PANEL_HEIGHT, _key(series))
+    marks = charts.mark_at_least(panels[1], table, charts.MIDDLE, "wait_p99")
+    return arrange(panels, charts.PANEL_HEIGHT, [*_key(series), *marks])
 
 
 def _by_hops(table: pl.DataFrame, series: Sequence[Series], width: float) -> Figure:
@@ -152,4 +163,5 @@ def _by_hops(table: pl.DataFrame, series: Sequence[Series], width: float) -> Fig
             axes.plot(hops, values, color=each.colour, ls=each.dashes, marker=each.marker, ms=3.5, lw=1)
     charts.from_zero(panels[0])
     charts.from_zero(panels[1])
-    return arrange(panels, charts.PANEL_HEIGHT, _key(series, markers=True), across=width == WIDE)
+    key = [*_key(series, markers=True), *charts.mark_at_least(panels[1], table, pl.col("hops"), "wait_p50")]
+    return arrange(panels, charts.PANEL_HEIGHT, key, across=width == WIDE)

@@ -33,8 +33,38 @@ def differences(runs: Sequence[RunResults]) -> dict[str, list[str]]:
     return found
 
 
+def settings_used(scenario: Scenario) -> dict[str, dict[str, str]]:
+    """By section and key. For a default that rows override, these are the rows' values."""
+    return {
+        section: {key: setting.text for key, setting in _section(scenario, section).items()}
+        for section in SECTIONS
+    }
+
+
+def _section(scenario: Scenario, section: str) -> dict[str, Setting]:
+    settings = {}
+    for key, value in msgspec.structs.asdict(getattr(scenario, section)).items():
+        used = sorted(set(_cells(scenario, section, key))) or [value]
+        settings[key] = Setting(used, _column_text(used) if len(used) > 1 else value_text(used[0]))
+    return settings
+
+
+def _cells(scenario: Scenario, section: str, key: str) -> list[Any]:
+    """The values of the rows for which this key is only the default."""
+    if section == "load":
+        asks = [row.ask for row in scenario.demand if row.clients] + [row.ask for row in scenario.arrivals]
+        return [getattr(ask, key) for ask in asks]
+    if key in ("relay_memories", "endpoint_memories"):
+        return [node.memories for node in scenario.nodes if node.endpoint == (key == "endpoint_memories")]
+    if key in ("link_success", "link_fidelity"):
+        return [getattr(link, key.removeprefix("link_")) for link in scenario.links]
+    return []
+
+
 def value_text(value: Any) -> str:
     """As a scenario would spell it."""
+    if value is None:
+        return "auto"
     if isinstance(value, bool):
         return str(value).lower()
     return f"{value:.10g}" if isinstance(value, float) else str(value)
@@ -58,12 +88,12 @@ def _keys(run: RunResults) -> dict[str, Setting]:
     scenario, header = run.scenario, run.folder.header()
     values = {"engine": header.engine, "version": header.version}
     values |= {key: getattr(scenario, key) for key in ("name", "seed", "duration_ms", "warmup_ms")}
+    settings = {key: Setting(value, value_text(value)) for key, value in values.items()}
     for section in SECTIONS:
-        keys = msgspec.structs.asdict(getattr(scenario, section))
-        values |= {f"{section}.{key}": value for key, value in keys.items()}
+        settings |= {f"{section}.{key}": setting for key, setting in _section(scenario, section).items()}
     faults = [_fault_text(fault, scenario) for fault in scenario.faults]
     listed = Setting(faults, "; ".join(faults) or "none")
-    return {key: Setting(value, value_text(value)) for key, value in values.items()} | {"faults": listed}
+    return settings | {"faults": listed}
 
 
 def _fault_text(fault: Fault, scenario: Scenario) -> str:

@@ -16,6 +16,9 @@ class FaultInterval:
     def start_ms(self) -> float:
         return self.event.time / 1000
 
+    def holds(self, ms: float) -> bool:
+        return self.start_ms <= ms < self.stop_ms
+
     @property
     def one_way(self) -> bool:
         links = set(self.event.links)

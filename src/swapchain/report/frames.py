@@ -12,10 +12,22 @@ from swapchain.formats.scenario_model import Scenario
 _BASIS_NAMES = ["", *sorted(BASES, key=BASES.__getitem__)]
 
 
-def percentile(column: str, percent: int) -> pl.Expr:
+def percentile(column: str | pl.Expr, percent: int) -> pl.Expr:
     """By nearest rank, as in the summary."""
-    values = pl.col(column).drop_nulls().sort()
+    values = (pl.col(column) if isinstance(column, str) else column).drop_nulls().sort()
     return values.slice((values.len() * percent + 99) // 100 - 1, 1).first()
+
+
+def wait_figures(*percents: int) -> list[pl.Expr]:
+    """Of a group of accepted requests, as in the summary. The mean is a lower bound if any expired."""
+    timed = pl.col("accepted_ms").is_not_null() & pl.col("wait_ms").is_not_null()
+    waits, expired = pl.col("wait_ms").filter(timed), (pl.col("outcome") == "expired").filter(timed)
+    figures = [waits.mean().alias("wait_mean_ms"), expired.mean().alias("expired_share")]
+    for percent in percents:
+        wait = percentile(waits, percent)
+        at_least = (wait >= waits.filter(expired).min()).fill_null(False)
+        figures += [wait.alias(f"wait_p{percent}_ms"), at_least.alias(f"wait_p{percent}_at_least")]
+    return figures
 
 
 def request_frame(scenario: Scenario, rows: Rows) -> pl.DataFrame:

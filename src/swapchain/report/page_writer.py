@@ -16,6 +16,7 @@ from matplotlib.figure import Figure
 
 from swapchain import __version__
 from swapchain.errors import BadInput
+from swapchain.figure_text import ms_text, number_text, rate_text, share_text
 from swapchain.report.figures import FORMATS, inline, save, styled
 from swapchain.report.labels import FONT, POINTS, fonts_for
 from swapchain.report.panels import COLUMN, WIDE
@@ -89,7 +90,7 @@ class PageWriter:
             trim_blocks=True,
             lstrip_blocks=True,
         )
-        pages.filters.update(n=number_text, ms=ms_text)
+        pages.filters.update(n=number_text, ms=ms_text, rate=rate_text, share=share_text)
         self._out.parent.mkdir(parents=True, exist_ok=True)
         text = pages.get_template(template).render(version=__version__, **values)
         self._out.write_text(text, encoding="utf-8")
@@ -116,11 +117,3 @@ def drawing(names: Iterable[str], figure_format: str | None) -> Iterator[None]:
     with styled(), matplotlib.rc_context(style), warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Glyph .* missing|Matplotlib currently does not support")
         yield
-
-
-def number_text(value: float | None, digits: int = 0) -> str:
-    return "-" if value is None else f"{value:,.{digits}f}"
-
-
-def ms_text(value: float | None) -> str:
-    return "-" if value is None else f"{number_text(value, 0 if value >= 10 else 1)} ms"

@@ -5,18 +5,17 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
-import msgspec
 import polars as pl
 
 from swapchain.audit.context import RunContext
 from swapchain.errors import BadInput
 from swapchain.report import charts, netmap, pair_text, select_pairs
 from swapchain.report.chart_tables import hops_table, time_table
-from swapchain.report.differences import SECTIONS, value_text
+from swapchain.report.differences import settings_used
 from swapchain.report.fault_costs import USUAL_PAIRS, fault_cost_frame
 from swapchain.report.fault_intervals import fault_intervals
 from swapchain.report.figures import FORMATS, save
-from swapchain.report.frames import percentile
+from swapchain.report.frames import wait_figures
 from swapchain.report.layout import positions
 from swapchain.report.page_writer import PageWriter, drawing
 from swapchain.report.pair_timeline import PairTimeline
@@ -52,7 +51,7 @@ def write_report(run: RunResults, out: Path, figure_format: str | None = None) -
             hops=page.chart("hops", table := hops_table(run), partial(charts.by_hops, table)),
             reasons=_reasons(run),
             **_single_pairs(page, run, context),
-            settings=_settings(run),
+            settings=settings_used(run.scenario),
             made_by=context.header.version,
         )
 
@@ -135,8 +134,7 @@ def _waits(run: RunResults) -> dict[str, Any]:
         refused=(~waited & (pl.col("outcome") == "refused")).sum(),
         untimed=(~waited & (pl.col("outcome") != "refused")).sum(),
     )
-    ranks = (percentile("wait_ms", percent).alias(f"p{percent}") for percent in (50, 99, 100))
-    return counts.row(0, named=True) | run.requests.filter(waited).select(ranks).row(0, named=True)
+    return counts.row(0, named=True) | run.requests.select(wait_figures(50, 99, 100)).row(0, named=True)
 
 
 def _reasons(run: RunResults) -> list[dict[str, Any]]:
@@ -151,10 +149,3 @@ def _reasons(run: RunResults) -> list[dict[str, Any]]:
         .sort("count", "outcome", "reason", descending=True)
         .to_dicts()
     )
-
-
-def _settings(run: RunResults) -> dict[str, dict[str, str]]:
-    sections = {section: msgspec.structs.asdict(getattr(run.scenario, section)) for section in SECTIONS}
-    return {
-        section: {key: value_text(value) for key, value in keys.items()} for section, keys in sections.items()
-    }

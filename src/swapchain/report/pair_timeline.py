@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from functools import cached_property
+from heapq import heappop, heappush
 from itertools import pairwise
 from math import inf
 from typing import Final, NamedTuple
@@ -185,6 +186,30 @@ class PairTimeline:
         start, stop = self.span_ms
         stop = max(stop, self.acts[-1].ms)
         return [s for s in fault_intervals(self.context.faults) if s.start_ms <= stop and s.stop_ms >= start]
+
+    def stops(self, sender: int, receiver: int, sent_ms: float, arrives_ms: float) -> bool:
+        """Whether a fault kept a message between two neighbours from being taken in when it was due."""
+        return any(
+            (sender, receiver) in interval.event.links and interval.holds(sent_ms)
+            if interval.event.links
+            else receiver in interval.event.nodes and interval.holds(arrives_ms)
+            for interval in self.fault_intervals
+            if interval.event.do != "slow"
+        )
+
+    def earliest_arrival_ms(self, sender: int, receiver: int, sent_ms: float) -> float | None:
+        """By the fastest route that the faults left open, if there was one."""
+        queue, reached = [(sent_ms, sender)], set[int]()
+        while queue:
+            now, node = heappop(queue)
+            if node == receiver:
+                return now
+            if node not in reached and (node == sender or not self.context.endpoint[node]):
+                reached.add(node)
+                for neighbour, delay in self.context.receivers[node]:
+                    if not self.stops(node, neighbour, now, arrives := now + delay / 1000):
+                        heappush(queue, (arrives, neighbour))
+        return None
 
     @property
     def faults(self) -> list[FaultInterval]:

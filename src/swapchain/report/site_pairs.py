@@ -2,7 +2,7 @@
 
 import polars as pl
 
-from swapchain.report.frames import percentile
+from swapchain.report.frames import percentile, wait_figures
 
 
 def with_sites(frame: pl.DataFrame, one: str = "src", other: str = "dst") -> pl.DataFrame:
@@ -15,15 +15,14 @@ def site_pair_frame(requests: pl.DataFrame) -> pl.DataFrame:
     outcomes = ("delivered", "refused", "expired", "failed", "unsettled")
     return (
         with_sites(requests)
-        .with_columns(wait_ms=pl.when(pl.col("accepted_ms").is_not_null()).then("wait_ms"))
         .group_by("a", "b")
         .agg(
             percentile("hops", 50),
             pl.len().alias("submitted"),
             *((pl.col("outcome") == outcome).sum().alias(outcome) for outcome in outcomes),
-            reason=pl.col("reason").filter(outcome="refused").drop_nulls().mode().sort().first(),
-            wait_p50_ms=percentile("wait_ms", 50),
-            wait_p99_ms=percentile("wait_ms", 99),
+            pl.col("reason").filter(outcome="refused").drop_nulls().mode().sort().first(),
+            *wait_figures(50, 99),
+            pl.sum("pairs_delivered"),
         )
         .sort(
             pl.col("delivered") / pl.col("submitted"),

@@ -10,7 +10,6 @@ from typing import Any, Final
 import polars as pl
 from matplotlib.figure import Figure
 
-from swapchain.audit.checks.min_delays import delays_to
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED
 from swapchain.report.figures import BLUE, GREEN, GREY, INK, ORANGE, PURPLE, RED, SKY
@@ -127,9 +126,9 @@ class Strokes:
             spare = half not in timeline.kept and half.end is not None and half.end.kind == r.RELEASE
             label = "spare or failed try" if spare else "half in memory"
             self._add(label, (load.ms, level), (half.until_ms, level))
-            self._add(
-                "herald", (load.ms, row), (load.ms + (timeline.delay_ms(load.node, load.b) or 0), towards)
-            )
+            heard = load.ms + (timeline.delay_ms(load.node, load.b) or 0)
+            lost = timeline.stops(load.node, load.b, load.ms, heard)
+            self._add("not seen to arrive" if lost else "herald", (load.ms, row), (heard, towards))
             if half in timeline.kept:
                 self._add("fade", (half.fades_ms, level))
 
@@ -162,6 +161,9 @@ class Strokes:
                 "lease and results" if place < commit_point else "commit" if learnt else "not seen to arrive"
             )
             arrives = now + delay
+            if timeline.stops(here, there, now, arrives):
+                self._add("not seen to arrive", (now, self._row[here]), (arrives, self._row[there]))
+                return
             waits = max(
                 arrives, swap.ms if swap else 0, decisions.get(there, 0) if place + 1 == commit_point else 0
             )
@@ -173,9 +175,24 @@ class Strokes:
     def _confirm(self, sender: int, receiver: int) -> None:
         timeline = self._timeline
         opened = timeline.first(receiver, r.OPEN)
-        if timeline.circuit and not (opened and opened.flags >> 2 == CONFIRMED):
-            return  # there may have been no time to send one
-        if commit := timeline.first(sender, r.COMMIT):
-            arrives = commit.ms + delays_to(timeline.context, receiver)[sender] / 1000
-            label = "confirm" if opened else "not seen to arrive"
-            self._add(label, (commit.ms, self._row[sender]), (arrives, self._row[receiver]))
+        arrived = opened is not None and opened.flags >> 2 == CONFIRMED
+        commit = timeline.first(sender, r.COMMIT)
+        if not commit or (timeline.circuit and not arrived):  # a circuit may have had no time to send one
+            return
+        start = commit.ms, self._row[sender]
+        if (arrives := timeline.earliest_arrival_ms(sender, receiver, commit.ms)) is not None:
+            self._add("confirm" if arrived else "not seen to arrive", start, (arrives, self._row[receiver]))
+        elif opened and arrived:  # a copy that was sent once the fault was over
+            self._add("confirm", start, (opened.ms, self._row[receiver]))
+        else:
+            self._add("not seen to arrive", *self._as_far_as_a_fault(sender, commit.ms))
+
+    def _as_far_as_a_fault(self, sender: int, now: float) -> list[Point]:
+        """A message along the pair's own route."""
+        timeline, points = self._timeline, [(now, float(self._row[sender]))]
+        for here, there in pairwise(timeline.route[:: 1 if sender == timeline.route[0] else -1]):
+            sent, now = now, now + (timeline.delay_ms(here, there) or 0)
+            points.append((now, self._row[there]))
+            if timeline.stops(here, there, sent, now):
+                break
+        return points

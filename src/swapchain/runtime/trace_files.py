@@ -9,6 +9,7 @@ from typing import Final
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from swapchain.files.holes import shed
 from swapchain.files.space import allocate, extend, when_there_is_room, with_reserve
 from swapchain.formats.records import RECORD, SEAL, SIZE
 from swapchain.hardware.trace import Trace
@@ -25,6 +26,7 @@ class BufferedTrace(Trace):
         self._path = path
 
     def rotate(self) -> None:
+        shed(self._path)
         with open(self._path, "ab") as file:
             file.write(memoryview(self.page)[: self.used])
         self.used = 0
@@ -47,13 +49,20 @@ class MappedTrace(Trace):
         self._window = window
         self.while_waiting: Callable[[], None] = lambda: None
         self._with_spare_room = with_spare_room
-        self._file: int = when_there_is_room(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
+        self._path = path
+        self._file: int = self._open()
         length = _length(self._file)
         self._offset = length - length % _WINDOW - _WINDOW
         self.rotate()
         self.used += length % _WINDOW // 8
 
+    def _open(self) -> int:
+        return when_there_is_room(partial(os.open, self._path, os.O_RDWR | os.O_CREAT, 0o644))
+
     def rotate(self) -> None:
+        if shed(self._path):
+            os.close(self._file)
+            self._file = self._open()
         self._offset += _WINDOW
         if self._with_spare_room:
             allocate(self._file, self._offset + _SPARE)
@@ -66,6 +75,7 @@ class MappedTrace(Trace):
 
 def seal(path: Path, time: int, lost: bool = False) -> None:
     """Mark the trace of a stopped node as complete or, with `lost`, as perhaps lacking its last records."""
+    shed(path)
     file = with_reserve(partial(os.open, path, os.O_RDWR | os.O_CREAT, 0o644))
     try:
         length = _length(file)

@@ -22,6 +22,11 @@ def note(text: str) -> None:
 
 def note_surprises(scenario: Scenario) -> None:
     _note_rounding(scenario)
+    if late := sum(arrival.at_ms >= scenario.duration_ms for arrival in scenario.arrivals):
+        note(
+            f"duration_ms: is {scenario.duration_ms:g}, so the trace's last {late:,} requests run but are not "
+            "measured; leave it out to measure them"
+        )
     protocol = scenario.protocol
     for key, given in (("policy", protocol.policy), ("cutoff_ms", protocol.cutoff_ms is not None)):
         if given and protocol.scheduler == "calendar":

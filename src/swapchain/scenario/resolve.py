@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any, TypeVar
 
 from msgspec import Struct
-from msgspec.structs import asdict, astuple
+from msgspec.structs import asdict, astuple, replace
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import (
@@ -25,7 +25,7 @@ from swapchain.formats.scenario_model import (
 )
 from swapchain.scenario.faults import FaultReader
 from swapchain.scenario.rules import NodeName
-from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, TOP
+from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, MAX_MS, TOP
 from swapchain.scenario.source import Source
 from swapchain.scenario.tables import Table, check_size
 
@@ -52,9 +52,19 @@ def resolve(source: Source) -> Scenario:
         pinned=tuple(sorted(pinned.items())),
         **{key: source.keys[key] for key in TOP if key in source.keys},
     )
+    if "duration_ms" not in source.keys:
+        scenario = replace(scenario, duration_ms=default_duration_ms(scenario))
     _check_less(source, "warmup_ms", scenario.warmup_ms, "duration_ms", scenario.duration_ms)
     _check_less(source, "hardware.fade_spread_ms", hardware.fade_spread_ms, "fade_ms", hardware.fade_ms)
     return scenario
+
+
+def default_duration_ms(scenario: Scenario) -> float:
+    """Long enough to measure all the load that the tables describe, up to the whole second after a trace's end."""
+    usual = Scenario((), ()).duration_ms
+    stops = (row.stop_ms or (row.start_ms + usual) * (row.start_ms >= usual) for row in scenario.demand)
+    last = max((arrival.at_ms for arrival in scenario.arrivals), default=0)
+    return min(max(usual, (last // 1000 + 1) * 1000, *stops), MAX_MS)
 
 
 def _section(source: Source, name: str, kind: type[S]) -> S:

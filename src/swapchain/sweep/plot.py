@@ -13,22 +13,27 @@ from matplotlib.lines import Line2D
 from matplotlib.ticker import MaxNLocator, NullFormatter, PercentFormatter
 
 from swapchain.errors import BadInput
+from swapchain.figure_text import share_text
 from swapchain.report.figures import inline, save, styled
 from swapchain.report.labels import LINE, POINTS, text_height, text_width, wrapped
 from swapchain.report.page_writer import drawing
 from swapchain.report.panels import COLUMN
 from swapchain.scenario.rules import suggest
 from swapchain.sweep.sources import ENDS, ROUTE_KM
-from swapchain.sweep.table import SERVED, intervals, varied
+from swapchain.sweep.table import EXPIRED, SERVED, intervals, varied
 
 RATE: Final = "delivered_per_sim_s"
-USUAL: Final = (SERVED, RATE, "wait_ms.p99", "fidelity")
+PAIR_RATE: Final = "pairs_per_sim_s"
+USUAL: Final = (SERVED, RATE, PAIR_RATE, "wait_ms.mean", "wait_ms.p99", "fidelity")
 MOST_ROWS: Final = 24
 MOST_LINES: Final = 40  # beyond it, colours and markers repeat
 WELL_SERVED: Final = 0.99
 _LABELS: Final = {
     SERVED: "Share of clients served",
     RATE: "Requests delivered per simulated second",
+    PAIR_RATE: "Pairs delivered per simulated second",
+    EXPIRED: "Share of requests expired",
+    "wait_ms.mean": "Mean wait (ms)",
     "wait_ms.p50": "Median wait (ms)",
     "wait_ms.p99": "p99 wait (ms)",
     "fidelity": "Mean true fidelity",
@@ -45,6 +50,7 @@ _POINTS: Final[dict[str, Any]] = {"ls": "", "elinewidth": 0.8, "capsize": 2}
 _HOLLOW_POINTS: Final[dict[str, Any]] = {"ls": "", "mfc": "white", "zorder": 3}
 _HOLLOW: Final = f"Hollow points: under {WELL_SERVED:.0%} of the clients were served."
 _LEFT_OUT: Final = "Their wait and fidelity leave out the rest, so no line joins them."
+_AT_LEAST: Final = "Arrows: the wait is at least this, since {} of the requests expired."
 _ZEROS: Final = "Points on the lower edge of a log axis are zero."
 
 
@@ -87,6 +93,7 @@ def plot_sweep(
     with drawing(texts, Path(out).suffix[1:].lower() if out else None):
         figure, panels = _panels(len(rows), len(figures))
         notes = [_HOLLOW, *[_LEFT_OUT] * any(map(_of_the_served, figures))] * means[0]["partial"].any()
+        notes += _note_on_arrows(table, means)
         for name, each, column in zip(figures, means, panels.T, strict=True):
             for axes, facet in zip(column, rows, strict=True):
                 _y_axis(axes, name, each)
@@ -154,7 +161,7 @@ def _y_axis(axes: Axes, name: str, means: pl.DataFrame) -> None:
         axes.yaxis.set_minor_formatter(NullFormatter())
     else:
         axes.locator_params("y", nbins=6, steps=[1, 2, 5, 10])
-        if name == RATE:
+        if name in (RATE, PAIR_RATE):
             axes.update_datalim([(0, 0)], updatex=False)
 
 
@@ -196,11 +203,26 @@ def _draw(axes: Axes, means: pl.DataFrame, look: dict[str, Any], of_the_served: 
         mean = np.where(zero, np.nan, mean)
         edge = axes.get_xaxis_transform()
         axes.plot(places[zero], [0] * zero.sum(), transform=edge, clip_on=False, **look | _HOLLOW_POINTS)
-    axes.errorbar(places, mean, np.abs([mean - low, high - mean]), **look, **_POINTS)
+    at_least = means.sort("place")["at_least"].to_numpy() if "at_least" in means.columns else zero & False
+    axes.errorbar(
+        places, mean, np.where(at_least, np.nan, np.abs([mean - low, high - mean])), **look, **_POINTS
+    )
+    for point in zip(places[at_least], mean[at_least], strict=True):
+        arrow = {"arrowstyle": "<-", "color": look["color"], "lw": 0.8, "shrinkA": 0, "shrinkB": 0}
+        axes.annotate("", point, (0, 10), textcoords="offset points", arrowprops=arrow)
     if joined:  # a line between points of different clients would show a trend that no client sees
         axes.plot(places, np.where(partial & of_the_served, np.nan, mean), color=look["color"], lw=1.1)
     if partial.any():
         axes.plot(places[partial], mean[partial], **look | _HOLLOW_POINTS)
+
+
+def _note_on_arrows(table: pl.DataFrame, means: list[pl.DataFrame]) -> list[str]:
+    flags = [each["at_least"] for each in means if "at_least" in each.columns]
+    if not any(flag.any() for flag in flags):
+        return []
+    shares = intervals(table, EXPIRED)["mean"].to_list() if EXPIRED in table.columns else []
+    ends = dict.fromkeys(share_text(end(filter(None, shares))) for end in (min, max) if any(shares))
+    return [_AT_LEAST.format(" to ".join(ends) or "some")]
 
 
 def _of_the_served(figure: str) -> bool:

@@ -1,5 +1,6 @@
 """A sweep's results as one table, and their means with confidence intervals."""
 
+import re
 from collections.abc import Sequence
 from contextlib import suppress
 from math import inf
@@ -17,22 +18,30 @@ from swapchain.sweep.result_log import EARLIER, ResultLog
 from swapchain.sweep.sources import ROUTE_KM, SCENARIO
 
 SERVED: Final = "served_share"
+EXPIRED: Final = "expired_share"
 _FIRST: Final = (
     "held",
     SERVED,
     "delivered_per_sim_s",
+    "pairs_per_sim_s",
+    "wait_ms.mean",
     "wait_ms.p50",
     "wait_ms.p99",
     "wait_ms.max",
+    EXPIRED,
     "fidelity",
 )
-_COUNTS: Final = r"^(reasons\..*|by_hops\..*delivered)$"  # a summary leaves these out where they are zero
+_COUNTS: Final = (
+    r"^(reasons\..*|by_hops\..*(delivered|pairs))$"  # a summary leaves these out where they are zero
+)
 
 
 def tabulate(grid: Grid, result_log: ResultLog) -> pl.DataFrame:
     """A row for each run: the varied keys, `seed`, then the figures."""
     words, seeds, keys = zip(*grid.visited(), strict=True)
-    figures = pl.DataFrame([{SERVED: None} | result_log.done[key] for key in keys], infer_schema_length=None)
+    figures = pl.DataFrame(
+        [dict.fromkeys(_FIRST) | result_log.done[key] for key in keys], infer_schema_length=None
+    )
     figures = figures.with_columns(pl.col(f"^{EARLIER}$").fill_null(False))
     rest = sorted((name for name in figures.columns if name not in _FIRST), key=_column_order)
     figures = figures.select(*_FIRST, *rest).cast({pl.Null: pl.Float64})
@@ -69,19 +78,34 @@ def intervals(table: pl.DataFrame, figure: str) -> pl.DataFrame:
     """For each setting: the `mean` of one figure over its `n` seeds, and Student's 95% `low` and `high`.
 
     Runs that lack the figure do not count, and fewer than two give no interval. An interval ends where the
-    figure's range does: at 0, and for a share or a fidelity at 1.
+    figure's range does: at 0, and for a share or a fidelity at 1. A wait also has `at_least`, which is true where
+    expired requests cut it short in some run. Its interval then has no upper end.
     """
     keys = varied(table)
     if figure not in (known := table.columns[len(keys) + 1 :]):
         raise BadInput(f"the sweep has no figure {figure!r}{suggest(figure, known)}")
     values = pl.col(figure).cast(pl.Float64)
     stats = {"n": values.count(), "mean": values.mean(), "error": values.std() / values.count().sqrt()}
+    if (cut_short := _cut_short(table, figure)) is not None:
+        stats["at_least"] = cut_short.any()
     means = table.group_by(keys, maintain_order=True).agg(**stats) if keys else table.select(**stats)
     reach = pl.col("error") * pl.Series(stdtrit(np.maximum(means["n"].to_numpy(), 2) - 1, 0.975))
     least = 0 if table.select((values >= 0).all()).item() else -inf  # a user's own column may be signed
     most = 1 if figure.endswith(("share", "fidelity")) or figure == "held" else inf
     low, high = (pl.col("mean") - reach).clip(least, inf), (pl.col("mean") + reach).clip(-inf, most)
+    if cut_short is not None:
+        high = pl.when(~pl.col("at_least")).then(high)
     return means.with_columns(low=low, high=high).drop("error")
+
+
+def _cut_short(table: pl.DataFrame, figure: str) -> pl.Expr | None:
+    """For a wait, whether it is only a lower bound in each run. An earlier version's runs may be, if any expired."""
+    if not re.search(r"^wait_ms\.|\.wait_\w+_ms$", figure) or "expired" not in table.columns:
+        return None
+    mean = figure.endswith("wait_mean_ms")
+    flag = figure.replace("wait_mean_ms", EXPIRED) if mean else figure.replace("_ms", "_at_least")
+    known = pl.col(flag).cast(pl.Float64) > 0 if flag in table.columns else pl.lit(None, pl.Boolean)
+    return known.fill_null(pl.col("expired") > 0) & pl.col(figure).is_not_null()
 
 
 def all_intervals(table: pl.DataFrame, figures: Sequence[str]) -> pl.DataFrame:

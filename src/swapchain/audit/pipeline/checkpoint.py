@@ -65,7 +65,7 @@ def audit_folder(context: RunContext) -> Path:
 def checkpoint_of(context: RunContext, exclusive: bool = False) -> Iterator[Checkpoint]:
     """The latest checkpoint, or an empty one. No other process starts a round while this is open."""
     file = audit_folder(context) / "checkpoint"
-    with (context.folder.path / "run.json").open("rb") as lock:
+    with (context.folder.path / "run.json").open("rb+" if exclusive else "rb") as lock:  # as NFS requires
         fcntl.flock(lock, fcntl.LOCK_EX if exclusive else fcntl.LOCK_SH)
         if file.exists():
             checkpoint = msgspec.msgpack.decode(file.read_bytes(), type=Checkpoint)

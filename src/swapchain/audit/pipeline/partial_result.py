@@ -11,7 +11,7 @@ from swapchain.audit.rows import NONE, OUTCOMES, REFUSED, Rows, pick
 from swapchain.formats import entries as e
 
 # One for each accepted request that was submitted in the measurement window. Exact percentiles need them all.
-WAIT: Final = np.dtype([("ms", "<f4"), ("hops", "<u2"), ("measure", "?")])
+WAIT: Final = np.dtype([("ms", "<f4"), ("hops", "<u2"), ("measure", "?"), ("expired", "?")])
 
 
 class PartialResult(Struct):
@@ -54,15 +54,11 @@ class PartialResult(Struct):
         served = pick(requests, (outcome == e.DELIVERED) & _within(requests["ended"], window))
         self.clients = dict(Counter(served["client"][served["client"] >= 0].tolist()))
         self._add_by_route("delivered", served["measure"], served["hops"], np.ones(len(served)))
-        waited = pick(
-            requests, accepted & (requests["wait"] != NONE) & _within(requests["submitted"], window)
-        )
+        counted = accepted & (requests["wait"] != NONE) & _within(requests["submitted"], window)
+        waited = pick(requests, counted)
         waits = np.zeros(len(waited), WAIT)
-        waits["ms"], waits["hops"], waits["measure"] = (
-            waited["wait"] / 1000,
-            waited["hops"],
-            waited["measure"],
-        )
+        waits["ms"], waits["hops"] = waited["wait"] / 1000, _usual_hops(requests)[counted]
+        waits["measure"], waits["expired"] = waited["measure"], waited["outcome"] == e.EXPIRED
         self.waits.append(waits.tobytes())
 
     def count_pairs(self, pairs: Rows, window: tuple[int, int]) -> None:
@@ -71,15 +67,30 @@ class PartialResult(Struct):
         self.add("pairs_confirmed", int((delivered & (pairs["grade"] == e.CONFIRMED)).sum()))
         self.add("pairs_leased", int((delivered & (pairs["grade"] == e.LEASED)).sum()))
         self.add("pairs_one_sided", int(pairs["one_sided"].sum()))
-        known = pick(pairs, delivered & _within(pairs["delivered"], window) & ~np.isnan(pairs["fidelity"]))
-        measured = known["grade"] == e.MEASURED
-        self._add_by_route("pairs", measured, known["hops"], np.ones(len(known)))
-        self._add_by_route("fidelity", measured, known["hops"], known["fidelity"])
+        inside = pick(pairs, delivered & _within(pairs["delivered"], window))
+        measured = inside["grade"] == e.MEASURED
+        self._add_by_route("pairs", measured, inside["hops"], np.ones(len(inside)))
+        self._add_by_route("known", measured, inside["hops"], ~np.isnan(inside["fidelity"]))
+        self._add_by_route("fidelity", measured, inside["hops"], np.nan_to_num(inside["fidelity"]))
 
     def _add_by_route(self, what: str, measure: Rows, hops: Rows, amounts: Rows) -> None:
         totals = np.bincount(2 * hops.astype(np.int64) + measure, amounts)
         for key in np.flatnonzero(totals):
             self.add(f"{what}/{'measure' if key % 2 else 'keep'}/{key // 2}", float(totals[key]))
+
+
+def _usual_hops(requests: Rows) -> Rows:
+    """A request that got no pair counts under the shortest route that served its two sites.
+
+    Without it, a route's waits would be those of its lucky requests alone.
+    """
+    hops, ends = requests["hops"], (requests["src"], requests["dst"])
+    sites, places = np.unique(
+        np.minimum(*ends).astype(np.int64) << 16 | np.maximum(*ends), return_inverse=True
+    )
+    shortest = np.full(len(sites), 1 << 16)
+    np.minimum.at(shortest, places[hops > 0], hops[hops > 0])
+    return np.where(hops > 0, hops, shortest[places] % (1 << 16))
 
 
 def _within(times: Rows, window: tuple[int, int]) -> Rows:
