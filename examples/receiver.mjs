@@ -13,14 +13,20 @@ const bits = new Map(); // by pair
 const asked = []; // the pair of each measurement, by ref
 
 function dial() {
-  const { host, port, token } = JSON.parse(readFileSync(`${folder}/gateways/${site}.json`, "utf8"));
+  const { host, port, token, proof } = JSON.parse(readFileSync(`${folder}/gateways/${site}.json`, "utf8"));
   const socket = connect({ host, port, noDelay: true }).setEncoding("utf8");
   const send = (command) => socket.write(JSON.stringify(command) + "\n");
   let partial = ""; // a line that the connection's end cuts short is dropped with it
+  let trusted = false; // while the site is down, another program may have its port
   socket.on("data", (text) => {
     const lines = (partial + text).split("\n");
     partial = lines.pop();
-    for (const line of lines) hear(JSON.parse(line), send);
+    for (const line of lines) {
+      const message = JSON.parse(line);
+      trusted ||= message.proof === proof;
+      if (!trusted && message.type !== "refused") return socket.destroy();
+      hear(message, send);
+    }
   });
   socket.on("error", () => {}).on("close", () => setTimeout(dial, 50));
   send({ type: "hello", token, app, after });

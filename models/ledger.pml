@@ -318,12 +318,19 @@ inline tell(author) {
     skip
 }
 
-/* After each step: a READY end tells its applications what is agreed, and the properties are checked. */
+/* After each step: a READY end tells its applications what is agreed, cancels too, and the properties are checked. */
 inline observe() {
     if
     :: L.stage == READY ->
         lost_disk[a] = false;
-        prefix = HEAD(L.own, MAX(0, MIN(L.acknowledged, L.own_durable))); tell(a);
+#if defined(ANSWER_AT_ONCE)
+        prefix = L.own;
+#elif defined(ANSWER_FROM_ONE_DISK)
+        prefix = HEAD(L.own, L.own_durable);
+#else
+        prefix = HEAD(L.own, MAX(0, MIN(L.acknowledged, L.own_durable)));
+#endif
+        tell(a);
         prefix = HEAD(L.copy, L.copy_durable); tell(PEER);
         prefix = 0;
         for (i : 0 .. ALL - 1) { prefix = prefix | 1 << AT(L.own, i) }

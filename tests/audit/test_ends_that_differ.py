@@ -103,11 +103,11 @@ def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo, commit
     assert not says(run, "had its commit in time")
 
 
-def test_a_folder_of_format_3_is_not_held_to_falling_back(demo):
+def test_a_folder_of_format_1_is_not_held_to_falling_back(demo):
     run = demo("channel.loss=0.001")
     withhold(run, r.OPEN)
     assert says(run, "had its commit in time")
-    run.set_header(format=3)
+    run.set_header(format=1)
     assert not says(run, "had its commit in time")
 
 

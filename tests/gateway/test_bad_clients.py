@@ -17,14 +17,14 @@ def test_a_site_listens_on_loopback_and_only_the_owner_can_read_its_token(lab):
     assert stat.S_IMODE(address_file(lab.path, "aspen").stat().st_mode) == 0o600
 
 
-def test_a_site_whose_port_was_taken_moves_and_changes_its_token(tmp_path):
-    first, token = listen(tmp_path, "a/b")
-    second, other_token = listen(tmp_path, "a/b")
-    with first, second:
-        assert first.getsockname()[0] == second.getsockname()[0] == "127.0.0.1"
-        address = read_address(tmp_path, "a/b")
-        assert (address.port, address.token) == (second.getsockname()[1], other_token)
-        assert token != other_token
+def test_a_site_has_new_secrets_whenever_it_listens(tmp_path):
+    first, old = listen(tmp_path, "a/b")
+    first.close()
+    second, new = listen(tmp_path, "a/b")
+    with second:
+        assert read_address(tmp_path, "a/b") == new
+        assert second.getsockname() == ("127.0.0.1", new.port)
+        assert len({old.token, old.proof, new.token, new.proof}) == 4
 
 
 def test_a_bad_hello_ends_the_connection(lab):

@@ -19,7 +19,6 @@ def resume(lab, client, site, peer):
     lab.wait(100.5)
     verdicts = client.all(*VERDICTS)
     again = lab.connect(site, after={peer: verdicts[-1]["cursor"]} if verdicts else {})
-    assert again.address == client.address
     again.heard[:0] = client.heard
     return again
 

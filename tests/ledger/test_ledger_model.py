@@ -28,6 +28,9 @@ def test_the_properties_hold_in_every_state(tmp_path, bounds):
         # Two disks before any word.
         ("ACK_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
         ("SEND_BEFORE_SYNC APPENDS=1 HELD=0", "nothing_told_is_lost"),
+        # A cancel's answer is durable.
+        ("ANSWER_AT_ONCE APPENDS=1 HELD=0", "nothing_told_is_lost"),
+        ("ANSWER_FROM_ONE_DISK APPENDS=1 HELD=0", "nothing_told_is_lost"),
         # Reconcile,
         ("TRUST_THE_DISK APPENDS=1 HELD=0", "nothing_told_is_lost"),
         ("OWN_STREAM_ONLY APPENDS=1 HELD=0", "nothing_told_is_lost"),

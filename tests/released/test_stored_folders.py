@@ -71,7 +71,7 @@ def test_a_folder_would_break_the_rules_that_it_predates(rig):
     header = json.loads((folder / "run.json").read_text())
     (folder / "run.json").write_text(json.dumps(header | {"format": 4}))
     rig.do("check", folder, status=1)
-    assert any(" opened at " in finding for finding in rig.summary(folder)["findings"]["use"])
+    assert any("had its commit in time" in finding for finding in rig.summary(folder)["findings"]["use"])
 
 
 @pytest.mark.parametrize(("stored", "name"), RUNS, indirect=["stored"])

@@ -12,9 +12,10 @@ from swapchain.audit.traces import TraceState
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import FaultEvent, RunFolder
 from swapchain.formats.records import FIRST_ARRIVAL
-from swapchain.formats.scenario_model import micros
+from swapchain.formats.scenario_model import Ask, micros
 
 _DEADLY: Final = ("kill", "wipe", "rollback")
+_STAMP_LEAD: Final = 1000  # the most by which the stamp in an identity can be ahead of its node's clock
 
 
 def in_use(folder: RunFolder) -> bool:
@@ -35,6 +36,7 @@ class RunContext:
         # Format 1 predates the rules on verdicts, on falling back to `leased`, on faults that fire twice and on the
         # scenario's least fidelity.
         self.strict = first_format > 1
+        self._keeps_deadlines = first_format > 4  # through a crash
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()
@@ -60,6 +62,10 @@ class RunContext:
 
     def name(self, node: int) -> str:
         return self.names[node] if node < len(self.names) else f"node {node}"
+
+    def made_at(self, identity: int) -> int:
+        """At the earliest."""
+        return identity // ID_NODES - _STAMP_LEAD - self.clock_error
 
     def sides(self, nodes: Rows, peers: Rows) -> Rows:
         """Each node's side of its link to its peer, or -1 if they are not neighbours."""
@@ -104,14 +110,20 @@ class RunContext:
         return neighbours
 
     @cached_property
+    def _asks(self) -> dict[int, Ask]:
+        """What each built-in client asks for, by its number in SUBMIT."""
+        closed = [row.ask for row in self.scenario.demand for _ in range(row.clients)]
+        arrivals = {FIRST_ARRIVAL - number: row.ask for number, row in enumerate(self.scenario.arrivals)}
+        return dict(enumerate(closed)) | arrivals
+
+    @cached_property
     def least_fidelity(self) -> dict[int, float]:
-        """The scenario's `min_fidelity` for each built-in client, by its number in SUBMIT."""
-        scenario = self.scenario
-        closed = [row.ask.min_fidelity for row in scenario.demand for _ in range(row.clients)]
-        arrivals = {
-            FIRST_ARRIVAL - number: row.ask.min_fidelity for number, row in enumerate(scenario.arrivals)
-        }
-        return dict(enumerate(closed)) | arrivals if self.strict else {}
+        return {client: ask.min_fidelity for client, ask in self._asks.items()} if self.strict else {}
+
+    @cached_property
+    def timeouts(self) -> dict[int, int]:
+        asks = self._asks if self._keeps_deadlines else {}
+        return {client: micros(ask.deadline_ms) for client, ask in asks.items()}
 
     @cached_property
     def deaths(self) -> list[tuple[int, int]]:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from hmac import compare_digest
 from itertools import count
 from pathlib import Path
 from typing import Final, TypeVar
@@ -110,7 +111,7 @@ class ReconnectingConnection:
                 reader, writer = await asyncio.open_connection(address.host, address.port, limit=MOST_UNREAD)
                 cleanup.callback(writer.transport.abort)
                 writer.write(_encode_lines([Hello(address.token, self._app, self._inbox.cursors)]))
-                self.peers = _welcome(await reader.readuntil()).peers
+                self.peers = _welcome(await _first_line(reader), address.proof).peers
             self._writer = writer
             writer.write(_encode_lines(self._calls.values()))
             self._wake(None)
@@ -155,11 +156,17 @@ def _refusal(answer: Refused) -> Refusal:
     return Refusal(answer.reason, answer.message, answer.retry_ms)
 
 
-def _welcome(line: bytes) -> Welcome:
+async def _first_line(reader: asyncio.StreamReader) -> bytes:
+    with suppress(asyncio.LimitOverrunError):
+        return await reader.readuntil()
+    return b""
+
+
+def _welcome(line: bytes, proof: str) -> Welcome:
     """While a site is down, another program can get its port. That is like no answer: the site will move."""
-    with suppress(msgspec.DecodeError):
+    with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         answer = _decode(line)
-        if isinstance(answer, Welcome):
+        if isinstance(answer, Welcome) and compare_digest(answer.proof.encode(), proof.encode()):
             return answer
         if isinstance(answer, Refused) and answer.reason != "bad_token":
             raise _refusal(answer)

@@ -104,6 +104,7 @@ class Welcome(Message):
     peers: list[str]
     version: int
     ref: int | None = None
+    proof: str = ""  # as in the site's address file
 
 
 class Status(Request):

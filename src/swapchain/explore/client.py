@@ -20,6 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from swapchain.client_protocol import messages
+from swapchain.client_protocol.address import Address
 from swapchain.explore.case import ClientStep
 from swapchain.formats.scenario_model import micros
 from swapchain.gateway.server import Gateway
@@ -210,7 +211,7 @@ class _ClientConnection:
         self.sock: socket.socket | None = None
         self.pause = 1
         self._address, self._token = server.getsockname(), token_hex()
-        self.gateway = Gateway(folder, runtime, (server, self._token))
+        self.gateway = Gateway(folder, runtime, (server, Address("", 0, self._token)))
         self._timer = CallbackTimer(on_timer)
         self._poll = poll()
         self._poll.register(self.gateway, POLLIN)

@@ -95,6 +95,17 @@ class Rules:
             elif pair.void() and self._without_cause(identity, settled):
                 yield f"pair {identity} was void, with no fault and no loss"
 
+    def cancels_last(self) -> Iterator[str]:
+        """Once a cancel is answered, no pair is begun for its request, whatever crashes or loses its disk."""
+        answered: dict[str, int] = {}
+        for time, _, message, command in self._history.lines:
+            if isinstance(command, messages.Cancel) and isinstance(message, messages.Status):
+                answered[message.request] = min(time, answered.get(message.request, NEVER))
+        for identity, pair in self._history.pairs.items():
+            time = answered.get(pair.request, NEVER)
+            if time < self._planned(identity) and pair.ledger not in self._history.lost:
+                yield f"pair {identity} was begun after a cancel of its request was answered at {ms(time)}"
+
     def one_copy_is_restored_at_once(self) -> Iterator[str]:
         """A site that has lost its disk has each ledger back within a few fault-free round trips."""
         network = self._network

@@ -95,6 +95,7 @@ def _checks(simulation: ScriptedSimulation, tables: Tables, history: History) ->
         ),
         "one-sided": rules.sent_lease_decides(),
         "verdict": rules.every_pair_has_a_verdict(),
+        "cancel": rules.cancels_last(),
         "restoring": rules.one_copy_is_restored_at_once(),
         "repeated fault": rules.faults_strike_once(),
         "old chain": rules.old_chains_are_ignored(),

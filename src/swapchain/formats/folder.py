@@ -13,7 +13,7 @@ from swapchain.errors import BadInput
 from swapchain.files.durable import append_lines, whole_lines, write_durably
 from swapchain.formats.scenario_model import Action, Scenario
 
-FORMAT = 4
+FORMAT = 5
 
 
 class Header(Struct, omit_defaults=True):

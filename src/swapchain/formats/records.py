@@ -27,6 +27,7 @@ with SEAL is incomplete.
     SEAL       -        -              -        -          -         -
     PAIR       circuit  pair           memory   far end    try       -
     CIRCUIT    circuit  last load      -        far end    -         -
+    CANCEL     request  -              -        far end    -         -
 
 SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. The chain in those records is the one
 that the command named, not necessarily the one that the memory held. After a BOOT, memories hold what the
@@ -51,7 +52,7 @@ OPEN, REFUSE, ACCEPT, DELIVER, VOID and OUTCOME are what the site's applications
 told all but refusals. A client that sends its key again repeats SUBMIT and is told again. `client` is a
 closed-loop client's number, OUTSIDE, or `FIRST_ARRIVAL - row` for an open-loop row. A pair's position is
 `low + 65536 * high`, and a claimed fidelity is a fraction of FIDELITY_UNIT. The bit in DELIVER is the one
-that the application got: corrected at the follower.
+that the application got: corrected at the follower. CANCEL: an outside client's cancel was answered.
 """
 
 import struct
@@ -82,6 +83,7 @@ OUTCOME: Final = 18
 SEAL: Final = 19
 PAIR: Final = 20
 CIRCUIT: Final = 21
+CANCEL: Final = 22
 
 IN_CIRCUIT: Final = 32  # a flag of LOAD and LEASE
 

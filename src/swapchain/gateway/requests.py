@@ -1,7 +1,8 @@
 """Takes outside clients' requests to the endpoint, and answers `submit`, `ask` and `cancel`.
 
 A command is answered from agreed history only. So it waits while its ledger is unreconciled, and while the
-request that it names is on its way to the two disks; then it goes back to its subscription, to be tried again.
+request that it names is on its way to the two disks. A cancel also waits until it, or the request's end, is there.
+Then the command goes back to its subscription, to be tried again.
 """
 
 from typing import Final
@@ -43,10 +44,10 @@ class RequestHandler:
         self._endpoint = endpoint
         self._index = index
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
+        # Cancels wait under their request's identity.
         self._waiting: dict[tuple[int, str], list[tuple[Subscription, Submit | Ask]]] = {}
         self._unanswered: dict[tuple[int, str], int] = {}  # the identities of those requests
         self._open: dict[str, set[int]] = {}  # by application: the unfinished requests that it submitted here
-        self._cancelled: set[int] = set()
         # Whose ledgers the index still lacks.
         self._not_replayed = set(self.peers.values() if endpoint.boot else ())
 
@@ -95,7 +96,7 @@ class RequestHandler:
             self._release(self._take_waiting(peer, request.key))
 
     def on_refused(self, peer: int, request: Request, refusal: Refusal) -> None:
-        self.on_ended(request)
+        self.on_ended(peer, request)
         waiting = self._take_waiting(peer, request.key)
         for subscription, command in waiting[:1]:
             subscription.waiting -= 1
@@ -103,9 +104,12 @@ class RequestHandler:
             subscription.connection.flush()
         self._release(waiting[1:])
 
-    def on_ended(self, request: Request) -> None:
+    def on_cancelled(self, peer: int, request: int) -> None:
+        self._release(self._waiting.pop((peer, str(request)), []))
+
+    def on_ended(self, peer: int, request: Request) -> None:
         app = app_of(request.key)
-        self._cancelled.discard(request.id)
+        self.on_cancelled(peer, request.id)
         self._open.setdefault(app, set()).discard(request.id)
         if not self._open[app]:
             del self._open[app]
@@ -157,10 +161,14 @@ class RequestHandler:
             raise Refusal(
                 "key_conflict", f"the key {command.key!r} names a request with other {', '.join(options)}"
             )
-        identity = int(status.request)
-        if isinstance(command, Cancel) and status.outcome == "open" and identity not in self._cancelled:
-            self._cancelled.add(identity)
-            self._endpoint.cancel(now, self._endpoint.peer_states[self.peers[status.peer]].jobs[identity])
+        if isinstance(command, Cancel):
+            peer, identity = self.peers[status.peer], int(status.request)
+            job = self._endpoint.peer_states[peer].jobs.get(identity) if status.outcome == "open" else None
+            if job is not None and not job.told_cancel:
+                self._wait(peer, status.request, subscription, command)
+                self._endpoint.cancel(now, job)
+                return
+            self._endpoint.trace.record(records.CANCEL, identity, 0, 0, peer)
         subscription.expect(status)
         subscription.connection.send(replace(status, ref=command.ref))
 

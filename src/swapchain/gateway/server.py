@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from swapchain.client_protocol import messages
-from swapchain.client_protocol.address import listen
+from swapchain.client_protocol.address import Address, listen
 from swapchain.client_protocol.messages import AnyCommand, Cancel, Hello, Measure, Refusal, Teleport, Welcome
 from swapchain.files.space import when_there_is_room
 from swapchain.formats.entries import REASONS, Delivered, Request
@@ -43,10 +43,10 @@ class _Ref(Struct):
 
 
 class Gateway:
-    """`listening` is a server socket and its token, for a site that should have no TCP port."""
+    """`listening` is a server socket and its address, for a site that should have no TCP port."""
 
     def __init__(
-        self, folder: Path, runtime: NodeRuntime, listening: tuple[socket, str] | None = None
+        self, folder: Path, runtime: NodeRuntime, listening: tuple[socket, Address] | None = None
     ) -> None:
         endpoint, site = runtime.node, runtime.site
         assert isinstance(endpoint, Endpoint) and site is not None
@@ -65,7 +65,7 @@ class Gateway:
         self._handler = RequestHandler(endpoint, self._publisher.index)
         self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
-        self._server, self._token = listening or when_there_is_room(
+        self._server, self._address = listening or when_there_is_room(
             lambda: listen(folder, self._names[self._me])
         )
         self._server.setblocking(False)
@@ -134,9 +134,12 @@ class Gateway:
     def voided(self, now: int, peer: int, request: int, chain: int) -> None:
         self._publisher.voided(request, chain)
 
+    def cancelled(self, now: int, peer: int, request: int) -> None:
+        self._handler.on_cancelled(peer, request)
+
     def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None:
         self._publisher.ended(request.id, outcome, reason)
-        self._handler.on_ended(request)
+        self._handler.on_ended(peer, request)
 
     def caught_up(self, now: int, peer: int) -> None:
         replay_ledger(
@@ -181,7 +184,8 @@ class Gateway:
 
     def _greet(self, connection: Connection, line: bytes) -> None:
         hello = _parse(line)
-        if not isinstance(hello, Hello) or not compare_digest(hello.token.encode(), self._token.encode()):
+        token, proof = self._address.token, self._address.proof
+        if not isinstance(hello, Hello) or not compare_digest(hello.token.encode(), token.encode()):
             raise Refusal("bad_token", "the first line must be a hello with this site's token")
         if hello.version != messages.VERSION:
             raise Refusal("bad_version", f"this site speaks version {messages.VERSION}")
@@ -191,7 +195,7 @@ class Gateway:
         cursors = dict.fromkeys(self._handler.peers, 0) | hello.after
         self._publisher.subscriptions[connection] = Subscription(connection, self._publisher.index, cursors)
         connection.send(
-            Welcome(self._names[self._me], list(self._handler.peers), messages.VERSION, hello.ref)
+            Welcome(self._names[self._me], list(self._handler.peers), messages.VERSION, hello.ref, proof)
         )
 
     def _handle_commands(self, now: int, subscription: Subscription) -> None:

@@ -46,6 +46,9 @@ class Applications:
     def voided(self, now: int, peer: int, request: int, chain: int) -> None:
         raise NotImplementedError
 
+    def cancelled(self, now: int, job: Job) -> None:
+        """A cancel from either site is on both disks. A request may also end without this."""
+
     def ended(self, now: int, job: Job) -> None:
         raise NotImplementedError
 

@@ -1,20 +1,23 @@
 """The built-in clients of one site. They run inside its process, but use it only as any application does.
 
 They are not part of the node, so they must outlive its crashes: each records its open request in
-`client_states`, which the engine keeps, and sends it again under the same key when the site is back.
+`client_states`, which the engine keeps, and sends it again with the same key and deadline when the site is back.
 """
 
 from typing import Final
 
 from swapchain.formats import records
-from swapchain.formats.entries import Request
+from swapchain.formats.entries import ID_NODES, Request
 from swapchain.formats.scenario_model import Ask, Scenario, micros
 from swapchain.protocol.applications import Pair
+from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Runtime, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
 
-_IDLE: Final = 0  # a client's state is one of these, or the identity of the open request
+# A client's state is one of these two, or the identity of its open request XOR how far the stamp in that was ahead of
+# the clock. The node's number is known, so one store notes both, and a kill cannot part them.
+_IDLE: Final = 0
 _DONE: Final = -1
 
 
@@ -100,22 +103,27 @@ class Workload(Timer):
 
     def ask(self, now: int, index: int) -> None:
         endpoint, client = self._attached(), self._clients[index]
-        identity: int = self._client_states[index]
-        if identity == _IDLE and (self._stopped or now - self._skew >= client.stop):
+        state: int = self._client_states[index]
+        if state == _IDLE and (self._stopped or now - self._skew >= client.stop):
             return
-        if identity == _IDLE:
+        if state == _IDLE:
             if now < endpoint.identities.available_at():
                 self._last_turn = max(self._last_turn + 1, endpoint.identities.available_at())
                 self._ask_later(index, self._last_turn)
                 return
-            identity = self._client_states[index] = endpoint.identities.take(now)
-        if identity != _DONE:
+            identity = endpoint.identities.take(now)
+            state = self._client_states[index] = identity ^ max(stamp_of(identity) - now, 0)
+            submitted = now
+        else:
+            lead = state % ID_NODES ^ endpoint.me
+            identity, submitted = state ^ lead, stamp_of(state) - lead
+        if state != _DONE:
             self._open[identity], client.index = client, index
             endpoint.trace.record(
                 records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
             )
             request = Request(
-                identity, client.key, identity, client.measure, client.pairs, now + client.timeout,
+                identity, client.key, identity, client.measure, client.pairs, submitted + client.timeout,
                 client.hold, False, client.min_fidelity,
             )  # fmt: skip
             endpoint.submit(now, client.peer, request)

@@ -48,6 +48,8 @@ class Notifications:
                 self._submit(act, end)
             elif kind == r.REFUSE:
                 self._refuse(act, end)
+            elif kind == r.CANCEL:
+                self._cancel(act)
             else:
                 self._void(act, end)
 
@@ -84,9 +86,31 @@ class Notifications:
         if history.submitted == NEVER:
             history.submitted, history.client = act[TIME], act[2]
             history.measure = history.measure if history.entry is not None else act[6] & 1 == 1
+            self._check_deadline(history)
         else:
             history.repeats += 1
         history.submit_incarnation = act[INCARNATION]
+
+    def _check_deadline(self, history: RequestHistory) -> None:
+        """A built-in client's deadline runs from its first submission, however often it sends the request."""
+        timeout = self._ledger.context.timeouts.get(history.client)
+        if history.entry is None or timeout is None:
+            return
+        if history.entry.deadline > history.submitted + timeout + self._clock_error:
+            self._ledger.report(
+                "outcome",
+                history.submitted,
+                f"request {history.id} was submitted at {ms(history.submitted)} for {ms(timeout)}, "
+                f"but has its deadline at {ms(history.entry.deadline)}",
+            )
+
+    def _cancel(self, act: Act) -> None:
+        history = self._history(act[1], self._origin(act[1]))
+        agreed, what = min(history.cancelled, history.settled), f"request {history.id} was cancelled"
+        if act[TIME] < agreed:
+            self._wrong("outcome", act, what, self._early(agreed))
+        elif act[TIME] < self._ledger.context.made_at(history.newest_pair):
+            self._wrong("outcome", act, what, f"its pair {history.newest_pair} was begun after that")
 
     def _refuse(self, act: Act, end: int) -> None:
         history, reason = self._history(act[1], end), act[5]

@@ -21,6 +21,8 @@ class RequestHistory:
         self.hops = 0
         self.outcome = e.OPEN
         self.reason = 0
+        self.cancelled = NEVER  # when a `Cancel` of it was first on both disks
+        self.newest_pair = 0  # the highest identity among its delivered pairs
         self.settled = NEVER  # when its outcome was on both disks
         self.last_entry = NEVER  # the place in the sequencer's stream of the entry that ended it
 
@@ -64,6 +66,10 @@ class RequestHistories:
             for index, entry in enumerate(ledger.streams[origin]):
                 if type(entry) is e.Request:
                     self._request(entry, origin, times[index])
+        for origin in range(2):
+            for entry, agreed in zip(ledger.streams[origin], ledger.agreed[origin], strict=True):
+                if type(entry) is e.Cancel and (history := self.requests.get(entry.request)):
+                    history.cancelled = min(history.cancelled, agreed)
         position, times = 0, ledger.agreed[0]
         for index, entry in enumerate(ledger.streams[0]):
             if type(entry) is e.Delivered:
@@ -112,6 +118,7 @@ class RequestHistories:
         history = self._open(delivery.request, delivery.agreed, "a delivered pair")
         if history is not None and history.entry is not None:
             history.pairs += 1
+            history.newest_pair = max(history.newest_pair, chain)
             if history.pairs == history.entry.pairs:
                 history.outcome, history.settled, history.last_entry = e.DELIVERED, delivery.agreed, index
 

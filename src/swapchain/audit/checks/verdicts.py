@@ -1,6 +1,6 @@
 """Checks a ledger's undelivered pairs: the ends never differ by choice, and each pair gets a verdict."""
 
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 from swapchain.audit.checks.disturbances import FaultMap, machine_trouble
 from swapchain.audit.checks.ends import End
@@ -9,8 +9,6 @@ from swapchain.audit.checks.request_history import RequestHistories, RequestHist
 from swapchain.audit.findings import Heading, ms
 from swapchain.audit.rows import HEARD_ALL, HEARD_COMMIT, NEVER
 from swapchain.formats import entries as e
-
-_STAMP_LEAD: Final = 1000  # the most by which the stamp in an identity can be ahead of its node's clock
 
 
 class Miss(NamedTuple):
@@ -47,14 +45,14 @@ class Verdicts:
     def check(self, chain: int, both: tuple[End, End]) -> None:
         """For a pair that is not delivered, and that opened at some end or is void."""
         # An end that has restarted since a circuit was planned has forgotten it, and all its later pairs.
-        planned = self._made_at(self._circuits.get(chain, chain))
+        planned = self._context.made_at(self._circuits.get(chain, chain))
         if planned <= self._ledger.lost_at:
             return
         void, miss = self._histories.voided.get(chain), self._misses.get(chain)
         opened = [end for end in both if end.opened < NEVER]
         history = self._histories.requests.get(opened[0].request) if opened else None
         if miss and miss.heard == HEARD_COMMIT and self._falls_back(history):
-            faulted = self._faults.on_nodes([miss.node], self._made_at(chain), miss.expiry)
+            faulted = self._faults.on_nodes([miss.node], self._context.made_at(chain), miss.expiry)
             miss = miss._replace(heard=HEARD_ALL, faulted=faulted)
         if miss:
             self._check_miss(miss, planned, "opened" if opened else "is void, and had its commit")
@@ -62,10 +60,6 @@ class Verdicts:
             self._check_void(chain, both, planned, void)
         if history and history.last_entry < NEVER:
             self._check_verdict(chain, both, planned, history, void)
-
-    def _made_at(self, identity: int) -> int:
-        """At the earliest."""
-        return identity // e.ID_NODES - _STAMP_LEAD - self._context.clock_error
 
     def _falls_back(self, history: RequestHistory | None) -> bool:
         """Whether the commit is all that an end needs, since the request takes a `leased` pair too."""

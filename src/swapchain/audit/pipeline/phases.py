@@ -59,7 +59,7 @@ from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 
-_TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR)
+_TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR, r.CANCEL)
 _OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
 _unpack_acts: Final = layout(ACT).iter_unpack
 _RECORDS_A_CHAIN_BUCKET: Final = 500_000

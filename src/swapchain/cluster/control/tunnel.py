@@ -8,17 +8,17 @@ import fcntl
 import socket
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 from threading import Thread
 from time import sleep
-from typing import Final
 
 from msgspec import DecodeError
 
-from swapchain.client_protocol.address import listen, read_address
+from swapchain.client_protocol.address import Address, listen, read_address
+from swapchain.client_protocol.messages import MOST_UNREAD
 from swapchain.cluster.control.api import Tunnel
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.net.rpc import RpcConnection
@@ -28,14 +28,12 @@ from swapchain.files.descriptors import allow_most_files
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 
-_LONGEST_HELLO: Final = 1 << 16
-
 
 def connect_to_site(connection: RpcConnection, folder: Path, site: str) -> None:
-    """At the host: tell the far end the site's token, and carry bytes both ways until either side closes."""
+    """At the host: tell the far end the site's secrets, and carry bytes both ways until either side closes."""
     address = read_address(folder, site)
     with socket.create_connection((address.host, address.port)) as gateway:
-        connection.send(address.token)
+        connection.send(address)
         _copy_both_ways(gateway, connection)
     raise ConnectionAbortedError
 
@@ -66,26 +64,38 @@ def _logging_errors() -> Iterator[None]:
         log(f"a client was turned away: {describe(error)}")
 
 
-def _forward_client(path: Path, rank: int, site: int, token: str, client: socket.socket) -> None:
+def _with_first_line(receive: Callable[[], bytes]) -> bytes:
+    data = b""
+    while b"\n" not in data and len(data) < MOST_UNREAD and (more := receive()):
+        data += more
+    return data
+
+
+def _forward_client(path: Path, rank: int, site: int, ours: Address, client: socket.socket) -> None:
     with client, _logging_errors():
         control = ControlClient(path)  # the cluster may have been brought up again, with a new key
         machine = control.info.machines[rank]
         client.settimeout(10)
-        hello = b""
-        while b"\n" not in hello and len(hello) < _LONGEST_HELLO and (more := client.recv(_LONGEST_HELLO)):
-            hello += more
+        hello = _with_first_line(lambda: client.recv(1 << 16)).lstrip()
+        if b"\n" not in hello:
+            return
         client.settimeout(None)
         with closing(RpcConnection.call((machine.address, machine.port), control.key, None)) as connection:
             # The site judges the hello. Only a client that showed our token is given the site's in its place.
-            connection.send(hello.replace(token.encode(), connection.ask(Tunnel(site), str).encode(), 1))
-            _copy_both_ways(client, connection)
+            # Likewise, only a listener that showed the site's proof has ours shown for it.
+            theirs = connection.ask(Tunnel(site), Address)
+            connection.send(hello.replace(ours.token.encode(), theirs.token.encode(), 1))
+            welcome = _with_first_line(lambda: connection.receive(bytes))
+            client.sendall(welcome.replace(theirs.proof.encode(), ours.proof.encode(), 1))
+            if b"\n" in welcome:
+                _copy_both_ways(client, connection)
 
 
-def _accept_clients(path: Path, rank: int, site: int, server: socket.socket, token: str) -> None:
+def _accept_clients(path: Path, rank: int, site: int, server: socket.socket, ours: Address) -> None:
     while True:
         try:
             client = server.accept()[0]
-            Thread(target=_forward_client, args=(path, rank, site, token, client), daemon=True).start()
+            Thread(target=_forward_client, args=(path, rank, site, ours, client), daemon=True).start()
         except (OSError, RuntimeError) as error:
             log(f"a client has to wait: {describe(error)}")
             sleep(1)

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, REQUEST_TAG, VOID_TAG
+from swapchain.formats.entries import CANCEL_TAG, DELIVERED_TAG, ENDED_TAG, REQUEST_TAG, VOID_TAG
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.ledger.stream import Stream
@@ -31,11 +31,19 @@ class Notifier:
                 self.verdict(now, entry, True)
             elif entry.tag == VOID_TAG:
                 self._applications.voided(now, self._peer, entry.request, entry.chain)
+            elif entry.tag == CANCEL_TAG:
+                self.cancelled(now, entry.request)
 
     def accepted(self, now: int, job: Job) -> None:
         if not job.told_accepted:
             job.told_accepted = True
             self._applications.accepted(now, job)
+
+    def cancelled(self, now: int, request: int) -> None:
+        job = self._jobs.get(request)
+        if job is not None:
+            job.told_cancel = True
+            self._applications.cancelled(now, job)
 
     def verdict(self, now: int, entry: PackedEntry, announce: bool) -> None:
         """A `Delivered` or an `Ended`. One from before a restart is counted, and not announced."""

@@ -302,6 +302,7 @@ class PeerState(Timer):
         for report in replay.unanswered():
             if isinstance(report, Cancel):
                 self.on_cancel(now, report)
+                self.notifier.cancelled(now, report.request)
             else:
                 self.on_unanswered(now, pack(report))
         self._start_stored(now)

@@ -70,7 +70,7 @@ class Follower(PeerState):
 
     def fail(self, now: int, job: Job, reason: int) -> None:
         if not job.closing:
-            self.append(now, Cancel(job.id, reason))
+            self.append(now, Cancel(job.id, reason), True)
 
     def on_cancel(self, now: int, cancel: Cancel) -> None:
         if cancel.request in self.jobs:
@@ -171,7 +171,7 @@ class Sequencer(PeerState):
         if job.wants_pairs():
             self._close(now, job, reason)
             if job.outcome == OPEN:
-                self.append(now, Cancel(job.id, reason))
+                self.append(now, Cancel(job.id, reason), True)
 
     def _on_decided(self, now: int, end_role: PairEnd) -> None:
         """A leased half has opened here, or has expired."""

@@ -48,7 +48,7 @@ class RelayNode:
         self.price: Final = OwnPrice(context)
         self._held: Final = HeldStarts(context.calendar)
         self._prune_at = 0
-        self._prune_budget = 0
+        self._prune_size = 0  # new roles and passing time both pay for the next look at those that were kept
         self._node_plans = IdentityMap[RoutePlace]()
         self.first_stamp = context.first_stamp
         self.network: Final = context.network
@@ -129,12 +129,12 @@ class RelayNode:
             for circuit in self.circuits.unordered() if len(self.circuits) else []:
                 if now > circuit.horizon and circuit.idle():
                     del self.circuits[circuit.circuit]
-            self._prune_budget += _PRUNE_BUDGET
-            if self._prune_budget >= len(self.roles):
-                self._prune_budget = 0
+            self._prune_size -= _PRUNE_BUDGET
+            if len(self.roles) >= self._prune_size:
                 for role in self.roles.unordered():
                     if role.idle() and now > max(role.expiry, role.kept_until):
                         role.finish(now)
+                self._prune_size = 2 * len(self.roles)
 
     def forward(self, now: int, routed: Routed) -> None:
         """Send a routed message one hop on. A link that seems down is still tried."""
