@@ -27,6 +27,9 @@ grows with the tables. The window could have been widened in the audit instead, 
 its duration was given, and the engines measure their speed over the same window. So `resolve` decides, and `write_scenario`
 leaves out a duration that equals its default, so that it follows another trace.
 
+That alone still missed most of a late peak's deliveries, which came after the last arrival: 2.9 requests a second for 7.0.
+So such a scenario is marked `measures_drain`, and its window ends with the run.
+
 ## Confirms through a dead relay
 
 The diagram drew a confirm at the network's least delay, which in `crash8` is through the hub, also while the hub was dead. It

@@ -43,7 +43,8 @@ FEW_CLIENTS = ["src,dst,clients", "west,east,4"]
 
 def test_a_trace_longer_than_the_default_duration_is_measured_whole():
     run = swapchain.simulate(line(trace=LATE_PEAK))
-    assert run.summary.window_ms == (0, 16000)
+    assert run.summary.window_ms == (0, pytest.approx(max(run.requests["ended_ms"].max(), 16000), abs=200))
+    assert run.summary.pairs_per_sim_s * run.end_ms / 1000 == pytest.approx(301)
     assert run.summary.wait_ms.max == pytest.approx(run.requests["wait_ms"].max())
     assert run.summary.wait_ms.max > 3 * run.requests["wait_ms"][0]
 

@@ -79,7 +79,7 @@ class RunContext:
         scenario, facts = self.scenario, self.facts
         start, stop = micros(scenario.warmup_ms), micros(scenario.duration_ms)
         end = facts.end if facts else max(trace_state.last_time for trace_state in trace_states)
-        if not (scenario.demand or scenario.arrivals):
+        if scenario.measures_drain or not (scenario.demand or scenario.arrivals):
             stop = end
         elif not self.drained or self.header.engine == "run":
             stop = min(stop, end)

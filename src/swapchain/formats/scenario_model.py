@@ -142,3 +142,4 @@ class Scenario(Struct, frozen=True):
     # Cells that spell out the very value that their default has, as ("links.link_success", row numbers).
     # They stay put when the default is overridden; any other cell that equals its default follows it.
     pinned: tuple[tuple[str, tuple[int, ...]], ...] = ()
+    measures_drain: bool = False  # a trace alone has set the duration, and its last requests count too

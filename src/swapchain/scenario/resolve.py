@@ -53,18 +53,19 @@ def resolve(source: Source) -> Scenario:
         **{key: source.keys[key] for key in TOP if key in source.keys},
     )
     if "duration_ms" not in source.keys:
-        scenario = replace(scenario, duration_ms=default_duration_ms(scenario))
+        scenario = with_default_duration(scenario)
     _check_less(source, "warmup_ms", scenario.warmup_ms, "duration_ms", scenario.duration_ms)
     _check_less(source, "hardware.fade_spread_ms", hardware.fade_spread_ms, "fade_ms", hardware.fade_ms)
     return scenario
 
 
-def default_duration_ms(scenario: Scenario) -> float:
+def with_default_duration(scenario: Scenario) -> Scenario:
     """Long enough to measure all the load that the tables describe, up to the whole second after a trace's end."""
     usual = Scenario((), ()).duration_ms
     stops = (row.stop_ms or (row.start_ms + usual) * (row.start_ms >= usual) for row in scenario.demand)
     last = max((arrival.at_ms for arrival in scenario.arrivals), default=0)
-    return min(max(usual, (last // 1000 + 1) * 1000, *stops), MAX_MS)
+    duration = min(max(usual, (last // 1000 + 1) * 1000, *stops), MAX_MS)
+    return replace(scenario, duration_ms=duration, measures_drain=duration > usual and not scenario.demand)
 
 
 def _section(source: Source, name: str, kind: type[S]) -> S:

@@ -11,7 +11,7 @@ from msgspec.structs import asdict
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.scenario.faults import fault_table
-from swapchain.scenario.resolve import default_duration_ms, resolve
+from swapchain.scenario.resolve import resolve, with_default_duration
 from swapchain.scenario.schema import ASK, LAYOUTS, TOP, flatten
 from swapchain.scenario.source import Source
 from swapchain.scenario.tables import Table
@@ -45,7 +45,7 @@ def write_scenario(scenario: Scenario, folder: str | Path) -> Path:
 
 def _document(scenario: Scenario) -> dict[str, Any]:
     document: dict[str, Any] = {key: _short(getattr(scenario, key)) for key in TOP} | {"network": {}}
-    if scenario.duration_ms == default_duration_ms(scenario):
+    if scenario == with_default_duration(scenario):
         del document["duration_ms"]  # so that it follows another trace
     for section in ("hardware", "channel", "protocol", "load"):
         values = asdict(getattr(scenario, section))
