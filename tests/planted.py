@@ -16,11 +16,11 @@ import pytest
 from source_edits import Edit
 
 import swapchain
+from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.chain.relay import RelayRole, _mismatched
 from swapchain.protocol.circuit.end import CircuitEnd
-from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.circuit.relay import CircuitRelay
 from swapchain.protocol.circuit.sequencer_end import SequencerEnd
 from swapchain.protocol.circuit.side import CircuitSide
@@ -57,18 +57,19 @@ def bug(heading, text, where, snippet, replacement, needs=()):
 BUGS = {
     "open without the other lease": bug(
         "use", "the other end held no lease", EndRole.on_linked,
-        "self._lease_heralded(now)\n", "self._lease_heralded(now)\n        self.correction = 0; self._open(now)\n",
+        "self._read_lease(now)", "self.end.opens = 0; self.end.awaits_commit() and self.end.commit(\n"
+        "now, self.terms(0, 0), 0, self.chain, self.end.request)",
         ("protocol.commit=leased",),
     ),
     "free a leased half early": bug(
-        "use", "was released", EndRole.on_timer,
-        "elif now < self.expiry + ", "elif self.context.me < self.peer and now < self.expiry + ",
+        "use", "was released", PairEnd._review,
+        "now >= kept_until", "now >= (kept_until if self.context.me < self.peer else self.opens)",
     ),
     "open a confirmed pair unconfirmed": bug(
-        "use", "had no commit", EndRole.__init__, "self._confirmed = False", "self._confirmed = True", LOSSY,
+        "use", "had no commit", PairEnd.__init__, "self._confirmed = False", "self._confirmed = True", LOSSY,
     ),
     "never fall back": bug(
-        "use", "had its commit in time", EndRole._heard_enough, " or now >= self._falls_back", "",
+        "use", "had its commit in time", PairEnd._heard_enough, " or now >= self.closes - self.place.hold", "",
         ("channel.loss=0.1", "protocol.link_repair=false", "protocol.second_route=never", "hardware.fade_ms=25"),
     ),
     "join mismatched tries": Bug(
@@ -111,7 +112,7 @@ BUGS = {
     "never tell of a void pair": bug(
         "outcome", "nor that it was void", Notifier.notify, "self._applications.voided(", "(",
         ("channel.loss=0.1", "protocol.link_repair=false", "protocol.second_route=never",
-         "hardware.fade_ms=25", "duration_ms=1500"),
+         "hardware.fade_ms=25", "duration_ms=1500", "protocol.commit=leased"),
     ),
     "swapped order": bug(
         "order", "place", Notifier.verdict,
@@ -173,7 +174,8 @@ BUGS = {
     ),
     "free a leased half as its commit comes": bug(
         "use", "was released", CircuitEnd.on_result, "half.read_commit(now)",
-        "half.abort(now) if self.plan.last and half.attempt % 3 else half.read_commit(now)", CIRCUITS,
+        "half.abort(now) if self.plan.last and half.attempt % 3 and not half.over and not half.terms\\\n"
+        " else half.read_commit(now)", CIRCUITS,
     ),
     "use a try twice": bug(
         "memory", "reuses the identity", CircuitSide._load,
@@ -195,7 +197,7 @@ BUGS = {
         "physics", "at most", CircuitRelay._pass_on, "known.stored + record.stored", "known.stored", CIRCUITS,
     ),
     "open a circuit's pair unconfirmed": bug(
-        "use", "no commit to confirm", EndHalf.__init__, "self._confirmed = False", "self._confirmed = True", CIRCUITS,
+        "use", "no commit to confirm", PairEnd.__init__, "self._confirmed = False", "self._confirmed = True", CIRCUITS,
     ),
     "open a circuit's pair after its request's deadline": bug(
         "outcome", "past the deadline", SequencerEnd._lease, "min(self.horizon, job.deadline - 2 * error)",

@@ -64,5 +64,7 @@ def audited(scenario, path, simulate=simulate):
     """Runs a scenario, which must keep every promise and settle every request."""
     folder = simulate(scenario, path / f"run-{len(list(path.iterdir()))}")
     run = Run(folder, audit_tables(folder, workers=1))
-    assert (run.summary.findings, run.summary.unchecked, run.summary.unsettled) == ({}, [], 0)
+    assert (run.summary.findings, run.summary.unchecked, run.summary.unsettled) == ({}, [], 0), (
+        run.summary.findings
+    )
     return run

@@ -20,6 +20,7 @@ from swapchain.formats.scenario_model import micros
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
+from swapchain.protocol.circuit_messages import SegmentLost
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.ledger.update import decode_peer_message
 from swapchain.protocol.messages import BookRoute, Herald, Lease, Routed
@@ -42,16 +43,15 @@ _ACTS = {
 _ON_A_HALF = {*_ACTS, records.PAIR, records.ABORT}
 _PEER_MESSAGES = {
     "Confirm": "confirms {chain}",
-    "CircuitConfirm": "confirms {chain}",
     "Query": "queries {chain}",
     "Poll": "polls",
     "Watermark": "answers the poll",
 }
 
 
-def play(transcript, folder):
+def play(transcript, script):
     """Run a transcript's commands, and return it with what really happened."""
-    script, lines = Script(folder), []
+    lines = []
     for text in transcript.splitlines():
         if text.startswith(">"):
             command, *words = text[1:].split()
@@ -171,6 +171,17 @@ class Script:
         self._deliver(sender, receiver, self._first[kind, sender, receiver])
         self._run(self._now)
 
+    def forge_loss(self, sender, receiver):
+        """A `SegmentLost` arrives for the try of the first result that went this way."""
+        result = self._first["SwapResult", sender, receiver]
+        self._deliver(sender, receiver, SegmentLost(result.circuit, result.attempt))
+        self._run(self._now)
+
+    def spend_identities(self, name):
+        runtime = self._runtime_at_now(name)
+        while runtime.node.identities.available_at() <= runtime.clock():
+            runtime.node.identities.take(runtime.clock())
+
     def suspect(self, name, neighbour):
         runtime = self._runtime_at_now(name)
         runtime.node._context.monitors[self._names.index(neighbour)].suspect(runtime.clock())
@@ -179,6 +190,7 @@ class Script:
     def restart(self, name):
         if name in self._disks:
             self._disks[name].crash(False)
+        self._paused.discard(name)
         self._boot(name, self._now)
 
     def pause(self, name):
@@ -248,25 +260,31 @@ class Script:
         for _, identity, value, memory, _, cause, flags, kind in records.RECORD.iter_unpack(
             memoryview(trace.page)[: trace.used]
         ):
-            if kind == records.LOAD:
-                self._tries[name, memory] = [cause, False] if flags & records.IN_CIRCUIT else None
-            elif kind in _ON_A_HALF and identity in self._circuits:
-                self._say_of_half(name, kind, identity, value, memory, cause)
-            elif kind == records.CIRCUIT:
-                self._circuits.add(identity)
-            elif kind in _ACTS:
-                self._say(name, _ACTS[kind], identity)
-            elif kind == records.ABORT:
-                self._say(name, f"aborts {{chain}}: {records.CAUSES[cause]}", identity)
-            elif kind == records.OUTCOME:
-                self._say(name, f"is told that the request has ended: {OUTCOMES[flags]}")
-            self._expiry = value if kind == records.LEASE else self._expiry
+            self._on_record(name, kind, identity, value, memory, cause, flags)
         trace.used = 0
         for receiver, stand_in in zip(self._names, self._routed.runtimes, strict=True):
             while (due := stand_in.next_due()) < NEVER:
                 message = stand_in._events.take()
                 self._note(name, message)
-                self._send(due, (_kind(message), name, receiver), message)
+                self._send(due, (self._kind(message), name, receiver), message)
+
+    def _kind(self, message):
+        return _kind(message)
+
+    def _on_record(self, name, kind, identity, value, memory, cause, flags):
+        if kind == records.LOAD:
+            self._tries[name, memory] = [cause, False] if flags & records.IN_CIRCUIT else None
+        elif kind in _ON_A_HALF and identity in self._circuits:
+            self._say_of_half(name, kind, identity, value, memory, cause)
+        elif kind == records.CIRCUIT:
+            self._circuits.add(identity)
+        elif kind in _ACTS:
+            self._say(name, _ACTS[kind], identity)
+        elif kind == records.ABORT:
+            self._say(name, f"aborts {{chain}}: {records.CAUSES[cause]}", identity)
+        elif kind == records.OUTCOME:
+            self._say(name, f"is told that the request has ended: {OUTCOMES[flags]}")
+        self._expiry = value if kind == records.LEASE else self._expiry
 
     def _say_of_half(self, name, kind, circuit, value, memory, detail):
         """`detail` is the try or, in an ABORT, the cause. A declined booking is an ABORT of no half."""
@@ -292,7 +310,7 @@ class Script:
             self._say(
                 name,
                 _PEER_MESSAGES[_kind(message)],
-                getattr(content, "chain", getattr(content, "pair", None)),
+                getattr(content, "pair", getattr(content, "chain", None)),
             )
 
     def _say(self, name, text, chain=None):

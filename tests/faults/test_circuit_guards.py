@@ -1,13 +1,16 @@
 """Each guard that a Rule rests on in a circuit is removed alone, and a transcript must then fail."""
 
 import pytest
-from faults.test_lease_guards import seen
+from faults.test_lease_guards import ILLEGAL, seen
 from planted import assert_needed
 
+from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.circuit.end import CircuitEnd
 from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.circuit.relay import CircuitRelay
+from swapchain.protocol.circuit.sequencer_end import SequencerEnd
 from swapchain.protocol.nodes.circuit_manager import CircuitManager
+from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.scheduling.pair_queue import PairQueue
 
 GUARDS = {
@@ -16,6 +19,7 @@ GUARDS = {
         CircuitEnd.shed,
         "list(self.unleased.values())",
         "list(self.halves.values())",
+        error=ILLEGAL,
     ),
     "a closed relay passes results on": seen(
         "closing_a_circuit_frees_no_lease",
@@ -24,16 +28,51 @@ GUARDS = {
         "if not self.closed and record is not None and",
     ),
     "a confirm is sent again": seen(
-        "a_circuits_confirm_is_sent_again",
-        EndHalf.on_timer,
-        "self._send_confirm(now, terms, True, True)",
-        "False",
+        "a_lost_commit_is_made_up_for-circuit", EndHalf.peer_can_query, "return False", "return True"
+    ),
+    "a lease ends before the fade": seen(
+        "a_lease_ends_before_the_fade-circuit", EndHalf.offer, "if not plan.measured:", "if False:"
+    ),
+    "a lease ends before the deadline": seen(
+        "a_lease_ends_before_the_deadline-circuit",
+        SequencerEnd._lease,
+        "min(self.horizon, job.deadline - 2 * error)",
+        "self.horizon",
     ),
     "a commit is taken once": seen(
         "copies_of_a_circuits_messages_change_nothing",
-        EndHalf.on_confirm,
+        PairEnd.on_confirm,
         "if self.terms is not None:",
+        "if self.terms is not None and self.commit(now, self.terms, 0, 0, 0):",
+        error=ILLEGAL,
+    ),
+    "an end measures only a fresh half": seen(
+        "a_circuit_measures_no_faded_half",
+        CircuitEnd.on_linked,
+        "now - half.start >= self.context.network.lifetime",
+        "False",
+    ),
+    "a lost segment frees no committed half": seen(
+        "a_lost_segment_frees_no_committed_half",
+        CircuitEnd.on_lost,
+        " and half.terms is None",
+        "",
+        error=ILLEGAL,
+    ),
+    "a pair waits for its identity": seen(
+        "a_circuits_pair_waits_for_its_identity",
+        SequencerEnd._lease_halves,
+        "if now < self._identities.available_at():",
         "if False:",
+    ),
+    "a closed circuit is remembered until its horizon": seen(
+        "a_closed_circuit_is_remembered", RelayNode.prune, "now > circuit.horizon and ", ""
+    ),
+    "a commit that comes too late names its pair": seen(
+        "a_pair_that_only_a_crashed_sequencer_opened_is_void-circuit",
+        PairEnd.awaits_commit,
+        " or (self.state == states.UNHEARD and not self.chain)",
+        "",
     ),
     "the sequencer leases only for an agreed request": seen(
         "a_circuit_leases_only_for_an_agreed_request", PairQueue._review, "booking.job.told_accepted", "True"
@@ -53,8 +92,8 @@ GUARDS = {
     "a restarted end hears of leases that have no pair": seen(
         "a_restarted_sequencer_waits_for_a_lease_with_no_pair",
         CircuitManager.on_peer_restarted,
-        "max(leases_end, half.expiry)",
-        "max(leases_end, half.expiry if half.chain else 0)",
+        "if half.leased]",
+        "if half.leased and half.chain]",
     ),
 }
 

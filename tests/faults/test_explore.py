@@ -22,7 +22,7 @@ from swapchain.explore.rules import Rules
 from swapchain.explore.search import search
 from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.explore.trial import RECORD_FILE, judge
-from swapchain.protocol.chain.end import EndRole
+from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.verdicts import Sequencer
@@ -31,20 +31,20 @@ from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
 from swapchain.protocol.routing.failover import Failover
 
-OPENS = "if self.opened or not self._heard_enough(now) or"
+OPENS = "and self._heard_enough(now)"
 # These break a Rule, or stall. The audit may miss them, so the explorer's own checks must catch them.
 RULE_BUGS = {
     "a cancel stops a leased half from opening": bug(
-        "one-sided", "no fault and no loss", EndRole._open, OPENS, f"{OPENS} job.closing or",
+        "one-sided", "no fault and no loss", PairEnd._review, OPENS, f"{OPENS} and not self.job.closing",
     ),
     "a late commit is withheld": bug(
-        "one-sided", "had the commit", EndRole._open, OPENS, f"{OPENS} now + node_plan.hold > self.closes or",
+        "one-sided", "had the commit", PairEnd._review, OPENS, f"{OPENS} and now + self.place.hold <= self.closes",
     ),
     "an end without a confirm never falls back": bug(
-        "one-sided", "had the commit", EndRole._heard_enough, " or now >= self._falls_back", "",
+        "one-sided", "had the commit", PairEnd._heard_enough, " or now >= self.closes - self.place.hold", "",
     ),
     "an end that has not heard never asks": bug(
-        "one-sided", "no fault held", EndRole._wait, "elif self._owner.query(now, self):", "elif False:",
+        "one-sided", "no fault held", PairEnd._wait, "if self._misses_something(now):", "if False:",
     ),
     "a request ends before its pairs are settled": bug(
         "verdict", "", Sequencer._end_if_settled, "if job.outcome != OPEN or job.leases:", "if job.outcome != OPEN:",

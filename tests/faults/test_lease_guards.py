@@ -1,10 +1,10 @@
 """Each guard that a Rule of pairs rests on is removed alone, and a test must then fail."""
 
 import pytest
-from planted import Guard, assert_needed, guard
-from source_edits import Edit
+from planted import assert_needed, guard
 
-from swapchain.protocol.chain.end import EndRole
+from swapchain.protocol.agreement.end import PairEnd
+from swapchain.protocol.chain.end import ChainEnd, EndRole
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.chain.relay import RelayRole, _mismatched
 from swapchain.protocol.chain.role import ChainRole
@@ -15,19 +15,20 @@ from swapchain.protocol.identities import Identities, first_stamp
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.nodes.chain_manager import ChainManager
 from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
-from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.route_set import RouteState
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-TRANSCRIPT = "faults/test_transcripts.py::test_transcript[{}]"
-
 
 def seen(transcript, *edit, **how):
-    return guard(TRANSCRIPT.format(transcript), *edit, **how)
+    """The name of an agreement's transcript ends in `-chain` or `-circuit`."""
+    test = "test_agreement" if "-" in transcript else "test_transcript"
+    return guard(f"faults/test_transcripts.py::{test}[{transcript}]", *edit, **how)
 
 
+ILLEGAL = "swapchain.*IllegalMove"  # the table of states stands behind the guard
 IDENTITIES = "faults/test_identities.py::test_"
 FAILOVER = "faults/test_failover.py::test_"
 SECOND_ROUTES = FAILOVER + "second_routes_are_planned_again_when_a_relay_dies_or_returns"
@@ -35,16 +36,10 @@ SECOND_ROUTES = FAILOVER + "second_routes_are_planned_again_when_a_relay_dies_or
 GUARDS = {
     # A lease is kept
     "no abort after contributing": seen(
-        "a_lease_is_kept_when_its_link_dies", ChainRole.fail, "not self.contributed and ", ""
-    ),
-    "silence frees nothing": seen(
-        "a_lost_commit_is_asked_for",
-        EndRole.on_timer,
-        "        if not self.contributed:\n",
-        "        if not self.contributed or now > self._overdue:\n            self.contributed = False\n",
+        "a_lease_is_kept_when_its_link_dies-chain", ChainRole.fail, "not self.contributed and ", ""
     ),
     "a round without a pair binds no end": seen(
-        "a_try_needs_both_sides", EndRole.on_round_failed, "        self.contributed = False\n", ""
+        "a_try_needs_both_sides", EndRole.on_round_failed, "if self.contributed:", "if False:"
     ),
     "a lease covers one round": seen(
         "a_lease_covers_one_round",
@@ -61,32 +56,15 @@ GUARDS = {
     "an end commits only once it has leased": seen(
         "a_lease_at_a_commit_point_is_no_commit",
         EndRole._read_lease,
-        "self.contributed and lease.attempt",
-        "lease.attempt",
-    ),
-    "a confirmed pair needs the confirm": seen(
-        "a_lost_confirm_is_asked_for", EndRole._heard_enough, "return self._confirmed and ", "return "
-    ),
-    "a strict end does not fall back": seen(
-        "a_strict_end_does_not_fall_back",
-        EndRole._heard_enough,
-        "        if node_plan.strict:\n",
-        "        if False:\n",
-    ),
-    "an end waits for the confirm": seen(
-        "an_end_without_a_confirm_falls_back", EndRole._heard_enough, "now >= self._falls_back", "True"
-    ),
-    "an end falls back in time": seen(
-        "an_end_without_a_confirm_falls_back",
-        EndRole._wait,
-        "next_timer = self._next_limit(now)",
-        "next_timer = self.expiry",
+        "end.awaits_commit() and ",
+        "",
+        error=ILLEGAL,
     ),
     "a second commit is no confirm": guard(
         FAILOVER + "a_second_commit_saves_a_pair_whose_confirm_dies_with_its_commit",
-        EndRole.on_confirm,
-        "if confirm.from_relay:",
-        "if False:",
+        PairEnd.on_confirm,
+        "not confirm.from_relay and ",
+        "",
     ),
     "the ledger has the lower grade": guard(
         FAILOVER + "a_pair_whose_confirm_is_lost_is_delivered_as_leased",
@@ -100,43 +78,12 @@ GUARDS = {
         "now + self.node_plan.to_ends >= self.expiry",
         "False",
     ),
-    "a pair opens once": seen("a_late_commit_opens", EndRole._open, "if self.opened or not", "if not"),
     # Leases end first
-    "no opening after the window": seen(
-        "a_commit_after_the_window_does_not_open",
-        EndRole._open,
-        " or now >= self.closes",
-        "",
-    ),
-    "no use after the window": seen(
-        "a_commit_after_the_window_does_not_open", EndRole.usable, " and now < self.closes", ""
-    ),
-    "the user allows for clock error": seen(
-        "a_commit_after_the_window_does_not_open",
-        EndRole.__init__,
-        "expiry - node_plan.closes_early",
-        "expiry",
-    ),
-    "the holder allows for clock error": Guard(
-        TRANSCRIPT.format("a_commit_after_the_window_does_not_open"),
-        (
-            Edit(
-                EndRole._next_limit,
-                "return self.expiry + self.context.network.clock_error",
-                "return self.expiry",
-            ),
-            Edit(
-                EndRole.on_timer,
-                "elif now < self.expiry + self.context.network.clock_error:",
-                "elif now < self.expiry:",
-            ),
-        ),
-    ),
     "a lease ends before the fade": seen(
-        "a_lease_ends_before_the_fade", ChainManager.book, "min(node_plan.expires, ", "max(0, "
+        "a_lease_ends_before_the_fade-chain", ChainManager.book, "min(node_plan.expires, ", "max(0, "
     ),
     "a lease ends before the deadline": seen(
-        "a_lease_ends_before_the_deadline",
+        "a_lease_ends_before_the_deadline-chain",
         ChainManager.book,
         "job.deadline - 2 * context.network.clock_error",
         "1 << 60",
@@ -193,7 +140,7 @@ GUARDS = {
     ),
     # One owner
     "only a free memory is loaded": seen(
-        "a_sent_lease_outlives_a_cancel",
+        "only_a_free_memory_is_loaded",
         LinkSide._load,
         " and context.pool.has_room()",
         "",
@@ -212,6 +159,7 @@ GUARDS = {
         RelayNode._on_book,
         "now < book.start + node_plan.first_load",
         "True",
+        error=ILLEGAL,
     ),
     "an aborted chain stays on file": seen(
         "an_aborted_chain_is_not_resumed",
@@ -231,18 +179,6 @@ GUARDS = {
         "max(role.start, context.usable_from)",
         "role.start",
     ),
-    "a restarted end books nothing while it rests": seen(
-        "a_restarted_end_rests_its_memories",
-        ChainScheduler._usable_from,
-        "max(self._context.usable_from, route_state.usable_from)",
-        "route_state.usable_from",
-    ),
-    "a restarted end waits for its peer's leases": seen(
-        "a_restarted_end_rests_its_memories",
-        Endpoint._on_peer_restarted,
-        "end = max(end, end_role.expiry)",
-        "pass",
-    ),
     "a restarted end waits for every peer": guard(
         "faults/test_restarts.py::test_a_restarted_end_waits_for_every_peer",
         RestartWait.on_answer,
@@ -252,7 +188,7 @@ GUARDS = {
     "a peer gives up unleased chains at a restart": seen(
         "a_peer_gives_up_unleased_chains_at_a_restart",
         Endpoint._on_peer_restarted,
-        "end_role.fail(now, records.UNWANTED)",
+        "role.fail(now, records.UNWANTED)",
         "pass",
     ),
     "a booking of an earlier incarnation is ignored": seen(
@@ -260,12 +196,6 @@ GUARDS = {
         RelayNode._on_book,
         "node_plan.last and self.planner_restarted(node_plan.nodes[0], chain)",
         "False",
-    ),
-    "the follower names what it never opened": seen(
-        "a_pair_that_only_a_crashed_sequencer_opened_is_void",
-        Endpoint._on_peer_restarted,
-        "unopened[end_role.chain] = end_role.request",
-        "pass",
     ),
     "nothing is booked with a restoring peer": seen(
         "nothing_is_booked_with_a_restoring_peer",
@@ -293,12 +223,11 @@ GUARDS = {
         "boot + ",
     ),
     # Leases follow the ledger
-    "no lease before the disk": seen("no_lease_before_the_disk", ChainManager.job, " and job.durable", ""),
-    "no lease for a finished request": seen(
-        "a_cancel_stops_a_lease", Job.wants_pairs, "self.outcome == OPEN and not self.closing", "True"
+    "no lease before the disk": seen(
+        "no_lease_before_the_disk", PairManager.stored_job, " and job.durable", ""
     ),
     "no lease on the herald for a finished request": seen(
-        "a_cancel_stops_a_lease", EndRole.lease_tries, " or not job.wants_pairs()", ""
+        "a_cancel_stops_a_lease-chain", EndRole.lease_tries, " or not job.wants_pairs()", ""
     ),
     "the follower acts on a cancel": seen(
         "a_cancel_at_the_follower_stops_a_lease",
@@ -307,18 +236,6 @@ GUARDS = {
         "pass",
     ),
     # A sent lease decides
-    "a cancel does not stop an opening": seen(
-        "a_sent_lease_outlives_a_cancel",
-        EndRole._open,
-        "or job is None:\n",
-        "or job is None or job.closing:\n",
-    ),
-    "a short hold does not stop an opening": seen(
-        "a_late_commit_opens",
-        EndRole._open,
-        "now >= self.closes",
-        "now + node_plan.hold > self.closes",
-    ),
     "a late end does not lease": seen(
         "a_late_end_does_not_lease", EndRole._lease_heralded, "now > latest or ", ""
     ),
@@ -337,35 +254,11 @@ GUARDS = {
     "leases that meet too late make no pair": seen(
         "leases_that_meet_too_late_make_no_pair", terms_of, "if needed > expiry:", "if False:"
     ),
-    "no opening without a confirm in time": seen(
-        "an_end_that_cannot_confirm_does_not_open",
-        EndRole._heard_enough,
-        " and self._confirming\n",
-        "\n",
-    ),
-    "a confirm allows for clock error": seen(
-        "an_end_that_cannot_confirm_does_not_open",
-        ChainManager.confirm,
-        "min(2 * end_role.context.network.clock_error + 1, end_role.node_plan.hold)",
-        "0",
-    ),
-    "no answer from an end that will not open": seen(
-        "an_end_that_cannot_confirm_does_not_open",
-        EndRole.on_query,
-        " and (self._confirming or not self.node_plan.strict)",
-        "",
-    ),
-    "no answer without the commit": seen(
-        "a_pair_that_opened_nowhere_has_no_verdict",
-        EndRole.on_query,
-        "if self.correction >= 0 and (self._confirming",
-        "if (self._confirming",
-    ),
-    "an end keeps asking": seen(
-        "a_lost_commit_is_asked_for", EndRole._wait, "now + max(gap, network.margin)", "next_timer"
-    ),
     "an end answers after its use": seen(
-        "a_lost_commit_is_asked_for", EndRole._commit, "self.kept_until = self.expiry", "pass"
+        "a_lost_commit_is_made_up_for-chain",
+        ChainEnd.record_commit,
+        "self.role.kept_until = self.expiry",
+        "pass",
     ),
     "a broken second route is replaced": guard(
         SECOND_ROUTES,
@@ -379,72 +272,15 @@ GUARDS = {
     "a silent second route is probed": guard(
         SECOND_ROUTES,
         EndRole.finish,
-        "self._owner.probe(now, self.node_plan.second_route_loop)",
+        "self._owner.probe(now, loop)",
         "pass",
     ),
     # Every pair that an application saw gets its own verdict
-    "a request waits for its leases": seen(
-        "a_sent_lease_outlives_a_cancel", Sequencer._end_if_settled, " or job.leases:", ":"
-    ),
-    "an expired lease waits for the follower": seen(
-        "a_request_waits_for_a_pair_that_opened_only_at_the_follower",
-        Sequencer.on_miss,
-        " and end_role.aborted",
-        "",
-    ),
-    "a report waits for the sequencer's half": seen(
-        "a_restarted_follower_counts_its_reported_pairs",
-        Sequencer.on_report,
-        "isinstance(role, EndRole) and role.contributed and not role.over",
-        "False",
-    ),
-    "a delivered pair opened at the sequencer": seen(
-        "a_request_waits_for_a_pair_that_opened_only_at_the_follower",
-        Sequencer._judge,
-        " and end_role.opened and ",
-        " and ",
-    ),
-    "silence is no verdict": seen(
-        "a_late_report_is_still_delivered",
-        Sequencer._review,
-        "end_role.closes <= self._complete_until",
-        "self._report_due(end_role) <= now",
-    ),
-    "a watermark waits for its entries": seen(
-        "a_late_report_is_still_delivered",
-        Sequencer._apply_watermark,
-        " and self._read >= watermark.length",
-        "",
-    ),
-    "only a reconciled follower answers a poll": seen(
-        "a_restarted_follower_may_have_lost_its_report",
-        Follower.on_poll,
-        "if self.ready:",
-        "if True:",
-    ),
-    "a lost report is a void pair": seen(
-        "a_restarted_follower_may_have_lost_its_report",
-        Sequencer._judge,
-        " or self._report_may_be_lost(end_role)",
-        "",
-    ),
     "voids come before the last pair": seen(
         "a_void_comes_before_the_last_pair",
         Sequencer._judge,
         "self._judge_replaced(now, job)",
         "pass",
-    ),
-    "a restarted sequencer waits out its leases": seen(
-        "a_restarted_sequencer_waits_out_its_old_leases",
-        Sequencer._old_leases_over,
-        "stamp_of(job.id) < self._context.first_stamp",
-        "False",
-    ),
-    "a sequencer's cancel is durable": seen(
-        "a_restarted_sequencer_waits_out_its_old_leases",
-        Sequencer.fail,
-        "            if job.outcome == OPEN:\n",
-        "            if False:\n",
     ),
     "a restarted follower counts its reports": seen(
         "a_restarted_follower_counts_its_reported_pairs",

@@ -8,6 +8,7 @@ from typing import Final
 from librt.strings import BytesWriter, read_i8, read_i64_le, write_i64_le
 from mypy_extensions import i64, mypyc_attr
 
+from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.messages import Routed
 
 UPDATE_KIND: Final = 0
@@ -18,7 +19,6 @@ _POLL: Final = 4
 _WATERMARK: Final = 5
 _LINK_UP: Final = 6
 _SURCHARGE: Final = 7
-_CIRCUIT_CONFIRM: Final = 8
 
 
 @mypyc_attr(acyclic=True)
@@ -29,61 +29,30 @@ class PeerMessage:
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Confirm(PeerMessage):
-    """The sender has the commit, and here it is. One that is `from_relay` is only a second commit."""
+    """The sender has the commit, and here it is. One that is `from_relay` is only a second commit, with no request."""
 
     def __init__(
-        self,
-        chain: int,
-        correction: int,
-        stored: int,
-        attempt: int,
-        far_attempt: int,
-        from_relay: bool = False,
-    ) -> None:
-        self.chain = chain
-        self.correction = correction
-        self.stored = stored
-        self.attempt = attempt  # the try that holds the receiver's half
-        self.far_attempt = far_attempt  # and the other end's
-        self.from_relay = from_relay
-
-    def write(self, out: BytesWriter) -> None:
-        out.append(_CONFIRM)
-        write_i64_le(out, self.chain)
-        write_i64_le(out, self.stored << 2 | self.correction)
-        write_i64_le(out, self.attempt << 17 | self.far_attempt << 1 | int(self.from_relay))
-
-
-@mypyc_attr(acyclic=True)
-class CircuitConfirm(PeerMessage):
-    """The sender has the commit for a circuit's pair, and these are its terms. One that `asks` wants a confirm back."""
-
-    def __init__(
-        self, circuit: int, attempt: int, far_attempt: int, pair: int, request: int, grade: int, expiry: int,
-        stored: int, correction: int, asks: bool,
+        self, holder: i64, attempt: i64, far_attempt: i64, pair: i64, request: i64, terms: Terms, asks: bool,
+        from_relay: bool,
     ) -> None:  # fmt: skip
-        self.circuit = circuit
-        self.attempt = attempt  # the try that holds the receiver's half
-        self.far_attempt = far_attempt  # and the sender's
-        self.pair = pair
-        self.request = request
-        self.grade = grade
-        self.expiry = expiry
-        self.stored = stored
-        self.correction = correction
-        self.asks = asks
+        self.holder: Final = holder  # the chain or circuit
+        self.attempt: Final = attempt  # the try that holds the receiver's half
+        self.far_attempt: Final = far_attempt  # and the other end's
+        self.pair: Final = pair
+        self.request: Final = request
+        self.terms: Final = terms
+        self.asks: Final = asks  # for a confirm in return
+        self.from_relay: Final = from_relay
 
     def write(self, out: BytesWriter) -> None:
-        out.append(_CIRCUIT_CONFIRM)
-        for number in [
-            self.circuit,
-            self.pair,
-            self.request,
-            self.expiry,
-            self.stored << 2 | self.correction,
-        ]:
-            write_i64_le(out, number)
-        write_i64_le(out, self.attempt << 24 | self.far_attempt << 8 | self.grade << 1 | int(self.asks))
+        terms, flags = self.terms, i64(self.asks) << 1 | i64(self.from_relay)
+        out.append(_CONFIRM)
+        write_i64_le(out, self.holder)
+        write_i64_le(out, self.attempt << 24 | self.far_attempt << 8 | terms.grade << 2 | flags)
+        write_i64_le(out, self.pair)
+        write_i64_le(out, self.request)
+        write_i64_le(out, terms.expiry)
+        write_i64_le(out, terms.stored << 2 | terms.correction)
 
 
 @mypyc_attr(acyclic=True)
@@ -102,7 +71,7 @@ class LinkDown(PeerMessage):
 
 @mypyc_attr(acyclic=True)
 class Query(PeerMessage):
-    """The sender has leased its half and has not heard enough. An end that has the commit answers with a confirm."""
+    """The sender has leased its half, and its commit is overdue. An end that has the commit answers with a confirm."""
 
     def __init__(self, chain: int) -> None:
         self.chain = chain
@@ -155,22 +124,18 @@ def encode_peer_message(message: PeerMessage) -> bytes:
 def is_confirm(routed: Routed) -> bool:
     """The one thing that a relay reads of the messages that it carries."""
     at = 2 * routed.last + 2
-    return at < len(routed.body) and read_i8(routed.body, at) in (_CONFIRM, _CIRCUIT_CONFIRM)
+    return at < len(routed.body) and read_i8(routed.body, at) == _CONFIRM
 
 
 def decode_short_message(data: bytes) -> PeerMessage:
     """Any kind but a `LedgerUpdate`."""
     kind = read_i8(data, 0)
     if kind == _CONFIRM:
-        result, tries = number_at(data, 1), number_at(data, 2)
+        head, result = number_at(data, 1), number_at(data, 5)
+        terms = Terms(head >> 2 & 0x3F, number_at(data, 4), result & 3, result >> 2)
         return Confirm(
-            number_at(data, 0), result & 3, result >> 2, tries >> 17, tries >> 1 & 0xFFFF, tries & 1 != 0
-        )
-    if kind == _CIRCUIT_CONFIRM:
-        result, rest = number_at(data, 4), number_at(data, 5)
-        return CircuitConfirm(
-            number_at(data, 0), rest >> 24, rest >> 8 & 0xFFFF, number_at(data, 1), number_at(data, 2),
-            rest >> 1 & 0x7F, number_at(data, 3), result >> 2, result & 3, rest & 1 != 0,
+            number_at(data, 0), head >> 24, head >> 8 & 0xFFFF, number_at(data, 2), number_at(data, 3), terms,
+            head & 2 != 0, head & 1 != 0,
         )  # fmt: skip
     if kind in (_LINK_DOWN, _LINK_UP):
         path = tuple([int(number_at(data, place)) for place in range(len(data) // 8)])

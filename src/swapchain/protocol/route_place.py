@@ -20,6 +20,11 @@ class RoutePlace:
         self.last: bool = place == len(nodes) - 1
         self.next: i64 = -1 if self.last else nodes[place + 1]
         self.first_load: i64 = 0  # from the start
+        # What the table says of its pairs:
+        self.grade: int = 0
+        self.strict: bool = False
+        self.hold: int = 0
+        self.werner: float = 1.0
         self.place: int = place
         self.nodes: tuple[int, ...] = nodes
         # At an end: the route as it leads to the other end, and a message's delay along it.

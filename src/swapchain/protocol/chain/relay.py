@@ -91,9 +91,8 @@ class RelayRole(ChainRole):
             near, far = far, near
         assert far is not None and near is not None
         correction = far.correction ^ self._outcome ^ near.correction
-        second_commit = Confirm(
-            self.chain, correction, far.stored + self._stored + near.stored, near.origin, far.origin, True
-        )
+        terms = self.terms(correction, far.stored + self._stored + near.stored)
+        second_commit = Confirm(self.chain, near.origin, far.origin, self.chain, 0, terms, False, True)
         place = self.node_plan.place + 1
         port = self.context.ports[path[place]]
         if port.down:

@@ -5,6 +5,8 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats import records
+from swapchain.formats.entries import MEASURED
+from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.chain.link_side import LinkListener, LinkSide
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
@@ -48,6 +50,11 @@ class ChainRole(LinkListener):
 
     def side(self, neighbour: i64) -> LinkSide:
         return self.upstream if self.node_plan.previous == neighbour else self.downstream
+
+    def terms(self, correction: i64, stored: i64) -> Terms:
+        """Of the pair that two leases make. In those, a kept half's load time counts from the start."""
+        grade = self.node_plan.grade
+        return Terms(grade, self.expiry, correction, stored if grade == MEASURED else stored - 2 * self.start)
 
     def may_run_late(self) -> bool:
         """Whether the window has the time for late rounds that the timetable gave it. A deadline may have cut it."""

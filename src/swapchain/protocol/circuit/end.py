@@ -3,17 +3,17 @@
 from typing import Final
 
 from swapchain.formats import records
-from swapchain.protocol.circuit.end_half import EndHalf, HalfListener
+from swapchain.protocol.circuit.end_half import EndHalf, HalfOwner
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.role import CircuitRole, MemorySharing, reaches_further
 from swapchain.protocol.circuit.side import CircuitSide
 from swapchain.protocol.circuit_messages import SegmentLost, SwapResult
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
-from swapchain.protocol.peer_messages import CircuitConfirm
+from swapchain.protocol.peer_messages import Confirm
 
 
-class EndOwner(HalfListener):
+class EndOwner(HalfOwner):
     def may_lease(self, peer: int) -> bool:
         """Whether this end's ledger with the peer is reconciled, so that it has every request that is agreed."""
         raise NotImplementedError
@@ -32,6 +32,7 @@ class CircuitEnd(CircuitRole):
         self.unleased: Final[dict[int, EndHalf]] = {}
         self._bases: Final = bases
         self._owner: Final = owner
+        self._peer_restarted = False
 
     def on_linked(self, now: int, side: CircuitSide, memory: int, link_pair: SwapResult) -> None:
         half = EndHalf(self.context, self.plan, side, memory, link_pair, self._owner)
@@ -45,7 +46,7 @@ class CircuitEnd(CircuitRole):
         half = self.halves.get(result.attempt)
         if half is None:
             self.sides[0].plan.port.send(SegmentLost(self.circuit, result.attempt))
-        elif reaches_further(result, half.known, self.plan.place):
+        elif reaches_further(result, half.known, self.plan.place) and self._listens_for(half):
             half.known = result
             half.read_commit(now)
             return result.lease is not None
@@ -57,14 +58,15 @@ class CircuitEnd(CircuitRole):
             self._forget(now, half)
         return half is not None
 
-    def on_confirm(self, now: int, confirm: CircuitConfirm) -> None:
+    def on_confirm(self, now: int, confirm: Confirm) -> None:
         half = self.halves.get(confirm.attempt)
-        if half is not None:
+        if half is not None and self._listens_for(half):
             half.on_confirm(now, confirm)
             self.decide(now)
 
     def on_peer_restarted(self, now: int) -> None:
         """No application has seen a measured pair that lacks the commit, and the peer has forgotten it."""
+        self._peer_restarted = True
         self.fail(now, records.UNWANTED)
         if self.plan.measured and self.plan.last:
             for half in [half for half in self.halves.values() if half.terms is None]:
@@ -86,7 +88,7 @@ class CircuitEnd(CircuitRole):
                 self.discard(now, half, records.TOO_LATE)
             else:
                 del self.unleased[half.attempt]
-                half.lease(now, half.offer(now, self.horizon, 0, 0))
+                half.send_lease(now, half.offer(now, self.horizon, 0, 0))
         return NEVER
 
     def last_lease(self, half: EndHalf) -> int:
@@ -95,10 +97,15 @@ class CircuitEnd(CircuitRole):
 
     def discard(self, now: int, half: EndHalf, cause: int) -> None:
         """Only a half that is not leased."""
-        self.report_lost(self.sides[0], half.memory, half.attempt, cause)
+        self.report_lost(self.sides[0], half.loaded_into, half.attempt, cause)
         self._forget(now, half)
+
+    def _listens_for(self, half: EndHalf) -> bool:
+        """A commit that comes too late still earns its pair a verdict, until the peer is told of such pairs."""
+        return not (half.over and self._peer_restarted)
 
     def _forget(self, now: int, half: EndHalf) -> None:
         del self.halves[half.attempt]
         self.unleased.pop(half.attempt, None)
-        half.abort(now)
+        if not half.over:
+            half.abort(now)

@@ -23,15 +23,10 @@ from swapchain.protocol.scheduling.pair_queue import CircuitBooking
 _MOST_SPARE: Final = 128
 
 
-class SequencerOwner(EndOwner):
-    def on_leased(self, half: EndHalf) -> None:
-        raise NotImplementedError
-
-
 class SequencerEnd(CircuitEnd):
     def __init__(
         self, context: NodeContext, booking: CircuitBooking, plan: CircuitNodePlan, identities: Identities,
-        sharing: MemorySharing, bases: list[int], owner: SequencerOwner,
+        sharing: MemorySharing, bases: list[int], owner: EndOwner,
     ) -> None:  # fmt: skip
         super().__init__(
             context, plan, booking.chain, booking.start, booking.seniority, sharing, bases, owner
@@ -39,7 +34,6 @@ class SequencerEnd(CircuitEnd):
         self.booking: Final = booking
         self._queue: Final = booking.queue
         self._identities: Final = identities
-        self._sequencer_owner: Final = owner
         self._awaiting: list[EndHalf] = []  # leased, and without the commit when last looked at
         self._closes_at = NEVER  # if no pair is wanted until then
         self._abort: Abort | None = None
@@ -114,7 +108,7 @@ class SequencerEnd(CircuitEnd):
             if self._in_time(now, half, booking.job.deadline - 2 * error):
                 break
             queue.take()  # its request's deadline is too near, and will stay so
-        if booking is None or not self._sequencer_owner.may_lease(self.peer):
+        if booking is None:
             return False
         job = booking.job
         expiry = min(self.horizon, job.deadline - 2 * error)
@@ -122,10 +116,9 @@ class SequencerEnd(CircuitEnd):
         queue.take()
         job.add_booking(pair, booking)
         job.leases += 1
-        half.job, half.chain = job, pair
+        half.job = job
         del self.unleased[half.attempt]
-        self._sequencer_owner.on_leased(half)
-        half.lease(now, half.offer(now, expiry, pair, job.id))
+        half.send_lease(now, half.offer(now, expiry, pair, job.id))
         if half.terms is None:
             self._awaiting.append(half)
         return True

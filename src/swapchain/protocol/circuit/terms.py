@@ -4,32 +4,24 @@ A circuit has no timetable to say when a pair opens. Both ends work it out, in w
 the two leases, and the times and storage of the swaps between them. So they agree without another message.
 """
 
-from typing import Final
-
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
 from swapchain.planning.network import Network
+from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit_messages import SwapResult
 
 
-class Terms:
-    def __init__(self, grade: int, expiry: int, stored: int, correction: int, heard: tuple[int, int]) -> None:
-        self.grade: Final = grade
-        self.expiry: Final = expiry
-        # A half that is kept counts as minus its load time, so the present must be added twice.
-        self.stored: Final = stored
-        self.correction: Final = correction
-        self.heard: Final = (
-            heard  # by when the sequencer and the follower have the commit, if nothing is lost
-        )
+def heard_at(network: Network, own: SwapResult, far: SwapResult, follower: bool) -> int:
+    """By when the follower, or else the sequencer, has the commit if nothing is lost."""
+    sent = max(own.at_follower, far.at_follower) if follower else max(own.at_sequencer, far.at_sequencer)
+    return sent + 2 * network.clock_error
 
 
 def terms_of(network: Network, plan: CircuitNodePlan, own: SwapResult, far: SwapResult) -> Terms | None:
     """`own` is what this end sends with its lease, and `far` the commit. None if they are too late for a pair."""
     assert own.lease is not None and far.lease is not None
     error, stored = network.clock_error, own.stored + far.stored
-    at_sequencer = max(own.at_sequencer, far.at_sequencer) + 2 * error
-    at_follower = max(own.at_follower, far.at_follower) + 2 * error
+    at_sequencer, at_follower = heard_at(network, own, far, False), heard_at(network, own, far, True)
     expiry = min(own.lease.expiry, far.lease.expiry)
     opens = max(at_sequencer, at_follower)
     if plan.measured:
@@ -46,4 +38,4 @@ def terms_of(network: Network, plan: CircuitNodePlan, own: SwapResult, far: Swap
     needed = opens + plan.hold + error
     if needed > expiry:
         return None
-    return Terms(grade, min(expiry, needed + tail), stored, far.correction, (at_sequencer, at_follower))
+    return Terms(grade, min(expiry, needed + tail), far.correction, stored)

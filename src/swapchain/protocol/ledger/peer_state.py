@@ -27,12 +27,12 @@ from swapchain.formats.entries import (
     Request,
     Void,
 )
+from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.ledger.notifier import Notifier
-from swapchain.protocol.ledger.pair_end import PairEnd
 from swapchain.protocol.ledger.replay import Replay
 from swapchain.protocol.ledger.replica import READY, LedgerReplica
 from swapchain.protocol.ledger.update import LedgerUpdate

@@ -16,15 +16,12 @@ follower for a watermark, which does.
 from typing import Final, cast
 
 from swapchain.formats.entries import EXPIRED, FAILED, LEASED, OPEN, Cancel, Delivered, Ended, Opened, Void
+from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
-from swapchain.protocol.chain.end import EndRole
-from swapchain.protocol.chain.role import ChainRole
-from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
-from swapchain.protocol.ledger.pair_end import PairEnd
 from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
 from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.packed_entry import PackedEntry
@@ -51,7 +48,7 @@ class Follower(PeerState):
         return {chain: request for chain, request in self._missed.items() if request in self.jobs}
 
     def on_miss(self, now: int, end_role: PairEnd) -> None:
-        if end_role.contributed and not end_role.aborted and end_role.may_be_open_at_peer():
+        if not end_role.aborted and end_role.may_be_open_at_peer():
             self._missed[end_role.chain] = end_role.request
             if len(self._missed) > _MOST_MISSED:
                 del self._missed[next(iter(self._missed))]
@@ -93,11 +90,10 @@ class Sequencer(PeerState):
     def __init__(
         self, context: NodeContext, ledger: LedgerReplica, scheduler: ChainScheduler,
         applications: Applications, dirty_list: DirtyList,
-        roles: IdentityMap[ChainRole], halves: IdentityMap[EndHalf],
+        leased: IdentityMap[PairEnd],
     ) -> None:  # fmt: skip
         super().__init__(context, ledger, scheduler, applications, dirty_list)
-        self._roles = roles
-        self._halves = halves  # of circuits, while they are leased
+        self._leased = leased  # the endpoint's pairs
         self._unreported: Final = IdentityMap[PairEnd]()  # opened or expired here, and not reported yet
         self._reported: Final = IdentityMap[PackedEntry]()  # by the follower, and still leased here
         self._watermark: Watermark | None = None  # the latest, until the entries that it counts have come
@@ -142,8 +138,7 @@ class Sequencer(PeerState):
         if end_role is not None:
             self._judge(now, end_role, report)
             return
-        role = self._roles.get(chain)
-        if (isinstance(role, EndRole) and role.contributed and not role.over) or chain in self._halves:
+        if chain in self._leased:
             self._reported[chain] = report
         else:  # this end has restarted, and cannot know whether the pair opened here
             self._judged.add(chain)

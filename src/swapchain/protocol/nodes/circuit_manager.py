@@ -1,43 +1,41 @@
-"""Starts an endpoint's circuits, and tells its queues and ledgers what becomes of their halves."""
+"""Starts an endpoint's circuits, and queues again the pairs that they fail to make."""
 
 from typing import Final
 
 from swapchain.formats import records
-from swapchain.formats.entries import BASES, CONFIRMED, ID_NODES, MEASURED
+from swapchain.formats.entries import BASES, ID_NODES
 from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.planner import Need
-from swapchain.protocol.applications import Applications, Pair
-from swapchain.protocol.circuit.end import CircuitEnd
+from swapchain.protocol.circuit.end import CircuitEnd, EndOwner
 from swapchain.protocol.circuit.end_half import EndHalf
 from swapchain.protocol.circuit.plan import CircuitNodePlan
-from swapchain.protocol.circuit.sequencer_end import SequencerEnd, SequencerOwner
+from swapchain.protocol.circuit.sequencer_end import SequencerEnd
 from swapchain.protocol.circuit_messages import BookCircuit
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.nodes.chain_manager import ChainManager
+from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.relay import RelayNode
-from swapchain.protocol.peer_messages import CircuitConfirm
-from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.job import Booking
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking, PairQueue
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 _MOST_PLANS: Final = 4096
 
 
-class CircuitManager(SequencerOwner):
+class CircuitManager(EndOwner):
     def __init__(
         self, node: RelayNode, context: NodeContext, identities: Identities, scheduler: ChainScheduler,
-        applications: Applications, peer_states: IdentityMap[PeerState], chain_manager: ChainManager,
+        pair_manager: PairManager, peer_states: IdentityMap[PeerState], chain_manager: ChainManager,
     ) -> None:  # fmt: skip
-        self.pairs: Final = IdentityMap[EndHalf]()  # by the pair's identity, until the half is over
+        super().__init__(pair_manager)
         self.queues: Final = IdentityMap[dict[tuple[Need, str], PairQueue]]()  # by peer, need and bases
         self._node: Final = node
         self._context: Final = context
         self._identities: Final = identities
         self._scheduler: Final = scheduler
-        self._applications: Final = applications
         self._peer_states: Final = peer_states
         self._chain_manager: Final = chain_manager
         self._plans: Final[dict[CircuitPlan, tuple[int, CircuitNodePlan]]] = {}  # with the table's identity
@@ -103,21 +101,13 @@ class CircuitManager(SequencerOwner):
             self._context, plan, book.identity, book.start, book.seniority, self._node.sharing, bases, self
         )
 
-    def on_confirm(self, now: int, confirm: CircuitConfirm) -> None:
-        end = self._node.circuits.get(confirm.circuit)
-        if isinstance(end, CircuitEnd):
-            end.on_confirm(now, confirm)
-
-    def on_peer_restarted(self, now: int, peer: int, unopened: dict[int, int]) -> int:
-        """Close the circuits with the peer, and note their pairs that are in doubt. Returns when their leases end."""
+    def on_peer_restarted(self, now: int, peer: int) -> int:
+        """Close the circuits with the peer. Returns when their leases end, with those that have no pair yet."""
         leases_end = 0
         for end in self._node.circuits.values():
             if isinstance(end, CircuitEnd) and end.peer == peer:
                 end.on_peer_restarted(now)
-                for half in [half for half in end.halves.values() if not half.over]:
-                    leases_end = max(leases_end, half.expiry)
-                    if half.chain and not half.opened and half.may_be_open_at_peer():
-                        unopened[half.chain] = half.request
+                leases_end = max([leases_end, *[half.expiry for half in end.halves.values() if half.leased]])
         return leases_end
 
     # What the ends and their halves call
@@ -126,44 +116,9 @@ class CircuitManager(SequencerOwner):
         peer_state = self._peer_states.get(peer)
         return not self._context.boot if peer_state is None else peer_state.ready
 
-    def on_leased(self, half: EndHalf) -> None:
-        self.pairs[half.chain] = half
-
-    def on_named(self, half: EndHalf) -> Job | None:
-        self.pairs[half.chain] = half
-        peer_state = self._peer_states.get(half.peer)
-        job = None if peer_state is None else peer_state.jobs.get(half.request)
-        return job if job is not None and job.durable else None
-
-    def on_over(self, half: EndHalf) -> None:
-        self.pairs.pop(half.chain)
-
-    def confirm(self, now: int, half: EndHalf, confirm: CircuitConfirm, copied: bool) -> bool:
-        # The terms leave the hold to spare even where the two clocks differ most.
-        spare = min(2 * self._context.network.clock_error + 1, half.plan.hold)
-        return self._chain_manager.send_by(now, half.plan, confirm, half.closes - spare, copied)
-
-    def on_open(self, now: int, half: EndHalf, job: Job) -> None:
-        peer_state = self._peer_states[half.peer]
-        peer_state.notifier.accepted(now, job)
-        if half.grade != MEASURED:
-            pair = Pair(
-                half.chain, half.peer, job, half.grade, now, half.closes, half.correction, half.fidelity,
-                half.memory, half.circuit,
-            )  # fmt: skip
-            self._applications.opened(now, pair)
-        if half.fell_back():
-            self._chain_manager.suspect_confirm_path(now, peer_state)
-        peer_state.on_open(now, half, job)
-
-    def on_miss(self, now: int, half: EndHalf) -> None:
-        peer_state, job = self._peer_states.get(half.peer), half.job
-        booking = None if job is None or half.plan.last else job.take_booking(half.chain)
+    def on_miss(self, half: EndHalf) -> None:
+        booking = None if half.job is None or half.plan.last else half.job.take_booking(half.chain)
         if booking is not None:
             # At once, or the circuit would find no pair wanted, and close with all its good segments.
             self._queue(booking)
             self._peer_states[half.peer].mark_dirty()
-        if peer_state is not None:
-            if half.terms is not None and half.grade == CONFIRMED:
-                self._chain_manager.suspect_confirm_path(now, peer_state)
-            peer_state.on_miss(now, half)

@@ -16,7 +16,7 @@ from swapchain.planning.routes.router import touches
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.role import ChainRole
-from swapchain.protocol.circuit.end_half import EndHalf
+from swapchain.protocol.circuit.end import CircuitEnd
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.role import CircuitRole
 from swapchain.protocol.circuit_messages import BookCircuit
@@ -24,7 +24,6 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, first_stamp, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Outlines
-from swapchain.protocol.ledger.pair_end import PairEnd
 from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
 from swapchain.protocol.ledger.repair_messages import OldLeases
 from swapchain.protocol.ledger.replica import LedgerReplica
@@ -36,9 +35,10 @@ from swapchain.protocol.messages import Book
 from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.nodes.chain_manager import ChainManager
 from swapchain.protocol.nodes.circuit_manager import CircuitManager
+from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
-from swapchain.protocol.peer_messages import CircuitConfirm, LinkDown, Surcharge
+from swapchain.protocol.peer_messages import Confirm, LinkDown, Surcharge
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
@@ -63,17 +63,12 @@ class Endpoint(RelayNode):
         self.scheduler: Final = ChainScheduler(context, planner, self.failover, self.identities)
         self._planner = planner
         self._writer: Final = WriteBatcher(context)
+        pairs = self._pair_manager = PairManager(self, self.failover, applications, self.peer_states)
         self._chain_manager: Final = ChainManager(
-            self, context, self.identities, self.scheduler, applications, self.peer_states, self.peer_state
+            self, context, self.identities, self.scheduler, pairs, self.peer_states, self.peer_state
         )
         self._circuit_manager: Final = CircuitManager(
-            self,
-            context,
-            self.identities,
-            self.scheduler,
-            applications,
-            self.peer_states,
-            self._chain_manager,
+            self, context, self.identities, self.scheduler, pairs, self.peer_states, self._chain_manager
         )
         self._dirty: Final = DirtyList()
         self._refused: Final = RefusedClients()
@@ -121,40 +116,25 @@ class Endpoint(RelayNode):
                 self.cancel(now, peer_state.submit(now, applicant.request))
 
     def usable(self, now: int, chain: int) -> bool:
-        return self._usable_end(now, chain) is not None
+        return self._pair_manager.usable(now, chain) is not None
 
     def measure(self, now: int, chain: int, basis: int) -> int:
         """Use a pair. Returns the bit before any correction, or -1 if the pair is not `usable`."""
-        end_role = self._usable_end(now, chain)
-        if end_role is None:
+        end = self._pair_manager.usable(now, chain)
+        if end is None:
             return -1
-        if isinstance(end_role, EndHalf):
-            bit = self._context.pool.measure(end_role.memory, end_role.circuit, basis, end_role.plan.last)
-            end_role.on_used(now)
-            return bit
-        return self._context.pool.measure(
-            end_role.consume(now), chain, basis, self._context.me > end_role.peer
-        )
+        bit = self._context.pool.measure(end.memory, end.holder, basis, self.me > end.peer)
+        end.on_used(now)
+        return bit
 
     def teleport(self, now: int, chain: int, basis: int, bit: int) -> int:
         """Use a pair to send an eigenstate. Returns the Pauli outcome, or -1 if the pair is not `usable`."""
-        end_role = self._usable_end(now, chain)
-        if end_role is None:
+        end = self._pair_manager.usable(now, chain)
+        if end is None:
             return -1
-        if isinstance(end_role, EndHalf):
-            outcome = self._context.pool.teleport(
-                end_role.memory, end_role.circuit, basis, bit, end_role.plan.last
-            )
-            end_role.on_used(now)
-            return outcome
-        return self._context.pool.teleport(
-            end_role.consume(now), chain, basis, bit, self._context.me > end_role.peer
-        )
-
-    def _usable_end(self, now: int, chain: int) -> PairEnd | None:
-        role = self.roles.get(chain)
-        end_role = role if isinstance(role, EndRole) else self._circuit_manager.pairs.get(chain)
-        return end_role if end_role is not None and end_role.usable(now) else None
+        outcome = self._context.pool.teleport(end.memory, end.holder, basis, bit, self.me > end.peer)
+        end.on_used(now)
+        return outcome
 
     # What the engine does
 
@@ -240,14 +220,17 @@ class Endpoint(RelayNode):
                 held, peer_state.held = peer_state.held, {}
                 for request in held.values():
                     self.submit(now, sender, request)
+        elif isinstance(message, Confirm):
+            if isinstance(role := self.roles.get(message.holder), EndRole):
+                role.on_confirm(now, message)
+            elif isinstance(circuit := self.circuits.get(message.holder), CircuitEnd):
+                circuit.on_confirm(now, message)
         elif isinstance(message, LinkDown) and message.recovered:
             self.report_link_up(now, message.path)
         elif isinstance(message, Surcharge):
             self.scheduler.prices.hear(now, sender, message.thousandths / 1000)
         elif isinstance(message, LinkDown):
             self.report_link_down(now, message.path)
-        elif isinstance(message, CircuitConfirm):
-            self._circuit_manager.on_confirm(now, message)
         else:
             self._chain_manager.on_peer_message(now, sender, message)
 
@@ -307,15 +290,8 @@ class Endpoint(RelayNode):
             context.trace.record(records.SYNC, ledger.own.length, ledger.copy.length, 0, peer)
         peer_state: PeerState
         if context.me < peer:
-            peer_state = Sequencer(
-                context,
-                ledger,
-                self.scheduler,
-                self.applications,
-                self._dirty,
-                self.roles,
-                self._circuit_manager.pairs,
-            )
+            pairs = self._pair_manager.pairs
+            peer_state = Sequencer(context, ledger, self.scheduler, self.applications, self._dirty, pairs)
         else:
             peer_state = Follower(context, ledger, self.scheduler, self.applications, self._dirty)
         self.peer_states[peer] = peer_state
@@ -323,15 +299,12 @@ class Endpoint(RelayNode):
 
     def _on_peer_restarted(self, now: int, peer_state: PeerState) -> None:
         """Give up the chains with the peer that are not leased, and note the rest for it."""
-        end, unopened = now + 1, peer_state.missed()
-        for end_role in self.roles.values():
-            if isinstance(end_role, EndRole) and end_role.peer == peer_state.peer:
-                end_role.fail(now, records.UNWANTED)
-                if not end_role.over:
-                    end = max(end, end_role.expiry)
-                    if not end_role.opened and end_role.may_be_open_at_peer():
-                        unopened[end_role.chain] = end_role.request
-        end = max(end, self._circuit_manager.on_peer_restarted(now, peer_state.peer, unopened))
+        peer, unopened = peer_state.peer, peer_state.missed()
+        for role in self.roles.values():
+            if role.node_plan.onward[-1] == peer:
+                role.fail(now, records.UNWANTED)
+        end = max(now + 1, self._circuit_manager.on_peer_restarted(now, peer))
+        end = max(end, self._pair_manager.note_leases(peer, unopened))
         peer_state.ledger.old_leases = OldLeases(end, unopened)
 
     def _on_reconciling(self, now: int, ledger: LedgerReplica) -> None:

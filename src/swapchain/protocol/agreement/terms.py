@@ -1,0 +1,17 @@
+"""What the two ends of a pair agree on."""
+
+from typing import Final
+
+from mypy_extensions import i64, mypyc_attr
+
+
+@mypyc_attr(acyclic=True, free_list_len=1)
+class Terms:
+    """A chain's grade and expiry come from its timetable and booking, and a circuit's from the swap results."""
+
+    def __init__(self, grade: i64, expiry: i64, correction: i64, stored: i64) -> None:
+        self.grade: Final = grade
+        self.expiry: Final = expiry
+        self.correction: Final = correction
+        # Storage time, for the fidelity. A kept half counts as minus its load time, so opening adds the present.
+        self.stored: Final = stored

@@ -1,0 +1,97 @@
+"""An endpoint's leased pairs, whoever made them: it lets applications use them, and tells the ledgers of them."""
+
+from typing import Final
+
+from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.protocol.agreement.end import PairEnd, PairOwner
+from swapchain.protocol.applications import Applications, Pair
+from swapchain.protocol.identity_map import IdentityMap
+from swapchain.protocol.ledger.peer_state import PeerState
+from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.peer_messages import PeerMessage
+from swapchain.protocol.routing.failover import Failover
+from swapchain.protocol.scheduling.job import Job
+
+
+class PairManager(PairOwner):
+    def __init__(
+        self,
+        node: RelayNode,
+        failover: Failover,
+        applications: Applications,
+        peer_states: IdentityMap[PeerState],
+    ) -> None:
+        self.pairs: Final = IdentityMap[PairEnd]()  # by identity, for as long as a lease binds
+        self._node: Final = node
+        self._failover: Final = failover
+        self._applications: Final = applications
+        self._peer_states: Final = peer_states
+
+    def usable(self, now: int, pair: int) -> PairEnd | None:
+        end = self.pairs.get(pair)
+        return end if end is not None and end.usable(now) else None
+
+    def stored_job(self, end: PairEnd) -> Job | None:
+        """The end's request, if it is on this site's disk."""
+        peer_state = self._peer_states.get(end.peer)
+        job = None if peer_state is None else peer_state.jobs.get(end.request)
+        return job if job is not None and job.durable else None
+
+    def note_leases(self, peer: int, unopened: dict[int, int]) -> int:
+        """For a peer that has restarted, note the pairs that may have opened only there. Returns when leases end."""
+        leases_end = 0
+        for end in self.pairs.values():
+            if end.peer == peer:
+                leases_end = max(leases_end, end.expiry)
+                if not end.opened and end.may_be_open_at_peer():
+                    unopened[end.chain] = end.request
+        return leases_end
+
+    # What a `PairEnd` calls
+
+    def send(self, now: int, end: PairEnd, message: PeerMessage, by: int, copied: bool) -> bool:
+        first, second = self._failover.confirm_routes(end.peer, end.place, by - now, copied)
+        if first is not None:
+            self._node.forward(now, first.routed(message))
+        if second is not None:
+            self._node.forward(now, second.routed(message))
+        return first is not None
+
+    def way_back(self, peer: int) -> int:
+        return self._failover.way_back(peer)
+
+    def on_named(self, end: PairEnd) -> None:
+        self.pairs[end.chain] = end
+        if end.job is None:
+            end.job = self.stored_job(end)
+
+    def on_open(self, now: int, end: PairEnd, job: Job) -> None:
+        peer_state, terms = self._peer_states[end.peer], end.terms
+        assert terms is not None
+        peer_state.notifier.accepted(now, job)
+        if end.grade != MEASURED:
+            pair = Pair(
+                end.chain, end.peer, job, end.grade, end.opens or now, end.closes, terms.correction, end.fidelity,
+                end.memory, end.holder,
+            )  # fmt: skip
+            self._applications.opened(now, pair)
+        if end.fell_back():
+            self._suspect_confirm_path(now, peer_state)
+        peer_state.on_open(now, end, job)
+
+    def on_withdrawn(self, end: PairEnd) -> None:
+        del self.pairs[end.chain]
+
+    def on_over(self, now: int, end: PairEnd) -> None:
+        self.pairs.pop(end.chain)
+        peer_state = None if end.opened else self._peer_states.get(end.peer)
+        if peer_state is not None:
+            if end.terms is not None and end.grade == CONFIRMED:
+                self._suspect_confirm_path(now, peer_state)
+            peer_state.on_miss(now, end)
+
+    def _suspect_confirm_path(self, now: int, peer_state: PeerState) -> None:
+        """The commit came, and the peer's confirm did not."""
+        self._failover.suspect_way_back(now, peer_state.peer)
+        peer_state.ledger.report_loss(now)
+        peer_state.mark_dirty()
