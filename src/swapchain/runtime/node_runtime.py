@@ -182,6 +182,21 @@ class NodeRuntime(Runtime):
             self._events.cancel_from(neighbour)
         channel.drop_outgoing, channel.drop_incoming, channel.slowed = drop_outgoing, drop_incoming, slowed
 
+    def dismantle(self) -> None:
+        """For a dead node whose process goes on.
+
+        The collector does not see into compiled `acyclic` objects, so it would keep all that they refer to. Those
+        references lead back to the node only through this runtime and the link monitors.
+        """
+        while self._events.next_due != NEVER:
+            self._events.take()
+        if isinstance(self.node, Endpoint):
+            for peer_state in self.node.peer_states.values():
+                for job in peer_state.jobs.values():
+                    job.drop_bookings()
+        self.site = self._write = self.crash_point = self.trace.observer = None
+        self.node = RelayNode(self._context, self._planner.policy)
+
     def arm(self, fault: Fault) -> None:
         """Arm a fault with a `when`. From now on, any call into the node may raise `InjectedCrash`."""
         self.crash_point = self.trace.observer = make_crash_point(fault, self.node, self._device)

@@ -31,6 +31,10 @@ from swapchain.runtime.workload import Workload, clients_by_site
 from swapchain.sim.disk import SimDisk
 from swapchain.sim.scheduler import SimRuntime, SimScheduler
 
+_NODES_A_DEATH = (
+    16  # the collector walks every node, so it waits until this share of them, and so many, have died
+)
+
 Progress = Callable[[int, int], None]  # the time in microseconds, and requests delivered so far
 
 
@@ -58,6 +62,7 @@ class Simulation:
         self._now = 0
         self._facts = EngineFacts(processes=1, speed=0.0, end=0, compiled=is_compiled())
         self._delivered = 0  # by incarnations that are over
+        self._restarts = 0
         self._scheduler = SimScheduler(planner)
         self._active_faults = ActiveFaults(network)
         self._clients = clients_by_site(scenario)
@@ -163,7 +168,10 @@ class Simulation:
         for node in event.nodes:
             scheduler.paused[node] = active_faults.paused(node)
             if active_faults.dead(node):
+                runtime = scheduler.runtimes[node]
                 self._kill(node)
+                if runtime is not None:
+                    runtime.dismantle()
             elif scheduler.paused[node]:
                 continue
             elif scheduler.runtimes[node] is None:
@@ -182,6 +190,9 @@ class Simulation:
         return runtime
 
     def _boot(self, node: int, boot: int) -> None:
+        self._restarts += boot > 0
+        if boot and self._restarts % max(len(self._traces) // _NODES_A_DEATH, _NODES_A_DEATH) == 0:
+            gc.collect()  # what the dead have left
         trace = self._traces[node]
         runtime = self._scheduler.runtimes[node] = SimRuntime(
             self._scheduler, self._planner, node, boot, trace

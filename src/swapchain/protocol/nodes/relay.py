@@ -35,7 +35,9 @@ from swapchain.protocol.routing.failover import report_link_down
 from swapchain.protocol.routing.pricing import OwnPrice
 from swapchain.protocol.scheduling.held_starts import HeldStarts
 
-_MOST_NODE_PLANS: Final = 4096
+_PLANS_KEPT: Final = (
+    128  # base timeouts since their last use, at least. Restarts and detours keep making new ones
+)
 _PRUNE_BUDGET: Final = 256  # roles for each `prune`, on average: a lease may last thousands of base timeouts
 
 
@@ -50,6 +52,8 @@ class RelayNode:
         self._prune_at = 0
         self._prune_size = 0  # new roles and passing time both pay for the next look at those that were kept
         self._node_plans = IdentityMap[RoutePlace]()
+        self._older_plans = IdentityMap[RoutePlace]()
+        self._plans_age_at = 0
         self.first_stamp = context.first_stamp
         self.network: Final = context.network
         self.me: Final = context.me
@@ -126,6 +130,9 @@ class RelayNode:
         if now >= self._prune_at:
             self._prune_at = now + 4 * self._context.network.base_timeout
             self.review_prices(now)
+            if now >= self._plans_age_at:
+                self._plans_age_at = now + _PLANS_KEPT * self._context.network.base_timeout
+                self._older_plans, self._node_plans = self._node_plans, IdentityMap[RoutePlace]()
             for circuit in self.circuits.unordered() if len(self.circuits) else []:
                 if now > circuit.horizon and circuit.idle():
                     del self.circuits[circuit.circuit]
@@ -171,9 +178,9 @@ class RelayNode:
     def _node_plan(self, book: BookRoute) -> RoutePlace:
         node_plan = self._node_plans.get(book.table_id)
         if node_plan is None:
-            if len(self._node_plans) >= _MOST_NODE_PLANS:
-                self._node_plans = IdentityMap[RoutePlace]()
-            if isinstance(book, BookCircuit):
+            if book.table_id in self._older_plans:
+                node_plan = self._older_plans[book.table_id]
+            elif isinstance(book, BookCircuit):
                 node_plan = CircuitNodePlan(self._context, circuit_table.decode(book.table))
             else:
                 node_plan = NodePlan(self._context, timetable.decode(book.table))

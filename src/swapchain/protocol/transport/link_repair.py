@@ -172,9 +172,8 @@ class _Gaps(Timer):
         self._unreported: Final = deque[tuple[int, int, int]]()  # when, and the range of numbers
 
     def add(self, now: int, first: int, end: int) -> None:
-        if len(self._missing) > 2 * _WINDOW:
-            for number in [number for number in self._missing if number < first - _WINDOW]:
-                del self._missing[number]
+        while self._missing and (oldest := next(iter(self._missing))) < first - 2 * _WINDOW:
+            del self._missing[oldest]
         for number in range(first, end):
             self._missing[number] = False
         link_repair = self._port.link_repair
