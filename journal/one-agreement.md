@@ -62,3 +62,9 @@ If no commit comes before the follower hears of the restart, no site knows of th
 - The follower could give the identity. It still would not know the request, which a verdict names, and would have to keep every half that expired unheard.
 
 So that case stays a limit of the ledger, and the Python client, which saw the pair, gives it a `Void`.
+
+## A confirm that is late is not lost
+
+The first version asked as soon as the timetable's patience was over. On `continental` with no fault that cost 1.7 of 77.4 message-hops a request, because
+late rounds delay both commits, and a confirm can be sent long after a query would have been useless. An end now counts from its own commit: the
+other's left the commit point at about the same time. No confirm is then asked for without a fault, and a request takes 75.7 hops.

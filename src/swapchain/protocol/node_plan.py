@@ -4,7 +4,8 @@ from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.formats.entries import MEASURED
+from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import LinkUse, expected_stays, link_uses
 from swapchain.planning.timetables.table import Timetable
 from swapchain.protocol.context import NodeContext
@@ -62,13 +63,15 @@ class NodePlan(RoutePlace):
         self.ready: int = table.ready[place]
         self.grade: int = table.grade
         self.strict: bool = table.strict
-        self.may_fall_back: bool = table.grade == CONFIRMED and not table.strict  # to `leased`
         self.opens: int = table.opens
         self.eager: bool = table.grade == MEASURED  # it opens as soon as it can
         self.delay: int = table.delay
         # An end queries when late rounds can no longer explain the silence, but leaves half the time for queries.
         querying = table.expires - table.opens - table.hold - 2 * self.crossing
         self.patience: int = context.network.margin + min(table.delay, max(querying // 2, 0))
+        self.confirm_after: int = (
+            _confirm_after(context.network, table, self.last) if len(link_plans) == 1 else 0
+        )
         self.hold: int = table.hold
         self.expires: int = table.expires
         self.werner: float = table.werner
@@ -82,6 +85,14 @@ class NodePlan(RoutePlace):
             context.network.crossing(table.nodes[place:]), context.network.crossing(table.nodes[place::-1])
         )
         self.to_ends = further + self.closes_early
+
+
+def _confirm_after(network: Network, table: Timetable, last: bool) -> int:
+    """How long after an end's commit the other's confirm has come, however late the leases met."""
+    nodes = table.nodes[::-1] if last else table.nodes
+    met = nodes.index(table.nodes[table.commit_points[int(last)]])
+    later = network.crossing(nodes[met:]) - network.crossing(nodes[met::-1]) + met * network.jitter
+    return later + network.crossing(nodes[::-1])
 
 
 def second_route_loop(table: Timetable, last: bool) -> tuple[int, ...]:

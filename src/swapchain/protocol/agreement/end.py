@@ -150,7 +150,7 @@ class PairEnd(Timer):
             self._owner.on_named(self)
         if terms.grade == CONFIRMED or not self.peer_can_query():
             self._confirming = self._confirm(now, terms, self.place.strict, False)
-            self.overdue = max(self.overdue, now + self.context.network.margin)
+            self.overdue = self.confirm_due(now) + self.context.network.margin
         self._review(now)
 
     def on_confirm(self, now: i64, confirm: Confirm) -> None:
@@ -184,6 +184,10 @@ class PairEnd(Timer):
 
     def peer_can_query(self) -> bool:
         """Whether the other end knows when its commit is due. If not, this end tells it until it answers."""
+        raise NotImplementedError
+
+    def confirm_due(self, now: i64) -> i64:
+        """The commit has just come. By when the other end's confirm has too, if nothing is lost."""
         raise NotImplementedError
 
     def record_commit(self, terms: Terms, unnamed: bool) -> None:

@@ -54,6 +54,10 @@ class ChainEnd(PairEnd):
     def peer_can_query(self) -> bool:
         return True
 
+    def confirm_due(self, now: i64) -> i64:
+        assert self.role is not None
+        return max(self.opens, now + self.role.node_plan.confirm_after)
+
     def record_commit(self, terms: Terms, unnamed: bool) -> None:
         assert self.role is not None
         self.role.kept_until = self.expiry  # to answer queries

@@ -81,14 +81,16 @@ class EndHalf(PairEnd):
             return
         terms = terms_of(network, plan, self._sent, self.known)
         if terms is not None:
-            there = heard_at(network, self._sent, self.known, not plan.last)
-            self.overdue = there + plan.confirm_delay + network.margin
             self.commit(now, terms, far.attempt, self.chain or far.pair, self.request or far.request)
         elif not self.over:
             self.abort(now)
 
     def peer_can_query(self) -> bool:
         return False
+
+    def confirm_due(self, now: i64) -> i64:
+        there = heard_at(self.context.network, self._sent, self.known, not self.plan.last)
+        return max(now, there + self.plan.confirm_delay)
 
     def record_commit(self, terms: Terms, unnamed: bool) -> None:
         if unnamed:
