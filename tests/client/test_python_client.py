@@ -84,7 +84,7 @@ def test_python_and_node_end_with_the_same_pairs_when_a_site_restarts(
     receiver = cluster.attach("node", examples / "receiver.mjs", cluster.out, "b")
     assert "connected" in receiver.stderr.readline()
     with connect(cluster.out, "a", **PATIENCE) as site, ThreadPoolExecutor(1) as pool:
-        request = site.submit("b", "k", pairs=1_000_000, deadline_ms=3.6e6)
+        request = site.submit("b", "k", pairs=1_000_000, deadline_ms=3.6e6, hold_ms=500)
 
         def interfere():
             until(lambda: site.ask("b", "k").delivered > 20, "pairs flow")
