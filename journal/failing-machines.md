@@ -5,7 +5,15 @@ unsynced writes, go silent without closing their connections, and come back empt
 `swapchain host continental`, compiled, on four virtual machines of 4 AMD EPYC cores, with a round trip of about 2 ms. Their speed
 drifted: the same undisturbed run took from 20 to 31 s within an hour. So compare wall times only loosely.
 
-The table of single faults is in [the manual](../docs/machines.md#what-failures-cost). It was measured with the code for many machines of
+| Fault | Wall time | Per simulated second | p99 wait of untouched requests | The same under `sim` |
+|---|---|---|---|---|
+| None | 29 s | 25,858 | 814 ms | 814 ms |
+| Paused for 5 s | 38 s | 25,858 | 570 ms | 570 ms |
+| Cut off for 5 s | 39 s | 25,858 | 802 ms | 802 ms |
+| Power cut for 5 s | 42 s | 25,243 | 810 ms | 794 ms |
+| Replaced after 43 s, with `duration_ms=50000` | 131 s | 23,739 | 768 ms | 792 ms |
+
+This table was measured with the code for many machines of
 85d50ca, on the protocol of b4b60b8. Waits are in simulated time, which stands still while the others wait for a machine. In wall
 time every request that is open then, touched or not, waits as long as the fault lasts, up to 15 s.
 

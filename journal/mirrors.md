@@ -1,5 +1,7 @@
 # Mirrors below the protocol
 
+The last section is replaced by [the majority](majority.md).
+
 **Problem.** A ledger is safe on two disks, but placement puts nearby sites on one machine, where two disks are one.
 
 **Options**, weighed on paper; only the last was built.

@@ -26,7 +26,9 @@ KEY = bytes(range(32))
 
 
 def membership(rank, ports, key=KEY):
-    return Membership(rank, [port.getsockname() for port in ports], key, {}, SimpleNamespace(origin=0))
+    host = Membership(rank, [port.getsockname() for port in ports], key, {}, SimpleNamespace(origin=0))
+    host._port = ports[rank]
+    return host
 
 
 def test_only_a_genuine_heartbeat_is_taken_and_only_by_its_receiver():

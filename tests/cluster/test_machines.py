@@ -1,13 +1,10 @@
 """Several hosts, each on a loopback address of its own, as if on as many machines."""
 
-import json
 import os
 import secrets
 import shutil
 import signal
 import socket
-import sqlite3
-from contextlib import closing
 
 import pytest
 from cluster.rig import AMNESIA, FOREVER, HANG_TIMEOUT, assert_clean, open_files, until
@@ -16,6 +13,7 @@ from msgspec import msgpack
 from swapchain.client import Delivered, Refusal, connect
 from swapchain.cluster.control.api import Inject
 from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.control.reservations import Reservations
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 
@@ -145,17 +143,16 @@ def pairs_of(fleet, rank, site, peer):
 
 
 @pytest.mark.parametrize("comes_back", ["whole", "empty", "old"])
-def test_a_machine_joins_while_another_is_gone_for_good(rig, fleet, comes_back):
+def test_a_machine_joins_while_another_is_gone_for_good(rig, comes_back):
+    fleet = Fleet(rig, 4)
     a, b, rank, old, told = precious_ledger(fleet)
-    gone, left = (rank + 1) % 3, (rank + 2) % 3
+    gone = mirror_of(fleet, rank)
+    left = next(other for other in range(4) if other not in (rank, gone))
     rig.kill_all(SLURM_PROCID=str(gone))
-    if comes_back != "whole":
-        choice = fleet.folder(rank) / "mirror.json"
-        until(lambda: json.loads(choice.read_text())["ranks"] == [left], "the last machine is its mirror")
-        deliver_five(fleet.folder(rank), a, b, "so that the mirror has been told")
+    until(lambda: mirror_of(fleet, rank, left) != gone, "another machine is its mirror")
     lose(fleet, rank, comes_back, old)
     fleet.start(rank, "--up", "--wait", "240", *FOREVER)
-    rig.wait_for(lambda s: [*s["machines"].values()].count("running") == 2, "it runs", fleet.folder(left))
+    rig.wait_for(lambda s: [*s["machines"].values()].count("running") == 3, "it runs", fleet.folder(left))
     assert pairs_of(fleet, rank, b, a) == told and len(told) == 5
     assert len(deliver_five(fleet.folder(rank), a, b, "afterwards")) == 5
     rig.do("down", fleet.folder(left), "--now", status=1)
@@ -163,11 +160,12 @@ def test_a_machine_joins_while_another_is_gone_for_good(rig, fleet, comes_back):
 
 
 @pytest.mark.parametrize("comes_back", ["empty", "old"])
-def test_a_machine_without_its_disks_waits_for_one_that_may_have_their_mirror(rig, fleet, comes_back):
+def test_a_machine_without_its_disks_waits_for_one_that_may_have_their_mirror(rig, comes_back):
+    fleet = Fleet(rig, 4)
     a, b, rank, old, told = precious_ledger(fleet)
     rig.deliver(20, fleet.folder(rank))
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
-    missing = next(other for other in range(3) if other != rank and has_mirror(fleet.folder(other), rank))
+    missing = mirror_of(fleet, rank)
     rig.kill_all(SLURM_PROCID=str(missing))
     lose(fleet, rank, comes_back, old)
     text = rig.finish(fleet.start(rank, "--up", "--wait", "8", *FOREVER), 3)
@@ -176,9 +174,9 @@ def test_a_machine_without_its_disks_waits_for_one_that_may_have_their_mirror(ri
     assert pairs_of(fleet, rank, b, a) == told
 
 
-def has_mirror(folder, rank):
-    with closing(sqlite3.connect(folder / "mirrors.db")) as mirrors:
-        return mirrors.execute("SELECT 1 FROM successors WHERE rank = ?", (rank,)).fetchone()
+def mirror_of(fleet, rank, asking=None):
+    folder = fleet.folder(rank if asking is None else asking)
+    return Reservations(folder, len(fleet.addresses)).by_rank[rank].mirror
 
 
 def test_a_machine_that_is_lost_for_good_is_named_by_the_audit(rig, fleet):

@@ -3,16 +3,16 @@
 import socket
 from contextlib import closing
 from threading import Event, Thread
+from time import sleep
 
 import pytest
 from cluster.rig import until
 from msgspec import msgpack
 
 from swapchain.cluster.host.write_log_service import WriteLogService
-from swapchain.cluster.mirror.choice import MirrorChoice
 from swapchain.cluster.mirror.client import MirrorClient
 from swapchain.cluster.mirror.restore import Mirrors, last_times
-from swapchain.cluster.mirror.server import Append, Attach, MirrorServer, Position, Successors
+from swapchain.cluster.mirror.server import Append, Attach, MirrorServer, Position
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.node.mirrored_disk import MirroredDisk
@@ -52,6 +52,9 @@ class Machine:
         self.servers = {rank: Server(path / f"mirror{rank}") for rank in (1, 2, 3)}
         self.slots, self.state = Slots([A, B]), MirrorState(2, 4)
         self.state.set_present([1, 2, 3])
+        self.majority, self.stopped = Event(), False
+        self.majority.set()
+        Thread(target=self.record_mirrors, daemon=True).start()
         last_times({site: self.folder.disk(site) for site in (A, B)})
         write_log.create(self.folder.disks, LAP)
         self.mirror = MirrorClient(
@@ -59,6 +62,13 @@ class Machine:
         )
         self.appender = Appender(self.folder.disks, self.slots, LAP, self.mirror.offer)
         self.disks = {site: self.boot(site) for site in (A, B)}
+
+    def record_mirrors(self):
+        while not self.stopped:
+            ticket = self.state.wanted()[0]
+            if self.majority.is_set():
+                self.state.grant(ticket)
+            sleep(0.005)
 
     def boot(self, site):
         return MirroredDisk(self.folder.disk(site), site, self.slots, self.state, DISK)
@@ -85,6 +95,7 @@ class Machine:
             return [frame.entries[0].boot for frame in store.frames()]
 
     def stop(self):
+        self.stopped = True
         self.state.set_present([])
         for server in self.servers.values():
             server.running.set()
@@ -188,31 +199,14 @@ def test_a_delayed_write_from_an_earlier_connection_undoes_nothing(tmp_path):
         assert new.ask(Attach(0, {A: 2}), positions) == {A: (2, 2)}
 
 
-def test_a_machine_that_is_missing_is_needed_only_if_it_may_have_the_newest_mirror(tmp_path):
-    servers = {rank: Server(tmp_path / f"mirror{rank}") for rank in (1, 2, 3)}
-    choice = MirrorChoice(tmp_path, servers)
-
-    def move(rank, successors):
-        with closing(RpcConnection.call(servers[rank].address, KEY, 60)) as connection:
-            connection.ask(Attach(0, {}), dict[int, Position])
-            choice.change(rank, successors, lambda announcement: connection.ask(announcement, None))
-
-    def enough(*ranks):
-        return Mirrors(0, {}, {rank: servers[rank].address for rank in ranks}, KEY).include_the_newest()
-
-    move(1, [2, 3])
-    assert enough(1, 2, 3) and not enough(1, 2) and not enough(2, 3)
-    move(2, [3])
-    assert enough(2, 3) and not enough(1, 3) and not enough(1, 2)
-    assert [MirrorChoice(tmp_path, servers).allows(rank) for rank in servers] == [False, True, True]
-
-
-def test_an_announcement_that_may_have_reached_the_mirror_binds_the_machine(tmp_path):
-    def lose_the_answer(announcement):
-        raise TimeoutError
-
-    choice = MirrorChoice(tmp_path, (1, 2, 3))
-    choice.adopt(1, Successors(5, [2]))
-    with pytest.raises(TimeoutError):
-        choice.change(1, [3], lose_the_answer)
-    assert [MirrorChoice(tmp_path, (1, 2, 3)).allows(rank) for rank in (1, 2, 3)] == [True, False, False]
+def test_a_new_mirror_counts_only_once_a_majority_has_recorded_it(machine):
+    hold(machine, 1, 3)
+    machine.majority.clear()
+    machine.write(A, 10, B)
+    copy = machine.write(B, 15, A)
+    until(lambda: machine.state.wanted()[1] == 2, "the next machine has a complete mirror")
+    sleep(0.3)
+    assert not copy.done()
+    machine.majority.set()
+    copy.wait()
+    assert copy.done() and machine.restored(2) == [10]

@@ -4,8 +4,7 @@ import pytest
 from planted import Guard, assert_needed
 from source_edits import Edit
 
-from swapchain.cluster.mirror.choice import MirrorChoice
-from swapchain.cluster.mirror.restore import Mirrors
+from swapchain.cluster.mirror.client import MirrorClient
 from swapchain.cluster.mirror.server import MirrorServer
 from swapchain.cluster.node.mirrored_disk import MirroredDisk
 
@@ -29,15 +28,11 @@ GUARDS = {
     ),
     "only the newest connection writes": mirror(
         "a_delayed_write_from_an_earlier_connection_undoes_nothing", MirrorServer._append,
-        "        self._rank(connection)\n", "",
+        "connection not in self._attached", "False",
     ),
-    "a successor must be present": mirror(
-        "a_machine_that_is_missing_is_needed_only_if_it_may_have_the_newest_mirror", Mirrors.include_the_newest,
-        " and set(latest[1].ranks) <= self._held.keys()", "",
-    ),
-    "an unanswered announcement binds": mirror(
-        "an_announcement_that_may_have_reached_the_mirror_binds_the_machine", MirrorChoice.change,
-        "allowed.intersection(self._allowed.ranks)", "set(self._allowed.ranks)",
+    "a mirror is recorded first": mirror(
+        "a_new_mirror_counts_only_once_a_majority_has_recorded_it", MirrorClient._have_recorded,
+        "not self._state.granted(ticket)", "not ticket",
     ),
 }  # fmt: skip
 

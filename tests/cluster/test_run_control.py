@@ -19,9 +19,12 @@ class Host:
         states[len(states)] = membership.state
         membership.present.return_value = states
         injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER
-        self._time = Mock(still_for=0.0, unused=lambda: 1, has_passed=lambda _: False)
+        context.right_to_serve.not_before.return_value = 0
+        self._time = Mock(still_for=0.0, reached=lambda: 0, unused=lambda: 1, has_passed=lambda _: False)
         self._bridge = Mock(skip_to=lambda: 0)
-        self._controller = RunController(context, Mock(), injector, self._time, membership, self._bridge)
+        self._controller = RunController(
+            context, Mock(), injector, self._time, membership, self._bridge, Mock(), Mock()
+        )
 
     def pace(self, measured, silent):
         self._time.steady_speed.return_value, self._bridge.silent.return_value = measured, silent

@@ -1,5 +1,7 @@
 """What a host is told when it starts, and what it announces to whoever started it."""
 
+from collections.abc import Iterable
+
 from msgspec import Raw, Struct
 
 from swapchain.errors import BadInput
@@ -32,6 +34,11 @@ class RunOptions(Struct, frozen=True):
         """Wall seconds that time stands still for another machine. Going on changes figures, but serves clients."""
         return 1.0 if self.stay_up else 15.0
 
+    @property
+    def reserved_ahead(self) -> float:
+        """Wall seconds for which a host that loses its majority can go on."""
+        return 10.0 if self.stay_up else 1.0
+
 
 class HostConfig(Struct):
     folder: str
@@ -52,6 +59,9 @@ class HostConfig(Struct):
                     f"the link between {a!r} and {b!r} has a delay of 0, and real processes need time for a "
                     "message; give it a delay, or use `swapchain sim`"
                 )
+
+    def name(self, ranks: Iterable[int], joined_by: str = "and") -> str:
+        return f" {joined_by} ".join(f"machine {rank}, {self.machines[rank]}," for rank in ranks).rstrip(",")
 
 
 class Starting(Struct, tag=True):

@@ -12,6 +12,7 @@ from swapchain.client_protocol.address import LOOPBACK
 from swapchain.cluster import counter_layout
 from swapchain.cluster.bridge.state import BridgeState
 from swapchain.cluster.clock.bounds import Bounds
+from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.hosts_file import resolve
@@ -50,6 +51,7 @@ class HostContext:
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.hosts))
         self.mirror = MirrorState(len(self.clients), len(self.hosts))
+        self.right_to_serve = RightToServe(config.rank, self.placement, len(self.hosts))
         self.trace_window = trace_window()
         self._inboxes: list[int] = []  # by place; the last is the bridge's
 

@@ -50,7 +50,8 @@ class Gateway:
     ) -> None:
         endpoint, site = runtime.node, runtime.site
         assert isinstance(endpoint, Endpoint) and site is not None
-        self.on_offer: Callable[[Pair], None] = lambda pair: None  # a pair has opened for an attached client
+        # A pair has opened, and whether a program of its application is attached.
+        self.on_offer: Callable[[Pair, bool], None] = lambda pair, attached: None
         self._endpoint = endpoint
         self._site = site
         self._me = endpoint.me
@@ -124,8 +125,7 @@ class Gateway:
         app = messages.app_of(pair.job.request.key)
         self._pairs.offer(pair, app)
         self._publisher.opened(now, pair)
-        if any(connection.app == app and not connection.closed for connection in self._connections):
-            self.on_offer(pair)
+        self.on_offer(pair, any(other.app == app and not other.closed for other in self._connections))
 
     def delivered(self, now: int, peer: int, request: Request, pair: Delivered, position: int) -> None:
         self._positions.set(peer, pair.chain)

@@ -56,7 +56,7 @@ def _lead(context: HostContext) -> None:
     until = min(of_host.until for of_host in progress)
     checkpoint = latest_checkpoint([of_host.checkpoint for of_host in progress])
     checkpoint = checkpoint or Checkpoint.first(RunContext(context.folder), shared=True)
-    if until <= max(checkpoint.until, 0):
+    if until <= max(checkpoint.until, *(of_host.origin for of_host in progress)):
         return
     faults = {rank: of_host.faults for rank, of_host in enumerate(progress)}
     request = PhaseRequest(

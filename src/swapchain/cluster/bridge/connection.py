@@ -33,7 +33,6 @@ class BridgeConnection:
         self.connection: ssl.SSLSocket | None = None
         self.speaking = False  # a new connection starts with a heartbeat
         self.blocked = False  # the connection has no room
-        self.unheard: i64 = 0  # ticks
         self.sent_at = 0.0
         self.busy = 0.0
         self.sent_bounds = vec[i64]([0] * len(links))

@@ -5,6 +5,7 @@ import ssl
 import struct
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from queue import SimpleQueue
 from threading import Thread
 from time import sleep
@@ -13,6 +14,7 @@ from typing import Final
 from swapchain.cluster.bridge.state import TICK
 from swapchain.cluster.net import tls
 from swapchain.cluster.net.rpc import Address
+from swapchain.cluster.net.strangers import Strangers
 
 GREETING: Final = b"L"  # a bridge's first byte, by which the host tells it from callers that start with TLS
 
@@ -41,21 +43,21 @@ class Connector:
             Thread(target=self._call, args=(rank,), daemon=True).start()
 
     def _take_calls(self, calls: socket.socket) -> None:
+        strangers, greet = Strangers(), partial(self._greet, server=True)
         while True:
             for file in socket.recv_fds(calls, 1, 1)[1]:
-                with suppress(RuntimeError):  # at the limit of processes
-                    Thread(target=self._greet, args=(socket.socket(fileno=file), True), daemon=True).start()
+                strangers.admit(socket.socket(fileno=file), greet, self._hand_over)
 
     def _call(self, rank: int) -> None:
         while True:
             with suppress(OSError), socket.create_connection(self._hosts[rank], _CONNECT_WITHIN) as plain:
                 plain.sendall(GREETING)
-                if self._greet(plain, False):
-                    return
+                if (made := self._greet(plain, False)) is not None:
+                    return self._hand_over(made)
             sleep(TICK)
 
-    def _greet(self, plain: socket.socket, server: bool) -> bool:
-        with suppress(OSError, struct.error), plain, ExitStack() as on_failure:
+    def _greet(self, plain: socket.socket, server: bool) -> tuple[int, ssl.SSLSocket] | None:
+        with suppress(OSError, struct.error), ExitStack() as on_failure:
             plain.settimeout(_GREET_WITHIN)
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection = on_failure.enter_context(tls.context(self._key, server).wrap_socket(plain, server))
@@ -63,7 +65,9 @@ class Connector:
             (rank,) = _RANK.unpack(connection.recv(_RANK.size))
             connection.setblocking(False)
             on_failure.pop_all()
-            self.made.put((rank, connection))
-            self._notify()
-            return True
-        return False
+            return rank, connection
+        return None
+
+    def _hand_over(self, made: tuple[int, ssl.SSLSocket]) -> None:
+        self.made.put(made)
+        self._notify()

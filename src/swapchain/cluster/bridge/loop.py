@@ -28,6 +28,7 @@ from swapchain.cluster.bridge.state import (
     TICK,
     TICKS,
     TICKS_SEEN,
+    UNHEARD,
     BridgeState,
 )
 from swapchain.cluster.clock.bounds import Bounds
@@ -123,7 +124,7 @@ class BridgeLoop:
         except OSError:
             self._disconnect(peer)
         while peer.next_record():
-            peer.unheard = 0
+            cells[peer.row + UNHEARD] = 0
             if cells[peer.row + SILENT]:
                 for link in peer.links:
                     bounds.set_entering(link, 0)
@@ -252,9 +253,10 @@ class BridgeLoop:
 
     def _tick(self, peer: BridgeConnection) -> None:
         """Only time that the host and the bridge were both there to see counts as a machine's silence."""
-        peer.unheard += 1
-        if peer.unheard > self._stall_ticks:
-            peer.unheard, self._cells[peer.row + SILENT] = 0, 1
+        self._cells[peer.row + UNHEARD] += 1
+        if self._cells[peer.row + UNHEARD] > self._stall_ticks:
+            self._cells[peer.row + SILENT] = 1
+            self._cells[peer.row + UNHEARD] = 0
             if peer.connection is not None:  # after a long cut, TCP would take as long again to try once more
                 self._disconnect(peer)
             peer.reset()

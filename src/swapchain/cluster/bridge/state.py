@@ -21,7 +21,8 @@ _HEAD: Final = 5
 SILENT: Final = 0
 BREAKS: Final = 1  # how often something may have been lost
 LEFT_BEHIND: Final = 2  # this machine went on without that one until then
-_ROW: Final = 3
+UNHEARD: Final = 3  # ticks
+_ROW: Final = 4
 
 
 class BridgeState:

@@ -5,6 +5,7 @@ event up to there has been handled. So a slow machine costs wall time, and chang
 """
 
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from time import monotonic
 from typing import Final
@@ -41,6 +42,9 @@ class Timekeeper:
     ) -> None:
         self.mark = HighWaterMark(folder)
         self.origin = self.mark.time
+        # Among several machines: is told the mark, and returns as much of it as a majority has recorded.
+        self.reserve: Callable[[int], int] = lambda mark: mark
+        self.margin = 0  # the mark is at least so far ahead of the limit
         self.still_for = 0.0  # wall seconds that the host has spent watching the nodes get no further
         self._looked_at = monotonic()
         self._bounds = bounds
@@ -60,6 +64,7 @@ class Timekeeper:
         """Before any node has started."""
         self.origin = self._reached = origin
         self.mark.write(origin + 1)
+        self.reserve(self.mark.time)
         self._bounds.set_limit(origin - 1)
 
     def now(self) -> int:
@@ -69,6 +74,10 @@ class Timekeeper:
     def unused(self) -> int:
         """No node has acted at this time or later."""
         return self._bounds.highest() + 1
+
+    def acted(self) -> int:
+        """As `unused`, but 0 while this host only waits at its origin for the others to get there."""
+        return self.unused() if self._bounds.floor() > self.origin else 0
 
     def reached(self) -> int:
         """Every event before this time has been handled."""
@@ -114,8 +123,9 @@ class Timekeeper:
             paced = bounds.limit()  # too small a step to wake anybody for
         limit = min(quiet_until + lead, stop - 1, edge - 1, paced)
         limit = max(limit, min(self._skip_to, stop - 1, edge - 1), bounds.limit())
-        if not self._keep_mark_ahead(wall, limit, lead):  # time stands still until there is room
-            limit = max(min(limit, self.mark.time - 1), bounds.limit())
+        self._keep_mark_ahead(wall, limit, lead)
+        # Time stands still while the disk has no room, or no majority answers.
+        limit = max(min(limit, self.reserve(self.mark.time) - 1), bounds.limit())
         bounds.set_limit(limit)
 
         if bounds.complete() and reached <= limit < paced:  # nothing was due, so there is nothing to wait for
@@ -146,6 +156,7 @@ class Timekeeper:
         end = self.unused()
         self._passed += [(self.reached(), monotonic())] * (2 - len(self._passed))
         self.mark.write(end + 1)
+        self.reserve(self.mark.time)
         return end
 
     def measured_speed(self) -> float:
@@ -153,14 +164,14 @@ class Timekeeper:
         (first, opened), (last, closed) = self._passed
         return (last - first) / 1e6 / (closed - opened) if last > first and closed > opened else 0.0
 
-    def _keep_mark_ahead(self, wall: float, limit: int, lead: int) -> bool:
+    def _keep_mark_ahead(self, wall: float, limit: int, lead: int) -> None:
         """A host that joins starts at the mark, and waits there for the others. So it comes down when they slow."""
-        ahead = max(limit, self._bounds.highest()) + lead + int(_MARK_AHEAD * min(self.speed(), 1e4) * 1e6)
+        ahead = max(limit, self._bounds.highest()) + self.margin + lead
+        ahead += int(_MARK_AHEAD * min(self.speed(), 1e4) * 1e6)
         too_far = wall > self._marked_at + _MARK_AHEAD and self.mark.time > ahead
-        if limit < self.mark.time and not too_far:
-            return True
-        self._marked_at = wall
-        return succeeds(lambda: self.mark.write(ahead))
+        if limit + self.margin >= self.mark.time or too_far:
+            self._marked_at = wall
+            succeeds(lambda: self.mark.write(ahead))
 
     def _note_progress(self, wall: float, reached: int) -> None:
         readings = self._readings

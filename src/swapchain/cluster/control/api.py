@@ -86,6 +86,7 @@ class AuditProgress(Struct):
     until: int  # its traces and its faults are complete up to this time
     faults: list[FaultEvent]
     checkpoint: bytes
+    origin: int  # only at this time do its traces say whether their earlier part is lost
 
 
 class PhaseRequest(Struct, tag=True):
@@ -130,6 +131,10 @@ class Tunnel(Struct, tag=True):
     site: int
 
 
+class GetReservations(Struct, tag=True):
+    """From a host that joins. Answered with each machine's `Reservation`, as this one has stored it."""
+
+
 class GetOffer(Struct, tag=True):
     """From a host that has no placement yet. The answer is a `HostOffer`."""
 
@@ -146,6 +151,7 @@ class HostOffer(Struct):
 
 Request = (
     GetOffer
+    | GetReservations
     | GetStatus
     | FaultSet
     | Inject

@@ -1,7 +1,13 @@
-"""Hosts exchange heartbeats with their states several times a second. None is in charge, and any may go missing."""
+"""Hosts exchange heartbeats with their states several times a second. None is in charge, and any may go missing.
 
+A heartbeat counts only if it echoes a recent stamp of its receiver, and is later than the last that counted. So
+one that is delayed or replayed changes nothing, also across restarts. One that echoes no such stamp is answered.
+"""
+
+import secrets
 import socket
 from base64 import urlsafe_b64encode
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from threading import Event, Thread
 from time import monotonic
@@ -10,7 +16,9 @@ from typing import Final, Literal
 from cryptography.fernet import Fernet, InvalidToken
 from msgspec import DecodeError, Raw, Struct, msgpack
 
+from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.control.reservations import Reservation
 from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.net.tls import derive
 from swapchain.protocol.interfaces import NEVER
@@ -21,6 +29,7 @@ STARTING: Final = ("gathering", "starting", "ready")
 _EVERY: Final = 0.1  # wall seconds
 _MOST_HEARTBEATS: Final = 200  # a second, so that they take longer to go round very many hosts
 _FRESH: Final = 2.0  # wall seconds; a heartbeat must echo one of ours that is no older
+FRESH: Final = int(_FRESH * 1e9)
 
 
 class HostState(Struct, array_like=True):
@@ -36,14 +45,24 @@ class HostState(Struct, array_like=True):
     faults: bytes = b""  # the digest of the live faults that it knows
     written: int | None = None  # see `WriteLogService.written`; None until its disks are known to be current
     usual_speed: float = 0.0  # before any real fault; 0 until it is known
+    origin: int = 0  # the time that it went on from
+    held_up: bool = False  # it cannot join until it hears from some machine
+    reservation: Reservation | None = None  # what it asks the others to record
 
 
 class Heartbeat(Struct, array_like=True):
-    sent: float  # on the sender's monotonic clock
-    echo: float  # the receiver's last `sent`
+    """Its stamps and durations are wall nanoseconds."""
+
+    sent: int  # the sender's stamp
+    echo: int  # the receiver's last
+    held: int  # how long the sender has had that
+    is_answer: bool
     unused: int  # a host that joins must not go on from an earlier time
+    acted: int  # see `Timekeeper.acted`
+    grant: int  # for so long the sender will not go on without the receiver
     state: HostState
     written: int | None  # what the receiver, perhaps in an earlier incarnation, last said of its disks
+    stored: Reservation  # the receiver's, on the sender's disk
 
 
 class _Envelope(Struct, array_like=True):
@@ -66,7 +85,9 @@ class Member:
         self.heard_awake = -1e9  # the same moment, in the time that this host has been awake
         self.mismatch = ""  # why its heartbeats are rejected
         self.started = False  # it is part of a run whose nodes have started, perhaps another run
-        self.stamp = 0.0  # its last `sent`
+        self.stamp = 0, 0  # its last `sent`, and our own stamp when that came
+        self.asks: Reservation | None = None
+        self.stored = Reservation()
         self.written: int | None = None
 
 
@@ -78,6 +99,10 @@ class Membership:
     ) -> None:
         self.state = HostState()
         self.peers = {other: Member(address) for other, address in enumerate(addresses) if other != rank}
+        self.awaited = ""  # in words, whom this host needs in order to join
+        self.news = Event()  # of some reservation
+        self.patience: Callable[[int], float] = lambda rank: 0.0  # see `BridgeService.patience`
+        self._offset = secrets.randbits(61)  # so that no stamp of an earlier incarnation looks recent
         self._rank = rank
         self._fernet = Fernet(urlsafe_b64encode(derive(key, "heartbeats")))
         self._identity = identity
@@ -87,12 +112,43 @@ class Membership:
         self._awake = 0.0  # wall seconds, less those for which this host was suspended
 
     def start(self, port: socket.socket) -> None:
-        self._listening_since = monotonic()
-        Thread(target=self._listen, args=(port,), daemon=True).start()
-        Thread(target=self._send_heartbeats, args=(port,), daemon=True).start()
+        self._port, self._listening_since = port, monotonic()
+        Thread(target=self._listen, daemon=True).start()
+        Thread(target=self._send_heartbeats, daemon=True).start()
 
     def send_now(self) -> None:
         self._urgent.set()
+
+    def send_to(self, rank: int, answering: int | None = None) -> None:
+        peer, time, state, sent = self.peers[rank], self._time, self.state, self._stamp()
+        echo, since = peer.stamp if answering is None else (answering, sent)
+        grant = int(self.patience(rank) * 1e9)
+        unused, acted = (time.origin, 0) if state.phase in STARTING else (time.unused(), time.acted())
+        heartbeat = Heartbeat(
+            sent, echo, sent - since, answering is not None, unused, acted, grant, state, peer.written, peer.stored
+        )  # fmt: skip
+        identity = self._identity | {"started": "" if state.phase == "gathering" else "yes"}
+        envelope = _Envelope(self._rank, rank, identity, Raw(msgpack.encode(heartbeat)))
+        with suppress(OSError):
+            # No wall clock is consulted, here or at the receiver.
+            self._port.sendto(self._fernet.encrypt_at_time(msgpack.encode(envelope), 0), peer.address)
+
+    def is_majority(self, others: Collection[int]) -> bool:
+        """Together with this host."""
+        return 2 * (len(others) + 1) > len(self.peers) + 1
+
+    def meets_every_majority(self, others: Collection[int]) -> bool:
+        """Without this host, whose folder may be old."""
+        return not self.peers or not self.is_majority(self.peers.keys() - others)
+
+    def sent_after(self, heartbeat: Heartbeat) -> int:
+        """In this machine's `uptime`."""
+        return heartbeat.echo + heartbeat.held - self._offset
+
+    def alive(self) -> dict[int, Heartbeat]:
+        """The heartbeats that were certainly sent within the time for which a new host listens."""
+        beats, since = {rank: peer.heartbeat for rank, peer in self.peers.items()}, uptime() - FRESH
+        return {rank: beat for rank, beat in beats.items() if beat and self.sent_after(beat) > since}
 
     def present(self) -> dict[int, HostState]:
         """This host, and those that it has lately heard and been heard by."""
@@ -109,10 +165,9 @@ class Membership:
             rank: p.heartbeat.state for rank, p in self.peers.items() if p.heartbeat and p.heard_awake > since
         }
 
-    def hears_a_run(self) -> bool:
-        """Whether some other host is past its start, and every host that is up has had time to be heard."""
-        begun = any(s.phase not in STARTING for rank, s in self.present().items() if rank != self._rank)
-        return begun and monotonic() > self._listening_since + _FRESH
+    def has_listened(self) -> bool:
+        """Whether every host that is up has had time to be heard, and none counts on this machine's last host."""
+        return monotonic() > self._listening_since + _FRESH
 
     def confirms_current(self, written: int) -> bool:
         """Whether the others remember this machine's disks, and as no newer than this."""
@@ -123,29 +178,24 @@ class Membership:
         ]
         return bool(said) and written >= max(said)
 
-    def _unused(self) -> int:
-        return self._time.origin if self.state.phase in STARTING else self._time.mark.time
+    def _stamp(self) -> int:
+        return uptime() + self._offset
 
-    def _send_heartbeats(self, port: socket.socket) -> None:
+    def _send_heartbeats(self) -> None:
         period = min(max(_EVERY, len(self.peers) / _MOST_HEARTBEATS), _FRESH / 4)
         while True:
             began = monotonic()
             self._urgent.clear()
-            identity = self._identity | {"started": "" if self.state.phase == "gathering" else "yes"}
-            for rank, peer in self.peers.items():
-                heartbeat = Heartbeat(monotonic(), peer.stamp, self._unused(), self.state, peer.written)
-                envelope = _Envelope(self._rank, rank, identity, Raw(msgpack.encode(heartbeat)))
-                with suppress(OSError):
-                    # No wall clock is consulted, here or at the receiver.
-                    port.sendto(self._fernet.encrypt_at_time(msgpack.encode(envelope), 0), peer.address)
+            for rank in self.peers:
+                self.send_to(rank)
             self._urgent.wait(period)
             self._awake += min(monotonic() - began, 2 * period)
 
-    def _listen(self, port: socket.socket) -> None:
+    def _listen(self) -> None:
         by_address = {peer.address: peer for peer in self.peers.values()}
         while True:
             with suppress(OSError):
-                datagram, source = port.recvfrom(65536)
+                datagram, source = self._port.recvfrom(65536)
                 if not self._take(datagram) and source in by_address:
                     by_address[source].mismatch = "has another key, rank or version of swapchain"
 
@@ -161,15 +211,22 @@ class Membership:
         return True
 
     def _accept(self, peer: Member, envelope: _Envelope) -> None:
-        wall = monotonic()
         peer.started = bool(envelope.identity.get("started"))
         for what, ours in self._identity.items():
             if (theirs := envelope.identity.get(what)) != ours:
                 peer.mismatch = f"has another {what} ({theirs}, and this machine has {ours})"
                 return
-        heartbeat = msgpack.decode(envelope.heartbeat, type=Heartbeat)
-        peer.stamp, peer.mismatch = heartbeat.sent, ""
-        if 0 <= wall - heartbeat.echo < _FRESH:  # so a stale or replayed heartbeat changes nothing
-            peer.heartbeat, peer.heard, peer.heard_awake = heartbeat, wall, self._awake
-            if heartbeat.state.written is not None:
-                peer.written = heartbeat.state.written
+        new, last, now = msgpack.decode(envelope.heartbeat, type=Heartbeat), peer.heartbeat, self._stamp()
+        peer.mismatch = ""
+        if not 0 <= now - new.echo < FRESH:
+            if not new.is_answer:
+                self.send_to(envelope.rank, new.sent)
+        elif last is None or (new.echo, new.sent) > (last.echo, last.sent):
+            peer.heartbeat, peer.heard, peer.heard_awake = new, monotonic(), self._awake
+            peer.stamp = new.sent, now
+            if new.state.written is not None:
+                peer.written = new.state.written
+            if not new.is_answer:  # which may echo an older stamp than the sender's last incarnation did
+                peer.asks = new.state.reservation
+            if last is None or (new.stored, peer.asks) != (last.stored, last.state.reservation):
+                self.news.set()

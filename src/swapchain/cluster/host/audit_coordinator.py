@@ -145,9 +145,8 @@ class AuditCoordinator:
 
     def answer(self, request: GetAuditInput | GetProgress | PhaseRequest | GetRows | AuditDone) -> object:
         if isinstance(request, GetProgress):
-            return AuditProgress(
-                self._complete_until, self._folder.faults(self._context.config.rank), self._checkpoint()
-            )
+            faults, origin = self._folder.faults(self._context.config.rank), self._membership.state.origin
+            return AuditProgress(self._complete_until, faults, self._checkpoint(), origin)
         if isinstance(request, GetRows):
             scratch = scratch_of(self._folder, request.attempt)
             files = self._folder.audit_rows(scratch, request.table, request.bucket, request.rounds)

@@ -4,19 +4,23 @@ import socket
 from contextlib import closing, suppress
 from threading import Thread
 from time import sleep
+from typing import Final
 
 from swapchain.cluster.bridge.connector import GREETING
-from swapchain.cluster.bridge.state import BREAKS, SILENT, SKIP_TO, TICK, TICKS, TICKS_SEEN
+from swapchain.cluster.bridge.state import BREAKS, SILENT, SKIP_TO, TICK, TICKS, TICKS_SEEN, UNHEARD
 from swapchain.cluster.control.child_messages import CarryLinks
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.host.supervisor import Supervisor
 from swapchain.cluster.host_context import HostContext
+
+_SPARE_TICKS: Final = 4  # a machine that others go on without has its last grant from each a little later
 
 
 class BridgeService:
     def __init__(self, context: HostContext, fork_server: ForkServer) -> None:
         self._bounds, self._state = context.bounds, context.bridge_state
         self._process = Supervisor(fork_server, CarryLinks(), "the bridge", context.bridge_inboxes())
+        self._stall_timeout = context.config.options.stall_timeout
         self.errors = self._process.errors
         self._links: dict[int, set[tuple[int, int]]] = {}  # by the other machine's rank
         for span in self._bounds.leaving:
@@ -44,6 +48,12 @@ class BridgeService:
 
     def silent(self) -> list[int]:
         return [rank for rank in self._links if self._state.cells[self._state.row(rank) + SILENT]]
+
+    def patience(self, rank: int) -> float:
+        """The wall seconds for which this machine will certainly not go on without that one."""
+        cells, row = self._state.cells, self._state.row(rank)
+        left = self._stall_timeout - TICK * (int(cells[row + UNHEARD]) + _SPARE_TICKS)
+        return 0.0 if cells[row + SILENT] else max(left, 0.0)
 
     def take_outages(self) -> set[tuple[int, int]]:
         """The directed links on which messages are being lost, or may have been since the last call."""

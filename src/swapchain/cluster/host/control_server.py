@@ -14,6 +14,7 @@ from swapchain.cluster.control.api import (
     Close,
     FaultSet,
     GetOffer,
+    GetReservations,
     GetStatus,
     Heal,
     HostOffer,
@@ -23,6 +24,7 @@ from swapchain.cluster.control.api import (
     Tunnel,
 )
 from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.reservations import Reservations
 from swapchain.cluster.control.tunnel import connect_to_site
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
@@ -43,7 +45,7 @@ _NOTICE: Final = 0.15  # wall seconds, for other machines to hear of a live faul
 class ControlServer:
     def __init__(
         self, context: HostContext, lock: RLock, processes: NodeProcesses, injector: FaultInjector,
-        controller: RunController,
+        controller: RunController, reservations: Reservations,
         membership: Membership, time: Timekeeper, audit_coordinator: AuditCoordinator, bridge: BridgeService,
     ) -> None:  # fmt: skip
         self._context = context
@@ -51,6 +53,7 @@ class ControlServer:
         self._processes = processes
         self._injector = injector
         self._controller = controller
+        self._reservations = reservations
         self._membership = membership
         self._time = time
         self._audit_coordinator = audit_coordinator
@@ -80,6 +83,8 @@ class ControlServer:
             connect_to_site(connection, context.folder.path, context.planner.network.names[request.site])
         elif isinstance(request, GetOffer):
             connection.send(HostOffer(self._scenario, placement=self._context.placement))
+        elif isinstance(request, GetReservations):
+            connection.send(self._reservations.by_rank)
         elif isinstance(request, GetStatus):
             connection.send(self._status(request.in_detail))
         elif isinstance(request, FaultSet | Inject | Heal):

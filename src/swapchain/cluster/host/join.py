@@ -1,22 +1,36 @@
-"""How a host comes to be part of a run: it finds the others, agrees on the time, and recovers its folder."""
+"""How a host comes to be part of a run: it finds the others, learns what it has missed, and recovers its folder.
 
+A host cannot tell whether its folder is old. So it answers the others from its disk at once, but serves only once it
+has heard from a member of every majority, and from the machine that those name as its mirror. `models/join.pml` is
+the model.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from hashlib import sha256
 from time import monotonic, sleep
+from typing import Final
 
 from msgspec import json
 
 from swapchain import __version__
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.api import GetReservations
+from swapchain.cluster.control.heartbeat import STARTING, Membership
+from swapchain.cluster.control.reservations import NO_MIRROR, Reservation
+from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host_context import HostContext
-from swapchain.cluster.mirror.choice import MirrorChoice
 from swapchain.cluster.mirror.restore import Mirrors
+from swapchain.cluster.net.rpc import ask
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
 from swapchain.runtime.trace_files import is_sealed, seal
 from swapchain.runtime.workload import forget_requests
+
+_TIMEOUT: Final = 5.0  # wall seconds
 
 
 class RunIsOver(RunFailed):
@@ -35,74 +49,126 @@ def identity(config: HostConfig, placement: list[int]) -> dict[str, str]:
     }
 
 
-def await_peers(config: HostConfig, membership: Membership) -> None:
-    """Wait until every host has been heard, or some that are running without the rest."""
-    deadline = monotonic() + config.join_timeout
-    while missing := sorted(membership.peers.keys() - membership.present().keys()):
-        if membership.hears_a_run():
-            break
-        peers = {f"machine {rank}, {config.machines[rank]},": membership.peers[rank] for rank in missing}
-        for name, peer in peers.items():
-            # Of two that disagree, the one that has started is right, or else the first in the list.
-            if (
-                peer.mismatch
-                and (peer.started or peer is membership.peers.get(0))
-                and "key" not in peer.mismatch
-            ):
-                sleep(0.3)  # so that it hears why, too
-                raise BadInput(f"turned away from the run: {name} {peer.mismatch}")
-        _check_interrupt(membership)
-        if monotonic() > deadline:
-            absences = (f"{name} {peer.mismatch or 'did not show up'}" for name, peer in peers.items())
-            raise RunFailed(f"after {config.join_timeout:g} s of waiting, {'; '.join(absences)}")
-        sleep(0.02)
-    if any(state.phase == "auditing" for state in membership.present().values()):
-        raise RunIsOver
+class Joining:
+    def __init__(
+        self, context: HostContext, membership: Membership, majority: Majority, time: Timekeeper
+    ) -> None:
+        self._context = context
+        self._config = context.config
+        self._membership = membership
+        self._majority = majority
+        self._stored = majority.stored
+        self._time = time
+        self._deadline = monotonic() + context.config.join_timeout
+        self._known = self._stored.by_rank[context.config.rank]  # by this folder
+        self._restored = False
 
+    def first_unused(self) -> int:
+        """The time after every one that this machine may have used, and that the others have."""
+        beats = [peer.heartbeat for peer in self._membership.peers.values() if peer.heartbeat]
+        reserved = [self._stored.by_rank[self._config.rank], *(beat.stored for beat in beats)]
+        return max([self._time.origin, *(beat.unused for beat in beats), *(r.limit for r in reserved)])
 
-def _check_interrupt(membership: Membership) -> None:
-    if membership.state.interrupted:
-        raise RunFailed("stopped before the run had begun")
+    def await_peers(self) -> None:
+        """A run's very first start needs every machine."""
+        membership = self._membership
 
+        def enough(present: set[int]) -> bool:
+            return self._is_over() or (self.first_unused() > 0 and membership.meets_every_majority(present))
 
-def first_unused(membership: Membership, time: Timekeeper) -> int:
-    """The time after every one that these machines may have used."""
-    return max(
-        [time.origin, *(peer.heartbeat.unused for peer in membership.peers.values() if peer.heartbeat)]
-    )
+        self._await(enough)
 
+    def await_all(self) -> None:
+        """Or some that are running without the rest."""
+        self._deadline = monotonic() + self._config.join_timeout
+        self._await(lambda _: any(s.phase not in STARTING for s in self._membership.present().values()))
 
-def restore(context: HostContext, membership: Membership, written: int | None) -> bool:
-    """Replace each disk of which some mirror is newer. True if there was one.
+    def catch_up(self, learn_from: Callable[[int, float], None]) -> bool:
+        """Get back the reservations, the disks, and whatever else the others know. True if the folder was old."""
+        while True:
+            try:
+                why = self._try_to_catch_up(learn_from)
+            except OSError as error:
+                why = f"could not ask the other machines for their mirrors: {error}"
+            if not why:
+                self._note("")
+                return self._restored or self._stored.by_rank[self._config.rank].epoch > self._known.epoch
+            self._pause(why, 0.2)
+            self.await_peers()
 
-    `written` is as in a heartbeat, or None for a new folder. If the disks are older than the others remember, a
-    machine that is missing is waited for, unless it cannot hold the newest mirror.
-    """
-    config, mirror_servers = context.config, context.mirror_servers()
-    deadline = monotonic() + config.join_timeout
-    while True:
-        present = {rank: mirror_servers[rank] for rank in membership.present().keys() & mirror_servers.keys()}
-        missing = [
-            f"machine {rank}, {config.machines[rank]}," for rank in mirror_servers if rank not in present
-        ]
-        try:
-            mirrors = Mirrors(config.rank, context.disks(), present, config.key)
-            current = not context.clients or (written is not None and membership.confirms_current(written))
-            if not missing or current or mirrors.include_the_newest():
-                if latest := mirrors.latest():
-                    MirrorChoice(context.folder.path, mirror_servers).adopt(*latest)
-                return mirrors.restore()
-            why = (
-                f"this machine's disks are empty or may be old, and {' or '.join(missing)} may hold their newest "
+    def reserve(self, origin: int) -> None:
+        """Returns once the nodes may start at this time."""
+        self._majority.begin(origin)
+        self._deadline = monotonic() + self._config.join_timeout
+        while self._majority.reserve(origin + 1) <= origin:
+            self._pause(f"no majority answers without {self._config.name(self._majority.awaited())}", 0.002)
+
+    def _try_to_catch_up(self, learn_from: Callable[[int, float], None]) -> str:
+        """Returns why that cannot be done yet."""
+        context, config, membership = self._context, self._config, self._membership
+        listened, tables = membership.has_listened(), self._ask_for_reservations()
+        missing = sorted(membership.peers.keys() - tables.keys())
+        if missing and not (listened and membership.meets_every_majority(tables)):
+            self._note(config.name(missing, "or"))
+            return f"{config.name(missing)}, did not answer"
+        self._stored.cover(list(tables.values()))
+        mirror = self._stored.by_rank[config.rank].mirror
+        holders = [rank for rank in missing if mirror in (rank, NO_MIRROR)]
+        if holders and context.clients:
+            self._note(f"its mirror on {config.name(holders, 'or')}")
+            return (
+                f"this machine's disks may be old, and {config.name(holders, 'or')}, may hold their newest "
                 "mirror; start its host again, or an empty one in its place if that mirror is gone for good"
             )
-        except OSError as error:
-            why = f"could not ask the other machines for their mirrors: {error}"
-        _check_interrupt(membership)
-        if monotonic() > deadline:
-            raise RunFailed(f"after {config.join_timeout:g} s of waiting, {why}")
-        sleep(0.5)
-        await_peers(config, membership)
+        servers = {rank: address for rank, address in context.mirror_servers().items() if rank in tables}
+        self._restored |= Mirrors(config.rank, context.disks(), servers, config.key).restore()
+        for rank in tables:
+            learn_from(rank, _TIMEOUT)
+        return ""
+
+    def _ask_for_reservations(self) -> dict[int, list[Reservation]]:
+        context, tables = self._context, {}
+
+        def fetch(rank: int) -> None:
+            with suppress(OSError):
+                address, key = context.hosts[rank], context.config.key
+                tables[rank] = ask(address, key, GetReservations(), list[Reservation], _TIMEOUT)
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(fetch, self._membership.peers.keys() & self._membership.present()))
+        return tables
+
+    def _await(self, enough: Callable[[set[int]], bool]) -> None:
+        config, membership = self._config, self._membership
+        while missing := sorted(membership.peers.keys() - membership.present().keys()):
+            if membership.has_listened() and enough(membership.peers.keys() - missing):
+                break
+            peers = {f"{config.name([rank])},": membership.peers[rank] for rank in missing}
+            for name, peer in peers.items():
+                # Of two that disagree, the one that has started is right, or else the first in the list.
+                right = peer.started or peer is membership.peers.get(0)
+                if peer.mismatch and right and "key" not in peer.mismatch:
+                    sleep(0.3)  # so that it hears why, too
+                    raise BadInput(f"turned away from the run: {name} {peer.mismatch}")
+            self._note(config.name(missing))
+            self._pause("; ".join(f"{n} {p.mismatch or 'did not show up'}" for n, p in peers.items()), 0.02)
+        self._note("")
+        if self._is_over():
+            raise RunIsOver
+
+    def _is_over(self) -> bool:
+        return any(state.phase == "auditing" for state in self._membership.present().values())
+
+    def _note(self, awaited: str) -> None:
+        self._membership.state.held_up = bool(awaited) and self._membership.has_listened()
+        self._membership.awaited = awaited
+
+    def _pause(self, why: str, seconds: float) -> None:
+        if self._membership.state.interrupted:
+            raise RunFailed("stopped before the run had begun")
+        if monotonic() > self._deadline:
+            raise RunFailed(f"after {self._config.join_timeout:g} s of waiting, {why}")
+        sleep(seconds)
 
 
 def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdated: bool) -> None:

@@ -24,14 +24,9 @@ from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.children import run_child
 from swapchain.cluster.host.control_server import ControlServer
 from swapchain.cluster.host.fault_injector import FaultInjector
-from swapchain.cluster.host.join import (
-    RunIsOver,
-    await_peers,
-    first_unused,
-    identity,
-    recover_folder,
-    restore,
-)
+from swapchain.cluster.host.grants import Grants
+from swapchain.cluster.host.join import Joining, RunIsOver, identity, recover_folder
+from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.run_control import RunController
 from swapchain.cluster.host.space_monitor import SpaceMonitor
@@ -87,9 +82,15 @@ class Host:
         self._membership = Membership(
             config.rank, context.hosts, config.key, identity(config, context.placement), time
         )
-        self._controller = RunController(
-            context, self._processes, self._injector, time, self._membership, self._bridge
+        self._membership.patience = self._bridge.patience
+        self._majority = majority = Majority(
+            context.folder.path, config.rank, self._membership, context.mirror
         )
+        self._grants = Grants(config.rank, context.right_to_serve, self._membership, self._bridge.silent)
+        self._controller = RunController(
+            context, self._processes, self._injector, time, self._membership, self._bridge, majority, self._grants
+        )  # fmt: skip
+        self._joining = Joining(context, self._membership, majority, time)
         self._audit_coordinator = AuditCoordinator(
             context, self._fork_server, self._membership, self._started
         )
@@ -99,6 +100,7 @@ class Host:
             self._processes,
             self._injector,
             self._controller,
+            majority.stored,
             self._membership,
             time,
             self._audit_coordinator,
@@ -157,6 +159,7 @@ class Host:
         if len(context.hosts) > 1:
             self._mirrors.start()
             self._membership.start(context.bind(socket.SOCK_DGRAM, port))
+            self._majority.start()
         machines = config.machines or (Machine(*listener.getsockname()),)
         write_cluster_info(
             context.folder.path,
@@ -170,30 +173,24 @@ class Host:
     def _join(self) -> bool:
         """Returns whether this is the run's very first start."""
         context, membership, time, log = self._context, self._membership, self._time, self._write_log
-        await_peers(self._config, membership)
+        joining = self._joining
+        joining.await_peers()
         log.recover()
-        unused, restored, fresh = time.origin == 0, False, first_unused(membership, time) == 0
+        outdated, fresh, last_end = time.origin == 0, joining.first_unused() == 0, time.origin - 1
         if membership.peers:
             keep_placement(context.folder.path, context.placement)
-            log.last_times = last_times(context.disks())
             if not fresh:
-                restored = restore(context, membership, None if unused else log.written())
-                log.last_times = last_times(context.disks())
-                self._learn_faults()
+                outdated |= joining.catch_up(self._control_server.exchange_faults)
+            log.last_times = last_times(context.disks())
+            time.reserve = self._majority.reserve
             Thread(target=self._inform_mirror, daemon=True).start()
-        last_end = time.origin - 1
-        time.start_at(first_unused(membership, time))
-        membership.state.phase = "starting"
+        time.start_at(0 if fresh else joining.first_unused())
+        membership.state.phase, membership.state.origin = "starting", time.origin
         if not fresh:
-            recover_folder(context, time, last_end, unused or restored)
+            recover_folder(context, time, last_end, outdated)
+        if membership.peers:
+            joining.reserve(time.origin)
         return fresh
-
-    def _learn_faults(self) -> None:
-        try:
-            for rank in self._membership.present().keys() & self._membership.peers.keys():
-                self._control_server.exchange_faults(rank, 30)
-        except OSError as error:
-            raise RunFailed(f"could not ask the other machines for their faults: {error}") from None
 
     def _inform_mirror(self) -> None:
         while True:
@@ -217,11 +214,15 @@ class Host:
         membership.state.phase = "ready"
         membership.send_now()
         while not membership.state.interrupted:
-            await_peers(self._config, membership)
-            if all(s.phase not in ("gathering", "starting") for s in membership.present().values()):
+            if fresh:
+                self._joining.await_all()
+            starting_too = (s for s in membership.present().values() if s.phase in ("gathering", "starting"))
+            if all(state.held_up for state in starting_too):
                 break
             self._poll(0.002)
         self._bridge.start()
+        if membership.peers and self._config.options.stay_up:
+            self._grants.start()
         membership.state.phase = "running"
         self._facts.startup_wall_s = monotonic() - self._started
         self._announce(Running())

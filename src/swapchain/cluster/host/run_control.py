@@ -9,6 +9,8 @@ from swapchain.cluster.clock.timekeeper import Timekeeper, rate_over
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.fault_injector import FaultInjector
+from swapchain.cluster.host.grants import Grants
+from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host_context import HostContext
 from swapchain.files.space import log
@@ -19,6 +21,7 @@ from swapchain.runtime.faults import Drain, asking_ends
 _RATE_OVER: Final = 1.0  # as the speed is, so that the two can be divided
 _RATE_EVERY: Final = 0.1
 _NOTICEABLE: Final = 1.0  # time has stood still for long enough to say why
+_NO_MAJORITY: Final = 5.0
 _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is to stay up
 
 _GUESSED_SPEED: Final = 0.1  # if a machine fails before any has measured one
@@ -33,6 +36,8 @@ class RunController:
         time: Timekeeper,
         membership: Membership,
         bridge: BridgeService,
+        majority: Majority,
+        grants: Grants,
     ) -> None:
         self.over = False
         self.load_stopped: int | None = None
@@ -44,6 +49,8 @@ class RunController:
         self._time = time
         self._membership = membership
         self._bridge = bridge
+        self._majority = majority
+        self._grants = grants
         self._drain: Drain | None = None
         # When to start the drain and, after that, when to look next whether it is over.
         self._next_check = NEVER if self._options.stay_up else asking_ends(network.scenario)
@@ -57,9 +64,19 @@ class RunController:
     def waiting_for(self) -> str:
         """Why time stands still, or why the drain is not over. Empty if neither is so."""
         names, own = self._network.names, self._membership.state
-        if own.phase in ("running", "draining") and self._time.still_for > _NOTICEABLE:
-            awake = self._processes.awake()
-            return f"a turn to end at {_some([names[node] for node in awake])}" if awake else "other machines"
+        stalled, name = self._time.still_for > _NOTICEABLE, self._context.config.name
+        if self._membership.awaited or own.phase == "auditing":
+            return self._membership.awaited
+        if (stalled or own.phase == "starting") and (ranks := self._majority.awaited()):
+            return f"a majority, which needs {name(ranks, 'or')}"
+        if ranks := self._grants.awaited:
+            return f"the time from {name(ranks)}"
+        if own.phase in ("running", "draining") and stalled:
+            if awake := self._processes.awake():
+                return f"a turn to end at {_some([names[node] for node in awake])}"
+            return (
+                name(sorted(self._membership.peers.keys() - self._membership.present())) or "other machines"
+            )
         if own.phase != "draining":
             return ""
         if self._injector.healing():
@@ -78,10 +95,8 @@ class RunController:
         if ended := [state for state in present.values() if state.phase == "auditing"]:
             own.interrupted |= ended[0].interrupted or own.phase != "draining"
             self.over = True
-        elif time.still_for > _STUCK and (own.closing or not self._options.stay_up):
-            log(
-                f"giving up: simulated time has stood still for {_STUCK:g} s, waiting for {self.waiting_for()}"
-            )
+        elif self._stuck():
+            log(f"giving up after {time.still_for:.0f} s of waiting for {self.waiting_for()}")
             own.interrupted = self.over = True
         elif time.has_passed(self._next_check):
             self._check_drain()
@@ -92,14 +107,31 @@ class RunController:
         if self._drain is not None:
             self._injector.real.end_long_stops()
         self._count_deliveries()
+        if self._membership.peers:
+            speed = min(own.usual_speed or _GUESSED_SPEED, self._options.speed or self._options.fastest)
+            time.margin = int(self._options.reserved_ahead * speed * 1e6)
         stop = min(self._injector.schedule.next_time(), self._next_check)
         return 0.0 if self.over else time.step(stop, self._speed())
+
+    def _stuck(self) -> bool:
+        """`down` does not wait long for a majority."""
+        closing, still_for = self._membership.state.closing, self._time.still_for
+        if closing and still_for > _NO_MAJORITY and self._majority.awaited():
+            return True
+        return still_for > _STUCK and (closing or not self._options.stay_up)
+
+    def _behind(self) -> bool:
+        """Whether some machine that has joined, or this one's own sites, wait for this one's time."""
+        origins = [state.origin for state in self._membership.present().values() if state.phase == "running"]
+        return self._time.reached() < max([self._context.right_to_serve.not_before(), *origins])
 
     def _speed(self) -> float | None:
         """A real fault lasts in wall time. So the others keep the speed that they had, and do not race ahead idly."""
         real, own = self._injector.real, self._membership.state
         if not own.usual_speed:  # a host that joins during the fault cannot measure it
             own.usual_speed = max(state.usual_speed for state in self._membership.present().values())
+        if self._behind():
+            return None
         if self._bridge.silent() or (real.healing() if self._drain is not None else real.in_force()):
             return self._options.speed or own.usual_speed or _GUESSED_SPEED
         if speed := self._time.steady_speed():

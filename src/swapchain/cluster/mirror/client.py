@@ -1,7 +1,7 @@
 """Keeps a copy of all of a machine's disks on one other machine. It runs in the write log's appender.
 
-A mirror holds a whole prefix of each disk's writes. A new one is first sent all that it lacks. After that it gets
-the appender's batches while the local disk syncs them.
+A mirror holds a whole prefix of each disk's writes. A new one is first sent all that it lacks. It counts once a
+majority has recorded where it is. After that it gets the appender's batches while the local disk syncs them.
 """
 
 import os
@@ -18,7 +18,6 @@ from typing import Final
 
 from msgspec import msgpack
 
-from swapchain.cluster.mirror.choice import MirrorChoice
 from swapchain.cluster.mirror.server import Append, Attach, Position
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.rpc import Address, RpcConnection
@@ -56,7 +55,6 @@ class MirrorClient:
         self._rank = rank
         self._mirror_servers = mirror_servers
         self._key = key
-        self._choice = MirrorChoice(folder.path, mirror_servers)
         self._lock = Lock()  # for the next two, and for what the state says that the mirror lacks
         self._newest: list[NumberedWrite] = []  # the only batch that may not be in the log yet
         self._unsent: list[NumberedWrite] | None = None  # None while there is no mirror
@@ -109,7 +107,7 @@ class MirrorClient:
     def _candidates(self) -> Iterator[int]:
         while True:
             for rank in self._mirror_servers:
-                if self._choice.allows(rank) and rank in self._state.present():
+                if rank in self._state.present():
                     yield rank
             sleep(_TICK)
 
@@ -117,7 +115,16 @@ class MirrorClient:
         while True:
             with suppress(_RolledBack):
                 self._catch_up(connection)
-                self._follow(rank, connection)
+                self._have_recorded(rank)
+                connection.ask(Append([]), int)  # it may have lost its folder meanwhile
+                self._follow(connection)
+
+    def _have_recorded(self, rank: int) -> None:
+        ticket = self._state.want(rank)
+        while not self._state.granted(ticket):
+            if rank not in self._state.present():
+                raise ConnectionAbortedError
+            sleep(0.005)
 
     def _catch_up(self, connection: RpcConnection) -> None:
         """Send all that the disks and the log hold now. Whatever comes later is kept for `_follow`."""
@@ -151,20 +158,18 @@ class MirrorClient:
                     connection.ask(Append(writes), int)
                     self._counts[site] += len(writes)
 
-    def _follow(self, rank: int, connection: RpcConnection) -> None:
+    def _follow(self, connection: RpcConnection) -> None:
         under_way: deque[list[NumberedWrite]] = deque()
-        poll, presence = select.poll(), -1
+        poll = select.poll()
         poll.register(self._wake_reader, select.POLLIN)
         poll.register(connection.socket, select.POLLIN)
+        self._check_rollbacks()
+        self._release(list(self._slot_of), under_way)
         while True:
-            if presence != self._state.presence() or self._rollbacks != self._state.rollbacks():
+            if self._rollbacks != self._state.rollbacks():
                 while under_way:
                     self._take_answer(connection, under_way)
-                self._check_rollbacks()
-                presence = self._state.presence()
-                successors = [other for other in self._state.present() if other != rank]
-                self._choice.change(rank, successors, lambda announcement: connection.ask(announcement, None))
-                self._release(list(self._slot_of), under_way)
+                raise _RolledBack
             ready = dict(poll.poll(0 if self._unsent else 1000 * _TIMEOUT / 2))
             if self._wake_reader in ready:
                 os.read(self._wake_reader, 4096)

@@ -6,7 +6,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Final
 
-from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites, LastWrites, Successors
+from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites
 from swapchain.cluster.net.rpc import Address, RpcConnection, ask
 from swapchain.storage.store import NumberedWrite, Store
 
@@ -34,25 +34,15 @@ class Mirrors:
         self._mirror_servers = mirror_servers
         self._key = key
         request = GetLastWrites(rank, list(disks))
-        self._held: dict[int, LastWrites] = {
-            r: ask(v, key, request, LastWrites, _TIMEOUT) for r, v in mirror_servers.items()
+        self._held: dict[int, dict[int, int]] = {
+            r: ask(v, key, request, dict[int, int], _TIMEOUT) for r, v in mirror_servers.items()
         }
-
-    def latest(self) -> tuple[int, Successors] | None:
-        """Of these, the last machine to have had a complete mirror, and where the next one may be."""
-        known = [(rank, held.successors) for rank, held in self._held.items() if held.successors]
-        return max(known, key=lambda entry: entry[1].epoch, default=None)
-
-    def include_the_newest(self) -> bool:
-        """Whether it is certain that no other machine has a newer one."""
-        latest = self.latest()
-        return latest is not None and set(latest[1].ranks) <= self._held.keys()
 
     def restore(self) -> bool:
         """Replace each disk of which some mirror is newer. True if there was one."""
         wanted: dict[int, list[int]] = defaultdict(list)
         for site, ours in last_times(self._disks).items():
-            time, rank = max(((held.times[site], rank) for rank, held in self._held.items()), default=(-1, 0))
+            time, rank = max(((held[site], rank) for rank, held in self._held.items()), default=(-1, 0))
             if time > ours:
                 wanted[rank].append(site)
         for rank, sites in wanted.items():

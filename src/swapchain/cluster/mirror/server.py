@@ -10,7 +10,7 @@ from pathlib import Path
 from threading import Lock
 from typing import Final
 
-from msgspec import Struct, json
+from msgspec import Struct
 
 from swapchain.cluster.net.rpc import RpcConnection, serve
 from swapchain.errors import BadInput
@@ -42,23 +42,11 @@ class Append(Struct, tag=True):
     writes: list[NumberedWrite]
 
 
-class Successors(Struct, tag=True):
-    """This mirror is complete, and the machine's next is on one of these. The highest `epoch` is the latest."""
-
-    epoch: int
-    ranks: list[int]
-
-
 class GetLastWrites(Struct, tag=True):
-    """From a machine that starts again. Answered with `LastWrites`."""
+    """From a machine that starts again. Answered with the time of each site's last write."""
 
     rank: int
     sites: list[int]
-
-
-class LastWrites(Struct):
-    times: dict[int, int]  # of each site's last write
-    successors: Successors | None
 
 
 class FetchWrites(Struct, tag=True):
@@ -68,7 +56,7 @@ class FetchWrites(Struct, tag=True):
     row: int
 
 
-Request = Attach | Append | Successors | GetLastWrites | FetchWrites
+Request = Attach | Append | GetLastWrites | FetchWrites
 
 
 class MirrorServer:
@@ -78,8 +66,7 @@ class MirrorServer:
             raise BadInput(f"{path}: has a newer format than this swapchain's {FORMAT}; upgrade")
         self._db.executescript(
             f"""PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN; PRAGMA user_version = {FORMAT};
-            CREATE TABLE IF NOT EXISTS writes (site, place, time, frames);
-            CREATE TABLE IF NOT EXISTS successors (rank INTEGER PRIMARY KEY, word); COMMIT;"""
+            CREATE TABLE IF NOT EXISTS writes (site, place, time, frames); COMMIT;"""
         )
         self._lock = Lock()
         self._attached: dict[RpcConnection, int] = {}
@@ -104,31 +91,18 @@ class MirrorServer:
                 raise ConnectionAbortedError from error
         connection.send(answer)
 
-    def _answer(
-        self, connection: RpcConnection, request: Attach | Successors | GetLastWrites | FetchWrites
-    ) -> object:
+    def _answer(self, connection: RpcConnection, request: Attach | GetLastWrites | FetchWrites) -> object:
         if isinstance(request, FetchWrites):
             return self._fetch(request)
-        if isinstance(request, Successors):
-            self._db.execute(
-                "REPLACE INTO successors VALUES (?, ?)", (self._rank(connection), json.encode(request))
-            )
-            return None
         self._attached = {other: rank for other, rank in self._attached.items() if rank != request.rank}
         if isinstance(request, Attach):
             self._attached[connection] = request.rank
             return {site: self._position(site, count) for site, count in request.counts.items()}
-        stored = self._db.execute("SELECT word FROM successors WHERE rank = ?", (request.rank,)).fetchone()
-        times = {site: self._positions.get(site, _EMPTY)[1] for site in request.sites}
-        return LastWrites(times, json.decode(stored[0], type=Successors) if stored else None)
-
-    def _rank(self, connection: RpcConnection) -> int:
-        if connection not in self._attached:  # a delayed write must not undo later ones
-            raise ConnectionAbortedError
-        return self._attached[connection]
+        return {site: self._positions.get(site, _EMPTY)[1] for site in request.sites}
 
     def _append(self, connection: RpcConnection, appends: list[Append]) -> int:
-        self._rank(connection)
+        if connection not in self._attached:  # a delayed write must not undo later ones
+            raise ConnectionAbortedError
         with self._db:
             self._db.execute("BEGIN")
             for append in appends:

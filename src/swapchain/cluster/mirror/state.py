@@ -14,7 +14,8 @@ _await_post: Final = _native.await_post
 # The head
 _LATE: Final = 0  # the mirror is not waited for any longer
 _ROLLBACKS: Final = 1  # odd during one
-_PRESENCE: Final = 2  # how often the machines that are present have changed
+_WANTED: Final = 2  # a ticket: a count times the number of machines, plus the rank of a complete mirror
+_GRANTED: Final = 3  # the last ticket whose mirror a majority has recorded
 _HEAD: Final = 8
 
 # A row for each slot, which starts with the site's semaphore
@@ -90,8 +91,14 @@ class MirrorState:
     def is_cut(self, slot: i64, time: i64) -> bool:
         return time < self._cells[self._rows + _ROW * slot + _CUT]
 
-    def presence(self) -> i64:
-        return self._cells[self._head + _PRESENCE]
+    def want(self, rank: int) -> int:
+        """That machine has a complete mirror. Returns a ticket, which is `granted` once the mirror may be used."""
+        count = int(self._cells[self._head + _WANTED]) // self._machines + 1
+        ticket = self._cells[self._head + _WANTED] = count * self._machines + rank
+        return ticket
+
+    def granted(self, ticket: int) -> bool:
+        return self._cells[self._head + _GRANTED] == ticket
 
     def present(self) -> list[int]:
         _fence()
@@ -107,10 +114,16 @@ class MirrorState:
         self._count(_ROLLBACKS)
 
     def set_present(self, ranks: list[int]) -> None:
-        if sorted(ranks) != self.present():
-            for rank in range(self._machines):
-                self._cells[self._present + rank] = int(rank in ranks)
-            self._count(_PRESENCE)
+        for rank in range(self._machines):
+            self._cells[self._present + rank] = int(rank in ranks)
+
+    def wanted(self) -> tuple[int, int]:
+        """The latest ticket and its rank, which is -1 if there is none."""
+        ticket = int(self._cells[self._head + _WANTED])
+        return ticket, ticket % self._machines if ticket else -1
+
+    def grant(self, ticket: int) -> None:
+        self._cells[self._head + _GRANTED] = ticket
 
     def _count(self, cell: i64) -> None:
         _fence()

@@ -13,6 +13,7 @@ from typing import Any, Final, Self
 from msgspec import DecodeError, msgpack
 
 from swapchain.cluster.net import tls
+from swapchain.cluster.net.strangers import Strangers
 
 Address = tuple[str, int]
 
@@ -115,18 +116,19 @@ def serve(
     `divert` sees each connection before the handshake, and returns True if it has taken it.
     """
 
-    def serve_caller(connection: socket.socket) -> None:
-        with suppress(OSError, DecodeError):
-            connection.settimeout(_HANDSHAKE_TIMEOUT)
-            if divert is not None and divert(connection):
-                return
-            with closing(RpcConnection(connection, key, calling=False)) as rpc:
-                while True:
-                    handle(rpc)
+    def greet(connection: socket.socket) -> RpcConnection | None:
+        connection.settimeout(_HANDSHAKE_TIMEOUT)
+        return None if divert and divert(connection) else RpcConnection(connection, key, calling=False)
+
+    def serve_caller(rpc: RpcConnection) -> None:
+        with suppress(OSError, DecodeError), closing(rpc):
+            while True:
+                handle(rpc)
 
     def accept() -> None:
+        strangers = Strangers()
         while listener.fileno() >= 0:
-            with suppress(OSError, RuntimeError):  # the latter at the limit of processes
-                Thread(target=serve_caller, args=(listener.accept()[0],), daemon=True).start()
+            with suppress(OSError):
+                strangers.admit(listener.accept()[0], greet, serve_caller)
 
     Thread(target=accept, daemon=True).start()

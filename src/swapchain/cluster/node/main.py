@@ -55,7 +55,7 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
         _make_endpoint(context, command, runtime)
         if options.stay_up:
             gateway = Gateway(context.folder.path, runtime)
-            host.clients = OutsideClients(runtime, gateway, options)
+            host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve)
             gateway.on_offer = host.clients.on_offer
             if not command.asking:
                 host.clients.cancel_soon()

@@ -5,6 +5,7 @@ from threading import Event, Thread
 from time import monotonic
 from typing import Final, Protocol
 
+from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.config import RunOptions
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.files.space import announced_full
@@ -14,6 +15,7 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 
 _HOLD: Final = 0.05  # wall seconds from a pair's opening in which no lease ends unused, if no speed is given
 _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulated time to move
+_RETRY: Final = 0.02  # wall seconds, while the site has no right to serve
 # An outside client may ask for anything, for any time, so a drain gives it only so many base timeouts.
 _GRACE: Final = 20
 
@@ -33,12 +35,16 @@ class ClientServer(Protocol):
 class OutsideClients(Timer):
     """It fires to serve them. A lease lasts as long in wall time as the speed says, even while time catches up."""
 
-    def __init__(self, runtime: SocketRuntime, gateway: ClientServer, options: RunOptions) -> None:
+    def __init__(
+        self, runtime: SocketRuntime, gateway: ClientServer, options: RunOptions, right: RightToServe
+    ) -> None:
         super().__init__()
         assert isinstance(runtime.node, Endpoint)
         self._runtime = runtime
         self._endpoint = runtime.node
         self._gateway = gateway
+        self._right = right
+        self._held_back = False
         self._speed = options.speed or options.fastest
         self._hold = 0.0 if options.speed else _HOLD
         self._last_chances: dict[LastChance, None] = {}
@@ -57,25 +63,32 @@ class OutsideClients(Timer):
             self._have_served()
 
     def on_timer(self, now: int) -> None:
+        self._held_back = not self._may_serve(now, [])
+        if self._held_back:
+            return
         self._gateway.serve(now)
         self._overdue = False
         self._have_served()
 
-    def on_offer(self, pair: Pair) -> None:
-        """A pair has opened for a program that is attached."""
+    def on_offer(self, pair: Pair, attached: bool) -> None:
+        """A pair has opened. Time waits for its use only if a program is attached."""
         seconds = float(pair.closes - self._runtime.clock()) / 1e6 / self._speed
-        chance = LastChance(self, pair.chain, monotonic() + max(seconds, self._hold))
+        chance = LastChance(
+            self, pair.chain, pair.peer, monotonic() + max(seconds, self._hold) if attached else 0.0
+        )
         self._last_chances[chance] = None
         self._runtime.set_timer(chance, pair.closes - 1)
 
     def wait_for_use(self, now: int, chance: "LastChance") -> None:
         """Time stands still here until the pair is used, or the program has had its share of wall time."""
         del self._last_chances[chance]
-        while self._endpoint.usable(now, chance.chain):
+        while chance.until and self._endpoint.usable(now, chance.chain):
             self._runtime.stand_still()
             readable = self._poll(max(chance.until - monotonic(), 0.0))
             self._runtime.go_on()
             if not readable or monotonic() > chance.until + _HOLD:  # a flood must not prolong it
+                return
+            if not self._may_serve(now, [chance.peer]):
                 return
             self._gateway.serve(now)
             self._endpoint.flush(now)
@@ -86,6 +99,11 @@ class OutsideClients(Timer):
         runtime.set_timer(
             _Cancel(runtime, self._endpoint, self._gateway), int(runtime.bounds.highest()) + grace
         )
+
+    def _may_serve(self, now: int, peers: list[int]) -> bool:
+        """The gateway carries out only commands that it had read before this was asked."""
+        usable = [chance.peer for chance in self._last_chances if self._endpoint.usable(now, chance.chain)]
+        return self._right.allows(self._runtime.now, peers + usable)
 
     def _have_served(self) -> None:
         self._waiting = False
@@ -102,18 +120,20 @@ class OutsideClients(Timer):
             self._served.clear()
             self._waiting = True
             self._runtime.bounds.wake(self._runtime.place)
-            while not self._served.wait(_OVERDUE):
-                if announced_full():
-                    self._overdue = True
+            overdue_at = monotonic() + _OVERDUE
+            while not self._served.wait(_RETRY):
+                self._overdue = monotonic() > overdue_at and announced_full()
+                if self._overdue or self._held_back:
                     self._runtime.bounds.wake(self._runtime.place)
 
 
 class LastChance(Timer):
     """It fires in the last microsecond of a pair's lease."""
 
-    def __init__(self, clients: OutsideClients, chain: int, until: float) -> None:
+    def __init__(self, clients: OutsideClients, chain: int, peer: int, until: float) -> None:
         super().__init__()
         self.chain = chain
+        self.peer = peer
         self.until = until  # wall time
         self._clients = clients
 

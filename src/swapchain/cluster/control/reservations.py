@@ -1,0 +1,71 @@
+"""What each machine has reserved, as this one has stored it: `DIR/reservations`."""
+
+import os
+from collections.abc import Iterable
+from pathlib import Path
+from threading import Lock
+from typing import Final
+
+from msgspec import Struct, json
+
+from swapchain.errors import BadInput
+from swapchain.files.durable import write_durably
+from swapchain.files.space import with_reserve
+
+FORMAT: Final = 1
+NO_MIRROR: Final = -1
+
+_LINE: Final = 256  # bytes; within one sector and in place, so it needs no free space and is never torn
+
+# A host's first simulated time, and a count. That time is reserved first, so the next host's epochs are higher.
+Epoch = tuple[int, int]
+
+
+class Reservation(Struct, frozen=True, array_like=True):
+    """All that a machine may have used."""
+
+    epoch: Epoch = (-1, 0)
+    limit: int = 0  # it uses only earlier times
+    mirror_epoch: Epoch = (-1, 0)
+    mirror: int = NO_MIRROR  # the rank that has its confirmed writes
+
+
+def covering(reservations: Iterable[Reservation]) -> Reservation:
+    """One that reserves as much as any of these, which are of one machine."""
+    found = [Reservation(), *reservations]
+    latest = max(found, key=lambda r: r.mirror_epoch)
+    return Reservation(
+        max(r.epoch for r in found), max(r.limit for r in found), latest.mirror_epoch, latest.mirror
+    )
+
+
+class Reservations:
+    """The file has a line with its format, and then one for each rank."""
+
+    def __init__(self, folder: Path, machines: int) -> None:
+        self._path, self._lock = folder / "reservations", Lock()
+        self.by_rank = [Reservation()] * machines  # it changes only once the disk has
+        if self._path.exists():
+            head, *lines = self._path.read_bytes().splitlines()
+            if json.decode(head, type=int) > FORMAT:
+                raise BadInput(f"{self._path}: has a newer format than this swapchain's {FORMAT}; upgrade")
+            self.by_rank = [json.decode(line, type=Reservation) for line in lines]
+
+    def store(self, changes: dict[int, Reservation]) -> None:
+        with self._lock:
+            self._write(changes)
+
+    def cover(self, tables: list[list[Reservation]]) -> None:
+        """Take in what other machines have stored."""
+        with self._lock:
+            self._write(dict(enumerate(map(covering, zip(self.by_rank, *tables, strict=True)))))
+
+    def _write(self, changes: dict[int, Reservation]) -> None:
+        by_rank = [changes.get(rank, stored) for rank, stored in enumerate(self.by_rank)]
+        content = b"".join(json.encode(line).ljust(_LINE - 1) + b"\n" for line in (FORMAT, *by_rank))
+        if self._path.exists():
+            with open(os.open(self._path, os.O_WRONLY | os.O_DSYNC), "wb", buffering=0) as file:
+                with_reserve(lambda: os.pwrite(file.fileno(), content, 0))
+        else:
+            write_durably(self._path, content)
+        self.by_rank = by_rank

@@ -1,0 +1,101 @@
+"""Has this machine's reservation recorded by a majority of the machines, and records theirs.
+
+A host asks for one reservation at a time, in its heartbeats. The others store it, and say so in theirs.
+`models/join.pml` is the model.
+"""
+
+from pathlib import Path
+from threading import Lock, Thread
+from typing import Final
+
+from msgspec.structs import replace
+
+from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.reservations import NO_MIRROR, Reservation, Reservations
+from swapchain.cluster.mirror.state import MirrorState
+
+_LOOK_EVERY: Final = 0.02  # wall seconds
+
+
+class Majority:
+    def __init__(self, folder: Path, rank: int, membership: Membership, mirror: MirrorState) -> None:
+        self.stored = Reservations(folder, len(membership.peers) + 1)
+        self._rank = rank
+        self._membership = membership
+        self._mirror = mirror
+        self._origin: int | None = None
+        self._asked: Reservation | None = None
+        self._recorded: Reservation | None = None  # the last that this host has asked for and got
+        self._lock = Lock()  # for the next two
+        self._wanted_limit = 0
+        self._usable_limit = 0
+        for other, peer in membership.peers.items():
+            peer.stored = self.stored.by_rank[other]
+
+    def start(self) -> None:
+        """From now on this host records the others' reservations, whether or not it has joined."""
+        Thread(target=self._work, daemon=True).start()
+
+    def begin(self, origin: int) -> None:
+        """This host has learnt what its machine had reserved, and goes on from this time."""
+        self._origin = origin
+        self._membership.news.set()
+
+    def reserve(self, limit: int) -> int:
+        """Ask for this limit of the clock. Returns how much of it may be used now."""
+        with self._lock:
+            if limit != self._wanted_limit:
+                self._wanted_limit, self._usable_limit = limit, min(limit, self._usable_limit)
+                self._membership.news.set()
+            return self._usable_limit
+
+    def awaited(self) -> list[int]:
+        """The machines that have not recorded the reservation, if it lacks a majority."""
+        if (asked := self._asked) is None:
+            return []
+        membership = self._membership
+        have = {rank for rank, beat in membership.alive().items() if beat.stored == asked}
+        return [] if membership.is_majority(have) else sorted(membership.peers.keys() - have)
+
+    def _work(self) -> None:
+        while True:
+            self._membership.news.wait(_LOOK_EVERY)
+            self._membership.news.clear()
+            try:
+                self._record_others()
+                self._advance()
+            except OSError:  # a disk that fails records nothing, and is tried again
+                continue
+
+    def _record_others(self) -> None:
+        peers = self._membership.peers
+        asked = {rank: peer.asks for rank, peer in peers.items()}
+        if new := {rank: r for rank, r in asked.items() if r is not None and r != peers[rank].stored}:
+            self.stored.store(new)
+            for rank, reservation in new.items():
+                peers[rank].stored = reservation
+                self._membership.send_to(rank)
+
+    def _advance(self) -> None:
+        if self._origin is None or self.awaited():
+            return
+        if self._asked is not None:
+            self._recorded, self._asked = self._asked, None
+            with self._lock:
+                self._usable_limit = min(self._recorded.limit, self._wanted_limit)
+        last, recorded = self._recorded or self.stored.by_rank[self._rank], self._recorded is not None
+        epoch = self._origin, last.epoch[1] + 1
+        wanted = replace(last, limit=self._wanted_limit)
+        ticket, mirror = self._mirror.wanted()
+        if recorded and mirror != NO_MIRROR:
+            if mirror == last.mirror and last.mirror_epoch[0] == self._origin:
+                self._mirror.grant(ticket)
+            else:
+                wanted = replace(wanted, mirror_epoch=epoch, mirror=mirror)
+        if wanted != last or not recorded:
+            self._ask(replace(wanted, epoch=epoch))
+
+    def _ask(self, reservation: Reservation) -> None:
+        self.stored.store({self._rank: reservation})
+        self._asked = self._membership.state.reservation = reservation
+        self._membership.send_now()

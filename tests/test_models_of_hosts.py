@@ -1,0 +1,64 @@
+"""Spin checks every state of the models of hosts, and finds a counterexample when a guard is taken out."""
+
+import pytest
+from test_models import broken_property
+
+pytestmark = pytest.mark.needs("spin", "gcc")
+
+
+@pytest.mark.parametrize(
+    "bounds",
+    [
+        *(f"N={machines} {part}" for machines in (1, 2, 3) for part in ("CLOCK", "")),
+        "N=4 CLOCK STARTS=1",
+        "N=4 STARTS=1 LOSSES=1",
+        "N=5 CLOCK STARTS=1 LAST=1",
+        "N=5 STARTS=1 LOSSES=1 LAST=1",
+    ],
+)
+def test_no_time_is_used_twice_and_no_confirmed_write_is_lost(tmp_path, bounds):
+    assert broken_property(tmp_path, "join", bounds, "-O1") is None
+
+
+@pytest.mark.parametrize(
+    ("switches", "broken"),
+    [
+        ("N=3 HEAR_A_MAJORITY", "nothing_lost"),
+        ("N=3 CLOCK HEAR_A_MAJORITY", "time_is_new"),
+        ("N=4 USE_BEFORE_RECORDED", "nothing_lost"),
+        ("N=3 CLOCK USE_BEFORE_RECORDED", "time_is_new"),
+        ("N=4 CLOCK ONE_ACK", "time_is_new"),
+        ("N=3 CLOCK KEEP_THE_HIGHER_LIMIT", "time_is_new"),
+        ("N=3 CLOCK LEARN_NOTHING", "time_is_new"),
+        ("N=5 CLOCK NO_WAIT STARTS=1 LAST=1", "time_is_new"),
+        ("N=4 SKIP_THE_HOLDER", "nothing_lost"),
+        ("N=4 RECORD_BEFORE_COPYING", "nothing_lost"),
+    ],
+)
+def test_each_guard_of_joining_is_needed(tmp_path, switches, broken):
+    assert broken_property(tmp_path, "join", f"{switches} ONLY={broken}") == broken
+
+
+def test_all_hosts_can_start_at_once_because_they_answer_before_they_serve(tmp_path):
+    assert broken_property(tmp_path, "join", "ONLY=never_back") == "never_back"
+    assert broken_property(tmp_path, "join", "ONLY=never_back ANSWER_ONLY_WHEN_SERVING") is None
+
+
+def test_no_use_succeeds_that_was_sent_after_the_other_machine_had_left_the_pair_behind(tmp_path):
+    assert broken_property(tmp_path, "away", "", "-O1") is None
+    assert broken_property(tmp_path, "away", "ONLY=never_used") == "never_used"
+
+
+@pytest.mark.parametrize(
+    "switch",
+    [
+        "NO_GRANTS",
+        "TIME_FROM_ARRIVAL",
+        "GRANT_IN_FULL",
+        "NO_CATCHING_UP",
+        "GIVE_UP_ON_THE_PEER",
+        "ASK_BEFORE_READING",
+    ],
+)
+def test_each_guard_of_the_right_to_serve_is_needed(tmp_path, switch):
+    assert broken_property(tmp_path, "away", f"{switch} ONLY=no_late_use") == "no_late_use"
