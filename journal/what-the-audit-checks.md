@@ -61,6 +61,8 @@ because a host logs a crash only when it notices it.
 - Each command names the chain that its memory holds, and a memory that the node has.
 - No try of a link is loaded twice under one identity. An identity spans at most two links and one swap at a
   relay, one link, lease and opening at an endpoint, and two endpoints.
+- From the disks alone, so also where a trace is lost: no identity is delivered in two of a site's ledgers, and the times of a
+  stream's `Epoch` entries do not go back.
 - A circuit keeps to one route and loads no try twice, over all its segments. A pair has one identity at both ends. The sequencer
   made it, and no other pair, chain or circuit has it.
 

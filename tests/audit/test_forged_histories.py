@@ -158,3 +158,24 @@ def test_a_forged_ledger_is_noticed(run, monkeypatch, disks, forge, heading, wor
     rewrite(run, disks, forge)
     findings = audit(run).findings
     assert any(words in finding for finding in findings.get(heading, [])), findings
+
+
+def test_an_identity_in_two_ledgers_is_noticed_without_any_trace(run):
+    with closing(Store(run.disk(run.number("beech")))) as store:
+        other = fold(store.frames())[run.number("dogwood")][0]
+    chain = next(entry.chain for entry in other if isinstance(entry, e.Delivered))
+
+    def reuse(stream, pairs):
+        stream[pairs[0]] = replace(stream[pairs[0]], chain=chain)
+
+    rewrite(run, ["beech", "clover"], reuse)
+    for trace in run.path.glob("traces/*.trace"):
+        trace.unlink()
+    assert audit(run).findings["memory"] == [
+        f"beech has pair {chain} as delivered both with clover and with dogwood"
+    ]
+
+
+def test_a_clock_that_went_back_across_a_restart_is_noticed(run):
+    rewrite(run, ["beech", "clover"], lambda stream, _: stream.extend([e.Epoch(900_000), e.Epoch(800_000)]))
+    assert "its clock went back" in audit(run).findings["memory"][0]

@@ -1,14 +1,33 @@
 """Puts together one ledger from its two ends' disks, and works out when each entry was on both."""
 
+from itertools import pairwise
+
 import numpy as np
 
 from swapchain.audit.checks.disturbances import drain_trouble
 from swapchain.audit.context import RunContext
-from swapchain.audit.findings import Findings, Heading
+from swapchain.audit.findings import Findings, Heading, ms
 from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
-from swapchain.formats.entries import Entry, Epoch
+from swapchain.formats.entries import ID_NODES, Entry, Epoch
 from swapchain.storage.store import Streams
+
+
+def check_one_ledger_each(
+    context: RunContext, node: int, chains: Rows, peers: Rows, findings: Findings
+) -> None:
+    """Of the delivered pairs on one site's disk. This needs no trace, so it also holds where one is lost."""
+    order = np.argsort(chains)
+    chains, peers = chains.take(order), peers.take(order)
+    findings.flag(
+        "memory",
+        (chains[1:] == chains[:-1]) & (peers[1:] != peers[:-1]),
+        chains[1:] // ID_NODES,
+        lambda i: (
+            f"{context.name(node)} has pair {chains[i]} as delivered both with "
+            f"{context.name(peers[i : i + 2].min())} and with {context.name(peers[i : i + 2].max())}"
+        ),
+    )
 
 
 class Syncs:
@@ -87,6 +106,13 @@ class MergedLedger:
     def _agreed(self, stream: int) -> list[int]:
         entries, error = self.streams[stream], self.context.clock_error
         epochs = [(entry.boot - error, i) for i, entry in enumerate(entries) if type(entry) is Epoch]
+        for (earlier, _), (later, place) in pairwise(epochs):
+            if later < earlier:
+                who = self.context.name(self.nodes[stream])
+                message = (
+                    f"{who} restarted at {ms(later + error)}, at entry {place}, after {ms(earlier + error)}"
+                )
+                self.report("memory", later + error, f"{message}: its clock went back")
         stored = [self._stored(end, stream, epochs) for end in (0, 1)]
         # An entry may have reached a disk during a gap in its trace, unless it was written after the gap.
         for end, trace_state in enumerate(self.trace_states):

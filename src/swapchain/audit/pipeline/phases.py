@@ -22,7 +22,7 @@ from msgspec import Struct
 from swapchain.audit.checks.disturbances import FaultMap
 from swapchain.audit.checks.entanglement import Chains
 from swapchain.audit.checks.leases import Ends
-from swapchain.audit.checks.ledgers import MergedLedger
+from swapchain.audit.checks.ledgers import MergedLedger, check_one_ledger_each
 from swapchain.audit.checks.memories import TraceChunk, names_no_memory
 from swapchain.audit.checks.min_delays import MIN_DELAY, MinDelays, delays_near
 from swapchain.audit.checks.notifications import Notifications
@@ -57,7 +57,7 @@ from swapchain.audit.rows import (
 )
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.formats import records as r
-from swapchain.formats.entries import ID_NODES
+from swapchain.formats.entries import ID_NODES, Delivered
 
 _TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR, r.CANCEL)
 _OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
@@ -113,7 +113,7 @@ class Auditor:
                 min_delays = delays_near(self.context, trace_state.node, peers)
                 self.exchange.write("min-delays", 0, source, min_delays.tobytes())
                 if self.until == NEVER:
-                    self._map_disk(trace_state, source)
+                    self._map_disk(trace_state, source, totals.findings)
         for scatter in out.values():
             scatter.flush()
         return trace_states, totals
@@ -167,13 +167,16 @@ class Auditor:
         peers.update(chunk["b"][detached].tolist())
         return pick(chunk, ~detached)
 
-    def _map_disk(self, trace_state: TraceState, source: str) -> None:
+    def _map_disk(self, trace_state: TraceState, source: str, findings: Findings) -> None:
         if self.context.facts is None and self.context.header.engine == "sim":
             # A simulated disk is saved in batches, so a killed `sim` leaves it behind.
             trace_state.disk = False
             return
         # One write for each bucket, since a file is opened for each.
+        pairs = [np.zeros((0, 2), np.int64)]
         for frames in read_disk(self.context.folder.disk(trace_state.node), trace_state):
+            named = [(x.chain, f.peer) for f in frames for x in f.entries if type(x) is Delivered]
+            pairs.append(np.array(named, np.int64).reshape(-1, 2))
             buckets = self.buckets.of_ledgers(
                 np.array(trace_state.node), np.array([f.peer for f in frames], int)
             )
@@ -182,6 +185,8 @@ class Auditor:
                     encode_frame(trace_state.node, frames[i]) for i in np.flatnonzero(buckets == bucket)
                 )
                 self.exchange.write("disks", bucket, source, data)
+        chains, peers = np.concatenate(pairs).T
+        check_one_ledger_each(self.context, trace_state.node, chains, peers, findings)
 
     @cached_property
     def _min_delays(self) -> MinDelays:
