@@ -46,13 +46,14 @@ HOT = [
     "sim/disk.py",
     "sim/scheduler.py",
 ]
-# Exceptions to HOT. `mapped_cells` needs ctypes, and `capacity` SciPy. The next two call plug-ins.
+# Exceptions to HOT. `mapped_cells` needs ctypes, and `capacity` SciPy. The next three call plug-ins.
 # The last three hold msgspec's classes, which it builds itself.
 INTERPRETED = [
     "**/__init__.py",
     "storage/mapped_cells.py",
     "planning/capacity/*.py",
-    "policies/loading.py",
+    "policies/custom.py",
+    "planning/timetables/custom_order.py",
     "planning/routes/custom_route.py",
     "planning/circuits/table.py",
     "planning/timetables/table.py",

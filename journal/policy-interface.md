@@ -1,5 +1,7 @@
 # What a researcher writes
 
+[Mistakes in a researcher's own code](mistakes-in-own-code.md) replaces what this says of errors during a run.
+
 ## The problem
 
 A researcher could only give load times for a timetable. Nothing could react to which links were up, so no policy of the

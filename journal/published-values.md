@@ -50,3 +50,19 @@ Forty further seeds give 149.74 ± 0.22. We kept the first eight. `doubling` gav
 
 `scheduler = "auto"` gave the same figures as `greedy`. The examples say `greedy`, since a booked circuit's length is limited by
 the calendar, and its end loses half-built segments.
+
+## Swaps that fail in the same slot
+
+All five values had either two links or swaps that never fail, or else a policy that waits. Four sure links with swaps of 0.5
+must take 8 slots, and took 6.73. With zero delays nodes took turns by number, so the first relay's failure reached the second
+before that had swapped, and it kept its other half. Delays of 1 µs gave 8, which showed the cure: an instant has rounds, as in
+a VHDL simulator, and what is sent in one arrives in the next. Changing the relay, so that it decides only at the end of an instant,
+would have mended this case alone. The benchmark now solves the model's Markov chain itself, for any length.
+
+## The cut-off that nobody set
+
+`nested` gave 3.45 pairs a second on eight poor links, and 4.34 with a cut-off of 90 s that could never apply. We first suspected
+the planner's own cut-off, but no trace had a `cut off` record. They had 6,937 `unwanted` ones against 1,520, and 1,561 circuits for 690
+pairs. A circuit for one pair was booked for about one mean wait, and its end discarded every good segment. Setting any cut-off
+happened to select a long circuit. Where a circuit has the network to itself, it now lasts for 20 waits or 20 lifetimes, whichever is
+less, and closes as before once no pair is wanted.

@@ -1,5 +1,7 @@
 # Ticks, and delays of 0
 
+[Published values](published-values.md#swaps-that-fail-in-the-same-slot) replaces what this says of the order within one instant.
+
 ## The problem
 
 The literature counts time in slots, and its messages take no time. We had neither. A delay had to be positive, and a link

@@ -38,6 +38,7 @@ def simulate(scenario: Where = None, overrides: Overrides = (), *, out: str | Pa
     if run.summary.interrupted:
         raise KeyboardInterrupt
     write_summary(run.folder, run.summary, started)
+    run.summary.raise_policy_errors()
     return run
 
 
@@ -63,6 +64,8 @@ def run_cluster(
             text=True,
             env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},  # for a swap order of the user's own
         )
+    if done.returncode == 3 and (place.path / "summary.json").exists():
+        place.run().summary.raise_policy_errors()
     if done.returncode not in (0, 1):
         raise (BadInput if done.returncode == 2 else RunFailed)(
             done.stderr.strip().removeprefix("swapchain: ")

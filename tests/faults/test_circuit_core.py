@@ -1,6 +1,8 @@
 """What a circuit's core does under any policy: skip failed tries, share memories, and outlive a fault."""
 
+import sys
 from math import sqrt
+from types import SimpleNamespace
 
 import pytest
 from faults.rig import SURE, A, B, audited, line, network, one
@@ -8,9 +10,10 @@ from faults.rig import SURE, A, B, audited, line, network, one
 from swapchain.formats import records
 from swapchain.formats.scenario_model import Ask, Link
 from swapchain.hardware.device import GoodTries, QuantumLink
+from swapchain.plugins.mistakes import Mistakes
 from swapchain.policies import LEFT, RIGHT, Clear, Discard, Segment, Swap, View, Wait
+from swapchain.policies.custom import CustomPolicy
 from swapchain.protocol.calendar import Calendar, MemoryDemand
-from swapchain.protocol.circuit.consult import consult
 from swapchain.protocol.circuit_calendar import CircuitCalendar
 
 GREEDY = "protocol.scheduler=greedy"
@@ -54,13 +57,19 @@ def test_pairs_come_again_soon_after_a_fault(tmp_path, kind, node, do):
     assert run.summary.expired == 0 and delivered[delivered > 200_000].min() < 350_000
 
 
-def test_a_policys_nonsense_is_left_out():
+def test_a_policys_nonsense_is_left_out(monkeypatch):
     left, right = Segment(0, LEFT, 0, 1, 0, 0, 1.0), Segment(0, RIGHT, 2, 1, 0, 0, 1.0)
-    view, swap, clear = View(1, 2, (0, 2), [left], [right]), Swap(left, right), Clear(LEFT, 1)
+    view, swap, clear = View(1, 2, (0, 2), [left], [right], 1), Swap(left, right), Clear(LEFT, 1)
     nowhere = Segment(0, 2, 0, 1, 0, 0, 1.0)
     nonsense = [Swap(left, left), Swap(right, left), Discard(nowhere), Wait(-1.0), Wait(float("nan")), None]
-    assert consult(lambda _: [*nonsense, swap, *[clear] * 100], view) == [swap, clear]
-    assert consult(lambda _: [swap, 1 / 0], view) == []
+    answers = [[*nonsense, swap, *[clear] * 100]]
+    module = SimpleNamespace(policy=lambda asked: answers.pop() if asked.seed else [])
+    monkeypatch.setitem(sys.modules, "careless", module)
+    policy = CustomPolicy("careless:policy", mistakes := Mistakes())
+    swapped, cleared = policy(view)
+    assert (swapped.left, swapped.right, cleared.side, cleared.relays) == (left, right, LEFT, 1)
+    assert mistakes.count == len(nonsense)
+    assert policy(view) == [] and mistakes.count == len(nonsense) + 1  # it raises
 
 
 def test_a_booking_that_arrives_in_time_for_a_nodes_own_links_is_taken(tmp_path):

@@ -97,3 +97,4 @@ def test_a_rule_that_ignores_damage_gives_no_route_round_it(mine):
     planner = Planner(Network(with_a_slow_short_cut(route=rule)))
     assert planner.offer(0, 4, KEEP).plans
     assert planner.detour(0, 4, KEEP, frozenset([(1, 2)])).reason == NO_ROUTE
+    assert planner.mistakes.count == 1 and "which is not a path" in planner.mistakes.first

@@ -16,9 +16,11 @@ from swapchain.audit.findings import HEADINGS, Findings, Heading, ms
 from swapchain.audit.pipeline.partial_result import WAIT, PartialResult
 from swapchain.audit.rows import NEVER, Rows
 from swapchain.audit.traces import TraceState
+from swapchain.errors import RunFailed
 from swapchain.files.durable import sync
 from swapchain.formats.folder import EngineFacts, RunFolder
 from swapchain.formats.scenario_model import micros
+from swapchain.plugins.mistakes import describe_mistakes
 
 _TRUSTED_LATE_SHARE: Final = 0.01
 _COUNTS: Final = (
@@ -102,6 +104,8 @@ class Summary(Struct, kw_only=True):
     real_faults: int = 0  # crashes, stops and silent machines that nobody injected
     node_crashes: int = 0
     node_errors: list[str] | None = None
+    policy_errors: int = 0
+    first_policy_error: str | None = None
     records_audited: int
     audited_live_until_ms: float | None = None
     violations: dict[Heading, int]
@@ -109,10 +113,16 @@ class Summary(Struct, kw_only=True):
     unchecked: list[str]
 
     @property
+    def held(self) -> bool:
+        return not (self.node_errors or any(self.violations.values()) or self.unchecked)
+
+    @property
     def exit_status(self) -> int:
-        if self.node_errors:
-            return 3
-        return 1 if any(self.violations.values()) or self.unchecked else 0
+        return 3 if self.node_errors or self.policy_errors else int(not self.held)
+
+    def raise_policy_errors(self) -> None:
+        if self.policy_errors:
+            raise RunFailed(describe_mistakes(self.policy_errors, self.first_policy_error))
 
 
 def write_summary(folder: RunFolder, summary: Summary, started: float | None = None) -> None:
@@ -194,6 +204,8 @@ def summarise(
         faults_fired=len({event.fault for event in context.faults if event.fault >= 0 and not event.undone}),
         node_crashes=facts.node_crashes,
         node_errors=facts.node_errors or None,
+        policy_errors=facts.policy_errors,
+        first_policy_error=facts.first_policy_error,
         records_audited=sum(trace_state.read for trace_state in trace_states),
         violations={heading: findings.counts.get(heading, 0) for heading in HEADINGS},
         findings={

@@ -50,7 +50,7 @@ def fault(
     in_flight: Annotated[int | None, typer.Option(help="after_swap: die with so many swaps unsent.")] = None,
 ) -> None:
     """Inject a fault now. Its times are simulated milliseconds, as in a scenario."""
-    from swapchain.cluster.control.api import Heal, Inject
+    from swapchain.cluster.control.api import Heal
     from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.folder import RunFolder
     from swapchain.scenario.faults import FaultReader
@@ -71,7 +71,7 @@ def fault(
     scenario = RunFolder(folder).scenario()
     now = max(status.now for status in remote.answering().values())
     read = FaultReader(scenario.nodes, scenario.links).read("fault", {"do": do, "at_ms": now / 1000} | table)
-    typer.echo(f"Fault {remote.ask_any(Inject(read), int)}: {do} {' '.join(names)}")
+    typer.echo(f"Fault {remote.inject(read)}: {do} {' '.join(names)}")
 
 
 def down(

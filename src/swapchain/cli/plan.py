@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import typer
 
 from swapchain.cli.options import ScenarioArgument, SetOption
-from swapchain.errors import BadInput
+from swapchain.errors import BadInput, RunFailed
 
 
 def plan(
@@ -30,6 +30,7 @@ def plan(
     from swapchain.formats.scenario_model import micros
     from swapchain.planning.network import Network
     from swapchain.planning.planner import Need, Planner
+    from swapchain.plugins.mistakes import describe_mistakes
     from swapchain.scenario.load import load_scenario
 
     if a is not None and b is None:
@@ -49,3 +50,5 @@ def plan(
         least = load.min_fidelity if min_fidelity is None else min_fidelity
         need = Need((kind or load.kind) == "measure", max(micros(load.hold_ms), 1), False, least)
         show_pair(planner, a, b, need, console)
+    if planner.mistakes.count:
+        raise RunFailed(describe_mistakes(planner.mistakes.count, planner.mistakes.first))

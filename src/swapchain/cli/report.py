@@ -66,6 +66,8 @@ def report(
         typer.echo("Not everything could be checked; the page says what.")
     if any(summary.node_errors for summary in summaries):
         typer.echo("A node failed with an error of its own; the page shows it.")
+    if any(summary.policy_errors for summary in summaries):
+        typer.echo("The scenario's own code made errors; the page shows the first.")
     raise typer.Exit(max(summary.exit_status for summary in summaries))
 
 

@@ -14,6 +14,7 @@ from swapchain.audit.summary import Summary, write_summary
 from swapchain.compiled import HOW_TO_COMPILE
 from swapchain.figure_text import ms_text, number_text, rate_text, share_text
 from swapchain.formats.folder import RunFolder
+from swapchain.plugins.mistakes import describe_mistakes
 
 _PROMISES: Final[dict[Heading, str]] = {
     "use": "No pair is used that its other end lacks",
@@ -61,6 +62,9 @@ def show(summary: Summary, console: Console) -> None:
         console.print(text, style="red", soft_wrap=True)
     if len(errors) > _ERRORS_SHOWN:
         console.print(f"... and {len(errors) - _ERRORS_SHOWN:,} more nodes' errors, in summary.json")
+    if summary.policy_errors:
+        mistakes = describe_mistakes(summary.policy_errors, summary.first_policy_error)
+        console.print(f"The run FAILED, so do not use its figures: {mistakes}", style="red", soft_wrap=True)
     if summary.compiled is False:
         console.print(
             f"This run was not compiled, and so slow. To mend that, {HOW_TO_COMPILE}.",

@@ -11,3 +11,4 @@ MESSAGES: Final = 3
 LATE: Final = 4
 DELIVERED: Final = 5
 MEMORIES: Final = 6  # a running mean of the memories in use, in thousandths
+POLICY_ERRORS: Final = 7

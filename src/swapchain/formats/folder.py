@@ -55,6 +55,8 @@ class EngineFacts(Struct):
     refusal_notes: dict[str, str] = {}  # for each reason, one refusal's text
     node_crashes: int = 0  # deaths of node processes that no injected fault caused
     node_errors: list[str] = []  # for each node that failed with an error of its own, the first traceback
+    policy_errors: int = 0  # of the scenario's own policy, routing rule and order
+    first_policy_error: str | None = None
     machines: int = 1
     disk_full: bool = False  # when the nodes were stopped
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say

@@ -12,11 +12,12 @@ from swapchain.planning.prices import Prices
 from swapchain.planning.refusals import no_circuit_note, no_route_note, too_far_note, too_noisy_note
 from swapchain.planning.routes.custom_route import CustomRoute
 from swapchain.planning.routes.router import Router
+from swapchain.planning.timetables.custom_order import CustomOrder
 from swapchain.planning.timetables.plan import Plan
-from swapchain.planning.timetables.plugins import CustomOrder
 from swapchain.planning.timetables.search import TimetableSearch
 from swapchain.planning.timetables.timing import Requirements, Timing
 from swapchain.planning.tries import Hop
+from swapchain.plugins.mistakes import Mistakes
 from swapchain.policies.loading import find_policy
 
 _MOST_OFFERS: Final = 200_000
@@ -60,11 +61,12 @@ class Planner:
         protocol = network.scenario.protocol
         self.network = network
         self.router = Router(network)
-        self._order = _find_order(network, protocol.order)
+        self.mistakes = Mistakes()
+        self._order: Order = ORDERS.get(protocol.order) or CustomOrder(network, protocol.order, self.mistakes)
         self._aligned: bool = protocol.order == "auto"
         self._commit: str = protocol.commit
-        self.policy = find_policy(protocol.order, protocol.policy)
-        self._custom_route = CustomRoute(network, protocol.route) if protocol.route else None
+        self.policy = find_policy(protocol.order, protocol.policy, self.mistakes)
+        self._custom_route = CustomRoute(network, protocol.route, self.mistakes) if protocol.route else None
         self._offers: dict[tuple[int, int, Need], PlanSet] = {}
 
     def offer(self, src: int, dst: int, need: Need) -> PlanSet:
@@ -215,14 +217,3 @@ class Planner:
         if plan.slack >= 0:
             return PlanSet([], LOW_FIDELITY, too_noisy_note(self.network, plan), plan)
         return PlanSet([], TOO_FAR, too_far_note(self.network, plan), plan)
-
-
-def _find_order(network: Network, name: str) -> Order:
-    """A researcher's own order is tried out at once, so that a mistake in it stops a run before it starts."""
-    if name in ORDERS:
-        return ORDERS[name]
-    order = CustomOrder(name)
-    for span in [span for spans in network.spans for span in spans.values()][:1]:
-        for hops in range(2, 13):
-            order.schedules([Hop(network, span, 1, 1)] * hops)
-    return order.schedules

@@ -1,4 +1,4 @@
-"""What a policy may ask of its relay. The relay checks each action, and leaves out any that it cannot carry out."""
+"""What a policy may ask of its relay. `custom` checks the actions of a researcher's own."""
 
 from collections.abc import Callable, Iterable
 from typing import Final

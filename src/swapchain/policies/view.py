@@ -3,6 +3,7 @@
 The route's nodes have places 0 to `hops`. The left side leads to place 0, which is the end that booked the circuit.
 """
 
+from random import Random
 from typing import Final
 
 LEFT: Final = 0
@@ -31,10 +32,19 @@ class Segment:
 
 class View:
     def __init__(
-        self, place: int, hops: int, reach: tuple[int, int], left: list[Segment], right: list[Segment]
-    ) -> None:
+        self, place: int, hops: int, reach: tuple[int, int], left: list[Segment], right: list[Segment],
+        seed: int = 0,
+    ) -> None:  # fmt: skip
         self.place: Final = place
         self.hops: Final = hops
         self.reach: Final = reach  # the two places that this relay joins in the plan's nesting tree
         self.left: Final = left  # in the order of their loads
         self.right: Final = right
+        self.seed: Final = seed  # another for each view, and the same in every run with the scenario's seed
+        self._random: Random | None = None
+
+    @property
+    def random(self) -> Random:
+        if self._random is None:
+            self._random = Random(self.seed)
+        return self._random

@@ -38,7 +38,7 @@ class RunResults:
     @property
     def held(self) -> bool:
         """Whether every promise was checked, and held."""
-        return self.summary.exit_status == 0
+        return self.summary.held
 
     @property
     def window_ms(self) -> tuple[float, float]:

@@ -26,8 +26,8 @@ class SimScheduler:
     A node may run until a message could come from a neighbour, so that neighbour is brought forward first.
     The nodes of one district then take many turns in a row, while the processor's caches still hold them.
 
-    If any delay is 0 there is no horizon. Nodes then take turns within one instant, by number, until none has
-    an event left in it. Each handles its timers before the messages of that instant, as it does with any delay.
+    If any delay is 0 there is no horizon, and an instant has rounds, as if the delay were very short. What is sent in
+    one round arrives in the next. So nodes that act on like causes act together, and none hears of the other first.
     """
 
     def __init__(self, planner: Planner) -> None:
@@ -49,6 +49,17 @@ class SimScheduler:
         self._earliest: i64 = 0  # no node has an event before this
         self._latest: i64 = 0  # and for now none may reach this
         self._running: i64 = 0
+        self._next_round: Final[list[tuple[SimRuntime, int, LinkMessage, int]]] = []
+
+    def carry(self, sender: i64, receiver: i64, due: i64, message: LinkMessage, tag: i64) -> None:
+        far = self.runtimes[receiver]
+        if far is None:
+            return
+        if due == self._earliest:
+            self._next_round.append((far, sender, message, tag))
+        else:
+            far.deliver(sender, due, message, tag)
+            self.wake(receiver, due)
 
     def wake(self, node: i64, due: i64) -> None:
         if due < self._next_turn[node]:
@@ -62,7 +73,11 @@ class SimScheduler:
         one while most are idle, because bringing those forward would then be most of the work.
         """
         turns = self._turns
-        while (due := turns.next_due) < until:
+        while True:
+            if self._next_round and turns.next_due > self._earliest:
+                self._begin_round()
+            if (due := turns.next_due) >= until:
+                return -1
             turns.take()
             node = turns.sender
             if due == self._next_turn[node]:
@@ -72,7 +87,12 @@ class SimScheduler:
                     self._bring(node, self._latest)
                 except InjectedCrash:
                     return self._running
-        return -1
+
+    def _begin_round(self) -> None:
+        for far, sender, message, tag in self._next_round:
+            far.deliver(sender, self._earliest, message, tag)
+            self.wake(far.me, self._earliest)
+        self._next_round.clear()
 
     def _bring(self, node: i64, goal: i64) -> None:
         """Have a node handle all its events before the goal, and any later ones that are safe."""
@@ -107,7 +127,4 @@ class SimRuntime(NodeRuntime):
         super().__init__(planner, me, boot, trace)
 
     def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
-        far = self._scheduler.runtimes[channel.neighbour]
-        if far is not None:
-            far.deliver(self.me, due, message, tag)
-            self._scheduler.wake(channel.neighbour, due)
+        self._scheduler.carry(self.me, channel.neighbour, due, message, tag)

@@ -225,6 +225,8 @@ class Simulation:
             seal(self._folder.trace(node), facts.end)
         for disk in self._disks.values():
             disk.save()
+        facts.policy_errors = self._planner.mistakes.count
+        facts.first_policy_error = self._planner.mistakes.first
         facts.wall_s = time.monotonic() - self._began
         facts.cpu_s = usage.ru_utime + usage.ru_stime
         facts.peak_memory_mb = usage.ru_maxrss / 1024

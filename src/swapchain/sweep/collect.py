@@ -57,8 +57,9 @@ def collect(
     if runs.failures:
         setting, cause = runs.failures[0]
         which = " ".join(f"{key}={word}" for key, word in setting.items())
+        why = str(cause) if isinstance(cause, RunFailed) else repr(cause)
         raise RunFailed(
-            f"{len(runs.failures):,} of {runs.started:,} runs failed; with {which}: {cause!r}"
+            f"{len(runs.failures):,} of {runs.started:,} runs failed; with {which}: {why}"
         ) from cause
 
 

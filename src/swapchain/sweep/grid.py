@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins import Plugin
+from swapchain.plugins.plugin import load_function
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.scenario.settings import as_word
@@ -161,7 +161,7 @@ def _own_code(scenario: Scenario) -> bytes:
     code = b""
     for key in ("order", "policy", "route"):
         if ":" in (name := getattr(scenario.protocol, key)):
-            Plugin(f"protocol.{key}", name)
+            load_function(f"protocol.{key}", name)
             file = getattr(sys.modules[name.partition(":")[0]], "__file__", None)
             code += Path(file).read_bytes() if file and Path(file).is_file() else b""
     return code

@@ -21,7 +21,7 @@ Figures = dict[str, Any]
 _LEFT_OUT: Final = (
     *("scenario", "engine", "processes", "speed", "cpu_s", "peak_memory_mb", "rates_trusted", "interrupted"),
     *("refusal_notes", "window_ms", "findings", "unchecked", "audited_live_until_ms"),
-    *("compiled", "real_faults", "node_crashes", "node_errors"),
+    *("compiled", "real_faults", "node_crashes", "node_errors", "policy_errors", "first_policy_error"),
 )
 
 
@@ -33,6 +33,7 @@ def run_point(point: Point, scratch: Path | None = None) -> Figures:
     summary, pairs = tables.summary, tables.pairs
     if summary.interrupted:
         raise KeyboardInterrupt
+    summary.raise_policy_errors()
     start, stop = (1000 * ms for ms in summary.window_ms or (0, 0))
     fidelities = pairs["fidelity"][(start <= pairs["delivered"]) & (pairs["delivered"] < stop)]
     kept = {k: v for k, v in msgspec.to_builtins(summary).items() if k not in _LEFT_OUT and "wall" not in k}

@@ -109,6 +109,8 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
         machines=machines,
         compiled=all(part.compiled for part in parts),
         node_crashes=sum(part.node_crashes for part in parts),
+        policy_errors=sum(part.policy_errors for part in parts),
+        first_policy_error=next((p.first_policy_error for p in parts if p.first_policy_error), None),
         node_errors=[error for part in parts for error in part.node_errors],
         end=max(part.end for part in parts),
         messages=sum(part.messages for part in parts),

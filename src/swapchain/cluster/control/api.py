@@ -35,6 +35,7 @@ class HostStatus(Struct):
     paused: list[int] = []
     memories: dict[int, float] = {}  # in use lately
     faults: dict[int, Fault] = {}  # in force, or waiting for their moment
+    taken_hold: list[int] = []  # the live faults whose time has come, and which have been carried out
     disk_full: bool = False
     disk_error: str = ""  # why else the write log cannot be written
 

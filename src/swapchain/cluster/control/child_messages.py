@@ -72,6 +72,12 @@ class Refusals(Struct, tag=True):
     notes: dict[str, str]
 
 
+class Mistake(Struct, tag=True):
+    """The first that the scenario's own code has made in this process."""
+
+    text: str
+
+
 class Dying(Struct, tag=True):
     """A fault that waited for its moment has fired."""
 
@@ -95,7 +101,7 @@ Command = (
     | AppendWrites
     | MoveWrites
 )
-Report = Ready | Refusals | Dying | Done | Crashed
+Report = Ready | Refusals | Mistake | Dying | Done | Crashed
 
 _decode = msgpack.Decoder(Command | Report).decode
 

@@ -5,14 +5,18 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from threading import Thread
+from time import monotonic, sleep
 from typing import Any, Final
 
-from swapchain.cluster.control.api import GetStatus, HostStatus
+from swapchain.cluster.control.api import GetStatus, HostStatus, Inject
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import RunFailed
+from swapchain.formats.scenario_model import Fault
+from swapchain.runtime.faults import on_links
 
 _TIMEOUT: Final = 5.0  # wall seconds
+_TAKES_HOLD: Final = 10.0
 
 
 class ControlClient:
@@ -38,6 +42,24 @@ class ControlClient:
         raise RunFailed(
             f"{self.path}: no host could do that: the cluster is starting or stopping{self._log()}"
         )
+
+    def inject(self, fault: Fault) -> int:
+        """Returns its number once it has taken hold: at all its nodes or, on a link, at the ends that are there."""
+        number: int = self.ask_any(Inject(fault), int)
+        touched = {*fault.nodes, *(node for link in fault.links for node in link)}
+        deadline = monotonic() + _TAKES_HOLD
+        while True:
+            hosts = [s for s in self.answering(in_detail=True).values() if touched & s.pids.keys()]
+            behind = [status for status in hosts if number not in status.taken_hold]
+            missing = not hosts or (not on_links(fault) and touched.difference(*(s.pids for s in hosts)))
+            if not behind and not missing:
+                return number
+            if not behind or monotonic() > deadline:
+                why = "the machine of one of its nodes does not answer"
+                if behind:
+                    why = f"simulated time is waiting for {behind[0].waiting_for or 'the nodes'}"
+                raise RunFailed(f"fault {number} is scheduled, but has not taken hold yet: {why}")
+            sleep(0.01)
 
     def answering(self, in_detail: bool = False) -> dict[int, HostStatus]:
         if statuses := self.fetch_statuses(in_detail):

@@ -36,9 +36,7 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask, serve
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.files.space import announced_full
-from swapchain.formats.scenario_model import micros
 
-_TAKES_HOLD: Final = 3.0  # wall seconds for which the answer waits for that
 _NOTICE: Final = 0.15  # wall seconds, for other machines to hear of a live fault before it fires
 
 
@@ -88,10 +86,7 @@ class ControlServer:
         elif isinstance(request, GetStatus):
             connection.send(self._status(request.in_detail))
         elif isinstance(request, FaultSet | Inject | Heal):
-            answer = self._change_faults(request)
-            if isinstance(answer, int):
-                self._await_fault(answer)
-            connection.send(answer)
+            connection.send(self._change_faults(request))
         else:
             self._waiting.add(connection)
             try:
@@ -120,6 +115,7 @@ class ControlServer:
             with self._lock:
                 status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}
                 status.paused, status.faults = sorted(processes.paused), self._injector.in_force()
+                status.taken_hold = self._injector.taken_hold()
                 used = processes.column(counter_layout.MEMORIES)
                 status.memories = {node: used[place] / 1000 for node, place in places.items()}
         return status
@@ -149,12 +145,6 @@ class ControlServer:
             self._membership.state.faults = injector.fault_set.digest()
         self._membership.send_now()
         return answer
-
-    def _await_fault(self, number: int) -> None:
-        """It takes hold once the nodes have reached its time."""
-        deadline, start = monotonic() + _TAKES_HOLD, micros(self._injector.faults[number].at_ms)
-        while self._injector.applied_until < start and monotonic() < deadline:
-            sleep(0.002)
 
     def _soon(self) -> int:
         return self._time.unused() + int(_NOTICE * self._time.speed() * 1e6 * bool(self._membership.peers))

@@ -129,6 +129,10 @@ class FaultInjector:
         numbers = {n for n, _ in self._held} | {n for n in waiting if span_of(self.faults[n])[0] <= now}
         return {number: self.faults[number] for number in sorted(numbers)}
 
+    def taken_hold(self) -> list[int]:
+        """The live faults whose time the nodes have reached."""
+        return [n for n, fault in self.fault_set.faults.items() if micros(fault.at_ms) <= self.applied_until]
+
     def _activate(self, numbers: list[int]) -> None:
         self._tell({node for number in numbers for node in self._plan(number)})
         self._heal(self.fault_set.healed)

@@ -275,6 +275,9 @@ class Host:
         facts.node_crashes = real.crashes
         facts.node_errors = [*real.errors.values(), *self._mirrors.errors, *self._write_log.errors()]
         facts.node_errors += self._bridge.errors
+        mistakes = self._context.planner.mistakes  # those made while the nodes were placed
+        facts.policy_errors = mistakes.count + processes.total(counter_layout.POLICY_ERRORS)
+        facts.first_policy_error = mistakes.first or processes.first_mistake
         facts.load_stopped = self._controller.load_stopped
         facts.messages, facts.late_messages = (
             processes.total(counter_layout.MESSAGES),

@@ -21,6 +21,7 @@ from swapchain.cluster.control.child_messages import (
     Command,
     Crashed,
     Dying,
+    Mistake,
     Ready,
     Refusals,
     StartNode,
@@ -47,6 +48,7 @@ class NodeProcesses:
         self.stopped: set[int] = set()  # by a signal from outside
         self.booting: set[int] = set()
         self.refusal_notes: dict[str, str] = {}
+        self.first_mistake: str | None = None
         self._context = context
         self._fork_server = fork_server
         self._time = time
@@ -160,10 +162,14 @@ class NodeProcesses:
                 self.booting.discard(node)
             elif isinstance(report, Refusals):
                 self.refusal_notes |= report.notes
+            elif isinstance(report, Mistake):
+                self.first_mistake = self.first_mistake or report.text
             else:
                 if isinstance(report, Dying):  # nobody may go on until it is known when the node is back
                     self._time.hold_at(report.time)
                 (code,) = self.kill([node])
+                if code == -signal.SIGPROF:  # the last resort against a policy that does not return
+                    self._context.planner.mistakes.give_up()
                 deaths.append((node, report if isinstance(report, Dying) else _crash(report, code)))
         return deaths
 

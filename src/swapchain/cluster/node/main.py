@@ -11,6 +11,7 @@ from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.control.child_messages import (
     ChildPipe,
     Dying,
+    Mistake,
     Ready,
     StartNode,
 )
@@ -39,6 +40,7 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     _dispatch.enrol(context.places[me])
     context.slots.close_all_but(me)
+    _report_mistakes(context, me, pipe)
     runtime = _runtime(context, command, inboxes)
     context.planner.router.most_trees = _MOST_TREES
     for peer, need in context.needs.get(me, ()):
@@ -69,6 +71,17 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
         host.report()
         pipe.send(Dying(host.local_faults.armed, runtime.now))
         os.kill(os.getpid(), signal.SIGKILL)
+
+
+def _report_mistakes(context: HostContext, me: int, pipe: ChildPipe) -> None:
+    mistakes = context.planner.mistakes
+
+    def report() -> None:
+        context.slot(me)[counter_layout.POLICY_ERRORS] = mistakes.count
+        if mistakes.count == 1:
+            pipe.send(Mistake(mistakes.first or ""))
+
+    mistakes.count, mistakes.first, mistakes.on_mistake, mistakes.expendable = 0, None, report, True
 
 
 def _runtime(context: HostContext, command: StartNode, inboxes: list[int]) -> SocketRuntime:

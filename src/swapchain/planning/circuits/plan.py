@@ -209,6 +209,8 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int) -> int:
     else:
         wanted = pairs * (_FAIR_LENGTH if is_shared(network) else 1 + log2(pairs) / 2) / size.rate
         filling = min(float(network.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
+        if not is_shared(network):  # its end loses every segment, and it closes anyway once no pair is wanted
+            wanted = max(wanted, float(_PAIR_TIMES * min(size.first_pair, network.lifetime)))
         length = min(
             wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
         )

@@ -7,12 +7,12 @@ discard a segment whose lease this relay has passed on, nor one that could have 
 from math import exp
 from typing import Final
 
-from mypy_extensions import mypyc_attr
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
+from swapchain.hardware.rng import hash32, hash_wide, seed_hash
 from swapchain.policies.actions import Action, Clear, Discard, Pause, Policy, Swap, Wait
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
-from swapchain.protocol.circuit.consult import consult
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.role import CircuitRole, MemorySharing, reaches_further
 from swapchain.protocol.circuit.side import CircuitSide
@@ -56,6 +56,10 @@ class CircuitRelay(CircuitRole):
     ) -> None:  # fmt: skip
         super().__init__(context, plan, circuit, start, seniority, sharing)
         self._policy: Final = policy
+        self._seed: Final[i64] = hash_wide(
+            hash32(seed_hash(context.network.scenario.seed), context.me), circuit
+        )
+        self._views: i64 = 0
         self._asked_for = NEVER  # when the policy wants to be asked again
         self._waits = 0  # in a row that nothing else has ended
         self._held: Final[list[dict[int, _Half]]] = [{}, {}]
@@ -116,10 +120,12 @@ class CircuitRelay(CircuitRole):
                 cut_off = now - half.known.oldest > self.plan.cutoff
                 self._discard(now, index, half, records.CUT_OFF if cut_off else records.TOO_LATE)
         plan, due = self.plan, NEVER
-        view = View(plan.place, plan.hops, plan.reach, self._segments(now, LEFT), self._segments(now, RIGHT))
+        self._views += 1
+        left, right = self._segments(now, LEFT), self._segments(now, RIGHT)
+        view = View(plan.place, plan.hops, plan.reach, left, right, self._views << 32 | self._seed)
         for side in self.sides:
             side.paused = False
-        for action in consult(self._policy, view):
+        for action in self._policy(view):
             due = min(due, self._carry_out(now, action))
         due = max(due, now + self._least_wait(now))
         self._asked_for = due

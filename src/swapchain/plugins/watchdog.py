@@ -1,0 +1,83 @@
+"""Ends a call that does not return. It works in any thread, and neither a pause nor a busy machine sets it off."""
+
+import ctypes
+import os
+import signal
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cache
+from threading import Lock, Thread, get_ident
+from time import clock_gettime, pthread_getcpuclockid, sleep
+from traceback import walk_stack
+from typing import Final, TypeVar
+
+_T = TypeVar("_T")
+
+_TICK: Final = 0.25  # wall seconds
+_ASLEEP: Final = 0.25  # a second in which a call gets no core counts as so many of CPU time
+_raise_in: Final = ctypes.pythonapi.PyThreadState_SetAsyncExc
+
+
+class Overran(BaseException):
+    """No `Exception`, so that the function's own handlers let it through."""
+
+
+def within(cpu_s: float, function: Callable[[], _T]) -> _T:
+    """Raises `Overran` in the function. That cannot interrupt a loop within one call of C code."""
+    return _watchdog(os.getpid()).call(cpu_s, function)
+
+
+class _Call:
+    def __init__(self, cpu_s: float) -> None:
+        self.left = cpu_s
+        self.clock: float | None = None  # its thread's CPU time at the last tick
+
+
+class _Watchdog:
+    def __init__(self) -> None:
+        self._calls: dict[int, _Call] = {}  # by thread
+        self._lock = Lock()
+        with suppress(ValueError):  # only the main thread can be woken from a wait
+            signal.signal(signal.SIGURG, lambda *_: None)
+        Thread(target=self._watch, daemon=True).start()
+
+    def call(self, cpu_s: float, function: Callable[[], _T]) -> _T:
+        thread, call = get_ident(), _Call(cpu_s)
+        try:
+            self._calls[thread] = call
+            result = function()
+        finally:
+            with self._lock:
+                if self._calls.pop(thread, None) is None:  # the exception may still be on its way
+                    _raise_in(ctypes.c_ulong(thread), None)
+        if call.left < 0:
+            raise Overran
+        return result
+
+    def _watch(self) -> None:
+        while True:
+            sleep(_TICK)
+            with self._lock:
+                for thread, call in self._calls.copy().items():
+                    if not _in_a_debugger(thread):
+                        self._charge(thread, call)
+
+    def _charge(self, thread: int, call: _Call) -> None:
+        before, call.clock = call.clock, clock_gettime(pthread_getcpuclockid(thread))
+        call.left -= max(0 if before is None else call.clock - before, _ASLEEP * _TICK)
+        if call.left < 0:
+            del self._calls[thread]
+            _raise_in(ctypes.c_ulong(thread), ctypes.py_object(Overran))
+            signal.pthread_kill(thread, signal.SIGURG)
+
+
+@cache
+def _watchdog(pid: int) -> _Watchdog:
+    """A thread does not survive a fork."""
+    return _Watchdog()
+
+
+def _in_a_debugger(thread: int) -> bool:
+    stack = walk_stack(sys._current_frames()[thread])  # noqa: SLF001
+    return any(frame.f_globals.get("__name__") == "bdb" for frame, _ in stack)

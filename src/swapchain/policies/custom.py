@@ -1,0 +1,108 @@
+"""Asks a researcher's own policy, and checks all that it returns. Its mistakes cost pairs, and are counted."""
+
+from collections.abc import Iterator
+from functools import partial
+from itertools import islice, product
+from math import ceil
+from numbers import Integral, Real
+from typing import Any, Final
+
+from swapchain.plugins.mistakes import Mistakes
+from swapchain.plugins.plugin import Plugin, Question, WrongAnswer
+from swapchain.policies.actions import Action, Clear, Discard, Pause, Swap, Wait
+from swapchain.policies.view import LEFT, RIGHT, Segment, View
+
+_MOST_ACTIONS: Final = 10_000  # of one call
+_LONGEST_WAIT: Final = float(1 << 50)
+
+_Call = tuple[Any, ...]  # an action's class, and its arguments
+
+
+class CustomPolicy:
+    """`name` is `module:function`. It is tried out at once, so that a slip in it stops a run before it starts."""
+
+    def __init__(self, name: str, mistakes: Mistakes) -> None:
+        self._plugin = Plugin("protocol.policy", name, mistakes)
+        with self._plugin.trial():
+            for view in _samples():
+                self(view)
+
+    def __call__(self, view: View) -> list[Action]:
+        """The actions that make sense. A policy that fails is taken to wait."""
+        question = _WhatNext(view)
+        calls = self._plugin.ask(question) or []
+        for problem in question.problems:
+            self._plugin.blame(partial(question.describe, problem))
+        clears = {call[1]: call for call in calls if call[0] is Clear}  # one message a side
+        calls = [call for call in calls if call[0] is not Clear] + [*clears.values()]
+        return [kind(*arguments) for kind, *arguments in calls]
+
+
+class _WhatNext(Question[list[_Call]]):
+    def __init__(self, view: View) -> None:
+        self.problems: list[str] = []  # of the actions that were left out
+        self._view = view
+        self._segments = {(segment.side, segment.key): segment for segment in view.left + view.right}
+
+    def case(self) -> str:
+        view = self._view
+        return (
+            f"at place {view.place} of {view.hops} hops, with {len(view.left)} and {len(view.right)} halves"
+        )
+
+    def describe(self, problem: str) -> str:
+        return f"must return or yield a list of actions, but {self.case()} it gave {problem}"
+
+    def put_to(self, function: Any) -> list[_Call]:
+        view, self.problems = self._view, []
+        result = function(View(view.place, view.hops, view.reach, view.left[:], view.right[:], view.seed))
+        if not hasattr(result, "__iter__"):
+            raise WrongAnswer(self.describe(f"{result!r:.80}"))
+        actions, calls = list(islice(result, _MOST_ACTIONS + 1)), []
+        if len(actions) > _MOST_ACTIONS:
+            raise WrongAnswer(self.describe(f"more than {_MOST_ACTIONS:,}"))
+        for action in actions:
+            try:
+                calls.append(self._checked(action))
+            except WrongAnswer as problem:
+                self.problems.append(str(problem))
+        return calls
+
+    def _checked(self, action: object) -> _Call:
+        if isinstance(action, Swap):
+            left, right = self._shown(action.left, "Swap"), self._shown(action.right, "Swap")
+            if (left.side, right.side) != (LEFT, RIGHT):
+                raise WrongAnswer("a Swap that is not of a left segment and then a right one")
+            return Swap, left, right
+        if isinstance(action, Discard):
+            return Discard, self._shown(action.segment, "Discard")
+        if isinstance(action, Pause):
+            return Pause, _side(action.side, "Pause")
+        if isinstance(action, Clear):
+            if not isinstance(action.relays, Integral) or action.relays < 0:
+                raise WrongAnswer(f"a Clear of {action.relays!r:.80} relays")
+            return Clear, _side(action.side, "Clear"), int(action.relays)
+        if isinstance(action, Wait):
+            if not isinstance(action.time, Real) or not action.time >= 0:
+                raise WrongAnswer(f"a Wait of {action.time!r:.80} microseconds")
+            return Wait, float(max(ceil(min(action.time, _LONGEST_WAIT)), 1))
+        raise WrongAnswer(f"{action!r:.80} among them")
+
+    def _shown(self, segment: object, action: str) -> Segment:
+        if isinstance(segment, Segment) and (shown := self._segments.get((segment.side, segment.key))):
+            return shown
+        raise WrongAnswer(f"a {action} of something that is no segment of its view")
+
+
+def _side(side: object, action: str) -> int:
+    if not isinstance(side, Integral) or int(side) not in (LEFT, RIGHT):
+        raise WrongAnswer(f"a {action} of the side {side!r:.80}, which is neither LEFT nor RIGHT")
+    return int(side)
+
+
+def _samples() -> Iterator[View]:
+    """Views of two hops, which every policy can be expected to handle."""
+    for lefts, rights in product(range(2), repeat=2):
+        left = [Segment(0, LEFT, 0, 1, 2000, 1000, 0.98)] * lefts
+        right = [Segment(0, RIGHT, 2, 1, 1000, 0, 0.99)] * rights
+        yield View(1, 2, (0, 2), left, right)

@@ -1,0 +1,71 @@
+"""A researcher's policy among real processes."""
+
+import pytest
+from cluster.rig import FOREVER
+
+import swapchain
+from swapchain.errors import RunFailed
+
+OWN = ["--set", "protocol.scheduler=greedy", "--set", "protocol.policy=own:policy"]
+SHORT = ["--set", "duration_ms=200", "--set", "warmup_ms=0", "--set", "fault=[]"]
+
+
+def write_policy(rig, statement):
+    (rig.path / "own.py").write_text(
+        "import itertools\nfrom swapchain.policies import Discard, swap_asap\n"
+        "def policy(view):\n"
+        f"    if view.hops > 2 and view.left and view.random.random() < 0.1:\n        {statement}\n"
+        "    return swap_asap.policy(view)\n"
+    )
+
+
+def assert_only_the_policy_failed(summary):
+    assert summary["policy_errors"] and not summary["node_errors"]
+    assert not any(summary["violations"].values()) and not summary["unchecked"]
+
+
+def test_both_engines_draw_alike_and_count_the_same_errors(rig):
+    write_policy(rig, "raise KeyboardInterrupt")
+    for engine in ("sim", "run"):
+        text = rig.do(engine, *OWN, *SHORT, "--out", engine, status=3)
+        summary = rig.summary(rig.path / engine)
+        assert f"{summary['policy_errors']:,} errors" in text and "    raise KeyboardInterrupt" in text
+        assert_only_the_policy_failed(summary)
+    sim, run = (rig.summary(rig.path / engine) for engine in ("sim", "run"))
+    assert run["node_crashes"] == 0 and run["delivered"] > 0
+    assert (run["delivered"], run["policy_errors"]) == (sim["delivered"], sim["policy_errors"])
+    rig.do("check", "run", status=3)
+
+
+def test_the_python_api_raises(rig, monkeypatch):
+    write_policy(rig, "raise SystemExit")
+    monkeypatch.chdir(rig.path)
+    with pytest.raises(RunFailed, match="SystemExit"):
+        swapchain.run_cluster(None, [*OWN[1::2], *SHORT[1::2]])
+
+
+@pytest.mark.parametrize("loop", ["while True: pass", "sum(itertools.repeat(0))"])
+def test_a_policy_that_loops_does_not_freeze_the_cluster(rig, loop):
+    write_policy(rig, loop)
+    rig.do("up", *OWN, *FOREVER, "--speed", "auto", "--out", rig.out)
+    rig.wait_for(lambda status: status["time_ms"] > 500, "time goes on")
+    assert "policy" in rig.do("down", rig.out, status=3)
+    assert_only_the_policy_failed(rig.summary())
+
+
+def test_a_fault_that_cannot_take_hold_is_not_reported_as_done(rig):
+    (rig.path / "own.py").write_text(
+        "import os, time\ndef policy(view):\n"
+        "    while os.path.exists('hang'):\n"
+        "        try: open('hanging', 'w').close(), time.sleep(0.1)\n"
+        "        except BaseException: pass\n"
+        "    return []\n"
+    )
+    rig.do("up", *OWN, *FOREVER, "--out", rig.out)
+    victim = next(iter(rig.status()["nodes"]))
+    (rig.path / "hang").touch()
+    rig.wait_for(lambda _: (rig.path / "hanging").exists(), "a relay hangs")
+    text = rig.do("fault", rig.out, "kill", victim, status=3)
+    assert "has not taken hold yet: simulated time is waiting for a turn to end at" in text
+    (rig.path / "hang").unlink()
+    rig.wait_for(lambda status: status["nodes"][victim]["state"] == "down", "it takes hold")
