@@ -31,8 +31,9 @@ def test_the_protocol_and_the_planner_use_no_clock_chance_or_file(imports):
     reached = set(protocol).union(*(nx.descendants(imports, module) for module in protocol))
     assert "swapchain.planning.planner" in reached
     uses = {(a, b) for a, b in imports.out_edges(reached) if b in INPUT_AND_OUTPUT}
-    # A researcher's own function is imported once, before anything runs.
-    assert uses == {("swapchain.plugins", "sys")}
+    # A researcher's own function is imported, held to a time limit, and given a seeded generator.
+    seeded = {("swapchain.policies.view", "random"), ("swapchain.planning.routes.custom_route", "random")}
+    assert {use for use in uses if not use[0].startswith("swapchain.plugins.")} == seeded
 
 
 def test_a_node_process_loads_no_heavy_library():
