@@ -1,5 +1,7 @@
 # Planning a circuit
 
+[rehearsing-circuits.md](rehearsing-circuits.md) replaces what this says of the estimate's accuracy.
+
 ## The problem
 
 A circuit needs an order of swaps, cut-offs and a number of memories for each half. The baseline was textbook doubling on `line8`, as a

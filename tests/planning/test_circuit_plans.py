@@ -39,7 +39,7 @@ def test_default_hardware_keeps_its_timetables():
 
 def test_both_ends_agree_on_the_route():
     planner = Planner(Network(line([(1, 4), (3, 1), (2, 2), (1, 5), (1, 1)], 0.1, protocol=AUTO)))
-    assert planner.offer(5, 0, KEEP).circuits[0].nodes == planner.offer(0, 5, KEEP).circuits[0].nodes[::-1]
+    assert planner.offer(5, 0, KEEP).circuits[0].nodes == planner.offer(0, 5, KEEP).circuits[0].nodes
 
 
 def test_a_route_too_long_for_a_circuit_keeps_its_timetable_or_is_refused():

@@ -12,6 +12,7 @@ from swapchain.planning.capacity.ceiling import ceiling
 from swapchain.planning.capacity.demand import demand_classes
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
+from swapchain.scenario.load import load_scenario
 
 
 def plan(command):
@@ -102,3 +103,21 @@ def test_the_ceiling_of_one_relay_is_its_memory_time_over_a_pairs():
 def test_a_run_stays_under_the_ceiling_and_not_far(clients, tmp_path):
     scenario = line([(2, 4), (3, 1), (5, 5)], memories=4, clients=clients, duration_ms=3000)
     assert 0.3 < run(scenario, tmp_path).summary.delivered_per_sim_s / ceiling_of(scenario).rate < 1
+
+
+def test_demand_that_has_routes_but_would_starve_is_not_called_served():
+    text = plan("crowd300 --set hardware.swap_success=0.5 --set hardware.link_success=0.01")
+    assert float(re.search(r"at most ([\d.]+)% of the demand can be served", text)[1]) < 30
+    assert "has a route, but the memories cannot give" in text
+
+
+def test_a_circuit_and_a_timetable_show_like_figures():
+    for scheduler in ("calendar", "greedy"):
+        text = plan(f"skew12 west east --kind measure --set protocol.scheduler={scheduler}")
+        assert re.search(r"Estimate [\d,.]+ pairs a second, at a mean fidelity of 0\.\d+", text)
+
+
+def test_the_ceiling_says_when_its_time_is_up():
+    planner = Planner(Network(load_scenario("crowd300")))
+    hurried, whole = (ceiling(planner, demand_classes(planner), seconds) for seconds in (0, 1000))
+    assert not hurried.settled and whole.settled and 0 < hurried.rate < whole.rate

@@ -126,7 +126,8 @@ def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
 def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
     folder, scenario = unpack(rig, stored, "sweep"), HERE / "scenario"
     log, rows = (folder / "runs.jsonl").read_text().splitlines(), figures(folder)
-    rig.do("sweep", scenario, "--vary", "hardware.fade_ms=30,50", "--seeds", 3, "--out", folder)
+    as_then = ("--set", "protocol.scheduler=calendar")  # the default of these releases
+    rig.do("sweep", scenario, *as_then, "--vary", "hardware.fade_ms=30,50", "--seeds", 3, "--out", folder)
     now = (folder / "runs.jsonl").read_text().splitlines()
     assert (now[:4], len(now)) == (log, 6)
     assert len(rows) == 4 and rows < figures(folder)

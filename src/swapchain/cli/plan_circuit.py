@@ -3,7 +3,7 @@
 from rich.console import Console
 from rich.table import Table
 
-from swapchain.cli.plan_text import columns, ms, rate, route_facts
+from swapchain.cli.plan_text import columns, expected, ms, route_facts
 from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
@@ -24,7 +24,7 @@ def _why(network: Network, offer: PlanSet) -> str:
         return "Under the greedy scheduler every route has a circuit."
     if is_prescribed(network):
         return "A policy or a cut-off is set, so the route has a circuit."
-    dearer = offer.plans[0].cost_per_utility / offer.circuits[0].cost_per_utility
+    dearer = offer.plans[0].cost_per_utility / offer.circuits[0].cost_per_utility()
     return f"A timetable would take {dearer:,.1f} times the memory time for pairs as good."
 
 
@@ -37,9 +37,7 @@ def _facts(network: Network, offer: PlanSet) -> Table:
     cutoff = busy.table.cutoff
     facts.add_row("Cut-off", f"{ms(cutoff)} ms" if cutoff < FOREVER else "none")
     guess = "under doubling, " if protocol.policy else ""
-    facts.add_row(
-        "Estimate", f"{guess}{rate(busy.rate * 1e6)} pairs a second, at fidelity {busy.size.fidelity:.3f}"
-    )
+    facts.add_row("Estimate", guess + expected(offer.estimate(network)))
     facts.add_row("One pair", f"takes about {ms(single.table.lead + single.first_pair)} ms")
     for other in offer.circuits[1:]:
         facts.add_row("Or", " - ".join(network.names[node] for node in other.nodes))

@@ -6,8 +6,9 @@ from typing import Final
 from rich.console import Console
 from rich.table import Table
 
-from swapchain.cli.plan_text import columns, rate
+from swapchain.cli.plan_text import columns
 from swapchain.errors import BadInput
+from swapchain.figure_text import rate_text
 from swapchain.planning.capacity.ceiling import Ceiling, ceiling
 from swapchain.planning.capacity.demand import DemandClass, demand_classes
 from swapchain.planning.network import Network, Path
@@ -22,39 +23,52 @@ def show_network(planner: Planner, console: Console) -> None:
         raise BadInput(
             f"{scenario.name} has no load to plan for; name two sites: swapchain plan SCENARIO A B"
         )
-    served = [stream for stream in asked if stream.offer.plans]
-    share = _weight(served) / _weight(asked)
-    shown = f"{share:.0%}" if share in (0, 1) else f"{min(max(share, 0.001), 0.999):.1%}"
-    console.print(f"{scenario.name}: {shown} of the demand can be served\n", style="bold")
-    console.print(_verdicts(asked))
+    routed = [stream for stream in asked if stream.offer.plans]
+    found = ceiling(planner, routed) if routed else None
+    crowded = found is not None and found.served < _weight(routed) * (1 - 1e-6)
+    served = found.served if found is not None and crowded else _weight(routed)
+    shown = f"{'at most ' * crowded}{_percent(served / _weight(asked))}"
+    console.print(f"{scenario.name}: {shown} of the demand can be served", style="bold")
+    if crowded:
+        console.print(
+            f"{_percent(_weight(routed) / _weight(asked))} has a route, but the memories cannot give all of that "
+            "a request within its deadline and the measured time."
+        )
+    console.print()
+    console.print(_verdicts(planner.network, asked))
     refused = sorted((stream for stream in asked if not stream.offer.plans), key=lambda s: -_weight([s]))
     if refused:
         console.print("\nThe largest refusals:")
     for note in list(dict.fromkeys(stream.offer.note for stream in refused))[:3]:
         console.print(f"  {note}", soft_wrap=True)
-    if served:
-        _show_ceiling(planner.network, ceiling(planner, served), console)
+    if found is not None:
+        _show_ceiling(planner.network, found, console)
+
+
+def _percent(share: float) -> str:
+    return f"{share:.0%}" if share in (0, 1) else f"{min(max(share, 0.001), 0.999):.1%}"
 
 
 def _weight(group: list[DemandClass]) -> int:
     return sum(stream.clients + stream.arrivals for stream in group)
 
 
-def _verdicts(asked: list[DemandClass]) -> Table:
+def _verdicts(network: Network, asked: list[DemandClass]) -> Table:
     groups: dict[str, list[DemandClass]] = defaultdict(list)
     for stream in asked:
         served = f"{stream.verdict}, by circuit" if stream.offer.circuits else stream.verdict
         groups[served if stream.offer.plans else f"refused: {stream.verdict}"].append(stream)
-    table = columns("Pairs", "Share", "Clients", "Trace rows", "Hops", "Lowest chance", "Lowest fidelity")
+    table = columns("Pairs", "Share", "Clients", "Trace rows", "Hops", "Lowest chance", "Mean fidelity")
     for verdict, group in sorted(groups.items()):
         counts = sum(stream.clients for stream in group), sum(stream.arrivals for stream in group)
         cells = [f"{_weight(group) / _weight(asked):.1%}", *(f"{count:,}" for count in counts)]
         if circuits := [route for stream in group for route in stream.offer.circuits[:1]]:
-            fidelity = min(route.usual.fidelity for route in circuits)
-            cells += [_hops([route.nodes for route in circuits]), "", f"{fidelity:.3f}"]
+            cells += [_hops([route.nodes for route in circuits]), ""]
         elif plans := [plan for stream in group for plan in stream.offer.plans[:1]]:
-            cells.append(_hops([plan.table.nodes for plan in plans]))
-            cells += [f"{min(p.chance for p in plans):.3g}", f"{min(p.fidelity for p in plans):.3f}"]
+            cells += [_hops([plan.table.nodes for plan in plans]), f"{min(p.chance for p in plans):.3g}"]
+        if group[0].offer.plans:
+            total = sum(_weight([stream]) * stream.offer.fidelity(network) for stream in group)
+            cells.append(f"{total / _weight(group):.3f}")
         table.add_row(verdict, *cells)
     return table
 
@@ -65,7 +79,9 @@ def _hops(paths: list[Path]) -> str:
 
 
 def _show_ceiling(network: Network, found: Ceiling, console: Console) -> None:
-    console.print(f"\nCeiling: {rate(found.rate)} requests per simulated second", style="bold")
+    console.print(f"\nCeiling: {rate_text(found.rate)} requests per simulated second", style="bold")
+    if not found.settled:
+        console.print("The search for better plans ran out of time, so the true ceiling is somewhat higher.")
     full = [int(node) for node in (-found.worth).argsort(kind="stable") if found.worth[node] > 0]
     if not full:
         busiest = int(found.use.argmax())
@@ -75,10 +91,10 @@ def _show_ceiling(network: Network, found: Ceiling, console: Console) -> None:
     sites = sum(network.is_endpoint[node] for node in full)
     console.print(
         f"That takes perfect packing, and no fairness. With memories to spare, the same demand would reach "
-        f"{rate(found.unlimited)}. Full relays: {len(full) - sites}. Full sites: {sites}.\n"
+        f"{rate_text(found.unlimited)}. Full relays: {len(full) - sites}. Full sites: {sites}.\n"
     )
     table = columns("Bottleneck", "Role", "Memories", "Requests/s from one more")
     for node in full[:_SHOWN]:
         role = "site" if network.is_endpoint[node] else "relay"
-        table.add_row(network.names[node], role, str(network.memories[node]), rate(found.worth[node]))
+        table.add_row(network.names[node], role, str(network.memories[node]), rate_text(found.worth[node]))
     console.print(table)

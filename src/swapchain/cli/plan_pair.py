@@ -5,7 +5,7 @@ from rich.table import Table
 from rich.text import Text
 
 from swapchain.cli.plan_circuit import show_circuit
-from swapchain.cli.plan_text import columns, ms, route_facts
+from swapchain.cli.plan_text import columns, expected, ms, route_facts
 from swapchain.errors import BadInput
 from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS, TOO_FAR
 from swapchain.formats.scenario_model import micros
@@ -92,16 +92,18 @@ def _facts(network: Network, offer: PlanSet, plan: Plan) -> Table:
         facts.add_row(
             "Chance", f"{plan.chance:.3g} a chain: {plan.linked:.3g} for the links, {swaps:.3g} for the swaps"
         )
+        facts.add_row("Estimate", expected(offer.estimate(network)))
     decimals = decimals_to_tell_apart(plan.fidelity, plan.requirements.min_fidelity, 3)
+    links = (1 + 3 * plan.table.werner) / 4
     facts.add_row(
         "Fidelity",
-        f"{plan.fidelity:.{decimals}f}; the links alone would give {(1 + 3 * plan.table.werner) / 4:.{decimals}f}",
+        f"{plan.fidelity:.{decimals}f} at the lowest; the links alone would give {links:.{decimals}f}",
     )
     for other in offer.plans[1:]:
         dearer = other.cost_per_pair / plan.cost_per_pair - 1
         route = " - ".join(network.names[node] for node in other.table.nodes)
         cost = f"{abs(dearer):.0%} {'less' if dearer < 0 else 'more'} memory time"
-        facts.add_row("Or", f"{route} ({cost}, fidelity {other.fidelity:.3f})")
+        facts.add_row("Or", f"{route} ({cost}, fidelity {other.fidelity:.3f} at the lowest)")
     return facts
 
 

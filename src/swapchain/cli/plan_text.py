@@ -2,6 +2,8 @@
 
 from rich.table import Table
 
+from swapchain.figure_text import rate_text
+from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Network, Path
 
 
@@ -19,8 +21,8 @@ def ms(time: float) -> str:
     return f"{time / 1000:,.{3 if 0 < abs(time) < 100 else 1}f}"
 
 
-def rate(per_second: float) -> str:
-    return f"{per_second:,.0f}" if per_second >= 100 else f"{per_second:.3g}"
+def expected(estimate: Estimate) -> str:
+    return f"{rate_text(estimate.rate * 1e6)} pairs a second, at a mean fidelity of {estimate.fidelity:.3f}"
 
 
 def route_facts(network: Network, title: str, nodes: Path) -> Table:

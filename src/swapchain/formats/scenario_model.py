@@ -46,7 +46,7 @@ class Channel(Struct, frozen=True, forbid_unknown_fields=True):
 class Protocol(Struct, frozen=True, forbid_unknown_fields=True):
     order: str = "auto"
     commit: Commit = "auto"
-    scheduler: Scheduler = "calendar"
+    scheduler: Scheduler = "auto"
     second_route: SecondRoute = "always"
     link_repair: bool = True
     cutoff_ms: float | None = None  # None leaves it to the planner

@@ -4,15 +4,17 @@ from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
 from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
-from swapchain.planning.circuits.choice import circuit_wins, circuits_may_serve
+from swapchain.planning.circuits.choice import circuit_wins, circuits_may_serve, keeps_to_cutoff
 from swapchain.planning.circuits.plan import CircuitRoute
+from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.prices import Prices
-from swapchain.planning.refusals import no_circuit_note, no_route_note, too_far_note, too_noisy_note
+from swapchain.planning.refusals import no_circuit, no_route_note, too_far_note, too_noisy_note
 from swapchain.planning.routes.custom_route import CustomRoute
 from swapchain.planning.routes.router import Router
 from swapchain.planning.timetables.custom_order import CustomOrder
+from swapchain.planning.timetables.expected import mean_fidelity, timetable_estimate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.search import TimetableSearch
 from swapchain.planning.timetables.timing import Requirements, Timing
@@ -55,6 +57,14 @@ class PlanSet:
         """That most of its pairs should have."""
         return self.circuits[0].timing.grade if self.circuits else self.plans[0].table.grade
 
+    def fidelity(self, network: Network) -> float:
+        """The first route's mean, more quickly and roughly than `estimate` has it."""
+        return self.circuits[0].fidelity if self.circuits else mean_fidelity(network, self.plans[0], 16)
+
+    def estimate(self, network: Network) -> Estimate:
+        """For the first route."""
+        return self.circuits[0].estimate() if self.circuits else timetable_estimate(network, self.plans[0])
+
 
 class Planner:
     def __init__(self, network: Network) -> None:
@@ -91,10 +101,11 @@ class Planner:
             return offer
         if src > dst:  # the sequencer books all circuits between two sites, so it decides for both
             theirs = self.offer(dst, src, need)
-            offer.circuits = [route.reversed() for route in theirs.circuits]
-            return theirs if self.network.greedy and theirs.reason else offer
+            offer.circuits = theirs.circuits
+            return theirs if theirs.reason and theirs.nearest is None else offer
         routes = self._circuits(offer, need, frozenset())
-        if self.network.greedy or circuit_wins(self.network, routes[0], offer.plans[0]):
+        no_timetable = self.network.greedy or not keeps_to_cutoff(self.network, offer.plans[0])
+        if no_timetable or circuit_wins(self.network, routes[0], offer.plans[0]):
             return self._with_circuits(offer, routes)
         return offer
 
@@ -111,16 +122,17 @@ class Planner:
             grades[0], need.hold, confirms, 0, need.min_fidelity, grades == [CONFIRMED]
         )
         routes = [CircuitRoute(self.network, path, requirements) for path in dict.fromkeys(paths) if path]
-        routes.sort(key=lambda route: route.cost_per_utility)
+        for route in routes:
+            route.rehearse()
+        routes.sort(key=lambda route: route.cost_per_utility())
         return routes
 
     def _with_circuits(self, offer: PlanSet, routes: list[CircuitRoute]) -> PlanSet:
         best = routes[0]
-        if not best.timing.fits:
-            reason = TOO_FAR if best.timing.slack < 0 else LOW_FIDELITY
-            return PlanSet([], reason, no_circuit_note(self.network, best.nodes, best.timing))
+        if not best.works:
+            return PlanSet([], *no_circuit(self.network, best))
         offer.circuits = [
-            route for route in routes if route.cost_per_utility <= _DEAREST * best.cost_per_utility
+            route for route in routes if route.cost_per_utility() <= _DEAREST * best.cost_per_utility()
         ]
         return offer
 

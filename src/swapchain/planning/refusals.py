@@ -3,8 +3,9 @@
 from collections import deque
 from collections.abc import Callable
 
-from swapchain.planning.circuits.timing import CircuitTiming
-from swapchain.planning.network import Network, Path
+from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR
+from swapchain.planning.circuits.plan import CircuitRoute
+from swapchain.planning.network import Network
 from swapchain.planning.timetables.plan import Plan
 
 
@@ -34,13 +35,23 @@ def too_noisy_note(network: Network, nearest: Plan) -> str:
     )
 
 
-def no_circuit_note(network: Network, nodes: Path, timing: CircuitTiming) -> str:
-    circuit = f"a circuit between {network.names[nodes[0]]} and {network.names[nodes[-1]]}"
-    if timing.slack >= 0:
-        return f"{circuit} would store its halves for too long to give fidelity {timing.requirements.min_fidelity:g}"
+def no_circuit(network: Network, route: CircuitRoute) -> tuple[int, str]:
+    """The reason and its note. Where a circuit fits only if no segment ever waits, the tightest limit is to blame."""
+    timing, cutoff = route.timing, network.scenario.protocol.cutoff_ms
+    circuit = f"a circuit between {network.names[route.nodes[0]]} and {network.names[route.nodes[-1]]}"
+    cut_slack = route.usual.cutoff - timing.oldest
+    if timing.fits and cutoff is not None and cut_slack < min(float(timing.slack), timing.spare_storage / 2):
+        return TOO_FAR, f"{circuit} loses every segment to protocol.cutoff_ms, which is {cutoff:g}"
+    if timing.slack >= max(timing.spare_storage / 2, 0.0):
+        least = timing.requirements.min_fidelity
+        return LOW_FIDELITY, f"{circuit} would store its halves for too long to give fidelity {least:g}"
     needed, available = max(timing.needs) / 1000, network.lifetime / 1000
     decimals = decimals_to_tell_apart(needed, available, 1)
-    return f"{circuit} needs a memory to last {needed:.{decimals}f} ms, and {available:.{decimals}f} ms are available"
+    waits = " even if no segment waits for another" if timing.fits else ""
+    return TOO_FAR, (
+        f"{circuit} needs a memory to last {needed:.{decimals}f} ms{waits}, "
+        f"and {available:.{decimals}f} ms are available"
+    )
 
 
 def no_route_note(network: Network, src: int, dst: int) -> str:

@@ -1,51 +1,68 @@
 """The most that the planner's timetables and circuits could deliver if they packed perfectly: a linear programme.
 
-Each plan of each demand class has one variable: its requests per second. No node may give more memory time than
-it has. Every chain counts for what it books, so a request takes its pairs' memory time over their chance.
-A circuit counts at its estimated rate.
+Each plan of each demand class has one variable: the share of that demand which it serves. No node may give more
+memory time than it has. Every chain counts for what it books, so a request takes its pairs' memory time over their
+chance. A circuit counts at its estimated rate.
 
-A run plans again as it learns the nodes' prices. So does this, at the shadow prices, until it gains no more.
+A run plans again as it learns the nodes' prices. So does this, at the shadow prices, until it gains no more or
+its time is up.
 """
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import takewhile
+from math import sqrt
+from time import process_time
 from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy.optimize import linprog
-from scipy.sparse import csr_array, vstack
+from scipy.sparse import csr_array, diags_array, vstack
 
 from swapchain.errors import RunFailed
+from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.planning.capacity.demand import DemandClass
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.plan import Plan
 
+Vector = NDArray[np.float64]
+
 _MOST_ROUNDS: Final = 12
+_SECONDS: Final = 10.0  # of CPU time, after which no route is planned again
+_SOLVER_SECONDS: Final = 30.0  # for one programme
 _SETTLED: Final = 1.002  # a round that raises the rate by less than this factor is the last
 _DEAREST: Final = 30.0  # the surcharge of the worst bottleneck
-_HOPELESS: Final = 1e9  # node-seconds a request; a dearer plan delivers nothing, and would upset the solver
+_HOPELESS: Final = (
+    1e9  # times all that a node has; a dearer plan delivers nothing, and would upset the solver
+)
 
 
 @dataclass(frozen=True)
 class Ceiling:
     rate: float  # requests per simulated second
     unlimited: float  # the rate that the same clients and arrivals would reach if memories were free
-    use: NDArray[np.float64]  # for each node, the share of its memory time that is taken
-    worth: NDArray[np.float64]  # for each node, the requests per second that one more memory would add
+    use: Vector  # for each node, the share of its memory time that is taken
+    worth: Vector  # for each node, the requests per second that one more memory would add
+    served: float  # the most clients and arrivals that could all have a request in time
+    settled: bool  # if not, the time was up while new plans were still raising the rate
 
 
-def ceiling(planner: Planner, demand_classes: list[DemandClass]) -> Ceiling:
+def ceiling(planner: Planner, demand_classes: list[DemandClass], seconds: float = _SECONDS) -> Ceiling:
     """`demand_classes` must not be empty, and each must have plans."""
+    time_up, settled = process_time() + seconds, True
     plans = [[] if demand.offer.circuits else list(demand.offer.plans) for demand in demand_classes]
-    found = _solve(planner, demand_classes, plans)
+    found = _Programme(planner, demand_classes, plans)
     for _ in range(_MOST_ROUNDS):
         if found.worth.max() <= 0:
             break
+        if process_time() >= time_up:
+            settled = False
+            break
         prices = _prices(planner.network, found.worth)
-        for known in filter(None, plans):
+        for known in takewhile(lambda _: process_time() < time_up, filter(None, plans)):
             best = min(known, key=lambda plan: plan.cost_at(prices) / max(plan.chance, 1e-300))
             known_tables = {plan.encoded_table for plan in known}
             known += [
@@ -53,30 +70,62 @@ def ceiling(planner: Planner, demand_classes: list[DemandClass]) -> Ceiling:
                 for plan in planner.replan(best, prices, frozenset())
                 if plan.encoded_table not in known_tables
             ]
-        last, found = found, _solve(planner, demand_classes, plans)
-        if found.rate < _SETTLED * last.rate:
+        last, found = found, _Programme(planner, demand_classes, plans)
+        if found.rate < _SETTLED * last.rate and process_time() < time_up:
             break
-    return found
+    return Ceiling(found.rate, found.unlimited, found.use, found.worth, found.served(), settled)
 
 
-def _prices(network: Network, worth: NDArray[np.float64]) -> Prices:
+def _patience_ms(scenario: Scenario, ask: Ask) -> float:
+    """A client counts as starved if it has no request within its deadline, or within the measured time."""
+    return max(min(ask.deadline_ms, scenario.duration_ms - scenario.warmup_ms), 0.001)
+
+
+def _prices(network: Network, worth: Vector) -> Prices:
     shadow, prices = worth * network.memories, Prices(network.is_endpoint)
     shadow *= _DEAREST / shadow.max()
     prices.surcharges.update({int(node): float(shadow[node]) for node in np.flatnonzero(shadow > 0)})
     return prices
 
 
-def _solve(planner: Planner, demand_classes: list[DemandClass], plans: list[list[Plan]]) -> Ceiling:
-    memories = np.array(planner.network.memories, float)
-    load, owner = _matrices(planner, demand_classes, plans)
-    most = np.array([_most_asked(planner, *each) for each in zip(demand_classes, plans, strict=True)])
-    limits = np.concatenate([np.ones(len(memories)), most])
-    rows: Any = vstack([load, owner])  # SciPy's type stubs know of no sparse input
-    solved = linprog(-np.ones(load.shape[1]), rows, limits, method="highs")
-    if solved.x is None or solved.fun is None:
-        raise RunFailed(f"the capacity ceiling could not be solved: {solved.message}")
-    prices = -np.asarray(solved["ineqlin"].marginals)[: len(memories)]
-    return Ceiling(abs(solved.fun), float(most.sum()), np.asarray(load @ solved.x), prices / memories)
+class _Programme:
+    """It is solved at once for the most requests a second."""
+
+    def __init__(self, planner: Planner, demand_classes: list[DemandClass], plans: list[list[Plan]]) -> None:
+        self._scenario, self._demand_classes = planner.network.scenario, demand_classes
+        self._load, self._owner = _matrices(planner, demand_classes, plans)
+        most = np.array([_most_asked(planner, *each) for each in zip(demand_classes, plans, strict=True)])
+        memories = np.array(planner.network.memories, float)
+        self.rate, self.use, prices = self._solve(most, most)
+        self.unlimited, self.worth = float(most.sum()), prices / memories
+
+    def served(self) -> float:
+        needed = np.array([_least_needed(self._scenario, demand) for demand in self._demand_classes])
+        return self._solve(needed, np.array([each.clients + each.arrivals for each in self._demand_classes]))[
+            0
+        ]
+
+    def _solve(self, rates: Vector, values: Vector) -> tuple[float, Vector, Vector]:
+        """A demand class has its value if it gets its whole rate. Returns the total, and each node's use and price."""
+        nodes, shares = self._load.shape[0], self._load @ diags_array(np.asarray(rates @ self._owner, float))
+        rows: Any = vstack(
+            [shares.minimum(_HOPELESS), self._owner]
+        )  # SciPy's type stubs know of no sparse input
+        gains = np.asarray(values @ self._owner, float)
+        solved = linprog(
+            -gains,
+            rows,
+            np.ones(rows.shape[0]),
+            method="highs-ipm",
+            options={"time_limit": _SOLVER_SECONDS},
+        )
+        if solved.x is None or solved.fun is None:
+            raise RunFailed(f"the capacity ceiling could not be solved: {solved.message}")
+        return (
+            abs(solved.fun),
+            np.asarray(shares @ solved.x),
+            -np.asarray(solved["ineqlin"].marginals)[:nodes],
+        )
 
 
 def _matrices(
@@ -88,7 +137,7 @@ def _matrices(
     for number, demand in enumerate(demand_classes):
         for times in _memory_times(demand, plans[number]):
             for node, time in times.items():
-                shares.append(min(demand.ask.pairs * time / 1e6 / memories[node], _HOPELESS))
+                shares.append(min(demand.ask.pairs * time / 1e6 / memories[node], 1e30))
                 nodes.append(node)
                 columns.append(len(owners))
             owners.append(number)
@@ -107,6 +156,13 @@ def _memory_times(demand: DemandClass, plans: list[Plan]) -> Iterator[dict[int, 
     for route in demand.offer.circuits:
         circuit = route.plan(demand.ask.pairs * max(demand.clients, 1))
         yield {node: circuit.table.memories(place) / circuit.rate for place, node in enumerate(route.nodes)}
+
+
+def _least_needed(scenario: Scenario, demand: DemandClass) -> float:
+    """Requests per second. Pairs come by chance, so a client needs two standard deviations more than it asks for."""
+    ask = demand.ask
+    each_client = (1 + 2 / sqrt(ask.pairs)) / _patience_ms(scenario, ask)
+    return 1000 * (demand.clients * each_client + demand.arrivals / (scenario.duration_ms + ask.deadline_ms))
 
 
 def _most_asked(planner: Planner, demand: DemandClass, plans: list[Plan]) -> float:

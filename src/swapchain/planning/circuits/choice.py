@@ -3,6 +3,7 @@
 from math import prod
 from typing import Final
 
+from swapchain.formats.scenario_model import micros
 from swapchain.planning.circuits.plan import CircuitRoute, is_prescribed, is_shared
 from swapchain.planning.network import Network
 from swapchain.planning.orders import ORDERS
@@ -33,8 +34,14 @@ def circuits_may_serve(network: Network, plan: Plan) -> bool:
 
 
 def circuit_wins(network: Network, route: CircuitRoute, plan: Plan) -> bool:
-    if not route.timing.fits or is_prescribed(network):
-        return route.timing.fits
+    if not route.works or is_prescribed(network):
+        return route.works
     many_tries = min([hop.chance for hop in route.timing.hops]) * _MANY_TRIES < 1
     gain = 1 / _GAIN if many_tries else _SHARED_GAIN if is_shared(network) else _GAIN
-    return route.cost_per_utility * gain < plan.cost_per_utility
+    return route.cost_per_utility() * gain < plan.cost_per_utility
+
+
+def keeps_to_cutoff(network: Network, plan: Plan) -> bool:
+    """Whether no link of a timetable is older at the last swap than the scenario's own cut-off allows."""
+    cutoff, table = network.scenario.protocol.cutoff_ms, plan.table
+    return cutoff is None or bool(max(table.ready[1:-1], default=0) <= micros(cutoff))

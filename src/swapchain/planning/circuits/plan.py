@@ -7,8 +7,10 @@ from swapchain.formats.scenario_model import micros
 from swapchain.planning.circuits import nesting
 from swapchain.planning.circuits.memories import all_memories, share_memories
 from swapchain.planning.circuits.rate import CircuitRate
+from swapchain.planning.circuits.rehearsal import Rehearsal
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
+from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
 from swapchain.planning.timetables.stays import Stay
 from swapchain.planning.timetables.timing import Requirements
@@ -32,6 +34,13 @@ _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
+_TREES: Final = 3  # that are rehearsed, if none of them gives a pair
+_PAIRS: Final = 32  # after which a planner's rehearsal ends
+_EVENTS: Final = 10_000  # or after so many events, if there has been a pair
+_MOST_EVENTS: Final = 200_000
+_TRUST: Final = 2.0  # the formula counts as so many rehearsed pairs
+_SURE: Final = 20.0  # a rehearsal that has none of so many expected pairs shows that there will be none
+_TAKES: Final = 8  # for `estimate`, each with its own clocks
 _LENDING: Final = 4.0  # a relay lends this share of a side's memories, over its link pairs in a lifetime
 
 
@@ -51,14 +60,17 @@ def _is_study(network: Network) -> bool:
 
 
 class CircuitSize:
-    """One way to run a nesting tree: the memories of each half, and what they should give."""
+    """One way to run a nesting tree: the memories of each half, and what they should give.
 
-    def __init__(self, timing: CircuitTiming, memories: list[int]) -> None:
+    `correction` is what a rehearsal of the tree gave, over what the formula expected.
+    """
+
+    def __init__(self, timing: CircuitTiming, memories: list[int], correction: float = 1.0) -> None:
         self.timing: Final = timing
         self.memories: Final = memories
         self.cutoff: Final = _cutoff(timing)
         estimate = CircuitRate(timing, memories, self.cutoff)
-        self.rate: Final = estimate.rate  # pairs a microsecond, once it is under way
+        self.rate: Final = estimate.rate * correction  # pairs a microsecond, once it is under way
         self.fidelity: Final = (1 + 3 * max(estimate.werner, timing.requirements.min_werner)) / 4
         self.first_pair: Final = timing.opens + int(min(1 / self.rate, float(FOREVER)))
         taken = 0.0  # each node's memories count as a share of all that it has
@@ -113,16 +125,49 @@ class CircuitRoute:
             for timing in fitting
         ]
         # A lone circuit should be quick, and one of many should be cheap.
-        self.usual: Final = min(sizes, key=lambda size: size.cost_per_utility / size.rate)
-        self.timing: Final = self.usual.timing
-        self.cost_per_utility: Final = self.usual.cost_per_utility if self.timing.fits else inf
+        self._trees: Final = sorted(sizes, key=lambda size: size.cost_per_utility / size.rate)[:_TREES]
+        self.usual = self._trees[0]
+        self.timing = self.usual.timing
+        self.fidelity = self.usual.fidelity  # the mean
+        self.works = self.timing.fits  # as far as is known
+        self._correction = 1.0
+        self._rehearsed = bool(network.scenario.protocol.policy)  # only the built-in ones can be
         self._plans: Final[dict[int, CircuitPlan]] = {}
 
-    def reversed(self) -> "CircuitRoute":
-        needs = self.timing.requirements
-        confirms = (needs.confirms[1], needs.confirms[0])
-        requirements = Requirements(needs.grade, needs.hold, confirms, 0, needs.min_fidelity, needs.strict)
-        return CircuitRoute(self.timing.network, self.nodes[::-1], requirements)
+    def cost_per_utility(self) -> float:
+        return self.usual.cost_per_utility if self.works else inf
+
+    def rehearse(self) -> None:
+        """Correct the formula's rate, or find that the circuit gives no pair."""
+        if self._rehearsed or not self.works:
+            return
+        self._rehearsed, self.works = True, False
+        for size in self._trees:
+            rehearsal = self._rehearsal(CircuitPlan(self.nodes, size, 1), 0)
+            rehearsal.play(_PAIRS, _EVENTS)
+            rehearsal.play(1, _MOST_EVENTS)
+            expected = size.rate * max(rehearsal.now - size.timing.opens, 0)
+            if rehearsal.pairs or expected < _SURE:
+                self._correction = (rehearsal.pairs + _TRUST) / (expected + _TRUST)
+                self.usual = CircuitSize(size.timing, size.memories, self._correction)
+                self.timing, self.works = size.timing, True
+                self.fidelity = _mean_fidelity(size, rehearsal.pairs, rehearsal.werners)
+                return
+
+    def estimate(self) -> Estimate:
+        """From a long rehearsal of the largest circuit."""
+        plan = self.plan(_MOST_PAIRS)
+        pairs, werners, time = 0, 0.0, 0
+        for take in range(_TAKES):
+            rehearsal = self._rehearsal(plan, take)
+            rehearsal.play(_PAIRS // 2, _MOST_EVENTS // 8)
+            pairs, werners, time = pairs - rehearsal.pairs, werners - rehearsal.werners, time - rehearsal.now
+            rehearsal.play(8 * _PAIRS, 2 * _MOST_EVENTS)
+            pairs, werners, time = pairs + rehearsal.pairs, werners + rehearsal.werners, time + rehearsal.now
+        return Estimate((pairs + 1) / (time + 1 / plan.rate), _mean_fidelity(plan.size, pairs, werners))
+
+    def _rehearsal(self, plan: CircuitPlan, take: int) -> Rehearsal:
+        return Rehearsal(self.timing.network, plan.table, self.timing.in_turn, take)
 
     def plan(self, pairs: int) -> CircuitPlan:
         """The circuit to book when so many pairs are wanted. Like demands get the very same object."""
@@ -138,7 +183,7 @@ class CircuitRoute:
             return self.usual
         fair = max(_FAIR_SHARE, pairs / _PAIRS_TO_FILL) if is_shared(timing.network) else inf
         for share in _SHARES:
-            size = CircuitSize(timing, share_memories(timing, share))
+            size = CircuitSize(timing, share_memories(timing, share), self._correction)
             if best is None or size.rate > _WORTH_MORE * best.rate:
                 best = size
             waste = best.cost_per_pair / self.usual.cost_per_pair
@@ -147,6 +192,10 @@ class CircuitRoute:
             ):
                 break
         return best or self.usual
+
+
+def _mean_fidelity(size: CircuitSize, pairs: int, werners: float) -> float:
+    return (1 + 3 * werners / pairs) / 4 if pairs else size.fidelity
 
 
 def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:

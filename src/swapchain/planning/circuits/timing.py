@@ -27,7 +27,7 @@ class CircuitTiming:
         self.requirements: Final = requirements
         self.hops: Final = hops
         self.nest: Final = nest
-        self._in_turn: Final = in_turn
+        self.in_turn: Final = in_turn
         self._out: Final = [0, *accumulate([hop.forward for hop in hops])]
         self._back: Final = [0, *accumulate([hop.backward for hop in hops])]
         self.loads = [0] * len(hops)
@@ -83,7 +83,7 @@ class CircuitTiming:
             relay = parts[i].low
             earliest = self._place(parts[i])
             arrives = loads[relay - 1] + kept[2 * relay - 1]
-            if self._in_turn:  # a link that misses its tick waits a whole period, so allow for the clocks
+            if self.in_turn:  # a link that misses its tick waits a whole period, so allow for the clocks
                 shift = self.network.on_tick(arrives + 2 * self.network.clock_error + 1) - loads[relay]
             else:
                 shift = arrives - loads[relay] - kept[2 * relay]
@@ -113,7 +113,7 @@ class CircuitTiming:
         while nest.parts:
             nest = nest.parts[0]
             longest = max(longest, self._out[nest.high] + self._back[nest.high])
-        return self.loads[-1] + self.hops[-1].right + self._back[-1] if self._in_turn else longest
+        return self.loads[-1] + self.hops[-1].right + self._back[-1] if self.in_turn else longest
 
     def _last_end(self) -> int:
         nest, longest = self.nest, self.hops[-1].right + self._back[-1]

@@ -1,15 +1,13 @@
 """What a circuit's table asks of one node, unpacked once and used for every circuit with that table."""
 
-from math import log
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.planning.circuits.limits import Limits
 from swapchain.planning.circuits.plan import circuit_stays
 from swapchain.planning.circuits.table import CircuitTable
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
-
-_ANY_STORAGE: Final = float(1 << 50)
 
 
 class SidePlan:
@@ -54,26 +52,17 @@ class CircuitNodePlan(RoutePlace):
         self.grade: int = table.grade
         self.measured: bool = table.grade == MEASURED
         self.strict: bool = table.strict
-        self.hold: int = 1 if self.measured else table.hold
+        limits = Limits(network, table, place)
+        self.hold: int = limits.hold
         self.confirms: tuple[int, int] = table.confirms
         self.werner: float = table.werner
-        # A pair's halves may be stored for so long, added up, before it falls to the fidelity that was asked for.
-        spare = log(table.werner / table.min_werner) if table.min_werner > 0 < table.werner else _ANY_STORAGE
-        self.most_stored: int = int(min(spare * network.coherence, _ANY_STORAGE))
-        self.longest_lease: int = network.lifetime - 3 * network.clock_error - 1  # from the load
-        self.to_sequencer: int = network.crossing(nodes[place::-1])
-        self.to_follower: int = network.crossing(nodes[place:])
-        self.round_trip: int = network.crossing(nodes) + network.crossing(nodes[::-1])
-        # Whether an end's half lasts, and keeps its fidelity, through a handshake and as long again, or all the swaps.
-        lasts = min(self.longest_lease, self.most_stored // 4)
-        spent = self.round_trip + self.hold
-        swapping = table.drain + 6 * network.clock_error  # from the first load until the last swap
-        self.has_time: bool = self.measured or spent + max(spent, swapping) <= lasts
-        # How long before a lease expires this node must swap or lease, for a pair that is worth its partners.
-        out, back = table.confirms if table.grade == CONFIRMED and (self.strict or self.has_time) else (0, 0)
-        self.notice: int = (
-            max(self.to_sequencer + out, self.to_follower + back) + self.hold + 3 * network.clock_error
-        )
+        self.most_stored: int = limits.most_stored
+        self.longest_lease: int = limits.longest_lease
+        self.to_sequencer: int = limits.to_sequencer
+        self.to_follower: int = limits.to_follower
+        self.round_trip: int = limits.round_trip
+        self.has_time: bool = limits.has_time
+        self.notice: int = limits.notice
         # At an end: how long the other end's confirm takes.
         way_back = self.round_trip - self.crossing
         self.confirm_delay: int = (

@@ -13,9 +13,10 @@ from swapchain.planning.heap import Heap
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Abort
-from swapchain.protocol.scheduling.circuit_routes import CircuitRouteState
+from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet, CircuitRouteState
 from swapchain.protocol.scheduling.job import Booking
 from swapchain.protocol.scheduling.route import Route
+from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 _OUTGROWN: Final = 1.5  # a circuit is replaced by one that is so many times as fast
@@ -143,11 +144,26 @@ class PairQueue(Timer):
             return
         if abort is not None and route is not None and cause == records.UNWANTED:
             route.usable_from = max(route.usable_from, abort.hint)
+        route_set, plan = circuit.route_set, circuit.plan
+        if abort is None and self._ready and isinstance(route_set, CircuitRouteSet):
+            assert route is not None and plan is not None
+            route_set.on_ran(now, route, plan)
+            self._hand_over(now, route_set.serving(now))
         if self._queued is not None and not self._open:
             self._queued.not_before = 0
         if abort is None or not self.wanted():
             self.peak, self._recent_peak = self._recent_peak, self.wanted()
         self._book_next(now)
+
+    def _hand_over(self, now: int, route_set: RouteSet) -> None:
+        """Chains make the waiting pairs, if the circuits have been given up."""
+        if not route_set.by_circuit:
+            for booking in self._waiting():
+                self._scheduler.schedule(Booking(booking.job, route_set, booking.queued))
+            self._unagreed = []
+            while self._ready:
+                self.take()
+            self._context.runtime.set_timer_by(self._scheduler, now)
 
     def _book_next(self, now: int) -> None:
         if not self.wanted():

@@ -132,6 +132,13 @@ class RouteSet:
     def has(self, route: Route, avoid: Avoid) -> bool:
         return route in self.route_states(avoid)
 
+    def serving(self, now: int) -> "RouteSet":
+        """The set that is to make the next pair."""
+        return self
+
+    def on_delivered(self, now: int, first_booked: int) -> None:
+        self.service += (now - first_booked - self.service) // 4
+
     def most_chains(self) -> int:
         """Of one request at a time: enough to keep all its routes busy, so that more could only delay others."""
         if not self._most_chains:

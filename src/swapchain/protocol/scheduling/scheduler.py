@@ -87,7 +87,7 @@ class ChainScheduler(Timer):
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
         while job.wants_pairs() and job.chains < job.pairs - job.delivered:
-            route_set = self._route_set_of(job)
+            route_set = self._route_set_of(job).serving(now)
             if route_set.reason or (job.chains and job.chains >= route_set.most_chains()):
                 return
             job.chains += 1
@@ -114,8 +114,7 @@ class ChainScheduler(Timer):
         self._head = self._queued[self._turns.first()]
 
     def on_delivered(self, now: int, booking: Booking) -> None:
-        if not booking.route_set.by_circuit:  # a circuit's pair is never booked itself
-            booking.route_set.service += (now - booking.first_booked - booking.route_set.service) // 4
+        booking.route_set.on_delivered(now, booking.first_booked)
         booking.job.chains -= 1
         self.top_up(now, booking.job)
 

@@ -1,0 +1,304 @@
+"""Plays a circuit's table through with drawn tries, swaps and clocks, to see what it really gives.
+
+A formula cannot tell whether segments meet in time where little is to spare, because that depends on how the links'
+ticks fall. The rehearsal has no ledger, booking or lost message, and it takes every pair to be wanted. Its draws are
+its own, so all nodes find the same and none learns anything of the run's luck.
+
+Link i has the sides 2i, at its left node, and 2i + 1. A side's halves look along the link.
+"""
+
+from math import exp, log
+from typing import Final
+
+from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.planning.circuits.limits import Limits
+from swapchain.planning.circuits.table import CircuitTable
+from swapchain.planning.heap import Heap
+from swapchain.planning.network import Network
+
+_TICK, _HERALD, _RESULT, _LOST, _DUE, _UNLOAD = range(6)
+_NO_LEASE: Final = 1 << 60
+_MODULUS: Final = 2_147_483_647
+
+
+class _Segment:
+    """What a node knows of the segment that one of its halves ends."""
+
+    def __init__(self, far: int, loaded: int) -> None:
+        self.far = far
+        self.far_loaded = loaded
+        self.oldest = loaded
+        self.stored = 0  # by the halves that were swapped or measured
+        self.expiry = _NO_LEASE  # of the far end's lease
+        self.at_first = 0  # by when the ends can have heard of all its swaps
+        self.at_last = 0
+
+
+class _Half:
+    def __init__(self, side: int, loaded: int, far: int) -> None:
+        self.side: Final = side
+        self.loaded: Final = loaded
+        self.known = _Segment(far, loaded)
+        self.partner: _Half | None = None  # on its link
+        self.joined: _Half | None = None  # what it was swapped with
+        self.swapped = 0  # when
+        self.lease: _Segment | None = None  # at an end
+        self.held = False
+        self.in_memory = True
+        self.due = 0  # when it is given up
+
+
+class _Event:
+    def __init__(self, time: int, kind: int, side: int, half: _Half | None, segment: _Segment | None) -> None:
+        self.time: Final = time
+        self.kind: Final = kind
+        self.side: Final = side
+        self.half: Final = half
+        self.segment: Final = segment
+
+
+class Rehearsal:
+    """`in_turn` says that a link tries only once the segment before it is there. Each `take` has its own draws."""
+
+    def __init__(self, network: Network, table: CircuitTable, in_turn: bool, take: int) -> None:
+        self.pairs = 0
+        self.werners = 0.0  # of the pairs, added up
+        self.now = 0
+        self.events = 0
+        self._network: Final = network
+        self._table: Final = table
+        self._in_turn: Final = in_turn
+        self._state = 1 + 48_271 * (take + 1) ** 3 % (_MODULUS - 1)
+        self._hops: Final = len(table.links)
+        self._measured: Final[bool] = table.grade == MEASURED
+        self._spans: Final = network.along(table.nodes)
+        self._limits: Final = [Limits(network, table, place) for place in range(self._hops + 1)]
+        self._periods: Final[list[int]] = [link.period for link in table.links]
+        self._starts: Final[list[int]] = [link.start for link in table.links]
+        self._widths: Final[list[int]] = [link.width for link in table.links]
+        self._reaches: Final[list[tuple[int, int]]] = list(table.reaches)
+        self._cutoff: Final[int] = table.cutoff
+        self._lending: Final[int] = table.lending
+        self._quotas: Final[list[int]] = [each for link in table.links for each in (link.left, link.right)]
+        sides = range(2 * self._hops)
+        self._borrowed: Final = [0 for _ in sides]
+        self._busy: Final = [0 for _ in sides]  # memories that are loaded
+        self._held: Final[list[list[_Half]]] = [[] for _ in sides]
+        self._ticking: Final = [False] * self._hops
+        self._delays: Final[list[int]] = []  # of a message from each side, by the two nodes' clocks
+        clocks = [int((2 * self._draw() - 1) * network.clock_error) for _ in table.nodes]
+        for i, span in enumerate(self._spans):
+            ahead = max(min(clocks[i + 1] - clocks[i], span.back), -span.out)
+            self._delays.append(span.out + network.jitter // 2 + ahead)
+            self._delays.append(span.back + network.jitter // 2 - ahead)
+        self._order: Final = Heap()
+        self._coming: Final[dict[int, _Event]] = {}
+        self._count = 0
+        for link in range(self._hops):
+            self._wake(link, -1)
+
+    def play(self, pairs: int, most_events: int) -> None:
+        """Go on until there are so many pairs, or so many events."""
+        while self.pairs < pairs and self.events < most_events and self._order.size:
+            event = self._coming.pop(self._order.pop())
+            self.now, half = event.time, event.half
+            self.events += 1
+            if event.kind == _TICK:
+                self._tick(event.side // 2)
+            elif half is None:
+                self._unload(event.side)
+            elif event.kind == _HERALD:
+                self._on_herald(half)
+            elif event.segment is not None:
+                self._on_result(half, event.segment)
+            elif event.kind == _LOST:
+                self._on_lost(half)
+            elif half.held and half.due == self.now:
+                self._give_up(half)
+
+    def _draw(self) -> float:
+        self._state = self._state * 48_271 % _MODULUS
+        return self._state / _MODULUS
+
+    def _at(self, time: int, kind: int, side: int, half: _Half | None, segment: _Segment | None) -> None:
+        """A memory that comes free at a tick is too late for it."""
+        self._count += 1
+        self._coming[self._count] = _Event(time, kind, side, half, segment)
+        self._order.push(time + (0.0 if kind == _TICK else 0.5), self._count)
+
+    def _send(self, half: _Half, kind: int, segment: _Segment | None) -> None:
+        self._at(self.now + self._delays[half.side], kind, half.side ^ 1, half.partner, segment)
+
+    def _slots(self, side: int) -> int:
+        """On how many the side can try."""
+        if self._in_turn and side and side % 2 == 0 and not self._waits_for_link(side):
+            return 0
+        return min(self._quotas[side] + self._borrowed[side] - self._busy[side], self._widths[side // 2])
+
+    def _waits_for_link(self, side: int) -> bool:
+        return any([half.known.far == 0 for half in self._held[side - 1]])
+
+    def _wake(self, link: int, now: int) -> None:
+        """Sleep until the next tick at which one of the link's slots works."""
+        if not self._ticking[link] and min(self._slots(2 * link), self._slots(2 * link + 1)) > 0:
+            self._ticking[link] = True
+            start, period = self._starts[link], self._periods[link]
+            failed = int(min(-log(self._draw()) / self._spans[link].gain / self._widths[link], 1e12))
+            self._at(
+                start + (max((now - start) // period + 1, 0) + failed) * period, _TICK, 2 * link, None, None
+            )
+
+    def _tick(self, link: int) -> None:
+        left, right, gain = self._slots(2 * link), self._slots(2 * link + 1), self._spans[link].gain
+        slot = int(-log(1 - self._draw() * (1 - exp(-gain * self._widths[link]))) / gain)
+        while slot < max(left, right):
+            if slot < min(left, right):
+                near, far = _Half(2 * link, self.now, link + 1), _Half(2 * link + 1, self.now, link)
+                near.partner, far.partner = far, near
+                for half in (near, far):
+                    self._busy[half.side] += 1
+                    self._send(half, _HERALD, None)
+            else:  # it waits in vain for a herald
+                side = 2 * link if slot < left else 2 * link + 1
+                wait = self._delays[side ^ 1] + (0 if min(left, right) > 0 else 2 * self._network.clock_error)
+                if wait >= self._periods[link]:
+                    self._busy[side] += 1
+                    self._at(self.now + wait, _UNLOAD, side, None, None)
+            slot += 1 + int(min(-log(self._draw()) / gain, 1e12))
+        self._ticking[link] = False
+        self._wake(link, self.now)
+
+    def _unload(self, side: int) -> None:
+        self._busy[side] -= 1
+        self._wake(side // 2, self.now)
+
+    def _is_end(self, side: int) -> bool:
+        return side == 0 or side == 2 * self._hops - 1
+
+    def _on_herald(self, half: _Half) -> None:
+        half.held = True
+        place = (half.side + 1) // 2
+        if not self._is_end(half.side):
+            self._held[half.side].append(half)
+            self._set_due(half)
+            self._act(place)
+            return
+        limits, lease = self._limits[place], _Segment(place, half.loaded)
+        lease.at_first, lease.at_last = self.now + limits.to_sequencer, self.now + limits.to_follower
+        if self._measured:
+            lease.stored, lease.expiry = self.now - half.loaded, _NO_LEASE - 1
+            half.in_memory = False
+            self._unload(half.side)
+        else:
+            lease.expiry = half.loaded + limits.longest_lease
+            half.due = max(lease.expiry + self._network.clock_error, self.now)
+            self._at(half.due, _DUE, half.side, half, None)
+        half.lease = lease
+        self._send(half, _RESULT, lease)
+
+    def _on_result(self, half: _Half, segment: _Segment) -> None:
+        half.known = segment
+        if half.joined is not None:
+            self._pass_on(half, half.joined)
+        elif half.held and half.lease is None:
+            self._set_due(half)
+            self._act((half.side + 1) // 2)
+        elif half.held and half.lease is not None and segment.expiry != _NO_LEASE:
+            self._commit(half, half.lease, segment)
+
+    def _on_lost(self, half: _Half) -> None:
+        other = half.joined
+        if other is not None:
+            half.joined = other.joined = None
+            self._send(other, _LOST, None)
+        elif half.held:
+            self._free(half)
+            self._act((half.side + 1) // 2)
+
+    def _give_up(self, half: _Half) -> None:
+        if half.lease is None:
+            self._send(half, _LOST, None)
+        self._free(half)
+        self._act((half.side + 1) // 2)
+
+    def _free(self, half: _Half) -> None:
+        half.held = False
+        if half.lease is None:
+            self._held[half.side].remove(half)
+        if half.in_memory:
+            self._unload(half.side)
+
+    def _set_due(self, half: _Half) -> None:
+        """A relay keeps a half until the cut-off, unless it could fade or no pair could come of it in time."""
+        limits, known = self._limits[(half.side + 1) // 2], half.known
+        at_end = known.far == 0 or known.far == self._hops
+        spare = limits.most_stored - known.stored + half.loaded
+        last = min(known.oldest + self._cutoff, half.loaded + self._network.lifetime - 1)
+        last = min(last, spare if at_end and self._measured else (spare + known.far_loaded) // 2)
+        if at_end and not self._measured:
+            last = min(last, known.far_loaded + limits.longest_lease - limits.notice)
+        if half.due != last + 1:
+            half.due = last + 1
+            if last >= self.now:
+                self._at(half.due, _DUE, half.side, half, None)
+        if last < self.now:
+            self._send(half, _LOST, None)
+            self._free(half)
+
+    def _act(self, place: int) -> None:
+        if place == 0 or place == self._hops:
+            return
+        left, right = 2 * place - 1, 2 * place
+        low, high = self._reaches[place]
+        if self._held[left] and self._held[right]:
+            lefts = [half for half in self._held[left] if half.known.far <= low]
+            rights = [half for half in self._held[right] if half.known.far >= high]
+            for i in range(min(len(lefts), len(rights))):
+                self._swap(lefts[i], rights[i])
+        if self._lending:
+            more = len(self._held[left]) - len(self._held[right])
+            fuller, other = (left, right) if more > 0 else (right, left)
+            lent = min(min(self._lending, 2 * abs(more)), self._quotas[fuller] - len(self._held[fuller]))
+            self._borrowed[fuller], self._borrowed[other] = -lent, lent
+            self._wake(place - 1, self.now)
+        self._wake(place, self.now)
+
+    def _swap(self, left: _Half, right: _Half) -> None:
+        worked = self._draw() < self._network.swap_success
+        for half, other in ((left, right), (right, left)):
+            self._free(half)
+            if worked:
+                half.joined, half.swapped = other, self.now
+                self._pass_on(half, other)
+            else:
+                self._send(half, _LOST, None)
+
+    def _pass_on(self, half: _Half, other: _Half) -> None:
+        known, limits = half.known, self._limits[(half.side + 1) // 2]
+        longer = _Segment(known.far, known.far_loaded)
+        longer.oldest, longer.expiry = min(known.oldest, other.loaded), known.expiry
+        longer.stored = known.stored + 2 * half.swapped - half.loaded - other.loaded
+        longer.at_first = max(known.at_first, half.swapped + limits.to_sequencer)
+        longer.at_last = max(known.at_last, half.swapped + limits.to_follower)
+        self._send(other, _RESULT, longer)
+
+    def _commit(self, half: _Half, own: _Segment, far: _Segment) -> None:
+        """An end has both leases. If they are in time, its client uses the pair as soon as it opens."""
+        table, limits, error = self._table, self._limits[0], self._network.clock_error
+        at_first, at_last = max(own.at_first, far.at_first), max(own.at_last, far.at_last)
+        stored, in_time, used = own.stored + far.stored, True, self.now
+        if not self._measured:
+            stored -= own.far_loaded + far.far_loaded
+            expiry = min(min(own.expiry, far.expiry), (limits.most_stored - stored) // 2 - 2 * error - 1)
+            latest = expiry - limits.hold - 3 * error  # for the opening
+            confirmed = (at_last + table.confirms[1], at_first + table.confirms[0])
+            if table.grade == CONFIRMED and (table.strict or max(confirmed) <= latest):
+                at_first, at_last = max(at_first, confirmed[0]), max(at_last, confirmed[1])
+            in_time = max(at_first, at_last) <= latest
+            stored += at_first + at_last
+            used = max(at_last if half.side else at_first, self.now)
+        half.due = used if in_time else self.now
+        self._at(half.due, _DUE, half.side, half, None)
+        if in_time and stored <= limits.most_stored and not half.side:
+            self.pairs += 1
+            self.werners += table.werner * exp(-stored / self._network.coherence)

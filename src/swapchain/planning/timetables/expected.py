@@ -1,0 +1,100 @@
+"""What a timetable should give on a route that carries nothing else."""
+
+from math import ceil, exp, log
+from random import Random
+from typing import Final
+
+from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.planning.estimate import Estimate
+from swapchain.planning.network import DirectedLink, Network
+from swapchain.planning.timetables.plan import Plan
+from swapchain.planning.timetables.stays import Stay, expected_stays, link_uses
+from swapchain.planning.timetables.table import Timetable, Tries
+from swapchain.planning.tries import link_chance
+
+_STEP: Final = 1.03  # of the search for the gap between chains
+_PACKED: Final = 0.8  # of that even packing, which a site reaches that sees no calendar but its own
+_ROUNDING: Final = 0.05  # a calendar counts in sixteenths of a memory
+_CHAINS: Final = 256  # that are drawn for the mean fidelity
+
+
+def timetable_estimate(network: Network, plan: Plan) -> Estimate:
+    return Estimate(timetable_rate(network, plan), mean_fidelity(network, plan, _CHAINS))
+
+
+def timetable_rate(network: Network, plan: Plan) -> float:
+    """Pairs a microsecond, if chains follow each other as closely as every node's calendar and memories allow."""
+    table, times = plan.table, plan.booked_times()
+    places, spans = range(len(table.nodes)), network.along(table.nodes)
+    # Tries that are not booked take memory time too.
+    trying = [
+        link_chance(span, table.tries[i].most()) / span.success * table.tries[i].period
+        for i, span in enumerate(spans)
+    ]
+    gap = max(
+        [
+            max(times[at], sum(trying[max(at - 1, 0) : at + 1])) / network.memories[table.nodes[at]]
+            for at in places
+        ]
+    )
+    stays = [expected_stays(network, table, at, link_uses(network, table, at)) for at in places]
+    while any([_peak(stays[at], gap) > network.memories[table.nodes[at]] + _ROUNDING for at in places]):
+        gap *= _STEP
+    return _PACKED * plan.chance / gap
+
+
+def _peak(stays: list[Stay], gap: float) -> float:
+    """The most memories that a node has booked at once for chains that are so far apart."""
+    return max(
+        [
+            sum(
+                [
+                    count * (ceil((until - time) / gap) - ceil((since - time) / gap))
+                    for since, until, count in stays
+                ]
+            )
+            for time, _, _ in stays
+        ]
+    )
+
+
+def mean_fidelity(network: Network, plan: Plan, chains: int) -> float:
+    """Of so many drawn chains whose links all come up. Most need fewer rounds than the timetable allows for."""
+    table, rng, decay = plan.table, Random(0), 0.0
+    spans = network.along(table.nodes)
+    for _ in range(chains):
+        loads = [
+            table.loads[i] + _failed_rounds(rng, span, table.tries[i]) * table.tries[i].period
+            for i, span in enumerate(spans)
+        ]
+        ready, stored = [loads[0]], 0
+        for at in range(1, len(spans)):
+            heralded = max(loads[at - 1] + spans[at - 1].out, loads[at] + spans[at].back)
+            ready.append(max(heralded, table.ready[at] if table.wait_to_swap else 0))
+            stored += 2 * ready[at] - loads[at - 1] - loads[at]
+        ready.append(loads[-1])
+        if table.grade == MEASURED:
+            stored += spans[0].back + spans[-1].out
+        else:
+            first, last = _commit_at(network, table, ready, 0), _commit_at(network, table, ready, 1)
+            if table.grade == CONFIRMED:
+                out, back = plan.requirements.confirms
+                first, last = max(first, last + back), max(last, first + out)
+            stored += first + last - loads[0] - loads[-1]
+        decay += exp(-stored / network.coherence) / chains
+    werner: float = table.werner
+    return (1 + 3 * werner * decay) / 4
+
+
+def _failed_rounds(rng: Random, span: DirectedLink, tries: Tries) -> int:
+    """Before the one in which the link comes up."""
+    failed = int(-log(1 - rng.random() * link_chance(span, tries.most())) / span.gain)
+    return (failed - tries.first_width()) // tries.width + 1
+
+
+def _commit_at(network: Network, table: Timetable, ready: list[int], end: int) -> int:
+    """When the first or the last end has the commit, if the nodes swap and lease at these times."""
+    nodes, point = table.nodes, table.commit_points[end]
+    ways = [nodes[at : point + 1] if at < point else nodes[point : at + 1][::-1] for at in range(len(nodes))]
+    passes = max([ready[at] + network.crossing(way) for at, way in enumerate(ways)])
+    return passes + network.crossing(nodes[point:] if end else nodes[point::-1])
