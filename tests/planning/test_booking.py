@@ -44,7 +44,10 @@ def test_late_rounds_do_not_congest_a_full_relay(memories, failures_per_pair, tm
 
 def test_one_request_can_use_all_of_many_memories(tmp_path):
     clients = [(Ask(A, B, kind="measure", pairs=1000), 1)]
-    run = audited(network(["a b 0.096"], *FAST_LINK, "duration_ms=60", clients=clients), tmp_path)
+    run = audited(
+        network(["a b 0.096"], *FAST_LINK, "duration_ms=60", "protocol.scheduler=calendar", clients=clients),
+        tmp_path,
+    )
     ideal_ms = 1000 * 0.096 / (100 * 0.199)
     assert run.summary.wait_ms.p50 < ideal_ms / 0.8
     assert run.tables.requests["wait"][0] / 1000 < ideal_ms / 0.8  # the first, with nothing learnt yet

@@ -238,7 +238,7 @@ def _lending(size: CircuitSize) -> int:
     if len(timing.hops) < 2 or is_prescribed(timing.network):
         return 0
     side = min(size.memories[1:-1])
-    made = side * timing.network.lifetime / max(timing.cycles[1:-1])
+    made = side * min(timing.network.lifetime, size.cutoff) / max(timing.cycles[1:-1])
     return int(min(side / 2, _LENDING * side / made + 0.5))
 
 
