@@ -36,6 +36,7 @@ _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which mu
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
 _TREES: Final = 3  # that are rehearsed, if none of them gives a pair
 _PAIRS: Final = 32  # after which a planner's rehearsal ends
+_ROUNDS: Final = 4  # and so many more for each memory of an end, since they may all give one at once
 _EVENTS: Final = 10_000  # or after so many events, if there has been a pair
 _MOST_EVENTS: Final = 200_000
 _TRUST: Final = 2.0  # the formula counts as so many rehearsed pairs
@@ -144,9 +145,10 @@ class CircuitRoute:
         self._rehearsed, self.works = True, False
         for size in self._trees:
             rehearsal = self._rehearsal(CircuitPlan(self.nodes, size, 1), 0)
-            rehearsal.play(_PAIRS, _EVENTS)
+            rehearsal.play(_PAIRS + _ROUNDS * size.memories[0], _EVENTS)
             rehearsal.play(1, _MOST_EVENTS)
-            expected = size.rate * max(rehearsal.now - size.timing.opens, 0)
+            filling = size.timing.opens - max([hop.period for hop in size.timing.hops])
+            expected = size.rate * max(rehearsal.now - filling, 0)
             if rehearsal.pairs or expected < _SURE:
                 self._correction = (rehearsal.pairs + _TRUST) / (expected + _TRUST)
                 self.usual = CircuitSize(size.timing, size.memories, self._correction)
