@@ -1,5 +1,6 @@
 """An endpoint's disk under `sim`. A crash may lose the write that was under way."""
 
+import errno
 from contextlib import closing
 from pathlib import Path
 from typing import Final
@@ -27,8 +28,8 @@ class SimDisk(Disk):
     def write(self, time: int, frames: bytes) -> None:
         self._time, self._under_way = time, frames
 
-    def failing(self) -> bool:
-        return self.full
+    def error(self) -> int:
+        return errno.ENOSPC if self.full else 0
 
     def done(self) -> bool:
         if self.full:
