@@ -95,6 +95,8 @@ def test_a_use_after_a_pause_gets_no_old_stamp(rig, other):
             rig.signal_all(signal.SIGSTOP, SLURM_PROCID="1")
         use = pool.submit(here.measure, ours, "Z")
         time.sleep(0.2)
+        os.kill(nodes[a]["pid"], signal.SIGCONT)  # the site wakes before its host
+        time.sleep(0.5)
         rig.signal_all(signal.SIGCONT, SLURM_PROCID="0")
         if other != "stays":
             time.sleep(4)
