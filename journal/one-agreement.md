@@ -18,7 +18,8 @@ only `lease`, `withdraw`, `commit` and `abort`. A move that the table lacks rais
 | An `Enum` and a dict, as in h11 | Two look-ups of boxed keys for each move. The table is written as that dict, and read as 64 bytes. |
 | Keep the shorter confirm for chains | It saves 24 bytes, and keeps two layouts. |
 
-So a chain's end has one object more.
+So a chain's end has one object more. The first 600 ms of `sim continental` took 17.22 billion instructions before, and 17.14 after. Its rate,
+wait, fidelity and share of `confirmed` pairs are the same to the last digit.
 
 The two ways still differ in one rule, `peer_can_query`. A chain's end knows when its commit is due, and asks. A circuit's does not, so
 the end that has the commit keeps telling it.
