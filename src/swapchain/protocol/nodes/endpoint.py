@@ -8,6 +8,7 @@ from swapchain.formats.entries import (
     NO_ROUTE,
     OPEN,
     OVERLOADED,
+    TOO_FAR,
     UNREACHABLE,
     Request,
 )
@@ -95,6 +96,8 @@ class Endpoint(RelayNode):
             self._hold(now, peer_state, request)
         elif known is not None and known.serial == request.serial:
             peer_state.notifier.repeat(now, known)
+        elif note := self.scheduler.too_soon(now, route_set, request):
+            self.applications.refused(now, peer, request, TOO_FAR, 0, note)
         elif not self._refuse(now, peer_state, route_set, request):
             self._apply(now, peer_state, route_set, request)
 
@@ -357,7 +360,7 @@ class Endpoint(RelayNode):
     def _apply(self, now: int, peer_state: PeerState, route_set: RouteSet, request: Request) -> None:
         since = self._refused.take(now, peer_state.peer, request)
         route_state = route_set.first(self.failover.avoid) or route_set.usual_route()
-        applicant = Applicant(now, request, route_state, since)
+        applicant = Applicant(now, request, route_state, route_set.most_chains(), since)
         peer_state.admission.backlog = peer_state.backlog(now)
         if peer_state.admission.admits_new(now, applicant):
             self._enter(now, peer_state, route_set, applicant)

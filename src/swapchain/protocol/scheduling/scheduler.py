@@ -14,7 +14,7 @@ from swapchain.hardware.rng import hash_wide
 from swapchain.planning.heap import Heap
 from swapchain.planning.planner import Need, Planner
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.identities import Identities
+from swapchain.protocol.identities import Identities, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.routing.failover import Failover
@@ -83,6 +83,22 @@ class ChainScheduler(Timer):
                 route_set = RouteSet(self._context, self._planner, self.prices, peer, need)
             self._route_sets[key] = route_set
         return route_set
+
+    def too_soon(self, now: int, route_set: RouteSet, request: Request) -> str:
+        """Why not even an idle network could give a pair in the time that the request allows, or nothing."""
+        allowed, usual = request.deadline - min(now, stamp_of(request.id)), route_set.usual_route()
+        network = self._context.network
+        fixed = network.disk + self._last_moments()
+        if allowed > usual.lead + usual.takes + fixed:
+            return ""
+        times = [route.lead + route.takes for route in [usual, *route_set.usual]]
+        for circuits in route_set.offer.circuits:
+            table = circuits.plan(1).table
+            times.append(table.lead + network.crossing(table.nodes) + table.hold)
+        least = min(times) + fixed
+        if allowed > least:
+            return ""
+        return f"a pair takes at least {least / 1000:,.2f} ms, and the deadline allows {allowed / 1000:,.2f} ms"
 
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
@@ -200,9 +216,12 @@ class ChainScheduler(Timer):
         return job.route_set
 
     def _latest_opening(self, booking: Booking) -> int:
-        """A pair that opens later than this would be at risk of opening at one end only, as its lease ends."""
+        return booking.job.deadline - self._last_moments()
+
+    def _last_moments(self) -> int:
+        """A pair that opened so shortly before its deadline might open at one end only, as its lease ends."""
         network = self._context.network
-        return booking.job.deadline - 3 * network.clock_error - network.margin
+        return 3 * network.clock_error + network.margin
 
     def _usable_from(self, route_state: Route) -> int:
         """No chain may start sooner: a restarted end's memories may hold halves that its last incarnation leased."""

@@ -13,15 +13,17 @@ from swapchain.protocol.scheduling.route import Route
 class Applicant:
     """A request that has not entered the ledger. `since` is when its client was first kept out."""
 
-    def __init__(self, now: int, request: Request, route: Route, since: int) -> None:
+    def __init__(self, now: int, request: Request, route: Route, window: int, since: int) -> None:
         self.request: Final = request
         self.id: int = request.id
         self.pairs: int = request.pairs
         self.deadline: int = request.deadline
         self.allowed = self.deadline - now
         self.chain_time = route.lead + route.takes
-        self.pair_time = route.pair_time
+        self.window = window  # pairs that fill its routes
         self.least_gap = route.least_gap
+        # What a pair takes in a quiet network, until its verdict.
+        self.quiet = route.pair_time + self.chain_time
         self.since = since
         self.returned = since < now  # after a refusal
         self.gives_up = now
