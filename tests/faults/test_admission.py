@@ -1,11 +1,13 @@
 """Under overload, what is accepted is delivered, the rest is refused, and clients take turns."""
 
+import re
+
 import numpy as np
 import pytest
-from faults.rig import A, B, audited, line, network
+from faults.rig import A, B, C, D, audited, line, network, one
 from msgspec.structs import replace
 
-from swapchain.formats.entries import DELIVERED, EXPIRED, Request
+from swapchain.formats.entries import DELIVERED, EXPIRED, OVERLOADED, Request
 from swapchain.formats.scenario_model import Ask
 from swapchain.protocol.scheduling.admission import Admission
 from swapchain.protocol.scheduling.job import Job
@@ -102,3 +104,69 @@ def test_a_site_whose_requests_expired_gets_in_while_the_other_ends_are_served(t
     )  # fmt: skip
     summary = audited(scenario, tmp_path).summary
     assert (summary.expired, summary.refused) == (1, 0)
+
+
+LINES = {
+    "long": (line(7, 1), ()),
+    "short and lopsided": (["a r1 1 6", "r1 b 5 1"], ()),
+    "poor swaps": (line(2, 1), ("hardware.swap_success=0.5",)),
+    "greedy": (line(2, 1), ("protocol.scheduler=greedy",)),
+}
+on_lines = pytest.mark.parametrize(("links", "settings"), LINES.values(), ids=LINES)
+
+
+def narrow(links, *settings, **load):
+    scenario = network(links, *settings, **load)
+    return replace(scenario, nodes=tuple(replace(node, memories=4) for node in scenario.nodes))
+
+
+def pairs_in(ms, links, settings, tmp_path):
+    """That one request gets of an idle line."""
+    scenario = narrow(links, *settings, requests=one(pairs=60_000, deadline_ms=ms))
+    return int(audited(scenario, tmp_path).tables.requests["pairs"].sum())
+
+
+@on_lines
+def test_an_idle_line_refuses_nobody_after_expiries(tmp_path, links, settings):
+    fits = pairs_in(500, links, settings, tmp_path)
+    too_large = [(Ask(A, B, pairs=fits * 3 // 2, deadline_ms=500), 700 * n) for n in range(4)]
+    later = [(Ask(A, B, pairs=max(fits // 3, 2), deadline_ms=500), 2800 + 700 * n) for n in range(3)]
+    summary = audited(
+        narrow(links, *settings, "duration_ms=5000", requests=too_large + later), tmp_path
+    ).summary
+    assert (summary.refused, summary.expired, summary.delivered) == (0, 4, 3)
+
+
+def test_a_site_that_others_crowded_out_gets_in_as_soon_as_they_have_gone(tmp_path):
+    links, ask = [*line(1), "c r1 2", "d r1 2"], Ask(A, B, pairs=200, deadline_ms=600)
+    crowd = [(Ask(C, D), 100, 0, 2000), (Ask(D, C), 100, 0, 2000)]
+    requests = [(ask, at) for at in [*range(200, 1900, 100), 3000]]
+    scenario = narrow(links, "duration_ms=4000", clients=crowd, requests=requests)
+    mine = np.sort(audited(scenario, tmp_path).tables.requests, order="submitted")
+    mine = mine[mine["src"] == A]
+    assert EXPIRED in mine["outcome"] and OVERLOADED in mine["reason"]
+    assert mine["outcome"][-1] == DELIVERED
+
+
+@on_lines
+@pytest.mark.parametrize("share", [0.15, 0.7])
+def test_a_large_request_is_served_beside_small_ones(tmp_path, links, settings, share):
+    large = Ask(A, B, pairs=int(share * pairs_in(2000, links, settings, tmp_path)), deadline_ms=3000)
+    scenario = narrow(links, *settings, "duration_ms=3000", clients=[(Ask(A, B), 2)], requests=[(large, 500)])
+    summary = audited(scenario, tmp_path).summary
+    assert (summary.refused, summary.expired) == (0, 0)
+
+
+@on_lines
+@pytest.mark.parametrize("kind", ["keep", "measure"])
+def test_only_a_deadline_that_no_pair_can_meet_is_refused_for_good(tmp_path, links, settings, kind):
+    def run(deadline_ms):
+        ask = Ask(A, B, kind, deadline_ms=deadline_ms)
+        return audited(network(links, *settings, clients=[(ask, 2)]), tmp_path)
+
+    refused = run(2)
+    assert (refused.summary.submitted, refused.summary.reasons) == (2, {"too_far": 2})
+    (least_ms,) = re.findall(r"a pair takes at least ([\d.]+) ms", refused.summary.refusal_notes["too_far"])
+    assert run(float(least_ms) - 0.01).summary.reasons == {"too_far": 2}
+    assert run(float(least_ms) + 0.01).summary.refused == 0
+    assert run(3 * float(least_ms)).summary.delivered > 0

@@ -145,9 +145,17 @@ def test_insisting_on_what_cannot_be_had_is_refused_for_good(make_lab):
 
 
 def test_a_passing_refusal_says_when_to_try_again(lab):
-    answer = lab.connect("aspen").call("submit", peer="fern", key="k", deadline_ms=1)
+    client = lab.connect("aspen")
+    client.call("submit", peer="fern", key="large", pairs=60_000)
+    answer = client.call("submit", peer="fern", key="k", pairs=40, deadline_ms=150)
     assert answer["reason"] == "overloaded"
     assert answer["retry_ms"] > 0
+
+
+def test_a_deadline_that_no_pair_can_meet_is_refused_for_good(lab):
+    answer = lab.connect("aspen").call("submit", peer="fern", key="k", deadline_ms=1)
+    assert (answer["reason"], answer["retry_ms"]) == ("too_far", None)
+    assert "a pair takes at least" in answer["message"]
 
 
 def test_one_application_cannot_fill_the_site(lab, monkeypatch):

@@ -15,6 +15,7 @@ from swapchain.explore import promises
 from swapchain.explore.case import Case
 from swapchain.explore.coverage import rare_paths
 from swapchain.explore.history import History
+from swapchain.explore.idle_routes import refusals_when_idle
 from swapchain.explore.recovery import failed_probes
 from swapchain.explore.rules import Rules
 from swapchain.explore.simulation import ScriptedSimulation
@@ -99,5 +100,6 @@ def _checks(simulation: ScriptedSimulation, tables: Tables, history: History) ->
         "restoring": rules.one_copy_is_restored_at_once(),
         "repeated fault": rules.faults_strike_once(),
         "old chain": rules.old_chains_are_ignored(),
+        "idle route": refusals_when_idle(history, simulation.planner.network, tables.requests),
         "recovery": failed_probes(history, simulation.planner),
     }

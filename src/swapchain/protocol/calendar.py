@@ -99,6 +99,14 @@ class Calendar:
         tolerance = self._tolerance + demand.surplus  # wide bookings are seldom all in use at once
         return self._last_full(first, end, memories * _WHOLE - tolerance) < 0
 
+    def booked_share(self, since: i64, until: i64) -> float:
+        """Of all the memory time between two times that are not past."""
+        self._advance_to(since // self._slot)
+        slots, booked = min((until - since) // self._slot + 1, self._size), 0.0
+        for slot in range(self._current, self._current + slots):
+            booked += float(self._booked[slot & self._size - 1])
+        return booked / float(slots * self._memories)
+
     def used(self) -> int:
         """The memory time that was booked in all the slots that are past."""
         return int(self._used) * int(self._slot) // _WHOLE

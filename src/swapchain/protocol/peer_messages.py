@@ -19,6 +19,7 @@ _POLL: Final = 4
 _WATERMARK: Final = 5
 _LINK_UP: Final = 6
 _SURCHARGE: Final = 7
+_IDLE_CHECK: Final = 8
 
 
 @mypyc_attr(acyclic=True)
@@ -115,6 +116,18 @@ class Surcharge(PeerMessage):
         write_i64_le(out, self.thousandths)
 
 
+@mypyc_attr(acyclic=True)
+class IdleCheck(PeerMessage):
+    """Goes along a route to the peer and back, as a suspect message. A busy node drops it."""
+
+    def __init__(self, peer: int) -> None:
+        self.peer = peer
+
+    def write(self, out: BytesWriter) -> None:
+        out.append(_IDLE_CHECK)
+        write_i64_le(out, self.peer)
+
+
 def encode_peer_message(message: PeerMessage) -> bytes:
     out = BytesWriter()
     message.write(out)
@@ -122,9 +135,17 @@ def encode_peer_message(message: PeerMessage) -> bytes:
 
 
 def is_confirm(routed: Routed) -> bool:
+    return _is_of_kind(routed, _CONFIRM)
+
+
+def is_idle_check(routed: Routed) -> bool:
+    return _is_of_kind(routed, _IDLE_CHECK)
+
+
+def _is_of_kind(routed: Routed, kind: i64) -> bool:
     """The one thing that a relay reads of the messages that it carries."""
     at = 2 * routed.last + 2
-    return at < len(routed.body) and read_i8(routed.body, at) == _CONFIRM
+    return at < len(routed.body) and i64(read_i8(routed.body, at)) == kind
 
 
 def decode_short_message(data: bytes) -> PeerMessage:
@@ -144,6 +165,8 @@ def decode_short_message(data: bytes) -> PeerMessage:
         return Query(number_at(data, 0))
     if kind == _SURCHARGE:
         return Surcharge(number_at(data, 0))
+    if kind == _IDLE_CHECK:
+        return IdleCheck(number_at(data, 0))
     if kind == _POLL:
         return Poll()
     if kind == _WATERMARK:

@@ -32,14 +32,14 @@ from swapchain.protocol.ledger.restore import Download
 from swapchain.protocol.ledger.update import LedgerUpdate, decode_peer_message
 from swapchain.protocol.ledger.verdicts import Follower, Sequencer
 from swapchain.protocol.ledger.write_batcher import WriteBatcher
-from swapchain.protocol.messages import Book
+from swapchain.protocol.messages import Book, route_along
 from swapchain.protocol.node_plan import NodePlan
 from swapchain.protocol.nodes.chain_manager import ChainManager
 from swapchain.protocol.nodes.circuit_manager import CircuitManager
 from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
-from swapchain.protocol.peer_messages import Confirm, LinkDown, Surcharge
+from swapchain.protocol.peer_messages import Confirm, IdleCheck, LinkDown, Surcharge, encode_peer_message
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking
@@ -96,7 +96,7 @@ class Endpoint(RelayNode):
             self._hold(now, peer_state, request)
         elif known is not None and known.serial == request.serial:
             peer_state.notifier.repeat(now, known)
-        elif note := self.scheduler.too_soon(now, route_set, request):
+        elif not route_set.reason and (note := self.scheduler.too_soon(now, route_set, request)):
             self.applications.refused(now, peer, request, TOO_FAR, 0, note)
         elif not self._refuse(now, peer_state, route_set, request):
             self._apply(now, peer_state, route_set, request)
@@ -230,6 +230,9 @@ class Endpoint(RelayNode):
                 circuit.on_confirm(now, message)
         elif isinstance(message, LinkDown) and message.recovered:
             self.report_link_up(now, message.path)
+        elif isinstance(message, IdleCheck):
+            self.peer_state(message.peer).admission.on_idle(now)
+            self.peer_state(message.peer).mark_dirty()
         elif isinstance(message, Surcharge):
             self.scheduler.prices.hear(now, sender, message.thousandths / 1000)
         elif isinstance(message, LinkDown):
@@ -382,6 +385,9 @@ class Endpoint(RelayNode):
                 self._refuse_as_overloaded(now, peer_state, applicant)
             else:
                 self._enter(now, peer_state, route_set, applicant)
+        if (route := admission.route_to_check(now)) is not None:
+            check = encode_peer_message(IdleCheck(peer_state.peer))
+            self.forward(now, route_along(route.nodes + route.nodes[-2::-1], check, suspect=True))
         self._context.runtime.set_timer_by(peer_state, admission.next_deadline())
 
     def _refuse_as_overloaded(self, now: int, peer_state: PeerState, applicant: Applicant) -> None:

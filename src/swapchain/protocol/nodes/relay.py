@@ -30,6 +30,7 @@ from swapchain.protocol.messages import (
     route_along,
 )
 from swapchain.protocol.node_plan import NodePlan
+from swapchain.protocol.peer_messages import is_idle_check
 from swapchain.protocol.route_place import RoutePlace
 from swapchain.protocol.routing.failover import report_link_down
 from swapchain.protocol.routing.pricing import OwnPrice
@@ -38,6 +39,7 @@ from swapchain.protocol.scheduling.held_starts import HeldStarts
 _PLANS_KEPT: Final = (
     128  # base timeouts since their last use, at least. Restarts and detours keep making new ones
 )
+_BUSY: Final = 0.125  # of a calendar's next base timeout
 _PRUNE_BUDGET: Final = 256  # roles for each `prune`, on average: a lease may last thousands of base timeouts
 
 
@@ -146,7 +148,10 @@ class RelayNode:
     def forward(self, now: int, routed: Routed) -> None:
         """Send a routed message one hop on. A link that seems down is still tried."""
         port = self._context.ports[routed.node(routed.place + 1)]
-        if routed.suspect:
+        if routed.suspect and is_idle_check(routed):
+            if self._busy(now):
+                return
+        elif routed.suspect:
             monitor = self._context.monitors[port.neighbour]
             monitor.suspected_by[routed.node(0)] = routed.path_to_next()
             if routed.place + 1 == routed.last and not routed.payload:  # a probe of this link
@@ -162,6 +167,10 @@ class RelayNode:
 
     def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
         report_link_down(self._context, path, recovered=True)
+
+    def _busy(self, now: int) -> bool:
+        share = self._context.calendar.booked_share(now, now + self.network.base_timeout)
+        return share > _BUSY or any([not circuit.closed for circuit in self.circuits.unordered()])
 
     def _live_role(self, chain: i64) -> ChainRole | None:
         role = self.roles.get(chain)

@@ -1,81 +1,130 @@
 """Decides which of this site's new requests enter one ledger. The others wait a while, and are then refused.
 
-A request enters if its route has room, or if its forecast is within a limit. The limit grows with the time for which
-its client has been kept out. So the longest kept out go first, among all ledgers that share a bottleneck.
+A request enters if its forecast is within a limit, which is a share of its deadline. The limit grows with the time
+for which its client has been kept out. So the longest kept out go first, among all ledgers that share a bottleneck.
 
-A forecast can only be corrected by trying, so what an empty ledger has measured fades.
+A forecast can only be corrected by trying. So when the site has next to nothing in the ledger, a request enters
+whatever its forecast: a *trial*. If requests still come too late, there are pauses between trials. During a pause the
+site checks whether the route has become idle, and if it has, forgets all that it has learned.
 """
 
-import os
 from typing import Final
 
-from swapchain.formats.entries import EXPIRED
+from swapchain.formats.entries import DELIVERED, EXPIRED
 from swapchain.hardware.rng import RANGE, hash_wide
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
-from swapchain.protocol.scheduling.forecast import Forecast
+from swapchain.protocol.scheduling.forecast import FREE_PAIRS, Forecast
 from swapchain.protocol.scheduling.job import Job
+from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import Applicant, WaitingList
-
-
-def K(name: str, default: float) -> float:
-    return float(os.environ.get(name, default))
-
 
 _MOST_OPEN: Final = 20_000  # requests in one ledger, and as many may wait
 _MOST_ENDLESS: Final = 8  # requests for more pairs than their route could ever give in time
 
 # Shares of the time from a request's submission to its deadline.
-_QUEUE: Final = K("QUEUE", 0.04)  # a newcomer's limit, beyond what it would take in a quiet network
+_QUEUE: Final = 0.04  # a newcomer's limit, beyond what it would take in a quiet network
 _SITE_QUEUE: Final = 0.1  # and beyond that, in a site's queue, where waiting costs nothing and is fair
-_NEWCOMER: Final = K("NEW", 0.55)  # the most that this limit can be
+_NEWCOMER: Final = 0.55  # the most that this limit can be
 _LONGEST_WAIT: Final = 0.75
-_FRESH: Final = 0.2  # a request that has waited longer enters only by its forecast
-MEMORY: Final = K("MEM", 2.0)  # in which an empty ledger's measure fades
+_FRESH: Final = 0.2  # a request that has waited longer is no trial
+_CLOSE_CALL: Final = 0.1  # left over at the end
 
-_MOST_OF_REST: Final = K("REST", 0.65)  # no limit is above this share of the time that is left
-_SENIORITY: Final = K("SEN", 0.25)
+_MOST_OF_REST: Final = 0.65  # no limit is above this share of the time that is left
+_SENIORITY: Final = 2.0  # a limit grows by up to so many times its size
 _NEARLY_AS_LONG: Final = 0.8
-_CROWDED: Final = K("CROWD", 1.5)
-_ROOM: Final = K("ROOM", 0.25)
-_QUIET: Final = K("QUIET", 2.0)
-_LOOKS: Final = 32  # at a fading measure
+_CHAIN_TIMES: Final = 4.0  # that a request takes in a quiet network
+_STANDING: Final = 0.1  # of a chain's own time: a longer wait for room is a standing queue
+
+# How a request's end changes the pause and the caution. They balance when a few requests in a hundred expire.
+_PAUSE_UP: Final = 2.0  # after an expiry
+_PAUSE_NUDGE: Final = 0.25  # after a close call
+_PAUSE_DOWN: Final = 0.03
+_CAUTION_UP: Final = 0.06
+_CAUTION_DOWN: Final = 0.002
+_LONGEST_PAUSE: Final = 8.0  # deadlines
+_MOST_CAUTION: Final = 3.0
+_OVERDUE: Final = 4  # base timeouts after its deadline; a request ends later only if the sites were cut off
 
 
 class Admission:
     def __init__(self, base_timeout: int) -> None:
-        self.forecast: Final = Forecast()
+        self.forecast: Final = Forecast(base_timeout)
         self.waiting: WaitingList | None = None  # never empty
         self.backlog = 0  # the longer of the two sites' queues, which the endpoint sets before it asks
         self._base_timeout = base_timeout
         self._mine = 0  # open requests that were submitted here
+        self._my_pairs = 0
+        self._caution = 1.0  # multiplies forecasts
+        self._pause = 0.0
+        self._lengthened = -NEVER
+        self._reset_at = -NEVER
+        self._last_end = 0
+        self._last_allowed = 0  # the time that the request which ended then had been given
         self._gave_up = -NEVER  # when a request last waited in vain
-        self._looked = 0
+        self._turn = 0.0  # for how long the clients that entered lately had been kept out
+        self._found_idle = -NEVER
+        self._checked = -NEVER  # whether the route is idle
+        self._queue_seen = -NEVER  # when the route last had a standing queue
 
     def on_request(self, now: int, job: Job) -> None:
         self.forecast.on_request(now, job.pairs)
-        self._mine += int(job.mine)
+        if job.mine:
+            self._mine += 1
+            self._my_pairs += job.pairs
 
     def on_ended(self, now: int, job: Job, backlog: int) -> None:
-        """With no queue and no pairs, an expiry is due to a fault."""
-        self.forecast.on_ended(now, job.pairs, job.delivered)
-        self._mine -= int(job.mine)
-        if job.outcome == EXPIRED:
-            half = (job.deadline - stamp_of(job.id)) // 2
-            if backlog < half < now - self.forecast.last_pair and job.pairs > 1 and K_RESET:
-                self.reset(now)
+        """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck.
+
+        The caution learns from both ends' requests. Otherwise the more cautious end would never get in to unlearn it.
+        """
+        self.forecast.on_ended(now, job.pairs)
+        allowed, silence = job.deadline - stamp_of(job.id), now - self.forecast.last_pair
+        queued = backlog > allowed // 2
+        outage = stamp_of(job.id) < self._reset_at or now - job.deadline > _OVERDUE * self._base_timeout
+        crowded_out = job.outcome == EXPIRED and not outage and (queued or silence < allowed // 2)
+        if crowded_out:
+            self._caution = min(self._caution + _CAUTION_UP, _MOST_CAUTION)
+        elif job.outcome == DELIVERED:
+            self._caution = max(self._caution - _CAUTION_DOWN, 1.0)
+        if not job.mine:
+            return
+        self._mine -= 1
+        self._my_pairs -= job.pairs
+        self._last_end, self._last_allowed = now, allowed
+        if job.outcome == DELIVERED and job.pairs == 1:
+            self._pause = 0.0
+        elif job.outcome == DELIVERED and job.deadline - now >= _CLOSE_CALL * allowed:
+            self._pause = max(self._pause - _PAUSE_DOWN, 0.0)
+        elif job.outcome == DELIVERED and not outage:
+            self._lengthen_pause(now, job, _PAUSE_NUDGE)
+        elif crowded_out and (job.pairs > 1 or (queued and silence > 2 * allowed)):
+            self._lengthen_pause(now, job, _PAUSE_UP)
 
     def on_admitted(self, now: int, applicant: Applicant) -> None:
-        pass
+        self._turn += (now - applicant.since - self._turn) / 4
 
     def reset(self, now: int) -> None:
-        """There has been a fault. How pairs have fared says nothing of the load."""
-        self.forecast.delay(now, 0.0)
-        self.forecast.forget()
+        """There has been a fault. How requests have fared, and how the open ones will, says nothing of the load."""
+        self.forecast.reset()
+        self._caution, self._pause, self._reset_at = 1.0, 0.0, now
+
+    def route_to_check(self, now: int) -> Route | None:
+        """The route along which to send an `IdleCheck` now, if any."""
+        if self.waiting is None or now < self._check_from():
+            return None
+        self._checked = now
+        return self.waiting.longest_kept_out().route
+
+    def on_idle(self, now: int) -> None:
+        self.forecast.reset()
+        self._caution, self._pause, self._checked = 1.0, 0.0, -NEVER
+        self._found_idle = now
 
     def admits_new(self, now: int, applicant: Applicant) -> bool:
         """It may not pass a refused client that has been kept out for longer, unless it is easier to serve."""
-        self.forecast.window = applicant.window
+        if self.backlog + applicant.route.backoff(now) > _STANDING * applicant.chain_time:
+            self._queue_seen = now
         if self.waiting is not None:
             first = self.waiting.longest_kept_out()
             junior = first.returned and now - applicant.since < _NEARLY_AS_LONG * (now - first.since)
@@ -87,31 +136,33 @@ class Admission:
     def keep_waiting(self, now: int, applicant: Applicant) -> bool:
         """Let a request wait, unless those before it are known to take too long."""
         allowed, waiting = applicant.allowed, self.waiting or WaitingList()
-        longest, delay = _LONGEST_WAIT * allowed, self._delay(now, applicant)
-        gap = delay / applicant.window if now - self._gave_up < allowed else applicant.least_gap
-        if (waiting.pairs * gap > longest and not applicant.returned) or len(waiting.applicants) >= _MOST_OPEN:
+        longest = _LONGEST_WAIT * allowed
+        gap = self.forecast.gap() if now - self._gave_up < allowed else applicant.route.least_gap
+        hopeless = waiting.pairs * gap > longest and not applicant.returned
+        if hopeless or len(waiting.applicants) >= _MOST_OPEN:
             return False
-        needs = min(self._limit(applicant, delay), _NEWCOMER * allowed)
-        applicant.gives_up = now + int(min(allowed - needs / _MOST_OF_REST, longest))
+        patience = int(min(allowed - self._limit(applicant) / _MOST_OF_REST, longest))
+        applicant.gives_up = now + (
+            max(patience, applicant.chain_time) if self._paused(applicant) else patience
+        )
         waiting.add(applicant)
         self.waiting = waiting
         return True
 
     def next_admitted(self, now: int) -> Applicant | None:
-        waiting, self._looked = self.waiting, now
-        if waiting is None:
+        if self.waiting is None or not self._admits(now, first := self.waiting.longest_kept_out()):
             return None
-        if self._admits(now, first := waiting.longest_kept_out()):
-            return self._remove(waiting, first)
-        last = waiting.first_to_give_up()
-        if now >= last.gives_up and last.pairs < first.pairs and self._admits(now, last):
-            return self._remove(waiting, last)
-        return None
+        return self._remove(self.waiting, first)
 
     def next_refused(self, now: int) -> Applicant | None:
-        """One that has waited in vain. Ask `next_admitted` first."""
-        if self.waiting is None or now < (first := self.waiting.first_to_give_up()).gives_up:
+        """One that has waited in vain, or whose turn for a trial has come too late. Ask `next_admitted` first."""
+        if self.waiting is None:
             return None
+        first = self.waiting.longest_kept_out()
+        if now < self._trial_from(first):
+            first = self.waiting.first_to_give_up()
+            if now < first.gives_up:
+                return None
         self._gave_up = now
         return self._remove(self.waiting, first)
 
@@ -129,40 +180,63 @@ class Admission:
         return [self._remove(waiting, applicant) for applicant in outside]
 
     def next_deadline(self) -> int:
-        if self.waiting is None:
+        waiting = self.waiting
+        if waiting is None:
             return NEVER
-        first = self.waiting.first_to_give_up()
-        return min(first.gives_up, self._looked + first.allowed // _LOOKS + 1)
+        trial = self._trial_from(waiting.longest_kept_out())
+        return min(waiting.first_to_give_up().gives_up, trial, self._check_from())
 
     def retry_hint(self, now: int, applicant: Applicant) -> int:
-        wait = min((now - applicant.since) / 4, applicant.allowed / 4) * K_HINT
+        """Half of the time until the client's turn."""
+        wait = min((self._turn - (now - applicant.since)) / 2, applicant.allowed / 2)
         return int(max(wait, self._base_timeout) * _jitter(applicant.id))
 
     def _admits(self, now: int, applicant: Applicant) -> bool:
-        forecast, allowed, left = self.forecast, applicant.allowed, applicant.deadline - now
-        if forecast.requests >= _MOST_OPEN:
+        allowed, left = applicant.allowed, applicant.deadline - now
+        if self.forecast.requests >= _MOST_OPEN:
             return False
-        delay = self._delay(now, applicant)
-        limit = min(self._limit(applicant, delay), _NEWCOMER * allowed) + _SENIORITY * (now - applicant.since)
-        if forecast.duration(applicant, delay) <= min(limit, _MOST_OF_REST * left):
+        age = now - applicant.since
+        limit = self._limit(applicant) * (1.0 + _SENIORITY * age / (age + allowed))
+        if not self._mine and self.forecast.requests and self.forecast.last_pair > self._last_end:
+            # The other end's pairs show what a trial would. Its load must not keep this end out altogether.
+            limit = max(limit, _NEWCOMER * allowed)
+        if self._forecast(now, applicant) * self._caution <= min(limit, _MOST_OF_REST * left):
             return True
-        if applicant.pairs * applicant.least_gap > allowed:
+        if applicant.pairs * applicant.route.least_gap > allowed:
             return self._mine < _MOST_ENDLESS
-        full = max(applicant.quiet, applicant.window * applicant.least_gap)
-        room = forecast.owed <= min(_ROOM * applicant.window, 4.0 * applicant.pairs) and delay <= _CROWDED * full
-        return room and allowed - left <= _FRESH * allowed
+        # Neither the wait for a check counts against it, nor the time that it was with a site that crashed.
+        waited = now - applicant.came - (applicant.chain_time if now == self._found_idle else 0)
+        return now >= self._trial_from(applicant) and waited <= _FRESH * allowed
 
-    def _delay(self, now: int, applicant: Applicant) -> float:
-        forecast = self.forecast
-        delay = forecast.delay(now, applicant.quiet)
-        if forecast.requests or delay <= applicant.quiet:
-            return delay
-        kept = 1.0 - (now - forecast.idle_since) / (MEMORY * applicant.allowed)
-        return applicant.quiet + (delay - applicant.quiet) * max(kept, 0.0)
+    def _limit(self, applicant: Applicant) -> float:
+        quiet = _CHAIN_TIMES * applicant.chain_time + (applicant.pairs - 1) * self.forecast.gap()
+        queueing = _QUEUE * applicant.allowed + min(float(self.backlog), _SITE_QUEUE * applicant.allowed)
+        return min(quiet + queueing, _NEWCOMER * applicant.allowed)
 
-    def _limit(self, applicant: Applicant, delay: float) -> float:
-        alone = _QUIET * applicant.quiet + (applicant.pairs - 1) * delay / applicant.window
-        return alone + _QUEUE * applicant.allowed + min(float(self.backlog), _SITE_QUEUE * applicant.allowed)
+    def _forecast(self, now: int, applicant: Applicant) -> float:
+        calm = now - self._queue_seen > applicant.allowed
+        free = max(applicant.window, FREE_PAIRS) if calm and applicant.pairs > FREE_PAIRS else FREE_PAIRS
+        return self.forecast.duration(now, applicant.pairs, applicant.route.pair_time, free)
+
+    def _trial_from(self, applicant: Applicant) -> int:
+        if self._mine and (self._pause > 0.0 or self._my_pairs > _next_to_nothing(applicant)):
+            return NEVER
+        pause = self._pause * min(applicant.allowed, self._last_allowed)
+        return self._last_end + int(pause * _jitter(self._last_end))
+
+    def _paused(self, applicant: Applicant) -> bool:
+        """Whether nothing but the pause keeps it from being a trial."""
+        return self._pause > 0.0 and self._my_pairs <= _next_to_nothing(applicant)
+
+    def _check_from(self) -> int:
+        if self.waiting is None or not self._paused(first := self.waiting.longest_kept_out()):
+            return NEVER
+        return self._checked + max(first.chain_time, int(_FRESH * first.allowed / 2))
+
+    def _lengthen_pause(self, now: int, job: Job, by: float) -> None:
+        """Requests that were under way together count once, or one outage would bring the longest pause."""
+        if stamp_of(job.id) >= self._lengthened:
+            self._pause, self._lengthened = min(self._pause + by, _LONGEST_PAUSE), now
 
     def _remove(self, waiting: WaitingList, applicant: Applicant) -> Applicant:
         if len(waiting.applicants) == 1:
@@ -170,8 +244,9 @@ class Admission:
         return waiting.remove(applicant)
 
 
-K_HINT: Final = K("HINT", 1.0)
-K_RESET: Final = K("RESET", 1.0)
+def _next_to_nothing(applicant: Applicant) -> int:
+    """So many open pairs make no difference to a request."""
+    return max(FREE_PAIRS - applicant.pairs, applicant.pairs // FREE_PAIRS)
 
 
 def _jitter(number: int) -> float:

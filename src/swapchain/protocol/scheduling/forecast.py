@@ -1,82 +1,65 @@
-"""Forecasts how long a new request would take, from one measure: how long its ledger's pairs have lately taken."""
+"""Forecasts how long a new request would take, from how fast its ledger's pairs have lately come."""
 
-import os
 from typing import Final
 
-from swapchain.protocol.scheduling.waiting_list import Applicant
-
-_SHORTEST_MEMORY: Final = 16  # pairs; between these two, it is as many as are owed
-_LONGEST_MEMORY: Final = 256
-_RIVALS: Final = float(os.environ.get('RIV', 8.0))  # requests of other ledgers that are taken to share the route
+FREE_PAIRS: Final = 8  # about so many can be under way on a crowded route before they slow each other
 _AT_ONCE: Final = 16  # pairs of a large request that a small one has to wait for
+_SHORTEST_MEMORY: Final = 16  # pairs; between these two, it is as many as are open
+_LONGEST_MEMORY: Final = 256
+_STALE_AFTER: Final = 20  # base timeouts with no open request
 
 
 class Forecast:
-    """By Little's law, a pair's delay is the time that pairs have spent under way, over the pairs delivered.
+    """By Little's law: the pairs of the open requests, times the gap between delivered pairs."""
 
-    Only as many count as under way as fill the route. So the delay is what others cause, and says nothing of how many
-    more this ledger wanted.
-    """
-
-    def __init__(self) -> None:
+    def __init__(self, base_timeout: int) -> None:
         self.requests = 0  # open, from either end
-        self.owed = 0  # pairs
-        self.window = _AT_ONCE  # pairs that fill the route
-        self.last_pair = 0
-        self.idle_since = 0
-        self._asked = 0  # by the open requests. They share the route, so each counts whole until it ends
+        self._pairs = 0  # that they asked for. They share the route, so each counts whole until it ends
+        self._stale_after = _STALE_AFTER * base_timeout
         self._noted = 0
+        self.last_pair = 0
         # Sums over the recent past:
         self._delivered = 0.0
-        self._under_way = 0.0  # pairs times time
-        self._company = 0.0  # the same, times the open requests
+        self._busy = 0.0  # time with an open request
+        self._load = 0.0  # open pairs times time
 
     def on_request(self, now: int, pairs: int) -> None:
         self._note(now)
         self.requests += 1
-        self.owed += pairs
-        self._asked += pairs
+        self._pairs += pairs
 
     def on_pair(self, now: int) -> None:
         self._note(now)
-        kept = 1.0 - 1.0 / min(max(self.owed, _SHORTEST_MEMORY), _LONGEST_MEMORY)
+        kept = 1.0 - 1.0 / min(max(self._pairs, _SHORTEST_MEMORY), _LONGEST_MEMORY)
         self._delivered = (self._delivered + 1.0) * kept
-        self._under_way *= kept
-        self._company *= kept
-        self.owed -= 1
+        self._busy *= kept
+        self._load *= kept
         self.last_pair = now
 
-    def on_ended(self, now: int, pairs: int, delivered: int) -> None:
+    def on_ended(self, now: int, pairs: int) -> None:
         self._note(now)
         self.requests -= 1
-        self.owed -= pairs - delivered
-        self._asked -= pairs
-        self.idle_since = now
+        self._pairs -= pairs
 
-    def forget(self) -> None:
-        self._delivered = self._under_way = self._company = 0.0
+    def reset(self) -> None:
+        self._delivered = self._busy = self._load = 0.0
 
-    def measured(self) -> bool:
-        return self._delivered > 0.0
+    def gap(self) -> float:
+        return self._busy / max(self._delivered, 1.0)
 
-    def delay(self, now: int, quiet: float) -> float:
-        """How long a pair takes, where it would take `quiet` in a quiet network."""
+    def duration(self, now: int, pairs: int, pair_time: float, free: int) -> float:
+        """`free` pairs can be under way without slowing each other. Until one has come, only one is taken to."""
         self._note(now)
-        if self._delivered == 0.0:
-            return max(quiet, self._under_way / max(min(self._asked, self.window), 1))
-        return self._under_way / self._delivered
-
-    def duration(self, applicant: Applicant, delay: float) -> float:
-        """The longer of two: if this ledger fills the route, and if all that share the route grow as it does."""
-        pairs, window = applicant.pairs, float(applicant.window)
-        work = min(self._asked, self.requests * max(pairs, _AT_ONCE)) + pairs
-        if self._delivered == 0.0 or self._under_way == 0.0:
-            return delay * work
-        growth = (self.requests + 1 + _RIVALS) / (self._company / self._under_way + _RIVALS)
-        return delay * max(work / window, max(pairs / window, 1.0) * growth)
+        load = float(min(self._pairs, self.requests * max(pairs, _AT_ONCE)) + pairs)
+        if self._delivered == 0.0 or self._busy == 0.0:
+            return max(pair_time, self._busy / FREE_PAIRS) * load
+        usual = self._load / self._busy
+        return self.gap() * usual * (load + free) / (usual + free)
 
     def _note(self, now: int) -> None:
-        under_way = float(now - self._noted) * min(self._asked, self.window)
-        self._noted = now
-        self._under_way += under_way
-        self._company += under_way * self.requests
+        passed, self._noted = now - self._noted, now
+        if self.requests:
+            self._busy += passed
+            self._load += float(passed) * self._pairs
+        elif passed > self._stale_after:
+            self.reset()

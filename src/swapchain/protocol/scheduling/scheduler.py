@@ -98,7 +98,9 @@ class ChainScheduler(Timer):
         least = min(times) + fixed
         if allowed > least:
             return ""
-        return f"a pair takes at least {least / 1000:,.2f} ms, and the deadline allows {allowed / 1000:,.2f} ms"
+        return (
+            f"a pair takes at least {least / 1000:,.2f} ms, and the deadline allows {allowed / 1000:,.2f} ms"
+        )
 
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""

@@ -6,6 +6,7 @@ from mypy_extensions import mypyc_attr
 
 from swapchain.formats.entries import Request
 from swapchain.planning.heap import Heap
+from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.scheduling.route import Route
 
 
@@ -18,12 +19,11 @@ class Applicant:
         self.id: int = request.id
         self.pairs: int = request.pairs
         self.deadline: int = request.deadline
-        self.allowed = self.deadline - now
-        self.chain_time = route.lead + route.takes
+        self.allowed = self.deadline - min(now, stamp_of(request.id))
+        self.route: Final = route
+        self.chain_time = route.lead + route.takes  # no less than a round trip
         self.window = window  # pairs that fill its routes
-        self.least_gap = route.least_gap
-        # What a pair takes in a quiet network, until its verdict.
-        self.quiet = route.pair_time + self.chain_time
+        self.came = now
         self.since = since
         self.returned = since < now  # after a refusal
         self.gives_up = now

@@ -1,0 +1,34 @@
+"""Checks the Rule that an idle route refuses nobody as `overloaded`."""
+
+from collections.abc import Iterator
+from typing import Final
+
+import numpy as np
+
+from swapchain.audit.findings import ms
+from swapchain.audit.rows import NEVER, REFUSED, Rows
+from swapchain.explore.history import History
+from swapchain.formats.entries import OVERLOADED
+from swapchain.planning.network import Network
+
+_LEFT_OVER: Final = 4  # base timeouts for which bookings and circuits may outlast their request
+
+
+def refusals_when_idle(history: History, network: Network, requests: Rows) -> Iterator[str]:
+    """Some other request must have been open while the refused one waited, or just before.
+
+    A loss or a fault may keep a site from learning that the route is idle, or that a request has ended.
+    """
+    if history.scenario.channel.loss:
+        return
+    refused = requests["outcome"] == REFUSED
+    others = requests[~refused]
+    ends = np.where(others["ended"] < 0, NEVER, others["ended"])
+    crossing = sum(span.out + network.jitter for spans in network.spans for span in spans.values())
+    for request in requests[refused & (requests["reason"] == OVERLOADED)]:
+        since, until = request["submitted"] - _LEFT_OVER * network.base_timeout - crossing, request["ended"]
+        if not np.any((others["submitted"] <= until) & (ends >= since)) and not history.disturbed(
+            since, until
+        ):
+            site = network.names[request["src"]]
+            yield f"{site} refused request {request['id']} as overloaded at {ms(until)}, with no other open"
