@@ -1,8 +1,7 @@
 """Plays a circuit's table through with drawn tries, swaps and clocks, to see what it really gives.
 
 A formula cannot tell whether segments meet in time where little is to spare, because that depends on how the links'
-ticks fall. The rehearsal has no ledger, booking or lost message, and it takes every pair to be wanted. Its draws are
-its own, so all nodes find the same and none learns anything of the run's luck.
+ticks fall. The rehearsal has no ledger, booking or lost message, and it takes every pair to be wanted.
 
 Link i has the sides 2i, at its left node, and 2i + 1. A side's halves look along the link.
 """
@@ -13,12 +12,12 @@ from typing import Final
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.planning.circuits.limits import Limits
 from swapchain.planning.circuits.table import CircuitTable
+from swapchain.planning.draws import Draws
 from swapchain.planning.heap import Heap
 from swapchain.planning.network import Network
 
 _TICK, _HERALD, _RESULT, _LOST, _DUE, _UNLOAD = range(6)
 _NO_LEASE: Final = 1 << 60
-_MODULUS: Final = 2_147_483_647
 
 
 class _Segment:
@@ -68,7 +67,7 @@ class Rehearsal:
         self._network: Final = network
         self._table: Final = table
         self._in_turn: Final = in_turn
-        self._state = 1 + 48_271 * (take + 1) ** 3 % (_MODULUS - 1)
+        self._draws: Final = Draws(take)
         self._hops: Final = len(table.links)
         self._measured: Final[bool] = table.grade == MEASURED
         self._spans: Final = network.along(table.nodes)
@@ -86,7 +85,7 @@ class Rehearsal:
         self._held: Final[list[list[_Half]]] = [[] for _ in sides]
         self._ticking: Final = [False] * self._hops
         self._delays: Final[list[int]] = []  # of a message from each side, by the two nodes' clocks
-        clocks = [int((2 * self._draw() - 1) * network.clock_error) for _ in table.nodes]
+        clocks = [int((2 * self._draws.next() - 1) * network.clock_error) for _ in table.nodes]
         for i, span in enumerate(self._spans):
             ahead = max(min(clocks[i + 1] - clocks[i], span.back), -span.out)
             self._delays.append(span.out + network.jitter // 2 + ahead)
@@ -116,10 +115,6 @@ class Rehearsal:
             elif half.held and half.due == self.now:
                 self._give_up(half)
 
-    def _draw(self) -> float:
-        self._state = self._state * 48_271 % _MODULUS
-        return self._state / _MODULUS
-
     def _at(self, time: int, kind: int, side: int, half: _Half | None, segment: _Segment | None) -> None:
         """A memory that comes free at a tick is too late for it."""
         self._count += 1
@@ -143,14 +138,14 @@ class Rehearsal:
         if not self._ticking[link] and min(self._slots(2 * link), self._slots(2 * link + 1)) > 0:
             self._ticking[link] = True
             start, period = self._starts[link], self._periods[link]
-            failed = int(min(-log(self._draw()) / self._spans[link].gain / self._widths[link], 1e12))
+            failed = int(min(-log(self._draws.next()) / self._spans[link].gain / self._widths[link], 1e12))
             self._at(
                 start + (max((now - start) // period + 1, 0) + failed) * period, _TICK, 2 * link, None, None
             )
 
     def _tick(self, link: int) -> None:
         left, right, gain = self._slots(2 * link), self._slots(2 * link + 1), self._spans[link].gain
-        slot = int(-log(1 - self._draw() * (1 - exp(-gain * self._widths[link]))) / gain)
+        slot = int(-log(1 - self._draws.next() * (1 - exp(-gain * self._widths[link]))) / gain)
         while slot < max(left, right):
             if slot < min(left, right):
                 near, far = _Half(2 * link, self.now, link + 1), _Half(2 * link + 1, self.now, link)
@@ -164,7 +159,7 @@ class Rehearsal:
                 if wait >= self._periods[link]:
                     self._busy[side] += 1
                     self._at(self.now + wait, _UNLOAD, side, None, None)
-            slot += 1 + int(min(-log(self._draw()) / gain, 1e12))
+            slot += 1 + int(min(-log(self._draws.next()) / gain, 1e12))
         self._ticking[link] = False
         self._wake(link, self.now)
 
@@ -264,7 +259,7 @@ class Rehearsal:
         self._wake(place, self.now)
 
     def _swap(self, left: _Half, right: _Half) -> None:
-        worked = self._draw() < self._network.swap_success
+        worked = self._draws.next() < self._network.swap_success
         for half, other in ((left, right), (right, left)):
             self._free(half)
             if worked:

@@ -1,10 +1,10 @@
 """What a timetable should give on a route that carries nothing else."""
 
 from math import ceil, exp, log
-from random import Random
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.planning.draws import Draws
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import DirectedLink, Network
 from swapchain.planning.timetables.plan import Plan
@@ -60,11 +60,11 @@ def _peak(stays: list[Stay], gap: float) -> float:
 
 def mean_fidelity(network: Network, plan: Plan, chains: int) -> float:
     """Of so many drawn chains whose links all come up. Most need fewer rounds than the timetable allows for."""
-    table, rng, decay = plan.table, Random(0), 0.0
+    table, draws, decay = plan.table, Draws(0), 0.0
     spans = network.along(table.nodes)
     for _ in range(chains):
         loads = [
-            table.loads[i] + _failed_rounds(rng, span, table.tries[i]) * table.tries[i].period
+            table.loads[i] + _failed_rounds(draws, span, table.tries[i]) * table.tries[i].period
             for i, span in enumerate(spans)
         ]
         ready, stored = [loads[0]], 0
@@ -86,9 +86,9 @@ def mean_fidelity(network: Network, plan: Plan, chains: int) -> float:
     return (1 + 3 * werner * decay) / 4
 
 
-def _failed_rounds(rng: Random, span: DirectedLink, tries: Tries) -> int:
+def _failed_rounds(draws: Draws, span: DirectedLink, tries: Tries) -> int:
     """Before the one in which the link comes up."""
-    failed = int(-log(1 - rng.random() * link_chance(span, tries.most())) / span.gain)
+    failed = int(-log(1 - draws.next() * link_chance(span, tries.most())) / span.gain)
     return (failed - tries.first_width()) // tries.width + 1
 
 
