@@ -78,7 +78,7 @@ RULE_BUGS = {
         "use", "", RestartWait.on_answer, "if not self._silent:", "if True:",
     ),
     "a restarted end does not wait for its peers' leases": bug(
-        "use", "", Endpoint._on_peer_restarted, "end = max(end, end_role.expiry)", "pass",
+        "use", "", Endpoint._on_peer_restarted, "OldLeases(end, ", "OldLeases(now + 1, ",
     ),
     "a lease on the herald outlives its round": bug(
         "use", "", LinkSide.on_herald, "_heard_lease = herald.leased", "_heard_lease |= herald.leased",
