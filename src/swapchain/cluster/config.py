@@ -40,6 +40,16 @@ class RunOptions(Struct, frozen=True):
         return 10.0 if self.stay_up else 1.0
 
 
+class Generation(Struct, frozen=True):
+    """One attempt at a `run` on several machines. It ends when one of them is lost: see `recovery`."""
+
+    number: int
+    ranks: list[int]
+    placement: list[int] = []  # empty if its hosts are to work it out
+    time: int = 0  # of the checkpoint that it goes on from; 0 is the start
+    recoveries: int = 0
+
+
 class HostConfig(Struct):
     folder: str
     scenario: Scenario
@@ -49,6 +59,7 @@ class HostConfig(Struct):
     rank: int = 0
     join_timeout: float = 60.0  # wall seconds to wait for the other machines
     elapsed: float = 0.0  # wall seconds that the command has taken so far
+    generation: Generation | None = None  # given by a keeper, which holds the folder
 
     def __post_init__(self) -> None:
         """A node's process may run ahead of its neighbour's only by their link's delay, so none may be 0."""
@@ -83,6 +94,7 @@ class Finished(Struct, tag=True):
 class Failed(Struct, tag=True):
     message: str
     bad_input: bool
+    lost: bool = False  # another machine of the generation is
 
 
 HostEvent = Starting | Listening | Running | Finished | Failed

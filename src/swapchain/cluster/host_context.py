@@ -15,13 +15,12 @@ from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.hosts_file import resolve
+from swapchain.cluster.hosts_file import resolve, take_port
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.placement.exchange import find_placement
 from swapchain.cluster.writes.slots import Slots
-from swapchain.errors import RunFailed
 from swapchain.files.descriptors import allow_most_files
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
@@ -39,6 +38,12 @@ class HostContext:
         self.config = config
         self.planner = Planner(Network(scenario))
         self.hosts = [resolve(machine) for machine in config.machines] or [(LOOPBACK, 0)]
+        self.ranks = (
+            config.generation.ranks if config.generation else list(range(len(self.hosts)))
+        )  # in the run
+        self.mirrored = (
+            len(self.hosts) > 1 and config.generation is None
+        )  # a generation has checkpoints instead
         self.placement = self._place(stopped)
         mine = [node for node, rank in enumerate(self.placement) if rank == config.rank]
         self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
@@ -76,21 +81,13 @@ class HostContext:
         network, hosts = self.planner.network, self.hosts
         if len(hosts) == 1:
             return [0] * len(network.names)
+        if self.config.generation and self.config.generation.placement:
+            return self.config.generation.placement
         listen = partial(self.bind, socket.SOCK_STREAM, hosts[self.config.rank][1])
         return find_placement(network, self.folder, self.config, hosts, listen, stopped)
 
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
-        """On loopback if all hosts are. Otherwise on every address: a machine may not know which the others use."""
-        private = all(address.startswith("127.") for address, _ in self.hosts)
-        address = self.hosts[self.config.rank][0] if private else "0.0.0.0", number
-        try:
-            if kind == socket.SOCK_STREAM:
-                return socket.create_server(address, backlog=1024)
-            port = socket.socket(type=kind)
-            port.bind(address)
-        except OSError as error:
-            raise RunFailed(f"cannot take port {number}: {os.strerror(error.errno or 0)}") from None
-        return port
+        return take_port(self.hosts, self.config.rank, kind, number)
 
     def mirror_servers(self) -> dict[int, Address]:
         """The other machines', by rank, starting with the next in the list."""

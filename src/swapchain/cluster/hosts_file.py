@@ -75,3 +75,17 @@ def resolve(machine: Machine) -> Address:
         return socket.gethostbyname(machine.address), machine.port
     except (OSError, UnicodeError) as error:
         raise RunFailed(f"machine {machine.address} has no IPv4 address: {error}") from None
+
+
+def take_port(hosts: list[Address], rank: int, kind: socket.SocketKind, number: int) -> socket.socket:
+    """On loopback if all hosts are. Otherwise on every address: a machine may not know which the others use."""
+    private = all(address.startswith("127.") for address, _ in hosts)
+    address = hosts[rank][0] if private else "0.0.0.0", number
+    try:
+        if kind == socket.SOCK_STREAM:
+            return socket.create_server(address, backlog=1024)
+        port = socket.socket(type=kind)
+        port.bind(address)
+    except OSError as error:
+        raise RunFailed(f"cannot take port {number}: {os.strerror(error.errno or 0)}") from None
+    return port

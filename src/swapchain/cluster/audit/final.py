@@ -51,7 +51,7 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
     started, records = monotonic(), sum(of_host.records for of_host in inputs)
     workers = min(sum(of_host.cores for of_host in inputs), max(len(ranks), records // 150_000))
     buckets = Buckets.for_records(records, workers)
-    facts = _combine([of_host.facts for of_host in inputs], len(context.placement), len(context.hosts))
+    facts = _combine([of_host.facts for of_host in inputs], len(context.placement), len(context.ranks))
     faults = {rank: of_host.faults for rank, of_host in zip(ranks, inputs, strict=True)}
     earlier = latest_checkpoint([of_host.checkpoint for of_host in inputs])
     checkpoint, totals = (msgpack.encode(earlier), earlier.totals) if earlier else (b"", PartialResult())
@@ -67,7 +67,7 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
     summary.unchecked[:0] = [
         f"all that machine {rank}, {machine}, recorded: it took no part in the audit"
         for rank, machine in enumerate(context.config.machines)
-        if rank not in ranks
+        if rank in context.ranks and rank not in ranks
     ]
     return summary
 

@@ -51,14 +51,14 @@ def run_command(context: HostContext, command: RunLiveAuditRound | RunAuditPhase
 
 
 def _lead(context: HostContext) -> None:
-    ranks = list(range(len(context.hosts)))
+    ranks = context.ranks
     progress: list[AuditProgress] = ask_all(context, ranks, GetProgress(), AuditProgress)
     until = min(of_host.until for of_host in progress)
     checkpoint = latest_checkpoint([of_host.checkpoint for of_host in progress])
     checkpoint = checkpoint or Checkpoint.first(RunContext(context.folder), shared=True)
     if until <= max(checkpoint.until, *(of_host.origin for of_host in progress)):
         return
-    faults = {rank: of_host.faults for rank, of_host in enumerate(progress)}
+    faults = {rank: of_host.faults for rank, of_host in zip(ranks, progress, strict=True)}
     request = PhaseRequest(
         "map", token_hex(8), ranks, (0, 0), None, faults, b"", msgpack.encode(checkpoint), until
     )
@@ -93,7 +93,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
             return mine, totals
         if request.phase == "chains":
             exchange.prefetch("min-delays")
-            buckets = range(rank, checkpoint.buckets.chains, len(request.ranks))
+            buckets = range(request.ranks.index(rank), checkpoint.buckets.chains, len(request.ranks))
             trace_states = msgpack.decode(request.trace_states, type=list[TraceState])
             workers = default_workers(exchange.size() // HALF.itemsize)
             reduce_phase(this_round.reduce_chains, buckets, trace_states, totals, workers)

@@ -60,7 +60,7 @@ class Connector:
         with suppress(OSError, struct.error), ExitStack() as on_failure:
             plain.settimeout(_GREET_WITHIN)
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection = on_failure.enter_context(tls.context(self._key, server).wrap_socket(plain, server))
+            connection = on_failure.enter_context(tls.wrap(plain, self._key, server))
             connection.sendall(_RANK.pack(self.rank))
             (rank,) = _RANK.unpack(connection.recv(_RANK.size))
             connection.setblocking(False)

@@ -18,6 +18,7 @@ from msgspec import DecodeError, Raw, Struct, msgpack
 
 from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.config import Generation
 from swapchain.cluster.control.reservations import Reservation
 from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.net.tls import derive
@@ -95,16 +96,19 @@ class Membership:
     """`identity` names all that the hosts of a run must share: a host that differs is not listened to."""
 
     def __init__(
-        self, rank: int, addresses: list[Address], key: bytes, identity: dict[str, str], time: Timekeeper
-    ) -> None:
+        self, rank: int, addresses: list[Address], key: bytes, identity: dict[str, str], time: Timekeeper,
+        generation: Generation | None = None,
+    ) -> None:  # fmt: skip
         self.state = HostState()
-        self.peers = {other: Member(address) for other, address in enumerate(addresses) if other != rank}
+        ranks = generation.ranks if generation else range(len(addresses))
+        self.peers = {other: Member(addresses[other]) for other in ranks if other != rank}
         self.awaited = ""  # in words, whom this host needs in order to join
         self.news = Event()  # of some reservation
         self.patience: Callable[[int], float] = lambda rank: 0.0  # see `BridgeService.patience`
         self._offset = secrets.randbits(61)  # so that no stamp of an earlier incarnation looks recent
         self._rank = rank
-        self._fernet = Fernet(urlsafe_b64encode(derive(key, "heartbeats")))
+        purpose = f"heartbeats {generation.number}" if generation else "heartbeats"
+        self._fernet = Fernet(urlsafe_b64encode(derive(key, purpose)))
         self._identity = identity
         self._time = time
         self._urgent = Event()

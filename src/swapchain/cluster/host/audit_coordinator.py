@@ -89,7 +89,7 @@ class AuditCoordinator:
         config = self._context.config
         if (
             config.options.drop_traces
-            and not config.rank
+            and config.rank == self._context.ranks[0]
             and self._round is None
             and monotonic() > self._next_round
         ):
@@ -167,6 +167,8 @@ class AuditCoordinator:
 
     def _ranks(self) -> list[int]:
         """A host that is starting has no input for the audit yet."""
+        if self._context.config.generation:  # its keepers see to a machine that is lost
+            return self._context.ranks
         others = self._membership.heard_within(_GONE)
         return sorted([self._context.config.rank, *(r for r, s in others.items() if s.phase not in STARTING)])
 
@@ -239,7 +241,8 @@ class AuditCoordinator:
 
     def _record(self, summary: bytes) -> None:
         self._clear_scratch()
-        write_durably(self._folder.path / "summary.json", summary)
+        if not self._context.config.generation:  # whose summary counts only once a majority has it
+            write_durably(self._folder.path / "summary.json", summary)
         drop_reserve()
         self._summary = summary
         self._finished.set()

@@ -74,7 +74,7 @@ def _carry_links(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> N
 
 def _mirror(context: HostContext) -> Callable[[list[bytes]], None] | None:
     config, mirror_servers = context.config, context.mirror_servers()
-    if not mirror_servers:
+    if not context.mirrored:
         return None
     return MirrorClient(
         context.folder,

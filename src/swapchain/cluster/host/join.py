@@ -70,11 +70,12 @@ class Joining:
         return max([self._time.origin, *(beat.unused for beat in beats), *(r.limit for r in reserved)])
 
     def await_peers(self) -> None:
-        """A run's very first start needs every machine."""
+        """A run's very first start needs every machine, and so does a generation's."""
         membership = self._membership
 
         def enough(present: set[int]) -> bool:
-            return self._is_over() or (self.first_unused() > 0 and membership.meets_every_majority(present))
+            goes_on = self._context.mirrored and self.first_unused() > 0
+            return self._is_over() or (goes_on and membership.meets_every_majority(present))
 
         self._await(enough)
 

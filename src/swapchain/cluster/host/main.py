@@ -7,6 +7,7 @@ import sqlite3
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from threading import RLock, Thread
 from time import monotonic, sleep
 from typing import Final
@@ -32,14 +33,16 @@ from swapchain.cluster.host.run_control import RunController
 from swapchain.cluster.host.space_monitor import SpaceMonitor
 from swapchain.cluster.host.supervisor import Supervisor
 from swapchain.cluster.host.trace_sync import keep_syncing
+from swapchain.cluster.host.watchdog import watch_for_losses
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.restore import last_times
+from swapchain.cluster.net.tls import enter_generation
 from swapchain.cluster.placement.exchange import keep_placement
 from swapchain.cluster.run_dir import ClusterInfo, occupy, write_cluster_info
 from swapchain.errors import RunFailed
 from swapchain.files.space import announced_full, with_reserve
-from swapchain.formats.folder import EngineFacts
+from swapchain.formats.folder import EngineFacts, RunFolder
 from swapchain.formats.scenario_model import micros
 from swapchain.protocol.interfaces import NEVER
 from swapchain.runtime.trace_files import seal
@@ -63,7 +66,10 @@ class Host:
         self._config = config
         self._announce = announce
         announce(Starting())
-        self._context = context = HostContext(occupy(config), config, stopped)
+        if config.generation:
+            enter_generation(config.generation.number)
+        folder = RunFolder(Path(config.folder)) if config.generation else occupy(config)
+        self._context = context = HostContext(folder, config, stopped)
         self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
         scenario = config.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
@@ -80,7 +86,12 @@ class Host:
         self._write_log = WriteLogService(context.folder, context.slots, context.mirror, self._fork_server)
         self._injector = FaultInjector(context, self._processes, time, self._write_log)
         self._membership = Membership(
-            config.rank, context.hosts, config.key, identity(config, context.placement), time
+            config.rank,
+            context.hosts,
+            config.key,
+            identity(config, context.placement),
+            time,
+            config.generation,
         )
         self._membership.patience = self._bridge.patience
         self._majority = majority = Majority(
@@ -157,9 +168,12 @@ class Host:
         port = context.hosts[config.rank][1]
         listener = context.bind(socket.SOCK_STREAM, port)
         if len(context.hosts) > 1:
-            self._mirrors.start()
             self._membership.start(context.bind(socket.SOCK_DGRAM, port))
+        if context.mirrored:
+            self._mirrors.start()
             self._majority.start()
+        if config.generation:
+            watch_for_losses(config, self._membership, self._bridge, self._announce)
         machines = config.machines or (Machine(*listener.getsockname()),)
         write_cluster_info(
             context.folder.path,
@@ -179,6 +193,7 @@ class Host:
         outdated, fresh, last_end = time.origin == 0, joining.first_unused() == 0, time.origin - 1
         if membership.peers:
             keep_placement(context.folder.path, context.placement)
+        if context.mirrored:
             if not fresh:
                 outdated |= joining.catch_up(self._control_server.exchange_faults)
             log.last_times = last_times(context.disks())
@@ -188,7 +203,7 @@ class Host:
         membership.state.phase, membership.state.origin = "starting", time.origin
         if not fresh:
             recover_folder(context, time, last_end, outdated)
-        if membership.peers:
+        if context.mirrored:
             joining.reserve(time.origin)
         return fresh
 

@@ -107,7 +107,7 @@ class RunController:
         if self._drain is not None:
             self._injector.real.end_long_stops()
         self._count_deliveries()
-        if self._membership.peers:
+        if self._context.mirrored:
             speed = min(own.usual_speed or _GUESSED_SPEED, self._options.speed or self._options.fastest)
             time.margin = int(self._options.reserved_ahead * speed * 1e6)
         stop = min(self._injector.schedule.next_time(), self._next_check)
@@ -156,7 +156,7 @@ class RunController:
         unready = bool(arrived) or any(s.healing or s.phase != "draining" for s in states)
         # A message that was on its way when all were settled has arrived by now, and unsettled nobody.
         settled = min(s.reported for s in states) > max(s.settled_since for s in states)
-        settled = settled and len(present) == len(self._context.hosts)
+        settled = settled and len(present) == len(self._context.ranks)
         own.done = self._drain.over(now, unready, settled)
         # Machines that share no link are at different times, so each uses up its own allowance.
         self.over = own.done and (settled or all(s.done for s in states))

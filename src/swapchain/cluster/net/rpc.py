@@ -39,7 +39,7 @@ class RpcConnection:
                 connection.setsockopt(socket.IPPROTO_TCP, option, 5)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, _DEAD_AFTER // 5)
             try:
-                self.socket = tls.context(key, not calling).wrap_socket(connection, not calling)
+                self.socket = tls.wrap(connection, key, not calling)
             except ssl.SSLCertVerificationError:
                 raise WrongKey("it has another key") from None
         self.socket.setblocking(False)

@@ -1,9 +1,11 @@
 """Mutual TLS 1.3 between all who know a run's key.
 
 Each derives the same Ed25519 key and self-signed certificate from it, shows that certificate, and trusts no other.
+A host of a generation names it when it calls, and takes no call that names another. That fences a stale host.
 """
 
 import os
+import socket
 import ssl
 from datetime import datetime
 from functools import lru_cache
@@ -15,6 +17,20 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from swapchain.cluster.clock.shared import memory_file
+
+_generation: str | None = None  # of this process and its children
+
+
+def enter_generation(number: int) -> None:
+    global _generation
+    _generation = f"generation-{number}"
+
+
+def wrap(connection: socket.socket, key: bytes, server: bool) -> ssl.SSLSocket:
+    """The TLS socket takes the connection over."""
+    return context(key, server).wrap_socket(
+        connection, server, server_hostname=None if server else _generation
+    )
 
 
 def derive(key: bytes, purpose: str) -> bytes:
@@ -33,10 +49,15 @@ def context(key: bytes, server: bool) -> ssl.SSLContext:
     tls.load_verify_locations(cadata=certificate.decode())
     if server:
         tls.num_tickets = 0  # so a client that only sends has nothing to read
+        tls.sni_callback = _check_generation
     with os.fdopen(memory_file(), "wb", buffering=0) as file:  # `ssl` takes a key only by its path
         file.write(private.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()) + certificate)
         tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
     return tls
+
+
+def _check_generation(connection: object, name: str | None, tls: object) -> int | None:
+    return None if name in (None, _generation) else ssl.ALERT_DESCRIPTION_UNRECOGNIZED_NAME
 
 
 def _certificate(private: Ed25519PrivateKey) -> bytes:

@@ -102,7 +102,7 @@ def _runtime(context: HostContext, command: StartNode, inboxes: list[int]) -> So
 
 def _disk(context: HostContext, me: int) -> RealDisk:
     path, hides_errors = context.folder.disk(me), not context.config.options.stay_up
-    if len(context.hosts) == 1:
+    if not context.mirrored:
         return RealDisk(path, me, context.slots, hides_errors)
     return MirroredDisk(path, me, context.slots, context.mirror, context.planner.network.disk, hides_errors)
 
