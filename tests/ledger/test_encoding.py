@@ -5,7 +5,6 @@ from librt.strings import BytesWriter
 from msgspec import msgpack
 
 from swapchain.formats.entries import Frame, Void
-from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.repair_messages import FetchEntries, LedgerRepair
 from swapchain.protocol.ledger.stream import Stream
@@ -54,12 +53,17 @@ def test_a_peer_message_arrives_as_it_was_sent(kind, fields):
 
 @pytest.mark.parametrize("asks", [False, True])
 def test_a_confirm_arrives_as_it_was_sent(asks):
-    terms = {"grade": 2, "expiry": 1 << 45, "correction": 3, "stored": -(1 << 46)}
-    fields = {"holder": HUGE, "attempt": 65_534, "far_attempt": 65_533, "pair": HUGE - 1, "request": HUGE - 2}
+    fields = {"grade": 2, "expiry": 1 << 45, "correction": 3, "stored": -(1 << 46)}
+    fields |= {
+        "holder": HUGE,
+        "attempt": 65_534,
+        "far_attempt": 65_533,
+        "pair": HUGE - 1,
+        "request": HUGE - 2,
+    }
     fields |= {"asks": asks, "from_relay": not asks}
-    confirm = decode_peer_message(encode_peer_message(Confirm(terms=Terms(**terms), **fields)))
+    confirm = decode_peer_message(encode_peer_message(Confirm(**fields)))
     assert {name: getattr(confirm, name) for name in fields} == fields
-    assert {name: getattr(confirm.terms, name) for name in terms} == terms
 
 
 @pytest.mark.parametrize("repair", [None, LedgerRepair(1, 2, None, [FetchEntries(0, 1, 2, 3)], None)])

@@ -8,7 +8,6 @@ from typing import Final
 from librt.strings import BytesWriter, read_i8, read_i64_le, write_i64_le
 from mypy_extensions import i64, mypyc_attr
 
-from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.messages import Routed
 
 UPDATE_KIND: Final = 0
@@ -33,27 +32,30 @@ class Confirm(PeerMessage):
     """The sender has the commit, and here it is. One that is `from_relay` is only a second commit, with no request."""
 
     def __init__(
-        self, holder: i64, attempt: i64, far_attempt: i64, pair: i64, request: i64, terms: Terms, asks: bool,
-        from_relay: bool,
+        self, holder: i64, attempt: i64, far_attempt: i64, pair: i64, request: i64, grade: i64, expiry: i64,
+        correction: i64, stored: i64, asks: bool, from_relay: bool,
     ) -> None:  # fmt: skip
         self.holder: Final = holder  # the chain or circuit
         self.attempt: Final = attempt  # the try that holds the receiver's half
         self.far_attempt: Final = far_attempt  # and the other end's
         self.pair: Final = pair
         self.request: Final = request
-        self.terms: Final = terms
+        self.grade: Final = grade  # this and the next three are the pair's `Terms`
+        self.expiry: Final = expiry
+        self.correction: Final = correction
+        self.stored: Final = stored
         self.asks: Final = asks  # for a confirm in return
         self.from_relay: Final = from_relay
 
     def write(self, out: BytesWriter) -> None:
-        terms, flags = self.terms, i64(self.asks) << 1 | i64(self.from_relay)
+        flags = i64(self.asks) << 1 | i64(self.from_relay)
         out.append(_CONFIRM)
         write_i64_le(out, self.holder)
-        write_i64_le(out, self.attempt << 24 | self.far_attempt << 8 | terms.grade << 2 | flags)
+        write_i64_le(out, self.attempt << 24 | self.far_attempt << 8 | self.grade << 2 | flags)
         write_i64_le(out, self.pair)
         write_i64_le(out, self.request)
-        write_i64_le(out, terms.expiry)
-        write_i64_le(out, terms.stored << 2 | terms.correction)
+        write_i64_le(out, self.expiry)
+        write_i64_le(out, self.stored << 2 | self.correction)
 
 
 @mypyc_attr(acyclic=True)
@@ -153,10 +155,9 @@ def decode_short_message(data: bytes) -> PeerMessage:
     kind = read_i8(data, 0)
     if kind == _CONFIRM:
         head, result = number_at(data, 1), number_at(data, 5)
-        terms = Terms(head >> 2 & 0x3F, number_at(data, 4), result & 3, result >> 2)
         return Confirm(
-            number_at(data, 0), head >> 24, head >> 8 & 0xFFFF, number_at(data, 2), number_at(data, 3), terms,
-            head & 2 != 0, head & 1 != 0,
+            number_at(data, 0), head >> 24, head >> 8 & 0xFFFF, number_at(data, 2), number_at(data, 3),
+            head >> 2 & 0x3F, number_at(data, 4), result & 3, result >> 2, head & 2 != 0, head & 1 != 0,
         )  # fmt: skip
     if kind in (_LINK_DOWN, _LINK_UP):
         path = tuple([int(number_at(data, place)) for place in range(len(data) // 8)])

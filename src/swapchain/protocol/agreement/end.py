@@ -163,7 +163,8 @@ class PairEnd(Timer):
             self._review(now)
         elif self.awaits_commit():
             pair, request = self.chain or confirm.pair, self.request or confirm.request
-            self.commit(now, confirm.terms, confirm.far_attempt, pair, request)
+            terms = Terms(confirm.grade, confirm.expiry, confirm.correction, confirm.stored)
+            self.commit(now, terms, confirm.far_attempt, pair, request)
 
     def on_query(self, now: i64) -> None:
         if self.terms is not None and self._may_confirm():
@@ -269,8 +270,9 @@ class PairEnd(Timer):
 
     def _confirm(self, now: i64, terms: Terms, copied: bool, asks: bool) -> bool:
         confirm = Confirm(
-            self.holder, self._far_attempt, self.attempt, self.chain, self.request, terms, asks, False
-        )
+            self.holder, self._far_attempt, self.attempt, self.chain, self.request, terms.grade, terms.expiry,
+            terms.correction, terms.stored, asks, False,
+        )  # fmt: skip
         # The terms leave the hold to spare even where the two clocks differ most.
         spare = min(2 * self.context.network.clock_error + 1, self.place.hold)
         return self._owner.send(now, self, confirm, self.closes - spare, copied)

@@ -92,7 +92,10 @@ class RelayRole(ChainRole):
         assert far is not None and near is not None
         correction = far.correction ^ self._outcome ^ near.correction
         terms = self.terms(correction, far.stored + self._stored + near.stored)
-        second_commit = Confirm(self.chain, near.origin, far.origin, self.chain, 0, terms, False, True)
+        second_commit = Confirm(
+            self.chain, near.origin, far.origin, self.chain, 0, terms.grade, terms.expiry, correction, terms.stored,
+            False, True,
+        )  # fmt: skip
         place = self.node_plan.place + 1
         port = self.context.ports[path[place]]
         if port.down:
