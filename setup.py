@@ -45,6 +45,7 @@ HOT = [
     "runtime/workload.py",
     "sim/disk.py",
     "sim/scheduler.py",
+    "storage/packing.py",
 ]
 # Exceptions to HOT. `mapped_cells` needs ctypes, and `capacity` SciPy. The next three call plug-ins.
 # The last three hold msgspec's classes, which it builds itself.

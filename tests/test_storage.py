@@ -74,8 +74,10 @@ def test_a_read_only_store_takes_a_file_with_no_table_for_an_empty_disk(tmp_path
     assert (list(tmp_path.iterdir()), path.read_bytes()) == ([path], b"")
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_the_index_gives_any_part_of_a_stream_through_cuts(tmp_path, seed):
+@pytest.mark.parametrize("pack_size", [1, 20_000, 1 << 30])
+@pytest.mark.parametrize("seed", range(3))
+def test_the_index_gives_any_part_of_a_stream_through_cuts(tmp_path, monkeypatch, seed, pack_size):
+    monkeypatch.setattr("swapchain.storage.store.PACK_SIZE", pack_size)
     chance, index, boots = Random(seed), Index(), count(1)
     streams = {(peer, number): [] for peer in (1, 2) for number in (0, 1)}
     with closing(Store(tmp_path / "0.db", durable=False)) as store:
@@ -89,7 +91,9 @@ def test_the_index_gives_any_part_of_a_stream_through_cuts(tmp_path, seed):
                 streams[key][first:] = entries
             store.append(time, frames)
             first, end = sorted(chance.randint(0, len(streams[key])) for _ in "ab")
-            assert index.read(store, *key, first, end) == streams[key][first:end]
+            middle = (first + end) // 2
+            parts = [index.read(store, *key, *span) for span in ((first, middle), (middle, end))]
+            assert parts == [streams[key][first:middle], streams[key][middle:end]]
         assert index.outlines(store) == {
             key: (len(entries), {at: e.boot for at, e in enumerate(entries) if isinstance(e, Epoch)})
             for key, entries in streams.items()

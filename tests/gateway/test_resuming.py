@@ -19,7 +19,7 @@ def resume(lab, client, site, peer):
     lab.wait(100.5)
     verdicts = client.all(*VERDICTS)
     again = lab.connect(site, after={peer: verdicts[-1]["cursor"]} if verdicts else {})
-    again.heard[:0] = client.heard
+    again.heard[:0], again._refs = client.heard, client._refs  # or an old answer would pass for a new one
     return again
 
 

@@ -5,7 +5,17 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from swapchain.formats import records
-from swapchain.formats.entries import ID_NODES, Cancel, Delivered, Ended, Frame, Opened, Request, Void
+from swapchain.formats.entries import (
+    ID_NODES,
+    Cancel,
+    Delivered,
+    Ended,
+    Frame,
+    Opened,
+    Request,
+    Summary,
+    Void,
+)
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.repair_messages import LedgerRepair, Outline
 from swapchain.protocol.ledger.replay import Replay
@@ -82,8 +92,8 @@ def replay(verdicts, reports):
     for stream, entries in zip(streams, (verdicts, reports), strict=True):
         stream.accept(0, [pack(entry) for entry in entries])
         stream.told = stream.length
-    merged = Replay(*streams, A)
-    return [entry for _, _, entry in merged.entries()], merged.unanswered()
+    merged = Replay(*streams, A, Summary())
+    return [entry for _, _, entry in merged.entries()], (merged.unmatched.unanswered(), merged.cancels)
 
 
 def request(stamp, site):
@@ -96,7 +106,7 @@ def test_replay_reads_the_followers_stream_only_as_far_as_each_verdict_needs():
     late_void, ended = Void(8, first.id), Ended(second.id, 2, 0)
     order, unanswered = replay([delivered, late_void, ended], [first, opened, second, third])
     assert order == [first, opened, delivered, late_void, second, ended, third]
-    assert unanswered == []
+    assert unanswered == ([], {})
 
 
 def test_replay_leaves_only_reports_with_no_verdict_and_cancels_of_open_requests():
@@ -104,7 +114,7 @@ def test_replay_leaves_only_reports_with_no_verdict_and_cancels_of_open_requests
     voided, waiting = Opened(7, own.id, 0, 0), Opened(8, own.id, 0, 0)
     verdicts = [over, own, Void(7, own.id), Ended(over.id, 2, 0), Cancel(other.id, 5)]
     reports = [Cancel(over.id, 5), other, voided, waiting, Cancel(own.id, 5)]
-    assert replay(verdicts, reports)[1] == [Cancel(other.id, 5), waiting, Cancel(own.id, 5)]
+    assert replay(verdicts, reports)[1] == ([(8, own.id)], {other.id: 5, own.id: 5})
 
 
 def test_replay_puts_a_request_before_its_void_though_it_entered_after_a_younger_one():

@@ -134,6 +134,28 @@ class Ended(Struct, array_like=True, gc=False, tag=ENDED_TAG):
 Entry = Epoch | Request | Opened | Cancel | Delivered | Void | Ended
 
 
+SUMMARIES: Final = 2  # in place of a stream's number: a site's own latest `Summary` of the ledger, at place 0
+
+
+class Unfinished(Struct, array_like=True, gc=False):
+    request: Request
+    index: int  # its place in its stream
+    pairs: int  # delivered so far
+    cancel: int  # the reason of its first `Cancel`, or 0
+
+
+class Summary(Struct, array_like=True, gc=False):
+    """What was still open after so many agreed entries of each stream. A restarted site goes on from there."""
+
+    lengths: tuple[int, int] = (0, 0)
+    epochs: tuple[int, int] = (0, 0)  # the boot time of each stream's last `Epoch` among those, or 0
+    position: int = 0  # of the next delivered pair
+    requests: tuple[Unfinished, ...] = ()
+    unanswered: tuple[tuple[int, int], ...] = ()  # the chain and request of each `Opened` with no verdict
+    unreported: tuple[int, ...] = ()  # the latest chains with a verdict and no `Opened`
+    outside: bool = False  # whether an outside client has ever made a request
+
+
 class Frame(Struct, array_like=True, gc=False):
     """Part of one durable write: from `first` on, a stream holds `entries` and nothing after them."""
 

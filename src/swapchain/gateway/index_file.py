@@ -1,50 +1,87 @@
-"""The nameless SQLite file behind a site's request index. No write to it can meet a full disk.
+"""The SQLite file behind a site's request index, `traces/N.history`. It is made when it is first written.
 
-It holds one transaction that never ends, so SQLite writes a page only when its cache overflows. The file is
-allocated ahead of those writes, and for as long as that fails, the cache may grow instead.
+It is only a view of the ledgers. A power cut may take its last changes, and a file that is damaged is thrown away.
 """
 
-import os
+import sqlite3
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
-from swapchain.files.space import allocate
 from swapchain.storage.database import connect
 
-_PAGE: Final = 4096  # bytes
-_CACHE: Final = 500  # pages
-_ANY_CACHE: Final = 2**30
-_CHECK_EVERY: Final = 16  # writes
-_AHEAD: Final = 256  # pages; a write adds a page or none, and a few if it splits its trees up to their roots
+FORMAT: Final = 1
+# With the file to itself, SQLite maps nothing, so a full disk can only show as an error.
+_SETUP: Final = f"""PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
+    PRAGMA temp_store = MEMORY; BEGIN;
+    CREATE TABLE IF NOT EXISTS ended (peer, app, incoming, key, id, status, PRIMARY KEY (peer, id));
+    CREATE INDEX IF NOT EXISTS keys ON ended (peer, app, incoming, key);
+    CREATE TABLE IF NOT EXISTS verdicts (peer, app, cursor, request, line, PRIMARY KEY (peer, app, cursor))
+        WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS marks (peer PRIMARY KEY, mark);
+    PRAGMA user_version = {FORMAT}; COMMIT;"""
+
+Change = tuple[str, Iterable[tuple[object, ...]]]  # a statement, and its rows
 
 
 class IndexFile:
-    def __init__(self, path: Path) -> None:
-        self._file = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600)
-        self._db = connect(path, nolock=1)
-        self._db.executescript(
-            f"""PRAGMA page_size = {_PAGE}; PRAGMA cache_size = {_CACHE}; PRAGMA journal_mode = OFF;
-            PRAGMA synchronous = OFF; PRAGMA temp_store = MEMORY; BEGIN;"""
-        )
-        path.unlink()
-        self.read = self._db.execute
-        self._writes = 0
-        self._cache = _CACHE
+    def __init__(self, path: Path, keep: bool) -> None:
+        self._path = path
+        self._db: sqlite3.Connection | None = None
+        if keep and path.exists():
+            try:
+                self._open()
+                return
+            except sqlite3.OperationalError:  # such as a full disk
+                raise
+            except sqlite3.DatabaseError:
+                pass
+        self._remove()
 
-    def write(self, statement: str, values: tuple[object, ...] = ()) -> None:
-        self._db.execute(statement, values)
-        self._writes += 1
-        if not self._writes % _CHECK_EVERY:
-            pages = self._db.execute("PRAGMA page_count").fetchone()[0] + _AHEAD
-            if pages > _CACHE:
-                room = allocate(self._file, (pages // _AHEAD + 1) * _AHEAD * _PAGE)
-                self._resize_cache(_CACHE if room else _ANY_CACHE)
+    def read(self, query: str, *values: object) -> list[Any]:
+        with self._minding_damage():
+            return self._db.execute(query, values).fetchall() if self._db else []
+
+    def write(self, changes: list[Change]) -> bool:
+        """All or none. False if the disk does not take them."""
+        try:
+            with self._minding_damage(), self._db or self._open() as db:
+                db.execute("BEGIN")
+                for statement, rows in changes:
+                    db.executemany(statement, rows)
+        except sqlite3.OperationalError:
+            return False
+        return True
 
     def close(self) -> None:
-        self._db.close()
-        os.close(self._file)
+        if self._db:
+            self._db.close()
 
-    def _resize_cache(self, pages: int) -> None:
-        if pages != self._cache:
-            self._cache = pages
-            self._db.execute(f"PRAGMA cache_size = {pages}")
+    def _open(self) -> sqlite3.Connection:
+        db = connect(self._path)
+        try:
+            db.execute("PRAGMA locking_mode = EXCLUSIVE")
+            found = db.execute("PRAGMA user_version").fetchone()[0]
+            if found not in (0, FORMAT):
+                raise sqlite3.DatabaseError(f"{self._path}: has format {found}")
+            db.executescript(_SETUP)
+        except sqlite3.Error:
+            db.close()
+            raise
+        self._db = db
+        return db
+
+    @contextmanager
+    def _minding_damage(self) -> Iterator[None]:
+        """The site then fails, and its next incarnation builds the index anew."""
+        try:
+            yield
+        except sqlite3.DatabaseError as error:
+            if not isinstance(error, sqlite3.OperationalError):
+                self._remove()
+            raise
+
+    def _remove(self) -> None:
+        for suffix in ("", "-wal"):
+            self._path.with_name(self._path.name + suffix).unlink(missing_ok=True)

@@ -1,4 +1,4 @@
-"""After a restart, tells the site once more what a reconciled ledger holds of outside requests.
+"""After a restart, tells the site what a reconciled ledger holds of outside requests since the index's mark.
 
 Some of that was settled while the node was down, so the site has never been told it. It goes through the site,
 like a live event, so that it is in the trace before any client can hear it.
@@ -8,8 +8,9 @@ import os
 from pathlib import Path
 
 from swapchain.files.space import extend
-from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Void
+from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Summary, Void
 from swapchain.gateway.events import EventPublisher
+from swapchain.gateway.request_index import Mark
 from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.ledger.replay import Replay
 from swapchain.protocol.ledger.stream import Stream
@@ -36,19 +37,36 @@ class ReplayPositions:
 
 
 def replay_ledger(
-    now: int, peer_state: PeerState, site: SiteApplications, publisher: EventPublisher, last_chain: int
+    now: int,
+    peer_state: PeerState,
+    site: SiteApplications,
+    publisher: EventPublisher,
+    mark: Mark,
+    last_chain: int,
 ) -> None:
     """Call this when the peer state has just `caught_up`. It reads the ledger from the disk, a part at a time."""
     peer, ledger, me = peer_state.peer, peer_state.ledger, peer_state.me
-    told = _pairs_told(ledger.own if me < peer else ledger.copy, last_chain)
+    start = mark.summary
+    told = _pairs_told(ledger.own if me < peer else ledger.copy, start, last_chain)
     jobs: dict[int, Job] = {}  # the open ones, and the pairs that each is owed
     owed: dict[int, int] = {}
-    position, telling = 0, False
-    for _, _, entry in Replay(ledger.own, ledger.copy, me).entries():
+
+    def reopen(request: Request, pairs: int) -> None:
+        jobs[request.id], owed[request.id] = (
+            Job(peer, request, pack(request).data, False, 0),
+            request.pairs - pairs,
+        )
+        if not request.serial:
+            site.accepted(now, jobs[request.id])
+            _, status = publisher.index.unfinished[str(request.id)]
+            status.delivered, status.cursor = pairs, mark.cursors.get(status.request, 0)
+
+    for each in start.requests:
+        reopen(each.request, each.pairs)
+    position, telling = start.position, False
+    for _, _, entry in Replay(ledger.own, ledger.copy, me, start).entries():
         if isinstance(entry, Request):
-            jobs[entry.id], owed[entry.id] = Job(peer, entry, pack(entry).data, False, 0), entry.pairs
-            if not entry.serial:
-                site.accepted(now, jobs[entry.id])
+            reopen(entry, 0)
         elif isinstance(entry, (Delivered, Void, Ended)) and (job := jobs.get(entry.request)):
             outside = not job.serial
             if isinstance(entry, Delivered):
@@ -72,11 +90,8 @@ def replay_ledger(
         position += isinstance(entry, Delivered)
 
 
-def _pairs_told(verdicts: Stream, last_chain: int) -> int:
-    """The number of pairs up to and including that chain's."""
-    pairs = (entry for entry in verdicts.scan(verdicts.told) if isinstance(entry, Delivered))
-    return (
-        next((count for count, pair in enumerate(pairs, 1) if pair.chain == last_chain), 0)
-        if last_chain
-        else 0
-    )
+def _pairs_told(verdicts: Stream, start: Summary, last_chain: int) -> int:
+    """The number of pairs up to and including that chain's, or those before `start` if it comes no later."""
+    pairs = (each for each in verdicts.scan(verdicts.told, start.lengths[0]) if isinstance(each, Delivered))
+    counts = (count for count, pair in enumerate(pairs, 1) if pair.chain == last_chain)
+    return start.position + (next(counts, 0) if last_chain else 0)

@@ -1,18 +1,23 @@
 """The outside requests of one site and their verdicts, indexed for clients that ask again or resume.
 
-It is only a view of the ledgers, and each incarnation of the node builds it anew. SQLite keeps it in a nameless
-file in the run folder, behind a small cache, so it neither grows the process nor waits for the disk.
+What is new stays in memory until its ledger has a summary. Then it goes into a file, with that summary as its *mark*.
+A restarted site goes on from the mark, and reads older rows only when a client asks for them.
 """
 
+from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
+from msgspec import Struct, msgpack
 
 from swapchain.client_protocol.messages import Status, Verdict
+from swapchain.formats.entries import Summary
 from swapchain.gateway.connection import encode
-from swapchain.gateway.index_file import IndexFile
+from swapchain.gateway.index_file import Change, IndexFile
 
+_MOST_UNSAVED: Final = 4096  # verdicts of one ledger, besides a few for each unfinished request
 _decode: Final = msgspec.json.Decoder(Status).decode
 
 
@@ -23,55 +28,112 @@ class Topic(NamedTuple):
     peer: str
 
 
+class Mark(Struct):
+    summary: Summary
+    cursors: dict[str, int]  # of each unfinished request's latest event
+
+
+class _Unsaved:
+    """Of one ledger."""
+
+    def __init__(self) -> None:
+        self.ended: dict[str, tuple[str, Status]] = {}  # by identity, with its application
+        self.keys: dict[tuple[str, bool, str], Status] = {}  # of those
+        self.verdicts: dict[str, list[tuple[int, str, bytes]]] = defaultdict(list)  # by application
+        self.count = 0  # of verdicts since the last try to save them
+
+
 class RequestIndex:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, restarted: bool) -> None:
         self.unfinished: dict[str, tuple[Topic, Status]] = {}  # by identity
-        self._by_topic: dict[Topic, dict[str, Status]] = {}
-        self._db = db = IndexFile(path)
-        db.write("CREATE TABLE requests (id TEXT PRIMARY KEY, app, peer, incoming, key, ended)")
-        db.write("CREATE INDEX keys ON requests (app, peer, incoming, key)")
-        db.write(
-            "CREATE TABLE verdicts (app, peer, cursor, request, line, PRIMARY KEY (app, peer, cursor)) WITHOUT ROWID"
-        )
+        self._by_topic: dict[Topic, dict[tuple[bool, str], Status]] = {}  # those, by `incoming` and key
+        self._unsaved: dict[str, _Unsaved] = defaultdict(_Unsaved)  # by peer
+        self._void: set[str] = set()  # peers whose rows in the file do not count, and are yet to be deleted
+        self._file = IndexFile(path, restarted)
 
     def add_request(self, topic: Topic, status: Status) -> None:
         self.unfinished[status.request] = topic, status
-        self._by_topic.setdefault(topic, {})[status.request] = status
-        row = status.request, *topic, status.incoming, status.key
-        self._db.write("INSERT INTO requests VALUES (?, ?, ?, ?, ?, NULL)", row)
+        self._by_topic.setdefault(topic, {})[status.incoming, status.key] = status
 
     def add_verdict(self, topic: Topic, verdict: Verdict) -> None:
-        row = *topic, verdict.cursor, verdict.request, encode(verdict)
-        self._db.write("INSERT INTO verdicts VALUES (?, ?, ?, ?, ?)", row)
+        unsaved = self._unsaved[topic.peer]
+        unsaved.verdicts[topic.app].append((verdict.cursor, verdict.request, encode(verdict)))
+        unsaved.count += 1
+        if unsaved.count > _MOST_UNSAVED + 16 * len(self.unfinished):  # as while the index is built anew
+            self.save(topic.peer, None)
 
     def finish(self, request: str) -> None:
         topic, status = self.unfinished.pop(request)
-        del self._by_topic[topic][request]
-        if not self._by_topic[topic]:
-            del self._by_topic[topic]
-        self._db.write("UPDATE requests SET ended = ? WHERE id = ?", (encode(status), request))
+        self._by_topic.get(topic, {}).pop((status.incoming, status.key), None)
+        if not self._by_topic.get(topic):
+            self._by_topic.pop(topic, None)
+        unsaved = self._unsaved[topic.peer]
+        unsaved.ended[request] = topic.app, status
+        unsaved.keys[topic.app, status.incoming, status.key] = status
 
-    def status(self, request: str) -> Status:
-        if request in self.unfinished:
-            return self.unfinished[request][1]
-        return _decode(self._db.read("SELECT ended FROM requests WHERE id = ?", (request,)).fetchone()[0])
+    def status(self, peer: str, request: str) -> Status:
+        if known := self.unfinished.get(request) or self._unsaved[peer].ended.get(request):
+            return known[1]
+        return _decode(self._read(peer, "SELECT status FROM ended WHERE peer = ? AND id = ?", request)[0][0])
 
     def unfinished_of(self, topic: Topic) -> list[Status]:
         return list(self._by_topic.get(topic, {}).values())
 
     def find(self, topic: Topic, incoming: bool, key: str) -> Status | None:
-        query = "SELECT id FROM requests WHERE app = ? AND peer = ? AND incoming = ? AND key = ?"
-        row = self._db.read(query, (*topic, incoming, key)).fetchone()
-        return self.status(row[0]) if row else None
+        unfinished, unsaved = self._by_topic.get(topic, {}), self._unsaved[topic.peer]
+        if known := unfinished.get((incoming, key)) or unsaved.keys.get((topic.app, incoming, key)):
+            return known
+        query = "SELECT status FROM ended WHERE peer = ? AND app = ? AND incoming = ? AND key = ?"
+        return next(
+            (_decode(row[0]) for row in self._read(topic.peer, query, topic.app, incoming, key)), None
+        )
 
     def last_cursor(self, topic: Topic) -> int:
-        query = "SELECT max(cursor) FROM verdicts WHERE app = ? AND peer = ?"
-        return self._db.read(query, topic).fetchone()[0] or 0
+        query = "SELECT cursor FROM verdicts WHERE peer = ? AND app = ? ORDER BY cursor DESC LIMIT 1"
+        rows = self._unsaved[topic.peer].verdicts.get(topic.app) or self._read(topic.peer, query, topic.app)
+        return int(rows[-1][0]) if rows else 0
 
     def verdicts(self, topic: Topic, after: int, limit: int) -> list[tuple[int, str, bytes]]:
         """The cursor, the request and the line of each."""
-        query = "SELECT cursor, request, line FROM verdicts WHERE app = ? AND peer = ? AND cursor > ?"
-        return self._db.read(f"{query} ORDER BY cursor LIMIT ?", (*topic, after, limit)).fetchall()
+        query = "SELECT cursor, request, line FROM verdicts WHERE peer = ? AND app = ? AND cursor > ?"
+        rows = self._read(topic.peer, f"{query} ORDER BY cursor LIMIT ?", topic.app, after, limit)
+        if unsaved := self._unsaved[topic.peer].verdicts.get(topic.app):
+            first = max(after + 1 - unsaved[0][0], 0)
+            rows += unsaved[first : first + limit - len(rows)]
+        return rows
+
+    def resume(self, peer: str, fits: Callable[[Summary], bool]) -> Mark | None:
+        """The mark of a ledger, if it `fits`. Otherwise the index of that ledger starts empty."""
+        for (stored,) in self._read(peer, "SELECT mark FROM marks WHERE peer = ? AND mark IS NOT NULL"):
+            if fits((mark := msgpack.decode(stored, type=Mark)).summary):
+                return mark
+        self._void.add(peer)
+        return None
+
+    def save(self, peer: str, summary: Summary | None) -> None:
+        """The index must hold the verdicts that the summary covers, and no more. On a full disk they stay in memory."""
+        unsaved, mark = self._unsaved[peer], None
+        if summary is not None:
+            identities = (str(each.request.id) for each in summary.requests if not each.request.serial)
+            mark = msgpack.encode(
+                Mark(summary, {each: self.unfinished[each][1].cursor for each in identities})
+            )
+        ended = ((peer, app, s.incoming, s.key, s.request, encode(s)) for app, s in unsaved.ended.values())
+        verdicts = ((peer, app, *row) for app, rows in unsaved.verdicts.items() for row in rows)
+        tables = ("ended", "verdicts") if peer in self._void else ()
+        changes: list[Change] = [
+            *((f"DELETE FROM {table} WHERE peer = ?", [(peer,)]) for table in tables),
+            ("INSERT INTO ended VALUES (?, ?, ?, ?, ?, ?)", ended),
+            ("INSERT INTO verdicts VALUES (?, ?, ?, ?, ?)", verdicts),
+            ("REPLACE INTO marks VALUES (?, ?)", [(peer, mark)]),
+        ]
+        unsaved.count = 0
+        if self._file.write(changes):
+            del self._unsaved[peer]
+            self._void.discard(peer)
 
     def close(self) -> None:
-        self._db.close()
+        self._file.close()
+
+    def _read(self, peer: str, query: str, *values: object) -> list[Any]:
+        return [] if peer in self._void else self._file.read(query, peer, *values)

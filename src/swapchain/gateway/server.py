@@ -18,16 +18,17 @@ from swapchain.client_protocol import messages
 from swapchain.client_protocol.address import Address, listen
 from swapchain.client_protocol.messages import AnyCommand, Cancel, Hello, Measure, Refusal, Teleport, Welcome
 from swapchain.files.space import when_there_is_room
-from swapchain.formats.entries import REASONS, Delivered, Request
+from swapchain.formats.entries import REASONS, Delivered, Request, Summary
 from swapchain.formats.folder import RunFolder
 from swapchain.gateway.connection import Connection
 from swapchain.gateway.events import EventPublisher, describe
 from swapchain.gateway.pairs import OpenPairs
 from swapchain.gateway.replay import ReplayPositions, replay_ledger
-from swapchain.gateway.request_index import RequestIndex
+from swapchain.gateway.request_index import Mark, RequestIndex
 from swapchain.gateway.requests import RequestHandler
 from swapchain.gateway.subscription import Subscription
 from swapchain.protocol.applications import Pair
+from swapchain.protocol.ledger.replay import fits
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.node_runtime import NodeRuntime
 from swapchain.runtime.trace_files import MappedTrace
@@ -58,7 +59,7 @@ class Gateway:
         self._names = endpoint.network.names
         trace = RunFolder(folder).trace(self._me)
         self._publisher = EventPublisher(
-            when_there_is_room(lambda: RequestIndex(trace.with_suffix(".history")))
+            when_there_is_room(lambda: RequestIndex(trace.with_suffix(".history"), bool(endpoint.boot)))
         )
         self._positions = when_there_is_room(
             lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names))
@@ -141,10 +142,21 @@ class Gateway:
         self._publisher.ended(request.id, outcome, reason)
         self._handler.on_ended(peer, request)
 
-    def caught_up(self, now: int, peer: int) -> None:
-        replay_ledger(
-            now, self._endpoint.peer_states[peer], self._site, self._publisher, self._positions.get(peer)
+    def summarised(self, peer: int, summary: Summary) -> None:
+        if summary.outside:
+            self._publisher.index.save(self._names[peer], summary)
+
+    def caught_up(self, now: int, peer: int, start: Summary) -> None:
+        peer_state = self._endpoint.peer_states[peer]
+        ledger = peer_state.ledger
+        mark = self._publisher.index.resume(
+            self._names[peer], lambda each: fits(each, ledger.own, ledger.copy)
         )
+        if peer_state.notifier.outside:
+            mark = mark or Mark(Summary() if start.outside else start, {})
+            replay_ledger(now, peer_state, self._site, self._publisher, mark, self._positions.get(peer))
+            if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
+                peer_state.owe_summary()
         self._handler.on_reconciled(peer)
         for connection in self._publisher.subscriptions:
             connection.ask_for_turn()

@@ -57,7 +57,7 @@ class Subscription:
         index, peer = self._index, topic.peer
         rows = index.verdicts(topic, self._behind[peer], most)
         for cursor, request, line in rows:
-            status = index.status(request)
+            status = index.status(peer, request)
             self._introduce(status)
             self.connection.send_line(line)
             self._behind[peer] = cursor

@@ -2,7 +2,7 @@
 
 from mypy_extensions import mypyc_attr
 
-from swapchain.formats.entries import Request
+from swapchain.formats.entries import Request, Summary
 from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.protocol.scheduling.job import Job
 
@@ -52,6 +52,9 @@ class Applications:
     def ended(self, now: int, job: Job) -> None:
         raise NotImplementedError
 
-    def caught_up(self, now: int, peer: int) -> None:
-        """After a restart: this ledger is reconciled. What it holds so far is not told again."""
+    def summarised(self, peer: int, summary: Summary) -> None:
+        """It covers just what has been told of that ledger."""
+
+    def caught_up(self, now: int, peer: int, start: Summary) -> None:
+        """After a restart: this ledger is reconciled, and was replayed from `start`. None of it is told again."""
         raise NotImplementedError

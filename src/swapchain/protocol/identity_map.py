@@ -63,10 +63,13 @@ class IdentityMap(Generic[_T]):
             del self[key]
         return value
 
+    def keys(self) -> list[int]:
+        """A copy, in order."""
+        return sorted([key for key in self._keys if key != _FREE])
+
     def values(self) -> list[_T]:
         """A copy, in the order of the keys."""
-        keys = sorted([key for key in self._keys if key != _FREE])
-        return [cast(_T, self._values[self._place(key)]) for key in keys]
+        return [cast(_T, self._values[self._place(key)]) for key in self.keys()]
 
     def unordered(self) -> list[_T]:
         """The `values` in an order that depends only on what was done to the map, which is quicker."""

@@ -7,7 +7,7 @@ from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.formats.entries import Entry
+from swapchain.formats.entries import Entry, Summary
 from swapchain.protocol.messages import Event, LinkMessage
 
 NEVER: Final = 1 << 61
@@ -65,6 +65,10 @@ class Runtime:
 
     def outlines(self) -> Outlines:
         """What the disk holds. A stream that is left out is empty."""
+        raise NotImplementedError
+
+    def summary(self, peer: int) -> Summary | None:
+        """The latest that was written of that ledger."""
         raise NotImplementedError
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:

@@ -6,7 +6,7 @@ All that they send and are told goes into the trace first, for the auditor.
 from typing import Final, Protocol, cast
 
 from swapchain.formats import records
-from swapchain.formats.entries import DELIVERED, REASONS, Delivered, Request
+from swapchain.formats.entries import DELIVERED, REASONS, Delivered, Request, Summary
 from swapchain.hardware.device import parity
 from swapchain.hardware.trace import Trace
 from swapchain.protocol.applications import Applications, Pair
@@ -27,7 +27,8 @@ class Listener(Protocol):
     def voided(self, now: int, peer: int, request: int, chain: int) -> None: ...
     def cancelled(self, now: int, peer: int, request: int) -> None: ...
     def ended(self, now: int, peer: int, request: Request, outcome: int, reason: int) -> None: ...
-    def caught_up(self, now: int, peer: int) -> None: ...
+    def summarised(self, peer: int, summary: Summary) -> None: ...
+    def caught_up(self, now: int, peer: int, start: Summary) -> None: ...
 
 
 def result(pair: Delivered, follower: bool) -> tuple[int, int]:
@@ -100,6 +101,10 @@ class SiteApplications(Applications):
         elif not job.serial and self.listener is not None:
             self.listener.ended(now, job.peer, job.request, job.outcome, job.reason)
 
-    def caught_up(self, now: int, peer: int) -> None:
+    def summarised(self, peer: int, summary: Summary) -> None:
         if self.listener is not None:
-            self.listener.caught_up(now, peer)
+            self.listener.summarised(peer, summary)
+
+    def caught_up(self, now: int, peer: int, start: Summary) -> None:
+        if self.listener is not None:
+            self.listener.caught_up(now, peer, start)

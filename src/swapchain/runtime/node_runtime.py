@@ -10,7 +10,7 @@ from mypy_extensions import i64
 
 from swapchain.files.space import NO_ROOM
 from swapchain.formats import records
-from swapchain.formats.entries import DISK_ERROR, DISK_FULL, Entry
+from swapchain.formats.entries import DISK_ERROR, DISK_FULL, Entry, Summary
 from swapchain.formats.scenario_model import Fault
 from swapchain.hardware.device import Device
 from swapchain.hardware.rng import hash32, hash_wide, offset, seed_hash, threshold
@@ -72,6 +72,9 @@ class Disk:
         return self.error() != 0
 
     def outlines(self) -> Outlines:
+        raise NotImplementedError
+
+    def summary(self, peer: int) -> Summary | None:
         raise NotImplementedError
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
@@ -232,6 +235,10 @@ class NodeRuntime(Runtime):
     def outlines(self) -> Outlines:
         assert self._write is not None
         return self._write.disk.outlines()
+
+    def summary(self, peer: int) -> Summary | None:
+        assert self._write is not None
+        return self._write.disk.summary(peer)
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
         assert self._write is not None

@@ -140,8 +140,6 @@ class Workload(Timer):
             self._ask_later(index, min(now + pause, max(now, client.stop + self._skew)))
         elif not once:
             self.ask(now, index)
-        elif pause == 0:
-            self._attached().peer_state(client.peer).forget(client.key)
 
     def use(self, now: int, pair: Pair) -> None:
         """Measure at once, in a basis that both ends derive from the identity, so that errors can be counted."""

@@ -7,11 +7,12 @@ from typing import Final
 
 from librt.strings import BytesWriter, read_i64_le, write_i64_le
 
-from swapchain.formats.entries import Entry
+from swapchain.formats.entries import Entry, Summary
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
 from swapchain.storage.index import Index
-from swapchain.storage.store import Store, Write
+from swapchain.storage.packing import Write
+from swapchain.storage.store import Store
 
 _SAVE_EVERY: Final = 1 << 17  # bytes
 
@@ -47,6 +48,10 @@ class SimDisk(Disk):
         with closing(self._open()) as store:
             return self._index.outlines(store)
 
+    def summary(self, peer: int) -> Summary | None:
+        with closing(self._open()) as store:
+            return self._index.summary(store, peer)
+
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
         with closing(self._open()) as store:
             return self._index.read(store, peer, stream, first, end)
@@ -72,6 +77,7 @@ class SimDisk(Disk):
             end = at + 16 + int(read_i64_le(unsaved, at + 8))
             writes.append((read_i64_le(unsaved, at), unsaved[at + 16 : end]))
             at = end
-        store.overwrite(store.last()[0], writes)
+        if writes:
+            store.overwrite(store.last()[0], writes)
         self._durable.truncate(0)
         return store

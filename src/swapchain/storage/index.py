@@ -1,86 +1,73 @@
-"""Reads any part of a stream from a `Store`, without holding the rest in memory.
+"""Reads any part of a stream from a `Store`, at a cost that does not depend on the rest of the disk.
 
-The file has no index, so that a write costs one row. This one is made by going through the file when it is first
-read, and has one small record for every thousand entries or so.
+The store finds a ledger's packed parts. The few writes since its last pack are sorted by stream here.
 """
 
-from bisect import bisect_right
-from dataclasses import dataclass, field
+from collections import defaultdict
 from typing import Final
 
-from swapchain.formats.entries import Entry, Epoch, Frame
+from msgspec import msgpack
+
+from swapchain.formats.entries import SUMMARIES, Entry, Summary
+from swapchain.storage import packing
+from swapchain.storage.packing import Outlines, Run
 from swapchain.storage.store import Store
 
-_EXTENT: Final = 1024  # entries, after which the next frame starts a new extent
-_CACHED: Final = 4  # extents
-
-
-@dataclass
-class _Extent:
-    """Frames of one stream that follow on from each other. The next extent may overwrite their end."""
-
-    first: int  # entry
-    first_write: int
-    last_write: int
-
-
-@dataclass
-class _Stream:
-    length: int = 0
-    epochs: dict[int, int] = field(default_factory=dict)
-    extents: list[_Extent] = field(default_factory=list)
-
-    def add(self, write: int, frame: Frame) -> None:
-        cut = frame.first < self.length
-        if cut:
-            self.epochs = {place: boot for place, boot in self.epochs.items() if place < frame.first}
-            self.extents = [extent for extent in self.extents if extent.first < frame.first]
-        if cut or not self.extents or frame.first - self.extents[-1].first >= _EXTENT:
-            self.extents.append(_Extent(frame.first, write, write))
-        self.extents[-1].last_write = write
-        self.length = frame.first + len(frame.entries)
-        for place, entry in enumerate(frame.entries, frame.first):
-            if type(entry) is Epoch:
-                self.epochs[place] = entry.boot
+_AHEAD: Final = 8192  # entries that are read at once, though fewer were asked for
+_CACHED: Final = 8  # streams
 
 
 class Index:
     """It follows a store that grows. One that has been rolled back needs a new index."""
 
     def __init__(self) -> None:
-        self._writes = 0  # that have been gone through
-        self._streams: dict[tuple[int, int], _Stream] = {}
-        self._cache: dict[tuple[int, int, int, int], list[Entry]] = {}  # least recently used first
+        self._packed = self._writes = 0  # how many writes were in packs, and how many have been gone through
+        self._outlines: Outlines = {}
+        self._recent: dict[tuple[int, int], list[Run]] = defaultdict(list)
+        # For a stream that is being read in order: the place and the entries that come next.
+        self._ahead: dict[tuple[int, int], tuple[int, list[Entry]]] = {}
 
-    def outlines(self, store: Store) -> dict[tuple[int, int], tuple[int, dict[int, int]]]:
-        """By peer and stream: its length, and the place and boot time of each `Epoch`."""
+    def outlines(self, store: Store) -> Outlines:
         self._catch_up(store)
-        return {key: (stream.length, stream.epochs.copy()) for key, stream in self._streams.items()}
+        return {key: (length, epochs.copy()) for key, (length, epochs) in self._outlines.items()}
+
+    def summary(self, store: Store, peer: int) -> Summary | None:
+        self._catch_up(store)
+        runs = self._runs(store, peer, SUMMARIES, 0, 1)
+        return msgpack.decode(runs[-1].entries, type=Summary) if runs else None
 
     def read(self, store: Store, peer: int, stream: int, first: int, end: int) -> list[Entry]:
         self._catch_up(store)
-        extents = self._streams[peer, stream].extents
-        entries: list[Entry] = []
-        for extent in extents[bisect_right(extents, first, key=lambda extent: extent.first) - 1 :]:
-            if extent.first >= end:
-                break
-            start = max(first, extent.first)
-            whole = self._load(store, peer, stream, extent)
-            entries[start - first :] = whole[start - extent.first : end - extent.first]
-        return entries
+        place, entries = self._ahead.pop((peer, stream), (0, []))
+        if not place <= first <= end <= place + len(entries):
+            horizon = max(end, first + _AHEAD)
+            runs = self._runs(store, peer, stream, first, horizon)
+            place, entries = runs[0].first if runs else first, []
+            for run in runs:
+                entries[run.first - place :] = run.decoded()
+            del entries[horizon - place :]  # a later run may have replaced these
+        if end < place + len(entries):
+            self._ahead[peer, stream] = end, entries[end - place :]
+            if len(self._ahead) > _CACHED:
+                del self._ahead[next(iter(self._ahead))]
+        return entries[first - place : end - place]
+
+    def _runs(self, store: Store, peer: int, stream: int, first: int, end: int) -> list[Run]:
+        """From the last that begins by `first`, those that begin before `end`."""
+        runs = self._recent.get((peer, stream), [])
+        if not any(run.first <= first for run in runs):
+            runs = store.packed_runs(self._packed, peer, stream, first, end) + runs
+        start = max((at for at, run in enumerate(runs) if run.first <= first), default=0)
+        return [run for run in runs[start:] if run.first < end]
 
     def _catch_up(self, store: Store) -> None:
-        for write, frames in store.frames_after(self._writes):
-            for frame in frames:
-                key = frame.peer, frame.stream
-                if key not in self._streams:
-                    self._streams[key] = _Stream()
-                self._streams[key].add(write, frame)
-            self._writes = write
-
-    def _load(self, store: Store, peer: int, stream: int, extent: _Extent) -> list[Entry]:
-        key = peer, stream, extent.first_write, extent.last_write
-        entries = self._cache[key] = self._cache.pop(key, []) or store.entries(*key)
-        if len(self._cache) > _CACHED:
-            del self._cache[next(iter(self._cache))]
-        return entries
+        if store.last_packed() != self._packed:
+            self._packed, self._outlines = store.packed()
+            self._writes = self._packed
+            self._recent.clear()
+            self._ahead.clear()
+        for self._writes, runs in store.runs_after(self._writes, summaries=True):  # noqa: B020
+            for run in runs:
+                self._recent[run.peer, run.stream].append(run)
+                packing.extend(self._outlines, run)
+                self._ahead.pop((run.peer, run.stream), None)

@@ -1,39 +1,51 @@
-"""An endpoint's disk: all its ledgers in one SQLite file, as an append-only table of frames."""
+"""An endpoint's disk: all its ledgers in one SQLite file, as a sequence of writes that are numbered from 1.
+
+The latest writes are in `batches`, as they came. Once there are enough, they become a pack (see `packing.py`): a row
+of `packs`, and a row of `parts` for each ledger. Format 1 had a row of `writes` for each write.
+"""
 
 import os
 import sqlite3
+import zlib
+from bisect import bisect_right
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import suppress
-from itertools import islice
+from contextlib import closing, contextmanager, suppress
+from itertools import accumulate, pairwise, takewhile
 from pathlib import Path
-from threading import Lock
+from typing import Final
 
-import msgspec
+from msgspec import Raw, msgpack
 
 from swapchain.errors import BadInput
-from swapchain.files.durable import sync, write_durably
-from swapchain.formats.entries import Entry, Frame
+from swapchain.files.durable import sync
+from swapchain.files.space import with_reserve
+from swapchain.formats.entries import ID_NODES, SUMMARIES, Entry, Frame
+from swapchain.storage import packing
 from swapchain.storage.database import connect
+from swapchain.storage.packing import Outlines, Run, Write
 
-FORMAT = 1
+FORMAT: Final = 2
+PACK_SIZE = 256 << 10  # bytes of writes. A restart goes through all that are not packed
+_OLD_ROWS: Final = 1024  # of format 1, that are read at a time
+_ANY_TIME: Final = 1 << 62
 
+# A row's key is the number of its last write. A part's is its pack's times ID_NODES, plus its peer.
+_TABLES: Final = (
+    "CREATE TABLE batches (last INTEGER PRIMARY KEY, time INTEGER NOT NULL, writes BLOB NOT NULL)",
+    "CREATE TABLE packs (last INTEGER PRIMARY KEY, time INTEGER NOT NULL, times BLOB NOT NULL, outlines BLOB NOT NULL)",
+    "CREATE TABLE parts (key INTEGER PRIMARY KEY, peer, lowest0, lowest1, lowest2, part BLOB NOT NULL)",
+    "CREATE INDEX ledgers ON parts (peer, key, lowest0, lowest1, lowest2)",
+    f"PRAGMA user_version = {FORMAT}",
+)
 
-class _PackedFrame(msgspec.Struct, array_like=True, gc=False):
-    peer: int
-    stream: int
-    first: int
-    entries: msgspec.Raw
-
-
-_inserting = Lock()  # or threads would take turns at every row, which is slower
-_encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(list[Frame]).decode
-_decode_packed = msgspec.msgpack.Decoder(list[_PackedFrame]).decode
-_decode_entries = msgspec.msgpack.Decoder(list[Entry]).decode
-
-Write = tuple[int, bytes]  # its time, and its frames as they are stored
-NumberedWrite = tuple[int, int, int, bytes]  # its site, its number there from 1 on, and the same two
+NumberedWrite = tuple[int, int, int, bytes]  # its site, its number there, its time and its frames
 Streams = tuple[list[Entry], list[Entry]]
+
+_encode: Final = msgpack.Encoder().encode
+_decode_writes: Final = msgpack.Decoder(list[Write]).decode
+_decode_frames: Final = msgpack.Decoder(list[tuple[int, int, int, Raw]]).decode
+_decode_entries: Final = msgpack.Decoder(list[Entry]).decode
+_decode_outlines: Final = msgpack.Decoder(Outlines).decode
 
 
 def fold(frames: Iterable[Frame]) -> dict[int, Streams]:
@@ -46,18 +58,7 @@ def fold(frames: Iterable[Frame]) -> dict[int, Streams]:
 
 def peers_in(frames: bytes) -> list[int]:
     """Whose ledgers a write adds to."""
-    return [frame.peer for frame in _decode_packed(frames)]
-
-
-def up_to(size: int, rows: Iterable[Write]) -> list[Write]:
-    """A query's first writes, until they add up to `size` bytes. A write of restored entries can be megabytes."""
-    writes: list[Write] = []
-    for write in rows:
-        writes.append(write)
-        size -= len(write[1])
-        if size <= 0:
-            break
-    return writes
+    return [frame[0] for frame in _decode_frames(frames)]
 
 
 def _following(count: int, time: int, logged: Iterable[NumberedWrite]) -> Iterator[NumberedWrite]:
@@ -69,6 +70,10 @@ def _following(count: int, time: int, logged: Iterable[NumberedWrite]) -> Iterat
         if write[1] == count + 1 and write[2] >= time:
             count, time = write[1:3]
             yield write
+
+
+def _runs_of(writes: list[Write]) -> list[Run]:
+    return [run for part in packing.by_ledger(writes) for run in part.runs()]
 
 
 class Store:
@@ -97,60 +102,46 @@ class Store:
         frozen = (read_only or not os.access(path.parent, os.W_OK)) and not log.exists()
         self._db = connect(path, immutable=int(frozen), mode="ro" if read_only else "rwc")
         try:
-            self._prepare(durable, read_only)
+            self._prepare(durable, read_only or frozen)
         except sqlite3.Error:  # on a full disk, the caller tries again and again
             self._db.close()
             raise
 
     def _prepare(self, durable: bool, read_only: bool) -> None:
-        found = self._db.execute("PRAGMA user_version").fetchone()[0]
+        found = self._format = self._stored_format()
         if found > FORMAT:
             raise BadInput(
                 f"{self._path}: has ledger format {found}, newer than this swapchain's {FORMAT}; upgrade"
             )
         self._db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
-        if not found:
-            if read_only:  # its writer has not made the table yet
-                self._db.close()
-                self._db = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
-            self._db.executescript(
-                f"""PRAGMA journal_mode = WAL;
-                BEGIN;
-                CREATE TABLE writes (time INTEGER NOT NULL, frames BLOB NOT NULL);
-                PRAGMA user_version = {FORMAT};
-                COMMIT;"""
-            )
+        if found == FORMAT or (found and read_only):
+            return
+        if read_only:  # its writer has not made the tables yet
+            self._db.close()
+            self._db = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
+        self._db.execute("PRAGMA journal_mode = WAL")
+        with self._transaction("IMMEDIATE"):
+            found, self._format = self._stored_format(), FORMAT  # another process may have come first
+            for statement in _TABLES if found < FORMAT else ():
+                self._db.execute(statement)
+            while found == 1 and (writes := self._old_writes(self.last()[0])):
+                self._add(writes)
+            if found == 1:
+                self._db.execute("DROP TABLE writes")
 
-    def append(self, time: int, frames: list[Frame]) -> None:
-        """Write the frames, all or none. They are durable when this returns."""
-        self._db.execute("INSERT INTO writes VALUES (?, ?)", (time, _encode(frames)))
+    def _stored_format(self) -> int:
+        return int(self._db.execute("PRAGMA user_version").fetchone()[0])
 
-    def frames(self) -> Iterator[Frame]:
-        for _, frames in self.frames_after(0):
-            yield from frames
+    def close(self) -> None:
+        self._db.close()
 
-    def frames_after(self, count: int) -> Iterator[tuple[int, list[Frame]]]:
-        """The number and the frames of each write after the first so many."""
-        for number, _, blob in self._rows(count):
-            yield number, _decode(blob)
-
-    def entries(self, peer: int, stream: int, first_write: int, last_write: int) -> list[Entry]:
-        """All that these writes hold of one stream. Other streams' entries are not decoded."""
-        entries: list[Entry] = []
-        for _, _, blob in islice(self._rows(first_write - 1), last_write - first_write + 1):
-            for frame in _decode_packed(blob):
-                if frame.peer == peer and frame.stream == stream:
-                    entries += _decode_entries(frame.entries)
-        return entries
+    # Reading
 
     def last(self) -> tuple[int, int]:
         """The number of writes in the file, and the time of the last."""
-        query = "SELECT rowid, time FROM writes ORDER BY rowid DESC LIMIT 1"
-        return self._db.execute(query).fetchone() or (0, -1)
-
-    def writes(self, after: int, size: int) -> list[Write]:
-        """For a mirror: the writes that follow the first so many, until they add up to `size` bytes."""
-        return up_to(size, (row[1:] for row in self._rows(after)))
+        newest = "SELECT * FROM (SELECT rowid, time FROM {} ORDER BY rowid DESC LIMIT 1)"
+        tables = ("writes",) if self._format == 1 else ("batches", "packs")
+        return max(self._db.execute(" UNION ALL ".join(map(newest.format, tables))), default=(0, -1))
 
     def following(self, logged: list[NumberedWrite]) -> tuple[int, list[NumberedWrite]]:
         """The number of writes with those of the write log that follow on from the file's, and those."""
@@ -158,42 +149,195 @@ class Store:
         writes = list(_following(count, time, logged))
         return count + len(writes), writes
 
+    def time_of(self, count: int) -> int:
+        """When the last of so many writes began, or -1 if the disk has fewer."""
+        return next((time for _, time, _ in self._rows(count - 1)), -1) if count else -1
+
+    def writes(self, after: int, size: int) -> list[Write]:
+        """The writes that follow the first so many, until they add up to `size` bytes. One can be megabytes."""
+        writes: list[Write] = []
+        for _, time, frames in self._rows(after):
+            writes.append((time, frames))
+            size -= len(frames)
+            if size <= 0:
+                break
+        return writes
+
+    def frames(self) -> Iterator[Frame]:
+        for _, frames in self.frames_after(0):
+            yield from frames
+
+    def frames_after(self, count: int) -> Iterator[tuple[int, list[Frame]]]:
+        """The number of each write after the first so many, and its frames of the two streams."""
+        for number, _, write in self._rows(count):
+            frames = [frame for frame in _decode_frames(write) if frame[1] != SUMMARIES]
+            yield number, [Frame(*frame[:3], _decode_entries(frame[3])) for frame in frames]
+
+    def runs_after(
+        self, count: int, until: int = _ANY_TIME, summaries: bool = False
+    ) -> Iterator[tuple[int, list[Run]]]:
+        """What the writes after the first so many hold, as far as they began by `until`.
+
+        Many writes come at a time, with the number of the last.
+        """
+        while True:
+            with self._transaction():
+                last, times, parts = self._pack_after(count)
+            if times and last - len(times) == count and times[-1] <= until:
+                count, runs = last, [run for part in parts for run in packing.runs_in(*part)]
+            elif writes := list(takewhile(lambda write: write[0] <= until, self._next_writes(count))):
+                count, runs = count + len(writes), _runs_of(writes)
+            else:
+                return
+            yield count, [run for run in runs if summaries or run.stream != SUMMARIES]
+
+    def last_packed(self) -> int:
+        """How many writes are in packs."""
+        return int(self._db.execute("SELECT coalesce(max(last), 0) FROM packs").fetchone()[0])
+
+    def packed(self) -> tuple[int, Outlines]:
+        """That number, and the streams that those leave behind."""
+        query = "SELECT last, outlines FROM packs ORDER BY last DESC LIMIT 1"
+        row = self._db.execute(query).fetchone()
+        return (row[0], _decode_outlines(zlib.decompress(row[1]))) if row else (0, {})
+
+    def packed_runs(self, packed: int, peer: int, stream: int, first: int, end: int) -> list[Run]:
+        """Of so many packed writes, the runs that decide what a stream holds from `first` until before `end`."""
+        newest = f"SELECT key FROM parts WHERE peer = :peer AND key <= :last AND lowest{stream} {{}} ORDER BY key DESC"
+        query = f"""SELECT part FROM parts WHERE peer = :peer AND lowest{stream} IS NOT NULL AND key
+            BETWEEN ({newest.format("<= :first")}) AND ({newest.format("< :end")}) ORDER BY key"""
+        values = {"peer": peer, "last": packed * ID_NODES + peer, "first": first, "end": end}
+        parts = self._db.execute(query, values).fetchall() if packed else []
+        return [run for (part,) in parts for run in packing.runs_in(peer, part) if run.stream == stream]
+
+    def _rows(self, after: int) -> Iterator[tuple[int, int, bytes]]:
+        """The number, the time and the frames of each write after the first so many."""
+        while writes := self._next_writes(after):
+            yield from ((number, *write) for number, write in enumerate(writes, after + 1))
+            after += len(writes)
+
+    def _next_writes(self, after: int) -> list[Write]:
+        """Some of those that follow the first so many, if there are any."""
+        logged = list(self._logged)  # before the file is read: a write may move there at any moment
+        with self._transaction():
+            stored = self._stored_writes(after)
+            return stored or [write[2:] for write in self.following(logged)[1] if write[1] > after]
+
+    def _stored_writes(self, after: int) -> list[Write]:
+        if self._format == 1:
+            return self._old_writes(after)
+        last, times, parts = self._pack_after(after)
+        writes = packing.by_write(times, parts) if times else self._batches_after(after)
+        return writes[after - (last if times else self.last()[0]) :]
+
+    def _old_writes(self, after: int) -> list[Write]:
+        query = "SELECT time, frames FROM writes WHERE rowid > ? ORDER BY rowid LIMIT ?"
+        return self._db.execute(query, (after, _OLD_ROWS)).fetchall()
+
+    def _batches_after(self, after: int) -> list[Write]:
+        batches = self._db.execute("SELECT writes FROM batches WHERE last > ? ORDER BY last", (after,))
+        return [write for (batch,) in batches for write in _decode_writes(batch)]
+
+    def _pack_after(self, after: int) -> tuple[int, list[int], list[tuple[int, bytes]]]:
+        """The pack that holds the next write, if any: its last write, its writes' times, and each peer's part."""
+        query = "SELECT last, times FROM packs WHERE last > ? ORDER BY last LIMIT 1"
+        if self._format == 1 or (row := self._db.execute(query, (after,)).fetchone()) is None:
+            return 0, [], []
+        query = "SELECT peer, part FROM parts WHERE key >= ? AND key < ? ORDER BY key"
+        parts = self._db.execute(query, (row[0] * ID_NODES, (row[0] + 1) * ID_NODES)).fetchall()
+        return row[0], list(accumulate(msgpack.decode(zlib.decompress(row[1])))), parts
+
+    # Writing. Each change is made all or none, and is durable when it returns.
+
+    def append(self, time: int, frames: list[Frame]) -> None:
+        self.overwrite(self.last()[0], [(time, _encode(frames))])
+
     def take_in(self, logged: list[NumberedWrite]) -> int:
-        """Add those that follow on, all or none. Returns the number of writes."""
-        with self._db:
-            self._db.execute("BEGIN")
+        """Add those that follow on. Returns the number of writes."""
+        with self._transaction("IMMEDIATE"):
             count, writes = self.following(logged)
-            with _inserting:
-                self._db.executemany("INSERT INTO writes VALUES (?, ?)", [write[2:] for write in writes])
+            self._add([write[2:] for write in writes])
         return count
 
     def overwrite(self, after: int, writes: list[Write]) -> None:
-        """Keep the first so many writes, and put these in place of the rest, all or none."""
+        """Keep the first so many writes, and put these in place of the rest."""
+        with self._transaction("IMMEDIATE"):
+            if after < self.last()[0]:
+                last, times, _ = self._pack_after(after)
+                start = last - len(times) if times else self.last_packed()
+                writes = self._stored_writes(start)[: after - start] + writes
+                self._db.execute("DELETE FROM batches")
+                self._db.execute("DELETE FROM packs WHERE last > ?", (start,))
+                self._db.execute("DELETE FROM parts WHERE key >= ?", ((start + 1) * ID_NODES,))
+            self._add(writes)
+
+    def _add(self, writes: list[Write]) -> None:
+        if not writes:
+            return
+        last, time, batch = self.last()[0] + len(writes), writes[-1][0], _encode(writes)
+        if (
+            self._db.execute("SELECT total(length(writes)) FROM batches").fetchone()[0] + len(batch)
+            < PACK_SIZE
+        ):
+            self._db.execute("INSERT INTO batches VALUES (?, ?, ?)", (last, time, batch))
+            return
+        writes, outlines = self._batches_after(0) + writes, self.packed()[1]
+        self._db.execute("DELETE FROM batches")
+        for part in sorted(packing.by_ledger(writes), key=lambda part: part.peer):
+            for run in part.runs():
+                packing.extend(outlines, run)
+            row = last * ID_NODES + part.peer, part.peer, *part.lowest(), part.compressed()
+            self._db.execute("INSERT INTO parts VALUES (?, ?, ?, ?, ?, ?)", row)
+        steps = [later - earlier for earlier, later in pairwise([0, *(write[0] for write in writes)])]
+        blobs = (zlib.compress(_encode(each), 1) for each in (steps, outlines))
+        self._db.execute("INSERT INTO packs VALUES (?, ?, ?, ?)", (last, time, *blobs))
+
+    @contextmanager
+    def _transaction(self, kind: str = "") -> Iterator[None]:
         with self._db:
-            self._db.execute("BEGIN")
-            self._db.execute("DELETE FROM writes WHERE rowid > ?", (after,))
-            self._db.executemany("INSERT INTO writes VALUES (?, ?)", writes)
+            self._db.execute(f"BEGIN {kind}")
+            yield
+
+    # Going back in time
 
     def roll_back(self, time: int, now: int) -> None:
         """The `rollback` and `wipe` faults: make the disk what it was at `time`, in microseconds.
 
         What it held until `now` is set aside, since a later fault may roll it back to before this one.
         """
-        pattern = f"{self._path.stem}.until-*[0-9]"
         if not (aside := self._path.with_suffix(f".until-{now}")).exists():
-            write_durably(aside, _encode(self._db.execute("SELECT * FROM writes ORDER BY rowid").fetchall()))
-        faults = [int(file.name.rpartition("-")[2]) for file in self._path.parent.glob(pattern)]
-        first = min((at for at in faults if at > time), default=now)
-        writes = msgspec.msgpack.decode(self._path.with_suffix(f".until-{first}").read_bytes())
-        self.overwrite(0, [write for write in writes if write[0] <= time])
+            with_reserve(lambda: self._copy_to(aside))
+        self._restore(time, min((at for at in self._set_aside() if at > time), default=now))
 
-    def _rows(self, after: int) -> Iterator[tuple[int, int, bytes]]:
-        """The number, the time and the frames of each write after the first so many."""
-        logged = list(self._logged)  # before the file is read: a write may move there at any moment
-        count, time = self.last()
-        query = "SELECT rowid, time, frames FROM writes WHERE rowid > ? AND rowid <= ? ORDER BY rowid"
-        yield from self._db.execute(query, (after, count))
-        yield from (write[1:] for write in _following(count, time, logged) if write[1] > after)
+    def go_back(self, time: int) -> None:
+        """Make the disk what it was at `time`, and forget all that has happened to it since."""
+        later = sorted(at for at in self._set_aside() if at > time)
+        self._restore(time, later[0] if later else None)
+        for at in reversed(later):  # the earliest last, so that this can be interrupted and done again
+            self._path.with_suffix(f".until-{at}").unlink()
 
-    def close(self) -> None:
-        self._db.close()
+    def _set_aside(self) -> list[int]:
+        files = self._path.parent.glob(f"{self._path.stem}.until-*[0-9]")
+        return [int(file.name.rpartition("-")[2]) for file in files]
+
+    def _copy_to(self, path: Path) -> None:
+        draft = path.with_name(f"{path.name}.new")
+        draft.unlink(missing_ok=True)
+        with closing(connect(draft)) as copy:
+            copy.execute("PRAGMA journal_mode = OFF")
+            self._db.backup(copy)
+        draft.replace(path)
+        sync(path.parent)
+
+    def _restore(self, time: int, set_aside_at: int | None) -> None:
+        if set_aside_at is not None and time >= 0:
+            aside = self._path.with_suffix(f".until-{set_aside_at}")
+            with aside.open("rb") as file:
+                if file.read(6) != b"SQLite":  # format 1 set aside a list of writes
+                    return self.overwrite(0, [w for w in _decode_writes(aside.read_bytes()) if w[0] <= time])
+            with closing(connect(aside, immutable=1, mode="ro")) as copy:
+                copy.backup(self._db)
+        (kept,) = self._db.execute(
+            "SELECT coalesce(max(last), 0) FROM packs WHERE time <= ?", (time,)
+        ).fetchone()
+        self.overwrite(kept + bisect_right(self._stored_writes(kept), time, key=lambda write: write[0]), [])

@@ -10,7 +10,7 @@ from mypy_extensions import i64
 
 from swapchain.cluster.writes.slots import Slots
 from swapchain.files.space import when_there_is_room
-from swapchain.formats.entries import Entry
+from swapchain.formats.entries import Entry, Summary
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
 from swapchain.storage.index import Index
@@ -70,6 +70,9 @@ class RealDisk(Disk):
 
     def outlines(self) -> Outlines:
         return self._index.outlines(self._store)
+
+    def summary(self, peer: int) -> Summary | None:
+        return self._index.summary(self._store, peer)
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
         return self._index.read(self._store, peer, stream, first, end)

@@ -1,11 +1,22 @@
 """Tells a site's applications what one ledger holds, in its order, and only once it is on both disks."""
 
-from typing import Final
+from typing import Final, cast
 
-from swapchain.formats.entries import CANCEL_TAG, DELIVERED_TAG, ENDED_TAG, REQUEST_TAG, VOID_TAG
+from swapchain.formats.entries import (
+    CANCEL_TAG,
+    DELIVERED_TAG,
+    ENDED_TAG,
+    OPENED_TAG,
+    REQUEST_TAG,
+    VOID_TAG,
+    Cancel,
+    Summary,
+    Unfinished,
+)
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.ledger.stream import Stream
+from swapchain.protocol.ledger.unmatched import Unmatched
 from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.protocol.scheduling.job import Job
 
@@ -17,7 +28,9 @@ class Notifier:
         self._peer = peer
         self._jobs: Final = jobs
         self._applications: Final = applications
-        self._position = 0  # of the next delivered pair
+        self.position = 0  # of the next delivered pair
+        self.unmatched = Unmatched(Summary())
+        self.outside = False  # as in a `Summary`
 
     def notify(self, now: int, stream: Stream, agreed: int) -> None:
         """Go on through a stream, as far as it is agreed."""
@@ -27,29 +40,35 @@ class Notifier:
             if entry.tag == REQUEST_TAG:
                 if entry.job is not None:
                     self.accepted(now, entry.job)
-            elif entry.tag == DELIVERED_TAG or entry.tag == ENDED_TAG:
+            elif entry.tag == OPENED_TAG:
+                self.unmatched.on_report(entry.chain, entry.request)
+            elif entry.tag == DELIVERED_TAG:
+                self.unmatched.on_verdict(entry.chain)
+                self.verdict(now, entry, True)
+            elif entry.tag == ENDED_TAG:
                 self.verdict(now, entry, True)
             elif entry.tag == VOID_TAG:
+                self.unmatched.on_verdict(entry.chain)
                 self._applications.voided(now, self._peer, entry.request, entry.chain)
             elif entry.tag == CANCEL_TAG:
-                self.cancelled(now, entry.request)
+                self.cancelled(now, cast(Cancel, entry.entry()))
 
     def accepted(self, now: int, job: Job) -> None:
         if not job.told_accepted:
             job.told_accepted = True
             self._applications.accepted(now, job)
 
-    def cancelled(self, now: int, request: int) -> None:
-        job = self._jobs.get(request)
-        if job is not None:
-            job.told_cancel = True
+    def cancelled(self, now: int, cancel: Cancel) -> None:
+        job = self._jobs.get(cancel.request)
+        if job is not None and not job.told_cancel:
+            job.told_cancel = cancel.reason
             self._applications.cancelled(now, job)
 
     def verdict(self, now: int, entry: PackedEntry, announce: bool) -> None:
         """A `Delivered` or an `Ended`. One from before a restart is counted, and not announced."""
-        position = self._position
+        position = self.position
         if entry.tag == DELIVERED_TAG:
-            self._position += 1
+            self.position += 1
         self.count(now, entry, position, announce)
 
     def count(self, now: int, entry: PackedEntry, position: int, announce: bool) -> None:
@@ -76,5 +95,24 @@ class Notifier:
         if job.told_outcome:
             self._applications.ended(now, job)
 
-    def caught_up(self, now: int) -> None:
-        self._applications.caught_up(now, self._peer)
+    def summarise(self, own: Stream, copy: Stream) -> Summary:
+        """Of what has been told, which the applications then hear.
+
+        No request can be told later than its verdicts, since the update that brings those also acknowledges it.
+        """
+        first, second = (own, copy) if own.number == 0 else (copy, own)
+        told = [job for job in self._jobs.values() if job.index < (own if job.mine else copy).told]
+        summary = Summary(
+            (first.told, second.told),
+            (first.epoch_before(first.told), second.epoch_before(second.told)),
+            self.position,
+            tuple([Unfinished(job.request, job.index, job.told_pairs, job.told_cancel) for job in told]),
+            tuple(self.unmatched.unanswered()),
+            tuple(self.unmatched.verdicts),
+            self.outside,
+        )
+        self._applications.summarised(self._peer, summary)
+        return summary
+
+    def caught_up(self, now: int, start: Summary) -> None:
+        self._applications.caught_up(now, self._peer, start)

@@ -15,6 +15,7 @@ from swapchain.formats.entries import (
     DELIVERED_TAG,
     ENDED_TAG,
     EPOCH_TAG,
+    ID_NODES,
     OPEN,
     OPENED_TAG,
     REQUEST_TAG,
@@ -25,6 +26,7 @@ from swapchain.formats.entries import (
     Entry,
     Opened,
     Request,
+    Summary,
     Void,
 )
 from swapchain.protocol.agreement.end import PairEnd
@@ -33,7 +35,7 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.ledger.notifier import Notifier
-from swapchain.protocol.ledger.replay import Replay
+from swapchain.protocol.ledger.replay import Replay, fits
 from swapchain.protocol.ledger.replica import READY, LedgerReplica
 from swapchain.protocol.ledger.update import LedgerUpdate
 from swapchain.protocol.packed_entry import PackedEntry, pack
@@ -41,7 +43,10 @@ from swapchain.protocol.scheduling.admission import Admission
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-_KEYS_KEPT: Final = 100_000  # of ended requests, in each ledger
+_SUMMARY_EVERY: Final = 256  # entries, which is what a restart has to replay
+_FOR_EACH_OPEN: Final = (
+    4  # more entries for each thing in a summary, so that summaries stay a small part of the disk
+)
 
 
 class DirtyList:
@@ -87,7 +92,12 @@ class PeerState(Timer):
         self.writing = (0, 0)  # the lengths of its stream and its copy, once the write under way is done
         self._scheduler: Final = scheduler
         self._dirty_list: Final = dirty_list
-        self._by_key: dict[str, Job] = {}
+        self._resent: dict[str, Job] = {}  # by key, the `held` requests that the ledger turned out to have
+        self._summarised = 0  # entries
+        self._damaged = False  # it has had orphans, which no summary holds
+        self.summary_owed = (
+            False  # a long replay should not be repeated, even if nothing else is ever written
+        )
         self._unstored = vec[Job]()
         self._read = 0  # entries of the copy that have been taken in
 
@@ -111,12 +121,27 @@ class PeerState(Timer):
         return max(self._scheduler.backlog(now), self.ledger.peer_backlog)
 
     def find(self, key: str) -> Job | None:
-        """The latest request that was submitted here under this key."""
-        return self._by_key.get(key)
+        """A request that a built-in client has sent again after a restart. The gateway knows outside clients' keys.
 
-    def forget(self, key: str) -> None:
-        """A client that has its outcome will not send this key again."""
-        self._by_key.pop(key, None)
+        Such a client has not heard its outcome, so no summary has left its request out.
+        """
+        return self._resent.get(key) if self._context.boot else None
+
+    def summary_due(self) -> bool:
+        new = self.ledger.own.told + self.ledger.copy.told - self._summarised
+        if new < _SUMMARY_EVERY or self._damaged or not self.ready:
+            return False
+        unmatched = self.notifier.unmatched
+        size = len(self.jobs) + len(unmatched.reports) + len(unmatched.verdicts)
+        return new >= _SUMMARY_EVERY + _FOR_EACH_OPEN * size
+
+    def owe_summary(self) -> None:
+        self.summary_owed = not self._damaged
+
+    def summarise(self) -> Summary:
+        own, copy = self.ledger.own, self.ledger.copy
+        self._summarised, self.summary_owed = own.told + copy.told, False
+        return self.notifier.summarise(own, copy)
 
     def submit(self, now: int, request: Request, urgent: bool = False) -> Job:
         index = self.ledger.own.length
@@ -220,20 +245,11 @@ class PeerState(Timer):
         self.jobs[job.id] = job
         self.admission.on_request(now, job)
         self.on_request(now, job)
-        if mine:
-            self._remember_key(request.key, job)
+        if not job.serial:
+            self.notifier.outside = True
         if self._context.boot and job.id in self.orphans:
             self._inherit_verdicts(now, job)
         return job
-
-    def _remember_key(self, key: str, job: Job) -> None:
-        """The table is in order of submission. Now and then, it forgets the oldest of the ended requests."""
-        self._by_key.pop(key, None)
-        self._by_key[key] = job
-        if len(self._by_key) > 2 * _KEYS_KEPT + len(self.jobs):
-            known = list(self._by_key.items())
-            unfinished = [item for item in known[:-_KEYS_KEPT] if not item[1].told_outcome]
-            self._by_key = dict(unfinished + known[-_KEYS_KEPT:])
 
     def _verdict(self, now: int, packed: PackedEntry) -> None:
         if packed.job is None:
@@ -241,6 +257,7 @@ class PeerState(Timer):
         job = packed.job
         if job is None and packed.tag != VOID_TAG:
             self.orphans.setdefault(packed.request, []).append(packed)
+            self._damaged, self.summary_owed = True, False
         if job is None or job.outcome != OPEN:
             return
         booking = job.take_booking(packed.chain)
@@ -281,29 +298,43 @@ class PeerState(Timer):
         ledger.trim()
 
     def _replay(self, now: int) -> None:
-        """Rebuild the state, silently, from all that is agreed."""
-        ledger = self.ledger
+        """Rebuild the state, silently, from the latest summary and all that has been agreed since."""
+        ledger, notifier, me = self.ledger, self.notifier, self.me
         self._read = ledger.copy.durable
         ledger.own.told, ledger.copy.told = ledger.own.length, self._read
-        replay = Replay(ledger.own, ledger.copy, self._context.me)
+        stored = self._context.runtime.summary(self.peer)
+        start = stored if stored is not None and fits(stored, ledger.own, ledger.copy) else Summary()
+        notifier.position, notifier.outside = start.position, start.outside
+        for each in start.requests:
+            job = self._reopen(now, each.request, each.request.id % ID_NODES == me, each.index)
+            job.delivered = job.told_pairs = each.pairs
+        replay = Replay(ledger.own, ledger.copy, me, start)
         for stream, index, entry in replay.entries():
             if isinstance(entry, Request):
-                self._open_job(now, pack(entry), entry, stream is ledger.own, index)
+                self._reopen(now, entry, stream is ledger.own, index)
             elif isinstance(entry, (Delivered, Ended)):
                 packed = pack(entry)
                 self._verdict(now, packed)
-                self.notifier.verdict(now, packed, False)
+                notifier.verdict(now, packed, False)
         self._unstored = vec[Job](self.jobs.values())
         for job in self.jobs.values():
             job.told_accepted = True
-        self.ready, self._judged = True, replay.unreported()
+        self.ready, self._judged, notifier.unmatched = True, set(replay.unmatched.verdicts), replay.unmatched
         self.admission.reset(now)
         self.on_reconciled()
-        for report in replay.unanswered():
-            if isinstance(report, Cancel):
-                self.on_cancel(now, report)
-                self.notifier.cancelled(now, report.request)
-            else:
-                self.on_unanswered(now, pack(report))
+        for chain, request in replay.unmatched.unanswered():
+            self.on_unanswered(now, pack(Opened(chain, request, 0, 0)))
+        for request, reason in replay.cancels.items():
+            self.on_cancel(now, Cancel(request, reason))
+            notifier.cancelled(now, Cancel(request, reason))
         self._start_stored(now)
-        self.notifier.caught_up(now)
+        self._summarised = start.lengths[0] + start.lengths[1]
+        if self.summary_due():
+            self.owe_summary()
+        notifier.caught_up(now, start)
+
+    def _reopen(self, now: int, request: Request, mine: bool, index: int) -> Job:
+        job = self._open_job(now, pack(request), request, mine, index)
+        if mine and (request.key, request.serial) in self.held:
+            self._resent[request.key] = job
+        return job

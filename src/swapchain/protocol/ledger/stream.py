@@ -59,10 +59,14 @@ class Stream:
         old = self._runtime.read(self.peer, self.number, first, stored) if first < stored else []
         return old + [self.at(index).entry() for index in range(max(first, self.base), min(end, self.length))]
 
-    def scan(self, end: int) -> Iterator[Entry]:
-        """The entries before `end`, of which only a few are in memory at a time."""
-        for first in range(0, end, _PER_READ):
+    def scan(self, end: int, start: int = 0) -> Iterator[Entry]:
+        """The entries from `start` until before `end`, of which only a few are in memory at a time."""
+        for first in range(start, end, _PER_READ):
             yield from self.between(first, min(first + _PER_READ, end))
+
+    def epoch_before(self, end: int) -> int:
+        """The boot time of the last `Epoch` before that place, or 0."""
+        return max([boot for place, boot in self.epochs.items() if place < end], default=0)
 
     def outline(self) -> Outline:
         return Outline(self.length, self.epochs.copy())

@@ -4,12 +4,14 @@ from typing import Final
 
 from librt.strings import BytesWriter
 from librt.vecs import append, pop, vec
+from msgspec import msgpack
 
 from swapchain.formats import records
+from swapchain.formats.entries import SUMMARIES
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.ledger.peer_state import PeerState
-from swapchain.protocol.packed_entry import write_array_head
+from swapchain.protocol.packed_entry import write_array_head, write_frame_head
 
 
 class WriteBatcher(Timer):
@@ -21,7 +23,7 @@ class WriteBatcher(Timer):
         self._next_write = 0
 
     def add(self, peer_state: PeerState) -> None:
-        if peer_state.ledger.unwritten_frames():
+        if peer_state.ledger.unwritten_frames() or peer_state.summary_owed:
             if not peer_state.unwritten:
                 peer_state.unwritten = True
                 self._waiting = append(self._waiting, peer_state)
@@ -39,9 +41,15 @@ class WriteBatcher(Timer):
             return
         self._in_flight, self._waiting = self._waiting, self._in_flight
         frames, count = BytesWriter(), 0
+        summaries: list[PeerState] = []
         for peer_state in self._in_flight:
             count += peer_state.ledger.unwritten_frames()
-        write_array_head(frames, count)
+            if peer_state.summary_owed or peer_state.summary_due():
+                summaries.append(peer_state)
+        write_array_head(frames, count + len(summaries))
+        for peer_state in summaries:
+            write_frame_head(frames, peer_state.peer, SUMMARIES, 0, 1)
+            frames.write(msgpack.encode(peer_state.summarise()))
         for peer_state in self._in_flight:
             ledger = peer_state.ledger
             ledger.write_frames(frames)

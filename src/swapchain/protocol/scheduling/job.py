@@ -42,7 +42,7 @@ class Job:
         # As far as the applications have been told:
         self.told_pairs = 0
         self.told_accepted = False
-        self.told_cancel = False
+        self.told_cancel = 0  # its reason
         self.told_outcome = False
         self.mine = mine  # it was submitted here, so it is in this end's stream
         self.durable = False  # on this end's disk

@@ -1,0 +1,66 @@
+"""Nodes run without the garbage collector, for hours. So the number of live objects must stop growing."""
+
+import subprocess
+import sys
+
+import pytest
+from planted import bug, plant
+
+from swapchain.protocol.nodes.relay import RelayNode
+
+_COUNT = """
+import gc, pathlib, sys
+from faults.rig import A, B, Ask, line, network
+from swapchain.formats.folder import RunFolder
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
+from swapchain.sim.simulation import Simulation
+
+out, seconds, clients, *settings = sys.argv[1:]
+kills = [setting for setting in settings if setting.startswith("at_ms")]
+scenario = network(
+    line(1, 1), "duration_ms=1e6", *[setting for setting in settings if setting not in kills],
+    clients=[(Ask(A, B), int(clients)), (Ask(B, A, "measure"), int(clients))], faults=kills,
+)
+simulation = Simulation(Planner(Network(scenario)), RunFolder.create(pathlib.Path(out), scenario, "sim"))
+gc.disable()
+counts = []
+for step in range(1, 61):
+    simulation._run_until(int(step * float(seconds) * 1e6 / 60), None)
+    counts.append(sys.getallocatedblocks())
+print(max(counts[40:]) - max(counts[10:30]))
+"""
+KILLS = [
+    f'at_ms = {100 * n}, do = "kill", nodes = ["{("a", "b", "r1")[n % 3]}"], for_ms = 5' for n in range(1, 96)
+]
+LOADS = {
+    "a busy line": (3, 40),
+    "circuits": (3, 8, "protocol.scheduler=greedy", "hardware.swap_success=0.7"),
+    "loss": (6, 4, "channel.loss=0.05"),
+    "kills": (9.6, 2, *KILLS),
+    "kills under circuits": (9.6, 2, "protocol.scheduler=greedy", *KILLS),
+}
+SLACK = 3000  # objects; each load serves several times as many requests
+
+
+def growth(tmp_path, load, environment=None):
+    command = [
+        sys.executable,
+        "-c",
+        f"import sys; sys.path += {sys.path}\n{_COUNT}",
+        tmp_path / "run",
+        *LOADS[load],
+    ]
+    return int(subprocess.check_output(list(map(str, command)), env=environment, timeout=600))
+
+
+@pytest.mark.parametrize("load", LOADS)
+def test_the_number_of_objects_stays_flat(tmp_path, load):
+    assert growth(tmp_path, load) < SLACK
+
+
+def test_it_grows_if_a_busy_node_can_fall_behind_with_pruning(tmp_path):
+    leak = bug(
+        "", "", RelayNode.prune, "self._prune_size = 2 * len(self.roles)", "self._prune_size = 1 << 40"
+    )
+    assert growth(tmp_path, "a busy line", plant(leak, tmp_path)) > 3 * SLACK
