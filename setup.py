@@ -2,10 +2,12 @@
 
 Every C file in the package is built too, as the module of its name. If anything fails to compile, or with
 SWAPCHAIN_PURE=1, nothing compiled is installed: the same source is interpreted, and `swapchain --version` says so.
+SWAPCHAIN_MULTI_FILE=1 makes a C file for each module, which a compiler cache can reuse.
 """
 
 import os
 import re
+from importlib.util import find_spec, module_from_spec, spec_from_file_location
 from pathlib import Path
 
 from setuptools import Extension, setup
@@ -47,11 +49,12 @@ HOT = [
     "sim/scheduler.py",
     "storage/packing.py",
 ]
-# Exceptions to HOT. `mapped_cells` needs ctypes, and `capacity` SciPy. The next three call plug-ins.
+# Exceptions to HOT. `mapped_cells` and `objects` need ctypes, and `capacity` SciPy. The next three call plug-ins.
 # The last three hold msgspec's classes, which it builds itself.
 INTERPRETED = [
     "**/__init__.py",
     "storage/mapped_cells.py",
+    "checkpoints/objects.py",
     "planning/capacity/*.py",
     "policies/custom.py",
     "planning/timetables/custom_order.py",
@@ -81,13 +84,39 @@ def hot_modules():
     return sorted(map(str, hot))
 
 
+def mypycify_for_checkpoints(files, **options):
+    """As `mypycify`, but a checkpoint can be loaded: `__new__` gives a blank object, and `Final` fields have setters.
+
+    mypyc's own `serializable`, or doing without `Final`, would slow the code that uses the classes. So they are changed
+    after that code is translated. mypyc is itself compiled, and can be patched only where its source is run instead.
+    """
+    build, emit = (from_source(f"mypyc.{name}") for name in ("build", "codegen.emitmodule"))
+    to_c = emit.compile_ir_to_c
+
+    def to_c_with_setters(groups, modules, *rest):
+        for module in modules.values():
+            for each in module.classes:
+                each.final_attributes.clear()
+                each._serializable = True  # noqa: SLF001
+        return to_c(groups, modules, *rest)
+
+    build.emitmodule, emit.compile_ir_to_c = emit, to_c_with_setters
+    return build.mypycify(files, multi_file=os.environ.get("SWAPCHAIN_MULTI_FILE") == "1", **options)
+
+
+def from_source(name):
+    compiled = Path(find_spec(name).origin)
+    spec = spec_from_file_location(name, compiled.with_name(f"{name.rpartition('.')[2]}.py"))
+    module = module_from_spec(spec)
+    spec.loader.exec_module(module)
+    return module
+
+
 def extensions():
     files = hot_modules()
     if os.environ.get("SWAPCHAIN_PURE") == "1":
         return []
-    from mypyc.build import mypycify
-
-    modules = mypycify(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
+    modules = mypycify_for_checkpoints(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
     options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "rare_paths.h")]
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]

@@ -1,10 +1,20 @@
 """Arguments and options that several commands share."""
 
 import re
+from math import inf
 from pathlib import Path
 from typing import Annotated
 
 import typer
+
+from swapchain.errors import BadInput
+
+
+def _checked_interval(seconds: float | None) -> float | None:
+    if seconds is not None and not 0 <= seconds < inf:
+        raise BadInput(f"--checkpoint-s: must be a number of seconds, or 0 for none, not {seconds}")
+    return seconds
+
 
 ScenarioArgument = Annotated[
     str | None,
@@ -31,6 +41,31 @@ SetOption = Annotated[
         show_default=False,
     ),
 ]
+
+ResumeOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--resume",
+        metavar="DIR",
+        help="Go on with the run in this folder, from its newest checkpoint. Only for a folder that you trust.",
+        show_default=False,
+    ),
+]
+CheckpointOption = Annotated[
+    float | None,
+    typer.Option(
+        "--checkpoint-s",
+        metavar="S",
+        help="Wall seconds between two checkpoints, or 0 for none. Default: 20, or more where saving is slow.",
+        show_default=False,
+        callback=_checked_interval,
+    ),
+]
+
+
+def only_resume(*others: object) -> None:
+    if any(others):
+        raise BadInput("--resume goes on with its folder's own scenario; leave SCENARIO, --set and --out out")
 
 
 def out_folder(out: Path | None, name: str) -> Path:

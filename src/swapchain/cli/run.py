@@ -16,7 +16,15 @@ from swapchain.cli.cluster_options import (
     WaitOption,
     read_speed,
 )
-from swapchain.cli.options import OutOption, ScenarioArgument, SetOption, out_folder
+from swapchain.cli.options import (
+    CheckpointOption,
+    OutOption,
+    ResumeOption,
+    ScenarioArgument,
+    SetOption,
+    only_resume,
+    out_folder,
+)
 from swapchain.errors import BadInput, RunFailed
 
 if TYPE_CHECKING:
@@ -43,28 +51,42 @@ def run(
     ssh: SshOption = "ssh",
     wait: WaitOption = 60,
     drop_traces: DropTracesOption = False,
+    resume: ResumeOption = None,
+    checkpoint_s: CheckpointOption = None,
 ) -> None:
     """Run a scenario with one real process for each node, and audit it."""
     started = monotonic()
     from swapchain.cli.progress import ProgressLine
+    from swapchain.cli.summary import say_how_to_resume
     from swapchain.cluster.config import HostConfig
     from swapchain.cluster.launcher import Launcher
-    from swapchain.cluster.run_dir import is_used, new_key
+    from swapchain.cluster.run_dir import is_used, new_key, read_cluster_info
+    from swapchain.formats.folder import RunFolder
     from swapchain.scenario.load import load_scenario
 
     machines = _machines(hosts)
-    options = _options(speed, False, drop_traces)
-    scenario = load_scenario(source, overrides or ())
-    path = out_folder(out, scenario.name)
-    if is_used(path):
-        raise BadInput(f"{path}: holds another run, and is never overwritten; choose another --out")
-    launcher = Launcher(
-        HostConfig(str(path), scenario, options, new_key(), machines, join_timeout=wait), ssh, started
+    options = _options(speed, False, drop_traces, checkpoint_s)
+    if resume is None:
+        scenario, resume_at = load_scenario(source, overrides or ()), None
+        path = out_folder(out, scenario.name)
+        if is_used(path):
+            raise BadInput(f"{path}: holds another run, and is never overwritten; choose another --out")
+    else:
+        only_resume(source, out, overrides)
+        if machines or (is_used(resume) and not read_cluster_info(resume).alone):
+            raise BadInput(f"{resume}: only a run on one machine can be resumed")
+        path, resume_at, scenario = resume, _where_to_resume(resume), RunFolder(resume).scenario()
+    config = HostConfig(
+        str(path), scenario, options, new_key(), machines, join_timeout=wait, resume_at=resume_at
     )
+    launcher = Launcher(config, ssh, started)
     launcher.start(range(len(machines) or 1))
     with ProgressLine(scenario.duration_ms) as line:
         summary = launcher.until_finished(line.show_hosts)
-    conclude(path, summary, started)
+    try:
+        conclude(path, summary, started)
+    finally:
+        say_how_to_resume(RunFolder(path))
 
 
 def up(
@@ -139,6 +161,7 @@ def host(
     stay_up: Annotated[bool, typer.Option("--up", help="Stay up for outside clients until `down`.")] = False,
     wait: WaitOption = 60,
     drop_traces: DropTracesOption = False,
+    checkpoint_s: CheckpointOption = None,
 ) -> None:
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
@@ -149,7 +172,7 @@ def host(
     from swapchain.scenario.load import load_scenario
 
     machines = _machines(hosts)
-    rank, options = find_rank(rank, machines), _options(speed, stay_up, drop_traces)
+    rank, options = find_rank(rank, machines), _options(speed, stay_up, drop_traces, checkpoint_s)
     path, scenario = out / f"host-{rank}", load_scenario(source, overrides or ())
     if not stay_up and (path / "summary.json").exists():
         raise BadInput(f"{path}: holds a finished run, and is never overwritten; choose another --out")
@@ -198,14 +221,35 @@ def conclude(path: Path, text: bytes, started: float | None, quietly: bool = Fal
     raise typer.Exit(summary.exit_status)
 
 
+def _where_to_resume(path: Path) -> int:
+    """The time of the folder's checkpoint. If the run is finished, this audits it and exits."""
+    from swapchain.checkpoints.folder import Checkpoints, is_finished, occupied, open_to_resume
+    from swapchain.cli.summary import finish, say_where_from
+    from swapchain.cluster.run_dir import is_used, read_cluster_info
+
+    folder = open_to_resume(path, "run")
+    if is_used(path) and read_cluster_info(path).options.stay_up:
+        raise BadInput(f"{path}: has served outside clients, so it cannot go back; use `swapchain up --out`")
+    with occupied(folder):
+        say_where_from(folder)
+        if not is_finished(folder):
+            return Checkpoints(folder).kept()
+        Checkpoints(folder).remove()
+    raise typer.Exit(finish(folder, None))
+
+
 def _machines(hosts: Path | None) -> "tuple[Machine, ...]":
     from swapchain.cluster.hosts_file import read_machines
 
     return () if hosts is None else read_machines(hosts)
 
 
-def _options(speed: str | None, stay_up: bool, drop_traces: bool) -> "RunOptions":
+def _options(
+    speed: str | None, stay_up: bool, drop_traces: bool, checkpoint_s: float | None = 0
+) -> "RunOptions":
     from swapchain.cluster.config import RunOptions
 
     fastest = SPEED_FOR_CLIENTS if stay_up and speed is None else RunOptions().fastest
-    return RunOptions(read_speed(speed or "auto"), fastest, stay_up, drop_traces)
+    return RunOptions(
+        read_speed(speed or "auto"), fastest, stay_up, drop_traces, None if stay_up else checkpoint_s
+    )

@@ -4,20 +4,46 @@ from time import monotonic
 
 import typer
 
-from swapchain.cli.options import OutOption, ScenarioArgument, SetOption, out_folder
+from swapchain.cli.options import (
+    CheckpointOption,
+    OutOption,
+    ResumeOption,
+    ScenarioArgument,
+    SetOption,
+    only_resume,
+    out_folder,
+)
 
 
-def sim(source: ScenarioArgument = None, out: OutOption = None, overrides: SetOption = None) -> None:
+def sim(
+    source: ScenarioArgument = None,
+    out: OutOption = None,
+    overrides: SetOption = None,
+    resume: ResumeOption = None,
+    checkpoint_s: CheckpointOption = None,
+) -> None:
     """Run a scenario in one process, in exact virtual time, and audit it. Same seed, same traces."""
     started = monotonic()
+    from swapchain.checkpoints.folder import open_to_resume
     from swapchain.cli.progress import ProgressLine
-    from swapchain.cli.summary import finish
+    from swapchain.cli.summary import finish, say_how_to_resume, say_where_from
     from swapchain.scenario.load import load_scenario
-    from swapchain.sim.simulation import simulate
+    from swapchain.sim import simulation
 
-    scenario = load_scenario(source, overrides or ())
+    if resume is not None:
+        only_resume(source, out, overrides)
+        folder = open_to_resume(resume, "sim")
+        say_where_from(folder)
+    scenario = load_scenario(source, overrides or ()) if resume is None else folder.scenario()
     with ProgressLine(scenario.duration_ms) as line:
-        folder = simulate(
-            scenario, out_folder(out, scenario.name), lambda time, n: line.show(time, f"{n:,} delivered")
-        )
-    raise typer.Exit(finish(folder, started))
+
+        def show(time: int, delivered: int) -> None:
+            line.show(time, f"{delivered:,} delivered")
+
+        if resume is None:
+            folder = simulation.simulate(scenario, out_folder(out, scenario.name), show, checkpoint_s)
+        else:
+            simulation.resume(folder, show, checkpoint_s)
+    status = finish(folder, started)
+    say_how_to_resume(folder)
+    raise typer.Exit(status)

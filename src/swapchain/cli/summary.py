@@ -1,9 +1,11 @@
 """How every command that ends a run audits it and tells the user the result."""
 
 import os
+import shlex
 from collections.abc import Iterator
 from typing import Final
 
+import typer
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
@@ -11,6 +13,7 @@ from rich.text import Text
 from swapchain.audit.check import audit
 from swapchain.audit.findings import Heading
 from swapchain.audit.summary import Summary, write_summary
+from swapchain.checkpoints.folder import Checkpoints, is_finished
 from swapchain.compiled import HOW_TO_COMPILE
 from swapchain.figure_text import ms_text, number_text, rate_text, share_text
 from swapchain.formats.folder import RunFolder
@@ -166,3 +169,19 @@ def _lengths(summary: Summary) -> Table:
             *[share_text(share.expired_share or 0)] * bool(summary.expired_share),
         )
     return table
+
+
+def say_where_from(folder: RunFolder) -> None:
+    kept = Checkpoints(folder).kept()
+    if is_finished(folder):
+        text = "The run is finished, so it is only audited."
+    elif kept:
+        text = f"Going on from the checkpoint at {kept / 1000:,.0f} ms."
+    else:
+        text = "The run has no checkpoint yet, so it starts again."
+    typer.echo(text, err=True)
+
+
+def say_how_to_resume(folder: RunFolder) -> None:
+    if Checkpoints(folder).kept():
+        typer.echo(f"To go on: swapchain {folder.header().engine} --resume {shlex.quote(str(folder.path))}")

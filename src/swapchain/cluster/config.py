@@ -28,6 +28,7 @@ class RunOptions(Struct, frozen=True):
     fastest: float = 20.0
     stay_up: bool = False  # serve outside clients until `down`
     drop_traces: bool = False
+    checkpoint_s: float | None = None  # as `Pace` takes it. A cluster that stays up saves none
 
     @property
     def stall_timeout(self) -> float:
@@ -60,6 +61,7 @@ class HostConfig(Struct):
     join_timeout: float = 60.0  # wall seconds to wait for the other machines
     elapsed: float = 0.0  # wall seconds that the command has taken so far
     generation: Generation | None = None  # given by a keeper, which holds the folder
+    resume_at: int | None = None  # the time of the checkpoint to go on from; 0 starts a used folder again
 
     def __post_init__(self) -> None:
         """A node's process may run ahead of its neighbour's only by their link's delay, so none may be 0."""

@@ -12,3 +12,5 @@ LATE: Final = 4
 DELIVERED: Final = 5
 MEMORIES: Final = 6  # a running mean of the memories in use, in thousandths
 POLICY_ERRORS: Final = 7
+
+COUNTS: Final = (MESSAGES, LATE, DELIVERED, POLICY_ERRORS)  # the cells that add up over a run

@@ -8,6 +8,7 @@ from collections.abc import Callable, Container
 from functools import partial
 from pathlib import Path
 
+from swapchain.checkpoints.shared import shared_by
 from swapchain.client_protocol.address import LOOPBACK
 from swapchain.cluster import counter_layout
 from swapchain.cluster.bridge.state import BridgeState
@@ -37,6 +38,7 @@ class HostContext:
         self.folder = folder
         self.config = config
         self.planner = Planner(Network(scenario))
+        self.shared = shared_by(self.planner)
         self.hosts = [resolve(machine) for machine in config.machines] or [(LOOPBACK, 0)]
         self.ranks = (
             config.generation.ranks if config.generation else list(range(len(self.hosts)))

@@ -3,6 +3,7 @@
 import os
 import re
 import shlex
+import signal
 import subprocess
 import sys
 from collections import deque
@@ -70,7 +71,11 @@ class Launcher:
             raise
 
     def until_finished(self, progress: Callable[[list[HostStatus]], None]) -> bytes:
-        """The summary. Ctrl-C stops the run, which is then audited; a second one leaves the hosts to that."""
+        """The summary. Ctrl-C stops the run, which is then audited; a second one leaves the hosts to that.
+
+        SIGTERM counts as Ctrl-C.
+        """
+        signal.signal(signal.SIGTERM, lambda *_: self._interrupted.set())
         try:
             self._follow(lambda: self._summary is not None, progress)
         except KeyboardInterrupt:

@@ -16,6 +16,7 @@ from types import TracebackType
 from typing import Any, Final, Generic, TypeVar
 
 from swapchain.errors import BadInput
+from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.mistakes import Mistakes
 from swapchain.plugins.watchdog import Overran, within
 
@@ -52,6 +53,17 @@ def load_function(key: str, name: str) -> Any:
         missing = isinstance(error, ModuleNotFoundError)
         hint = "; it must be in the current folder or on PYTHONPATH" if missing else ""
         raise BadInput(f"{key}: {name} cannot be loaded: {type(error).__name__}: {error}{hint}") from error
+
+
+def own_code(scenario: Scenario) -> bytes:
+    """The modules of its own order, policy and routing rule. What was made with other ones is out of date."""
+    code = b""
+    for key in ("order", "policy", "route"):
+        if ":" in (name := getattr(scenario.protocol, key)):
+            load_function(f"protocol.{key}", name)
+            file = getattr(sys.modules[name.partition(":")[0]], "__file__", None)
+            code += Path(file).read_bytes() if file and Path(file).is_file() else b""
+    return code
 
 
 class Plugin:

@@ -56,6 +56,10 @@ class MappedTrace(Trace):
         self.rotate()
         self.used += length % _WINDOW // 8
 
+    def length(self) -> int:
+        """In bytes."""
+        return self._offset + 8 * (int(self.used) - self._window.first)
+
     def _open(self) -> int:
         return when_there_is_room(partial(os.open, self._path, os.O_RDWR | os.O_CREAT, 0o644))
 
@@ -84,6 +88,14 @@ def seal(path: Path, time: int, lost: bool = False) -> None:
         os.ftruncate(file, length + SIZE)
     finally:
         os.close(file)
+
+
+def trace_length(path: Path) -> int:
+    """In bytes, for a node that is not running."""
+    if not path.exists():
+        return 0
+    with path.open("rb") as file:
+        return _length(file.fileno())
 
 
 def is_sealed(path: Path, since: int) -> bool:

@@ -66,8 +66,10 @@ class SimDisk(Disk):
             store.roll_back(time, now)
         self._index = Index()
 
-    def save(self) -> None:
-        self._open().close()
+    def save(self) -> int:
+        """Returns the number of writes in the file."""
+        with closing(self._open()) as store:
+            return store.last()[0]
 
     def _open(self) -> Store:
         store = Store(self._path, durable=False)

@@ -1,13 +1,14 @@
 """The `sim` engine: one process, exact time, and the same traces for the same seed."""
 
-import fcntl
 import gc
 import resource
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
+from swapchain.checkpoints.folder import is_finished, occupied
 from swapchain.compiled import is_compiled
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Fault, Scenario, micros
@@ -28,6 +29,7 @@ from swapchain.runtime.faults import (
 )
 from swapchain.runtime.trace_files import BufferedTrace, seal
 from swapchain.runtime.workload import Workload, clients_by_site
+from swapchain.sim.checkpoints import SimCheckpoints
 from swapchain.sim.disk import SimDisk
 from swapchain.sim.scheduler import SimRuntime, SimScheduler
 
@@ -38,28 +40,53 @@ _NODES_A_DEATH = (
 Progress = Callable[[int, int], None]  # the time in microseconds, and requests delivered so far
 
 
-def simulate(scenario: Scenario, out: Path, progress: Progress | None = None) -> RunFolder:
-    """Run a scenario until all is settled, into a new run folder."""
+def simulate(
+    scenario: Scenario, out: Path, progress: Progress | None = None, checkpoint_s: float | None = 0
+) -> RunFolder:
+    """Run a scenario until all is settled, into a new run folder. `checkpoint_s` is as `Pace` takes it."""
     planner = Planner(Network(scenario))
     folder = RunFolder.create(out, scenario, "sim")
-    keep_together(True)
-    gc.disable()  # the protocol breaks its own cycles, and the collector would walk every node's tables
-    try:
-        Simulation(planner, folder).run(progress)
-    finally:
-        gc.enable()
-        keep_together(False)
+    with _engine(folder):
+        checkpoints = None if checkpoint_s == 0 else SimCheckpoints(planner, folder, checkpoint_s)
+        Simulation(planner, folder, checkpoints).run(progress)
     return folder
 
 
+def resume(folder: RunFolder, progress: Progress | None = None, checkpoint_s: float | None = None) -> None:
+    """Go on from the folder's newest checkpoint or, if it has none, from the start."""
+    planner = Planner(Network(folder.scenario()))
+    with _engine(folder):
+        checkpoints = SimCheckpoints(planner, folder, checkpoint_s)
+        if is_finished(folder):
+            checkpoints.close(True)
+        else:
+            (checkpoints.load() or Simulation(planner, folder, checkpoints)).run(progress)
+
+
+@contextmanager
+def _engine(folder: RunFolder) -> Iterator[None]:
+    with occupied(folder):
+        keep_together(True)
+        gc.disable()  # the protocol breaks its own cycles, and the collector would walk every node's tables
+        try:
+            yield
+        finally:
+            gc.enable()
+            keep_together(False)
+
+
 class Simulation:
-    def __init__(self, planner: Planner, folder: RunFolder) -> None:
+    def __init__(
+        self, planner: Planner, folder: RunFolder, checkpoints: SimCheckpoints | None = None
+    ) -> None:
+        self._checkpoints = checkpoints
         self._began = time.monotonic()
         self._planner = planner
         self._network = network = planner.network
         self._scenario = scenario = network.scenario
         self._folder = folder
         self._now = 0
+        self._draining: Drain | None = None
         self._facts = EngineFacts(processes=1, speed=0.0, end=0, compiled=is_compiled())
         self._delivered = 0  # by incarnations that are over
         self._restarts = 0
@@ -79,34 +106,61 @@ class Simulation:
             self._boot(node, 0)
 
     def run(self, progress: Progress | None) -> None:
-        with (self._folder.path / "scenario.json").open("rb+") as lock:  # which tells `check` that it is live
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            self._run(progress)
-
-    def _run(self, progress: Progress | None) -> None:
-        scenario, facts = self._scenario, self._facts
+        scenario, facts, checkpoints = self._scenario, self._facts, self._checkpoints
+        if self._now:  # it has been loaded
+            self._began = time.monotonic()
         facts.startup_wall_s = time.monotonic() - self._began
         try:
-            self._run_until(micros(scenario.warmup_ms), progress)
-            opened = time.monotonic()
-            self._run_until(micros(scenario.duration_ms), progress)
-            facts.speed = (scenario.duration_ms - scenario.warmup_ms) / 1000 / (time.monotonic() - opened)
-            self._drain(progress)
+            with checkpoints.taking_signals() if checkpoints else nullcontext():
+                self._run_until(micros(scenario.warmup_ms), progress)
+                self._measure(micros(scenario.duration_ms), progress)
+                self._drain(progress)
         except KeyboardInterrupt:
             facts.interrupted = True
         self._close()
+        if checkpoints is not None:
+            checkpoints.close(not facts.interrupted)
+
+    def _measure(self, end: int, progress: Progress | None) -> None:
+        """Run to the window's end. The speed is kept up to date, for a checkpoint or a stop on the way."""
+        start, opened = self._now, time.monotonic()
+
+        def note(now: int, delivered: int) -> None:
+            self._facts.speed = (now - start) / 1e6 / (time.monotonic() - opened)
+            if progress:
+                progress(now, delivered)
+
+        self._run_until(end, note)
 
     def _drain(self, progress: Progress | None) -> None:
         self._run_until(asking_ends(self._scenario), progress)
-        drain = Drain(self._network, self._now)
+        drain = self._draining = self._draining or Drain(self._network, self._now)
         while True:
             settled = all(runtime.settled() for runtime in self._scheduler.runtimes if runtime is not None)
             healing = self._schedule.healing()
             if drain.over(self._now, healing, settled):
+                self._draining = None
                 return
             self._run_until(
                 self._step(self._network.base_timeout, NEVER if healing else drain.deadline()), progress
             )
+            self._save_if_due()
+
+    def _save_if_due(self) -> None:
+        """Only where `run`, if it were called again, would come back to."""
+        if (checkpoints := self._checkpoints) is None:
+            return
+        stopping = checkpoints.stopping
+        if checkpoints.due(self._now, stopping):
+            checkpoints.save(self, self._now, self._flush)
+        if stopping:
+            raise KeyboardInterrupt
+
+    def _flush(self) -> dict[int, int]:
+        """Returns the number of writes on each disk."""
+        for trace in self._traces:
+            trace.rotate()
+        return {site: disk.save() for site, disk in self._disks.items()}
 
     def _run_until(self, end: int, progress: Progress | None) -> None:
         while self._now < end:
@@ -124,6 +178,8 @@ class Simulation:
                 progress(
                     until, self._delivered + sum(s.site.delivered_requests for s in sites if s and s.site)
                 )
+            if self._draining is None:
+                self._save_if_due()
 
     def _step(self, length: int, limit: int) -> int:
         """The end of the next step of this length or, if nothing is due in it, of all such steps in a row."""

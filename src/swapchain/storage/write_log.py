@@ -196,7 +196,7 @@ def lock(disks: Path, meanwhile: Callable[[], None] = lambda: None) -> Iterator[
     """Keeps a rollback and the moving of a lap apart. Otherwise writes could be moved after they were cut off."""
     file = os.open(lap_file(disks, 0), os.O_RDWR)
     try:
-        while not _try_lock(file):
+        while not try_lock(file):
             meanwhile()
             sleep(0.002)
         yield
@@ -204,7 +204,7 @@ def lock(disks: Path, meanwhile: Callable[[], None] = lambda: None) -> Iterator[
         os.close(file)
 
 
-def _try_lock(file: int) -> bool:
+def try_lock(file: int) -> bool:
     try:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

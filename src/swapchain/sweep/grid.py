@@ -1,11 +1,9 @@
 """From keys, values and seeds to the runs of a sweep."""
 
-import sys
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
 from math import prod
-from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -13,7 +11,7 @@ from msgspec.structs import replace
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins.plugin import load_function
+from swapchain.plugins.plugin import own_code
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.scenario.settings import as_word
@@ -111,7 +109,7 @@ class Grid:
         if self.axes.keys() & ENDS:
             # A generated continent's sites lie elsewhere with each seed.
             self.distances[words] = None if self.sources.shape == "continental" else route_km(scenario)
-        seedless, code, seeds = replace(scenario, seed=0), _own_code(scenario), self._seeds
+        seedless, code, seeds = replace(scenario, seed=0), own_code(scenario), self._seeds
         if isinstance(seeds, range):
             seeds = range(scenario.seed, scenario.seed + len(seeds))
         return _Setting(seedless, code, seeds)
@@ -154,14 +152,3 @@ def _seeds(seeds: int | Iterable[Any]) -> Sequence[int]:
         return range(Number(1, MAX_RUNS, whole=True).at("seeds", seeds))
     words = map(as_word, seeds)
     return list(dict.fromkeys(SEED.at("seed", int(word) if word.isdecimal() else word) for word in words))
-
-
-def _own_code(scenario: Scenario) -> bytes:
-    """The modules of a user's own order, policy and routes, so that editing one makes its runs stale."""
-    code = b""
-    for key in ("order", "policy", "route"):
-        if ":" in (name := getattr(scenario.protocol, key)):
-            load_function(f"protocol.{key}", name)
-            file = getattr(sys.modules[name.partition(":")[0]], "__file__", None)
-            code += Path(file).read_bytes() if file and Path(file).is_file() else b""
-    return code

@@ -16,6 +16,7 @@ UNTIL: Final = 0  # whatever is still to come over the link is due then or later
 HEARTBEAT: Final = -1  # the sender went on alone until then
 COUNT: Final = -2  # not a time, but what the count of batches goes on from
 BUSY: Final = -3  # not a time, but how often the sender has work for every core, in thousandths
+ALL_SENT: Final = -4  # no more batches come that were sent before then
 NO_LINK: Final = -1
 
 _HEAD: Final = 16  # bytes

@@ -15,11 +15,21 @@ from librt.vecs import append, vec
 from mypy_extensions import i64
 
 from swapchain.cluster import _native
-from swapchain.cluster.bridge.connection import BUSY, COUNT, HEARTBEAT, NO_LINK, UNTIL, BridgeConnection
+from swapchain.cluster.bridge.connection import (
+    ALL_SENT,
+    BUSY,
+    COUNT,
+    HEARTBEAT,
+    NO_LINK,
+    UNTIL,
+    BridgeConnection,
+)
 from swapchain.cluster.bridge.connector import Connector
 from swapchain.cluster.bridge.idle_reports import Border, IdleReports
 from swapchain.cluster.bridge.state import (
     BREAKS,
+    FLUSH,
+    FLUSHED,
     LEFT_BEHIND,
     LOOKS,
     SILENT,
@@ -79,6 +89,7 @@ class BridgeLoop:
         self._routes = [routes[link] for link in range(len(leaving))]
         self._worth_a_jump: i64 = _JUMP * min(peer.round_trip for peer in self._peers)
         self._busy, self._looked_at = 0.0, 0.0
+        self._flushed: i64 = 0
         self._untils = vec[i64]([0] * len(leaving))
         self._by_file: dict[int, BridgeConnection] = {}
         self._poll = select.epoll()
@@ -137,6 +148,8 @@ class BridgeLoop:
                 cells[self._head + SKIP_TO] = max(cells[self._head + SKIP_TO], peer.time)
             elif peer.kind == BUSY:
                 peer.busy = float(peer.time) / 1000
+            elif peer.kind == ALL_SENT:
+                cells[peer.row + FLUSHED] = peer.time
             elif peer.kind == COUNT:
                 peer.received = peer.time
             elif peer.link == NO_LINK:
@@ -246,6 +259,13 @@ class BridgeLoop:
                         self._disconnect(peer)
                     peer.connection, self._by_file[connection.fileno()] = connection, peer
                     self._poll.register(connection, select.EPOLLIN)
+        if (flush := cells[head + FLUSH]) != self._flushed:
+            self._flushed = flush
+            self._sort_batches()
+            for peer in self._peers:
+                peer.add(ALL_SENT, NO_LINK, flush)
+                if peer.speaking:
+                    self._send(peer)
         if cells[head + TICKS_SEEN] != cells[head + TICKS]:
             cells[head + TICKS_SEEN] = cells[head + TICKS]
             for peer in self._peers:

@@ -15,14 +15,16 @@ TICKS_SEEN: Final = 1
 SKIP_TO: Final = 2  # another machine went on without this one until then
 STARTED: Final = 3
 LOOKS: Final = 4  # for a jump in time
-_HEAD: Final = 5
+FLUSH: Final = 5  # written by the host: its nodes have sent all that they send before this time
+_HEAD: Final = 6
 
 # A row for each machine.
 SILENT: Final = 0
 BREAKS: Final = 1  # how often something may have been lost
 LEFT_BEHIND: Final = 2  # this machine went on without that one until then
 UNHEARD: Final = 3  # ticks
-_ROW: Final = 4
+FLUSHED: Final = 4  # all that that machine's nodes sent before this time is in the inboxes here
+_ROW: Final = 5
 
 
 class BridgeState:

@@ -45,6 +45,7 @@ class Timekeeper:
         # Among several machines: is told the mark, and returns as much of it as a majority has recorded.
         self.reserve: Callable[[int], int] = lambda mark: mark
         self.margin = 0  # the mark is at least so far ahead of the limit
+        self.held_before = NEVER  # for a checkpoint
         self.still_for = 0.0  # wall seconds that the host has spent watching the nodes get no further
         self._looked_at = monotonic()
         self._bounds = bounds
@@ -103,7 +104,7 @@ class Timekeeper:
 
     def step(self, stop: int, speed: float | None) -> float:
         """Let the nodes go on, to just before `stop` at most. Returns the wall seconds until the next step."""
-        bounds, wall = self._bounds, monotonic()
+        bounds, wall, stop = self._bounds, monotonic(), min(stop, self.held_before)
         complete, reached = bounds.complete(), self.reached()
         self._note_progress(wall, reached)
         bounds.set_speed(self.speed())

@@ -45,6 +45,11 @@ class FaultSet(Struct, tag=True):
 
     faults: dict[int, Fault] = {}
     healed: int = -1  # every fault that had begun by then is over
+    earlier_heals: list[int] = []  # a run that is resumed must do them again
+
+    def merged(self, other: "FaultSet") -> "FaultSet":
+        *earlier, last = sorted({*self.earlier_heals, self.healed, *other.earlier_heals, other.healed})
+        return FaultSet(other.faults | self.faults, last, [time for time in earlier if time >= 0])
 
     def digest(self) -> bytes:
         """Equal for two hosts that know the same set of faults."""
@@ -65,6 +70,15 @@ class Close(Struct, tag=True):
     """Stop the load and drain or, `at_once`, just stop. Answered with the summary's JSON."""
 
     at_once: bool
+
+
+class Hold(Struct, tag=True):
+    """Begins a checkpoint: see `host.checkpointer`."""
+
+
+class Release(Struct):
+    saved_by_all: bool
+    last: bool  # the run is to stop
 
 
 class GetAuditInput(Struct, tag=True):
@@ -158,6 +172,7 @@ Request = (
     | Inject
     | Heal
     | Close
+    | Hold
     | GetAuditInput
     | GetProgress
     | PhaseRequest

@@ -15,6 +15,7 @@ class StartNode(Struct, tag=True):
     boot: int  # 0 for a folder's very first start
     faults: dict[int, Fault]
     asking: bool  # whether the built-in clients still make requests
+    saved: bool = False  # it is loaded from the checkpoint at `boot`, and does not boot
 
 
 class Faults(Struct, tag=True):
@@ -25,6 +26,12 @@ class Faults(Struct, tag=True):
 
 class StopAsking(Struct, tag=True):
     """The built-in clients make no new requests."""
+
+
+class Save(Struct, tag=True):
+    """Into the checkpoint at this time. Answered with `Saved`."""
+
+    time: int
 
 
 class RunFinalAudit(Struct, tag=True):
@@ -68,6 +75,14 @@ class Ready(Struct, tag=True):
     """The node has booted."""
 
 
+class Saved(Struct, tag=True):
+    time: int
+    checksum: int = 0
+    trace: int = 0  # bytes
+    writes: int | None = None
+    failure: str = ""
+
+
 class Refusals(Struct, tag=True):
     notes: dict[str, str]
 
@@ -93,6 +108,7 @@ Command = (
     StartNode
     | Faults
     | StopAsking
+    | Save
     | RunFinalAudit
     | RunAuditPhase
     | RunLiveAuditRound
@@ -101,7 +117,7 @@ Command = (
     | AppendWrites
     | MoveWrites
 )
-Report = Ready | Refusals | Mistake | Dying | Done | Crashed
+Report = Ready | Saved | Refusals | Mistake | Dying | Done | Crashed
 
 _decode = msgpack.Decoder(Command | Report).decode
 

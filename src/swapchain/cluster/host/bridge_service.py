@@ -7,7 +7,17 @@ from time import sleep
 from typing import Final
 
 from swapchain.cluster.bridge.connector import GREETING
-from swapchain.cluster.bridge.state import BREAKS, SILENT, SKIP_TO, TICK, TICKS, TICKS_SEEN, UNHEARD
+from swapchain.cluster.bridge.state import (
+    BREAKS,
+    FLUSH,
+    FLUSHED,
+    SILENT,
+    SKIP_TO,
+    TICK,
+    TICKS,
+    TICKS_SEEN,
+    UNHEARD,
+)
 from swapchain.cluster.control.child_messages import CarryLinks
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.host.supervisor import Supervisor
@@ -45,6 +55,15 @@ class BridgeService:
     def skip_to(self) -> int:
         """Another machine went on without this one until then."""
         return self._state.cells[self._state.head + SKIP_TO]
+
+    def flush(self, time: int) -> None:
+        """The nodes here have done all that comes before this time. Pass on what they have sent, and say so."""
+        self._state.cells[self._state.head + FLUSH] = time
+        self._bounds.wake(self._bounds.bridge)
+
+    def flushed(self, time: int) -> bool:
+        """Whether every other machine's `flush` has come through."""
+        return all(self._state.cells[self._state.row(rank) + FLUSHED] == time for rank in self._links)
 
     def silent(self) -> list[int]:
         return [rank for rank in self._links if self._state.cells[self._state.row(rank) + SILENT]]

@@ -17,6 +17,7 @@ from swapchain.cluster.control.api import (
     GetReservations,
     GetStatus,
     Heal,
+    Hold,
     HostOffer,
     HostStatus,
     Inject,
@@ -28,6 +29,7 @@ from swapchain.cluster.control.reservations import Reservations
 from swapchain.cluster.control.tunnel import connect_to_site
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
+from swapchain.cluster.host.checkpointer import Checkpointer
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.run_control import RunController
@@ -45,7 +47,9 @@ class ControlServer:
         self, context: HostContext, lock: RLock, processes: NodeProcesses, injector: FaultInjector,
         controller: RunController, reservations: Reservations,
         membership: Membership, time: Timekeeper, audit_coordinator: AuditCoordinator, bridge: BridgeService,
+        checkpointer: Checkpointer,
     ) -> None:  # fmt: skip
+        self._checkpointer = checkpointer
         self._context = context
         self._lock = lock
         self._processes = processes
@@ -83,6 +87,8 @@ class ControlServer:
             connection.send(HostOffer(self._scenario, placement=self._context.placement))
         elif isinstance(request, GetReservations):
             connection.send(self._reservations.by_rank)
+        elif isinstance(request, Hold):
+            self._checkpointer.serve(connection)
         elif isinstance(request, GetStatus):
             connection.send(self._status(request.in_detail))
         elif isinstance(request, FaultSet | Inject | Heal):

@@ -8,19 +8,18 @@ trusted for faults that began before this host did: see `_without_lasting_harm`.
 import sqlite3
 from time import monotonic
 
-from msgspec import json
 from msgspec.structs import replace
 
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import FaultSet
 from swapchain.cluster.control.child_messages import Faults
-from swapchain.cluster.host.fault_log import FaultLog
+from swapchain.cluster.host.fault_log import FaultLog, read_live_faults, write_live_faults
 from swapchain.cluster.host.node_processes import Crash, NodeProcesses
 from swapchain.cluster.host.real_faults import RealFaults
+from swapchain.cluster.host.resume import Resumed
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
 from swapchain.errors import RunFailed
-from swapchain.files.durable import write_durably
 from swapchain.files.space import announced_full, is_no_room
 from swapchain.formats.folder import FaultEvent
 from swapchain.formats.scenario_model import Fault, micros
@@ -34,10 +33,7 @@ class FaultInjector:
         self, context: HostContext, processes: NodeProcesses, time: Timekeeper, write_log: WriteLogService
     ) -> None:
         network = context.planner.network
-        self._file = context.folder.path / "faults" / "live.json"
-        self.fault_set = (
-            json.decode(self._file.read_bytes(), type=FaultSet) if self._file.exists() else FaultSet()
-        )
+        self.fault_set = read_live_faults(context.folder)
         self.log = FaultLog(context.folder, context.config.rank)
         self.real = RealFaults(context, processes, self.log)
         self.applied_until = 0
@@ -54,24 +50,28 @@ class FaultInjector:
         # For each node, the faults that it carries out itself.
         self._local_faults: dict[int, dict[int, Fault]] = {node: {} for node in context.places}
         self._began = -1  # when this host started its nodes, unless that was the run's very first start
-        self._healed = -1
+        self._healed = -1  # the last heal that has been seen to
+        self._forgotten = -1  # no fault that began by then is planned
         # Each is a site, the time that it keeps, and the fault's time.
         self._rollbacks: list[tuple[int, int, int]] = []
 
-    def start_nodes(self, fresh: bool) -> None:
+    def start_nodes(self, fresh: bool, resumed: Resumed | None = None) -> None:
         """Faults that held nodes when this folder was last used go on holding them, for as long as they would have."""
         context = self._context
         self._began = -1 if fresh else self._time.now()
         self.faults = dict(enumerate(context.config.scenario.faults)) | self.fault_set.faults
+        if resumed is not None:
+            self._heal_again(resumed.time)
         self.real.end_earlier()
         self._replay_log(self.log.earlier)
         self._activate(list(self.faults))
         self.active = True
         # Endpoints come first, since they have routes to plan.
         nodes = sorted(context.places, key=lambda node: node not in context.clients)
-        self._processes.start(
-            {node: self._local_faults[node] for node in nodes if self._may_run(node)}, fresh
-        )
+        saved = resumed.saved if resumed else set()
+        starting = {node: self._local_faults[node] for node in nodes if self._may_run(node) or node in saved}
+        self._processes.start(starting, fresh and not (resumed and resumed.time), saved)
+        self._processes.pause([node for node in saved if self._active.paused(node)])
 
     def merge(self, fault_set: FaultSet) -> None:
         """Take in the live faults that are new to this host. They are on its disk before any takes hold."""
@@ -80,8 +80,8 @@ class FaultInjector:
         }
         if not new and fault_set.healed <= self.fault_set.healed:
             return
-        merged = FaultSet(self.fault_set.faults | new, max(fault_set.healed, self.fault_set.healed))
-        write_durably(self._file, json.encode(merged))
+        merged = self.fault_set.merged(fault_set)
+        write_live_faults(self._context.folder, merged)
         self.fault_set = merged
         if self.active:
             if merged.healed > self._healed:
@@ -91,6 +91,9 @@ class FaultInjector:
 
     def healing(self) -> bool:
         return self.schedule.healing() or self.real.healing() or bool(self._rollbacks)
+
+    def rolling_back(self) -> bool:
+        return bool(self._rollbacks)
 
     def seconds_until_due(self) -> float:
         """Of wall time, until a crashed node is to be restarted."""
@@ -133,6 +136,16 @@ class FaultInjector:
         """The live faults whose time the nodes have reached."""
         return [n for n, fault in self.fault_set.faults.items() if micros(fault.at_ms) <= self.applied_until]
 
+    def _heal_again(self, since: int) -> None:
+        """After a checkpoint, each heal from its time on becomes the end of the faults that it ended."""
+        heals = [*self.fault_set.earlier_heals, self.fault_set.healed]
+        self._healed = self.fault_set.healed
+        self._forgotten = max([time for time in heals if time < since], default=-1)
+        for number, fault in self.faults.items():
+            start, end = span_of(fault)
+            if since <= (heal := min([time for time in heals if time >= start], default=-1)) < end:
+                self.faults[number] = replace(fault, for_ms=(heal - start) / 1000)
+
     def _activate(self, numbers: list[int]) -> None:
         self._tell({node for number in numbers for node in self._plan(number)})
         self._heal(self.fault_set.healed)
@@ -164,7 +177,7 @@ class FaultInjector:
         start, end = span_of(fault)
         targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._local_faults]
         nodes = tuple(node for node in targets if (number, node) not in self._fired)
-        if start <= self.fault_set.healed:
+        if start <= (self.fault_set.healed if self.fault_set.healed > self._healed else self._forgotten):
             return set()
         if start <= self._began and len(self._context.hosts) > 1 and not on_links(fault):
             if fault.when:
@@ -186,7 +199,7 @@ class FaultInjector:
     def _heal(self, time: int) -> None:
         if time <= self._healed:
             return
-        self._healed = time
+        self._healed = self._forgotten = time
         over = {number for number, fault in self.faults.items() if micros(fault.at_ms) <= time}
         self.schedule.forget(over)
         runners = {node for node, local_faults in self._local_faults.items() if over & local_faults.keys()}

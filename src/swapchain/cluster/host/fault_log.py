@@ -1,6 +1,9 @@
-"""A host's own fault log. While the disk is full, its new lines wait in memory."""
+"""A host's own fault log, and the live faults that it knows. On a full disk, new lines wait in memory."""
 
-from swapchain.files.durable import sync
+from msgspec import json
+
+from swapchain.cluster.control.api import FaultSet
+from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import FaultEvent, RunFolder
 
 
@@ -27,3 +30,12 @@ class FaultLog:
         except OSError:
             return False
         return True
+
+
+def read_live_faults(folder: RunFolder) -> FaultSet:
+    file = folder.path / "faults" / "live.json"
+    return json.decode(file.read_bytes(), type=FaultSet) if file.exists() else FaultSet()
+
+
+def write_live_faults(folder: RunFolder, faults: FaultSet) -> None:
+    write_durably(folder.path / "faults" / "live.json", json.encode(faults))

@@ -15,6 +15,7 @@ from typing import Final
 from msgspec import json
 
 from swapchain import __version__
+from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import GetReservations
@@ -184,6 +185,7 @@ def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdat
     lost = outdated or (bool(unsealed) and not time.mark.cache_survived)
     for name in ("engine.json", "summary.json"):
         (folder.path / name).unlink(missing_ok=True)
+    Checkpoints(folder).remove()  # the run has gone another way
     sync(folder.path)
     for trace in unsealed:
         seal(trace, now, lost)

@@ -22,6 +22,7 @@ from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
+from swapchain.cluster.host.checkpointer import Checkpointer
 from swapchain.cluster.host.children import run_child
 from swapchain.cluster.host.control_server import ControlServer
 from swapchain.cluster.host.fault_injector import FaultInjector
@@ -29,6 +30,7 @@ from swapchain.cluster.host.grants import Grants
 from swapchain.cluster.host.join import Joining, RunIsOver, identity, recover_folder
 from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.node_processes import NodeProcesses
+from swapchain.cluster.host.resume import go_back
 from swapchain.cluster.host.run_control import RunController
 from swapchain.cluster.host.space_monitor import SpaceMonitor
 from swapchain.cluster.host.supervisor import Supervisor
@@ -70,6 +72,7 @@ class Host:
             enter_generation(config.generation.number)
         folder = RunFolder(Path(config.folder)) if config.generation else occupy(config)
         self._context = context = HostContext(folder, config, stopped)
+        self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
         self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
         scenario = config.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
@@ -105,6 +108,10 @@ class Host:
         self._audit_coordinator = AuditCoordinator(
             context, self._fork_server, self._membership, self._started
         )
+        self._checkpointer = Checkpointer(
+            context, self._lock, self._membership.state, time, self._processes, self._injector, self._bridge,
+            self._troubles,
+        )  # fmt: skip
         self._control_server = ControlServer(
             context,
             self._lock,
@@ -116,12 +123,13 @@ class Host:
             time,
             self._audit_coordinator,
             self._bridge,
+            self._checkpointer,
         )
         self._facts = EngineFacts(len(context.places), 0.0, 0)
 
     def interrupt(self) -> None:
         """Stop without draining. For any thread, and for signal handlers."""
-        self._membership.state.interrupted |= self._membership.state.phase != "auditing"
+        self._checkpointer.interrupt()
 
     def run(self) -> None:
         for number in (signal.SIGINT, signal.SIGTERM):
@@ -134,6 +142,8 @@ class Host:
             except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
                 self._audit_coordinator.give_up(error)
             summary = self._audit_coordinator.summary()
+            if not self._facts.interrupted:
+                self._checkpointer.files.remove()
             self._control_server.wait_for_clients()
             self._announce(Finished(Raw(summary)))
         finally:
@@ -175,6 +185,9 @@ class Host:
         if config.generation:
             watch_for_losses(config, self._membership, self._bridge, self._announce)
         machines = config.machines or (Machine(*listener.getsockname()),)
+        self._addresses = (
+            [context.hosts[rank] for rank in context.ranks] if config.machines else [listener.getsockname()]
+        )
         write_cluster_info(
             context.folder.path,
             ClusterInfo(machines, config.options, config.rank, not config.machines),
@@ -199,7 +212,7 @@ class Host:
             log.last_times = last_times(context.disks())
             time.reserve = self._majority.reserve
             Thread(target=self._inform_mirror, daemon=True).start()
-        time.start_at(0 if fresh else joining.first_unused())
+        time.start_at((self._config.resume_at or 0) if fresh else joining.first_unused())
         membership.state.phase, membership.state.origin = "starting", time.origin
         if not fresh:
             recover_folder(context, time, last_end, outdated)
@@ -217,8 +230,10 @@ class Host:
     def _start(self, fresh: bool) -> None:
         processes, membership = self._processes, self._membership
         self._write_log.start()
+        for manifest in self._resumed.earlier if self._resumed else ():
+            processes.carry_on(manifest.counters)
         with self._lock:
-            self._injector.start_nodes(fresh)
+            self._injector.start_nodes(fresh, self._resumed)
         starting = set(processes.booting)
         while starting and not membership.state.interrupted:
             self._poll(_TICK)
@@ -226,6 +241,8 @@ class Host:
         errors = self._injector.real.errors
         if errors and len(errors) == len(self._context.places):
             raise RunFailed(f"no node could start; {next(iter(errors.values()))}")
+        if errors and self._resumed:
+            raise RunFailed(f"the checkpoint could not be loaded; {next(iter(errors.values()))}")
         membership.state.phase = "ready"
         membership.send_now()
         while not membership.state.interrupted:
@@ -240,6 +257,7 @@ class Host:
             self._grants.start()
         membership.state.phase = "running"
         self._facts.startup_wall_s = monotonic() - self._started
+        self._checkpointer.start(self._addresses)
         self._announce(Running())
 
     def _poll(self, seconds: float) -> None:
@@ -257,6 +275,7 @@ class Host:
         seconds = 0.0
         while not self._membership.state.interrupted and not self._controller.over:
             self._poll(seconds)
+            self._checkpointer.check()
             with self._lock:
                 seconds = self._controller.step()
                 self._audit_coordinator.advance_live_audit(self._time.reached())
@@ -267,11 +286,25 @@ class Host:
             memory_mb = self._processes.memory_mb()  # first, since the run may end meanwhile
             self._facts.peak_memory_mb = max(self._facts.peak_memory_mb, memory_mb)
 
+    def _troubles(self) -> EngineFacts:
+        """The refusals and the errors so far, with those from before a checkpoint."""
+        processes, facts = self._processes, EngineFacts(0, 0.0, 0)
+        facts.node_errors = [*self._injector.real.errors.values(), *self._mirrors.errors]
+        facts.node_errors += [*self._write_log.errors(), *self._bridge.errors]
+        facts.first_policy_error = self._context.planner.mistakes.first or processes.first_mistake
+        for before in filter(None, [each.facts for each in self._resumed.earlier] if self._resumed else []):
+            facts.refusal_notes |= before.refusal_notes
+            facts.node_errors += before.node_errors
+            facts.first_policy_error = before.first_policy_error or facts.first_policy_error
+        facts.refusal_notes |= processes.refusal_notes
+        return facts
+
     def _close(self) -> None:
         processes, facts, folder = self._processes, self._facts, self._context.folder
         facts.interrupted = self._membership.state.interrupted
         self._membership.state.phase = "auditing"
         self._membership.send_now()
+        self._checkpointer.close()
         with self._lock:
             self._injector.active = False
             processes.pause(list(processes.alive))  # sampling their memory takes a while
@@ -285,14 +318,14 @@ class Host:
             disks = map(folder.disk, () if announced_full() else self._context.clients)
             list(pool.map(lambda disk: with_reserve(partial(Store, disk)).close(), disks))
         usage = resource.getrusage(resource.RUSAGE_SELF)
-        facts.speed, facts.refusal_notes = self._time.measured_speed(), processes.refusal_notes
-        real = self._injector.real
-        facts.node_crashes = real.crashes
-        facts.node_errors = [*real.errors.values(), *self._mirrors.errors, *self._write_log.errors()]
-        facts.node_errors += self._bridge.errors
-        mistakes = self._context.planner.mistakes  # those made while the nodes were placed
-        facts.policy_errors = mistakes.count + processes.total(counter_layout.POLICY_ERRORS)
-        facts.first_policy_error = mistakes.first or processes.first_mistake
+        troubles = self._troubles()
+        facts.speed, facts.node_crashes = self._time.measured_speed(), self._injector.real.crashes
+        facts.refusal_notes, facts.node_errors = troubles.refusal_notes, troubles.node_errors
+        # The host's own are those made while the nodes were placed.
+        facts.policy_errors = self._context.planner.mistakes.count + processes.total(
+            counter_layout.POLICY_ERRORS
+        )
+        facts.first_policy_error = troubles.first_policy_error
         facts.load_stopped = self._controller.load_stopped
         facts.messages, facts.late_messages = (
             processes.total(counter_layout.MESSAGES),

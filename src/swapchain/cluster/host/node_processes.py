@@ -8,7 +8,7 @@ import os
 import selectors
 import signal
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -24,6 +24,8 @@ from swapchain.cluster.control.child_messages import (
     Mistake,
     Ready,
     Refusals,
+    Save,
+    Saved,
     StartNode,
     StopAsking,
 )
@@ -49,6 +51,8 @@ class NodeProcesses:
         self.booting: set[int] = set()
         self.refusal_notes: dict[str, str] = {}
         self.first_mistake: str | None = None
+        self.saved: dict[int, Saved | None] = {}  # the answers to the last `save`
+        self._saving = 0  # its time
         self._context = context
         self._fork_server = fork_server
         self._time = time
@@ -66,11 +70,11 @@ class NodeProcesses:
     def paused(self) -> set[int]:
         return self._held | self.stopped
 
-    def start(self, faults: dict[int, dict[int, Fault]], fresh: bool) -> None:
-        """Start each of these nodes, with the faults that it must carry out."""
+    def start(self, faults: dict[int, dict[int, Fault]], fresh: bool, saved: Container[int] = ()) -> None:
+        """Start each of these nodes, with the faults that it must carry out. The `saved` ones are loaded."""
         context = self._context
         commands = [
-            StartNode(node, 0 if fresh else self.earliest_change([node]), its, self._asking)
+            StartNode(node, 0 if fresh else self.earliest_change([node]), its, self._asking, node in saved)
             for node, its in faults.items()
         ]
         for node in faults:
@@ -87,7 +91,23 @@ class NodeProcesses:
     def tell(self, node: int, command: Command) -> None:
         if node not in self.present:
             self._unsent.setdefault(node, []).append(command)
-            return
+        else:
+            self._send(node, command)
+
+    def save(self, time: int) -> dict[int, Saved | None]:
+        """Returns `saved`. A paused node runs for as long as that takes, but stays absent, and so handles no event."""
+        self._saving, self.saved = time, dict.fromkeys(self.alive)
+        for node in self.alive:
+            self._send(node, Save(time))
+            if node in self._held:
+                self._signal(node, signal.SIGCONT)
+        return self.saved
+
+    def carry_on(self, counts: dict[int, int]) -> None:
+        """Add those of a checkpoint."""
+        self._past.update(counts)
+
+    def _send(self, node: int, command: Command) -> None:
         self._context.slot(node)[counter_layout.COMMANDS] += 1
         with suppress(ConnectionError):  # it has just died, as `listen` will find
             self.alive[node].pipe.send(command)
@@ -160,6 +180,11 @@ class NodeProcesses:
             report = self.alive[node].pipe.receive()
             if isinstance(report, Ready):
                 self.booting.discard(node)
+            elif isinstance(report, Saved):
+                if report.time == self._saving:
+                    self.saved[node] = report
+                    if node in self._held:
+                        self._signal(node, signal.SIGSTOP)
             elif isinstance(report, Refusals):
                 self.refusal_notes |= report.notes
             elif isinstance(report, Mistake):
@@ -230,7 +255,8 @@ class NodeProcesses:
             else:
                 self.stopped.discard(node)
                 if node in self._held:
-                    self._signal(node, signal.SIGSTOP)
+                    if self.saved.get(node, True):
+                        self._signal(node, signal.SIGSTOP)
                 elif node not in self.present:
                     self._became_present(node, self.earliest_change([node]))
 
@@ -248,6 +274,7 @@ class NodeProcesses:
         for nodes in (self._held, self.stopped, self.booting):
             nodes.discard(node)
         self._unsent.pop(node, None)
+        self.saved.pop(node, None)
         return code
 
 

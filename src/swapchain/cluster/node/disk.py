@@ -40,7 +40,7 @@ class RealDisk(Disk):
             sleep(0.001)
         logged = LogReader(path.parent).read_site(site)
         self._store = when_there_is_room(self.open)
-        self._count, following = self._store.following(logged)
+        self.count, following = self._store.following(logged)
         self._unmoved.extend(following)
 
     def open(self) -> Store:
@@ -48,8 +48,8 @@ class RealDisk(Disk):
         return Store(self._path, logged=self._unmoved)
 
     def write(self, time: int, frames: bytes) -> None:
-        self._count += 1
-        write = self._site, self._count, time, frames
+        self.count += 1
+        write = self._site, self.count, time, frames
         self._slots.hand_over(self._slot, time, _encode(write))
         self._unmoved.append(write)
         moved = self._slots.moved(self._slot)

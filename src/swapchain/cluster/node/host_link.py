@@ -1,10 +1,12 @@
 """What a node does for its host: it handles the host's commands, and updates its shared counters."""
 
+from collections.abc import Callable
+
 from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.cluster import counter_layout
-from swapchain.cluster.control.child_messages import ChildPipe, Faults, Refusals, StopAsking
+from swapchain.cluster.control.child_messages import ChildPipe, Faults, Refusals, Save, Saved, StopAsking
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.runtime.node_runtime import NodeRuntime
@@ -13,8 +15,12 @@ from swapchain.runtime.node_runtime import NodeRuntime
 class HostLink:
     """The node's counters are those from `slot` on."""
 
-    def __init__(self, runtime: NodeRuntime, pipe: ChildPipe, counters: vec[i64], slot: int) -> None:
-        self.local_faults = LocalFaults(runtime)
+    def __init__(
+        self, runtime: NodeRuntime, faults: LocalFaults, pipe: ChildPipe, counters: vec[i64], slot: int,
+        save: Callable[[int], Saved],
+    ) -> None:  # fmt: skip
+        self.local_faults = faults
+        self._save = save
         self.clients: OutsideClients | None = None
         self._runtime = runtime
         self._pipe = pipe
@@ -32,6 +38,8 @@ class HostLink:
             self._handled += 1
             if isinstance(command, Faults):
                 self.local_faults.plan(command.faults)
+            elif isinstance(command, Save):
+                self._pipe.send(self._save(command.time))
             elif isinstance(command, StopAsking) and self._runtime.site is not None:
                 self._runtime.site.workload.stop()
                 if self.clients is not None:

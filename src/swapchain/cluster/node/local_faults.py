@@ -18,8 +18,9 @@ class LocalFaults(Timer):
         return fired_in(self._runtime)
 
     def plan(self, faults: dict[int, Fault]) -> None:
-        self._faults = faults
-        self.on_timer(self._runtime.clock())
+        if faults != self._faults:
+            self._faults = faults
+            self.on_timer(self._runtime.clock())
 
     def on_timer(self, now: int) -> None:
         runtime, time = self._runtime, self._runtime.now

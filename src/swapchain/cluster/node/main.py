@@ -4,6 +4,7 @@ import gc
 import os
 import signal
 from contextlib import suppress
+from functools import partial
 from typing import Final
 
 from swapchain.cluster import counter_layout
@@ -18,10 +19,12 @@ from swapchain.cluster.control.child_messages import (
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.host_link import HostLink
+from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.loop import take_turns
 from swapchain.cluster.node.mirrored_disk import MirroredDisk
 from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
+from swapchain.cluster.node.saved_node import OwnFiles, load_node, save_node
 from swapchain.gateway.server import Gateway
 from swapchain.runtime._allocator import keep_together
 from swapchain.runtime.applications import SiteApplications
@@ -41,35 +44,35 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
     _dispatch.enrol(context.places[me])
     context.slots.close_all_but(me)
     _report_mistakes(context, me, pipe)
-    runtime = _runtime(context, command, inboxes)
     context.planner.router.most_trees = _MOST_TREES
-    for peer, need in context.needs.get(me, ()):
-        context.planner.offer(me, peer, need)
-        context.planner.offer(peer, me, need)
-
-    counters = context.counters
-    host = HostLink(runtime, pipe, counters.cells, counters.first + counter_layout.SLOT * context.places[me])
-    if command.faults:
-        host.local_faults.plan(
-            {number: fault for number, fault in command.faults.items() if fault.when is None}
+    files, place, neighbours = _own_files(context, me), context.places[me], _neighbours(context, me, inboxes)
+    if command.saved:
+        runtime, faults = load_node(context, files, me, command.boot)
+        runtime.rewire(place, inboxes[0], neighbours)
+    else:
+        runtime = SocketRuntime(
+            context.planner, me, command.boot, files.trace, context.bounds, place, inboxes[0], neighbours
         )
-    if me in context.clients:
-        _make_endpoint(context, command, runtime)
-        if options.stay_up:
-            gateway = Gateway(context.folder.path, runtime)
-            host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve)
-            gateway.on_offer = host.clients.on_offer
-            if not command.asking:
-                host.clients.cancel_soon()
-    if command.faults:
-        host.local_faults.plan(command.faults)
+        faults = LocalFaults(runtime)
+        faults.plan({number: fault for number, fault in command.faults.items() if fault.when is None})
+        _make_endpoint(context, command, runtime, files)
+
+    counters, save = context.counters, partial(save_node, context, files, runtime, faults)
+    host = HostLink(runtime, faults, pipe, counters.cells, counters.first + counter_layout.SLOT * place, save)
+    if me in context.clients and options.stay_up:
+        gateway = Gateway(context.folder.path, runtime)
+        host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve)
+        gateway.on_offer = host.clients.on_offer
+        if not command.asking:
+            host.clients.cancel_soon()
+    faults.plan(command.faults)
     pipe.send(Ready())
     try:
         take_turns(runtime, host, host.clients)
     except InjectedCrash:
         runtime.send_all()  # it was sent before the death, and is on its way
         host.report()
-        pipe.send(Dying(host.local_faults.armed, runtime.now))
+        pipe.send(Dying(faults.armed, runtime.now))
         os.kill(os.getpid(), signal.SIGKILL)
 
 
@@ -84,19 +87,22 @@ def _report_mistakes(context: HostContext, me: int, pipe: ChildPipe) -> None:
     mistakes.count, mistakes.first, mistakes.on_mistake, mistakes.expendable = 0, None, report, True
 
 
-def _runtime(context: HostContext, command: StartNode, inboxes: list[int]) -> SocketRuntime:
-    me, bounds, network = command.node, context.bounds, context.planner.network
+def _neighbours(context: HostContext, me: int, inboxes: list[int]) -> list[Neighbour]:
+    bounds, network = context.bounds, context.planner.network
     spans = network.spans[me].values()
-    neighbours = [
+    return [
         Neighbour(
             span.far, list(network.spans[span.far]).index(me), place, inbox,
             bounds.leaving.index(span) if place == bounds.bridge else -1,
         )
         for span, place, inbox in zip(spans, context.places_near(me), inboxes[1:], strict=True)
     ]  # fmt: skip
+
+
+def _own_files(context: HostContext, me: int) -> OwnFiles:
     trace = MappedTrace(context.folder.trace(me), context.trace_window, context.config.options.stay_up)
-    return SocketRuntime(
-        context.planner, me, command.boot, trace, bounds, context.places[me], inboxes[0], neighbours
+    return (
+        OwnFiles(trace, _disk(context, me), context.notes(me)) if me in context.clients else OwnFiles(trace)
     )
 
 
@@ -107,10 +113,15 @@ def _disk(context: HostContext, me: int) -> RealDisk:
     return MirroredDisk(path, me, context.slots, context.mirror, context.planner.network.disk, hides_errors)
 
 
-def _make_endpoint(context: HostContext, command: StartNode, runtime: SocketRuntime) -> None:
+def _make_endpoint(context: HostContext, command: StartNode, runtime: SocketRuntime, files: OwnFiles) -> None:
+    if files.disk is None or files.notes is None:
+        return
     me = command.node
-    load = Workload(context.clients[me], context.notes(me), runtime.skew)
+    for peer, need in context.needs.get(me, ()):
+        context.planner.offer(me, peer, need)
+        context.planner.offer(peer, me, need)
+    load = Workload(context.clients[me], files.notes, runtime.skew)
     if not command.asking:
         load.stop()
-    runtime.disk = _disk(context, me)
-    runtime.make_endpoint(runtime.disk, SiteApplications(me, runtime.trace, load))
+    runtime.disk = files.disk
+    runtime.make_endpoint(files.disk, SiteApplications(me, runtime.trace, load))

@@ -51,6 +51,10 @@ class SocketRuntime(NodeRuntime):
         self._boot: i64 = boot
         super().__init__(planner, me, boot, trace)
 
+    def rewire(self, place: int, inbox: int, neighbours: list[Neighbour]) -> None:
+        """After it has been loaded from a checkpoint, perhaps on another machine."""
+        self.place, self._inbox, self._neighbours = place, inbox, neighbours
+
     def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
         neighbour = self._neighbours[channel.number]
         if neighbour.first_due == NEVER:

@@ -1,0 +1,1 @@
+"""Saving a run in the middle, and going on from there. Both engines use this."""

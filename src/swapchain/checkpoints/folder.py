@@ -1,0 +1,212 @@
+"""A run folder's checkpoints, and how the folder is cut back to one.
+
+`checkpoints/T/` is the run just before the time T: it has all that was stamped earlier, and nothing else. It holds the
+saved nodes, and a manifest for each host, which is written last. `checkpoints/kept` names the newest that counts.
+"""
+
+import os
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
+from functools import cache
+from hashlib import sha256
+from pathlib import Path
+from shutil import rmtree
+from time import monotonic, sleep
+from typing import Final
+from zlib import crc32
+
+from msgspec import DecodeError, Struct, json
+
+import swapchain
+from swapchain.compiled import is_compiled
+from swapchain.errors import BadInput
+from swapchain.files.durable import sync, write_durably
+from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
+from swapchain.formats.scenario_model import Scenario
+from swapchain.plugins.plugin import own_code
+from swapchain.storage import write_log
+from swapchain.storage.store import Store
+
+_DYING: Final = 10.0  # wall seconds
+_FIRST_FORMAT: Final = 5  # of run folders that can be resumed
+
+_OF_THE_LAST_ATTEMPT: Final = (
+    "summary.json",
+    "engine.json",
+    "host.json",
+    "mark.json",
+    "clock",
+    "faults/*.jsonl",
+)
+
+
+class NodeFiles(Struct, omit_defaults=True):
+    trace: int  # bytes
+    writes: int | None = None  # on a site's disk, unless it was dead
+    clients: bytes = b""  # the notes of a site's built-in clients
+
+
+class Manifest(Struct):
+    build: str
+    nodes: dict[int, NodeFiles]
+    checksums: dict[str, int]  # of the saved files, by name. A dead node has none
+    # The rest is for `run`.
+    faults: list[FaultEvent] = []
+    live_faults: bytes = b""
+    counters: dict[int, int] = {}
+    facts: EngineFacts | None = None
+
+
+class Checkpoints:
+    def __init__(self, folder: RunFolder) -> None:
+        self.path = folder.path / "checkpoints"
+        self._folder = folder
+
+    def kept(self) -> int:
+        """0 if there is none, so that the run would start again."""
+        try:
+            return int((self.path / "kept").read_bytes())
+        except FileNotFoundError:
+            return 0
+
+    def saved(self, time: int, name: str) -> Path:
+        return self.path / str(time) / name
+
+    def begin(self, time: int) -> None:
+        self.discard(time)
+        (self.path / str(time)).mkdir(parents=True)
+
+    def write(self, time: int, name: str, saved: bytes) -> int:
+        """Returns its checksum."""
+        self.saved(time, name).write_bytes(saved)
+        return crc32(saved)
+
+    def finish(self, time: int, rank: int, manifest: Manifest, others: Iterable[Path] = ()) -> None:
+        """Once this returns, the checkpoint outlasts a power cut, with the traces and these other files."""
+        files = [self.saved(time, name) for name in manifest.checksums]
+        files += [self._folder.trace(node) for node, its in manifest.nodes.items() if its.trace]
+        files += [*others, self.path]
+        for path in (*files, *{file.parent for file in files}):
+            sync(path)
+        write_durably(self.saved(time, f"host-{rank}.json"), json.encode(manifest))
+
+    def keep(self, time: int) -> None:
+        """From now on this one counts, and older ones go."""
+        write_durably(self.path / "kept", str(time).encode())
+        for other in self._times():
+            if other < time:
+                self.discard(other)
+
+    def discard(self, time: int) -> None:
+        rmtree(self.path / str(time), ignore_errors=True)
+
+    def remove(self) -> None:
+        (self.path / "kept").unlink(missing_ok=True)
+        rmtree(self.path, ignore_errors=True)
+
+    def manifests(self, time: int, scenario: Scenario) -> list[Manifest]:
+        """Those of all hosts. They cover every node, and are of this very build."""
+        try:
+            files = sorted((self.path / str(time)).glob("host-*.json"))
+            manifests = [json.decode(file.read_bytes(), type=Manifest) for file in files]
+        except DecodeError:
+            raise self._unusable("is damaged, or from another build of swapchain") from None
+        if any(manifest.build != build_of(scenario) for manifest in manifests):
+            raise self._unusable("is from another build of swapchain, or of the scenario's own code")
+        if time and sum(len(manifest.nodes) for manifest in manifests) != len(scenario.nodes):
+            raise self._unusable("lacks some of the nodes")
+        return manifests
+
+    def go_back(
+        self, time: int, manifests: list[Manifest], nodes: Iterable[int], names: Iterable[str]
+    ) -> None:
+        """Check these saved files, and cut these nodes' own files back. It may be stopped, and done again."""
+        folder, checksums = self._folder, {n: c for each in manifests for n, c in each.checksums.items()}
+        known = {node: its for each in manifests for node, its in each.nodes.items()}
+        files = {node: known.get(node, NodeFiles(0)) for node in nodes}
+        for name in checksums.keys() & names:
+            if (
+                not self.saved(time, name).is_file()
+                or crc32(self.saved(time, name).read_bytes()) != checksums[name]
+            ):
+                raise self._unusable(f"has a missing or damaged {name}")
+        for node, its in files.items():
+            if its.trace > (folder.trace(node).stat().st_size if folder.trace(node).exists() else 0):
+                raise self._unusable(f"needs more of {folder.trace(node)} than there is")
+        for pattern in _OF_THE_LAST_ATTEMPT:
+            for file in folder.path.glob(pattern):
+                file.unlink()
+        sync(folder.path)
+        for later in [other for other in self._times() if other > time]:
+            self.discard(later)
+        write_log.remove(folder.disks, folder.disk)
+        for node, its in files.items():
+            self._cut(time, node, its)
+
+    def _cut(self, time: int, node: int, files: NodeFiles) -> None:
+        folder = self._folder
+        with suppress(FileNotFoundError):
+            os.truncate(folder.trace(node), files.trace)
+        folder.clients(node).unlink(missing_ok=True)
+        if files.clients:
+            folder.clients(node).write_bytes(files.clients)
+        if files.writes or folder.disk(node).exists():
+            with closing(Store(folder.disk(node))) as store:
+                store.roll_back(time - 1, 1 << 62)
+                for aside in folder.disks.glob(f"{node}.until-*"):
+                    if int(aside.name.rpartition("-")[2]) >= time:
+                        aside.unlink()
+                if files.writes is not None:
+                    if store.last()[0] < files.writes:
+                        raise self._unusable(f"needs more of {folder.disk(node)} than there is")
+                    store.overwrite(files.writes, [])
+
+    def _times(self) -> list[int]:
+        return [int(entry.name) for entry in self.path.glob("*") if entry.name.isdecimal()]
+
+    def _unusable(self, why: str) -> BadInput:
+        return BadInput(f"{self.path}: the checkpoint {why}. If you delete this folder, the run starts again")
+
+
+def node_file(node: int) -> str:
+    return f"{node}.node"
+
+
+def open_to_resume(path: Path, engine: str) -> RunFolder:
+    header = (folder := RunFolder(path)).header()
+    if header.engine != engine:
+        raise BadInput(f"{path}: was made by `swapchain {header.engine}`, and only that can resume it")
+    if (header.first_format or header.format) < _FIRST_FORMAT:
+        raise BadInput(f"{path}: was made by a swapchain that saved no checkpoints")
+    return folder
+
+
+@contextmanager
+def occupied(folder: RunFolder) -> Iterator[None]:
+    """Keeps other runs out, and tells `check` that this one is live. A killed run's last processes are waited for."""
+    with (folder.path / "scenario.json").open("rb+") as lock:
+        deadline = monotonic() + _DYING
+        while not write_log.try_lock(lock.fileno()):
+            if monotonic() > deadline:
+                raise BadInput(f"{folder.path}: is in use by a run that is still going")
+            sleep(0.05)
+        yield
+
+
+def is_finished(folder: RunFolder) -> bool:
+    """Whether its nodes ran to the end. The audit may still be to do."""
+    facts = folder.facts()
+    return facts is not None and not facts.interrupted
+
+
+def build_of(scenario: Scenario) -> str:
+    """Saved objects fit only the very code that made them."""
+    return sha256(_source() + own_code(scenario)).hexdigest()[:16]
+
+
+@cache
+def _source() -> bytes:
+    files = sorted(Path(swapchain.__file__).parent.rglob("*.py"))
+    kind = f"{sys.version_info[:2]} {is_compiled()}".encode()
+    return sha256(b"".join([kind, *map(Path.read_bytes, files)])).digest()

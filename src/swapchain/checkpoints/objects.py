@@ -1,0 +1,257 @@
+"""Saves any graph of a node's objects, compiled or interpreted, and loads it again. No class needs a method for that.
+
+It is `pickle`, with three changes. An object is saved blank at first, and its fields later, so a chain of any length
+takes no recursion. What the loading process has anyway is saved by name. And only the classes of `_PACKAGES` and some
+plain containers can be loaded. `setup.py` lets compiled classes be made blank, and their `Final` fields be set.
+
+A lambda cannot be saved. A `set` may come back in another order, so no result may depend on that.
+"""
+
+import ctypes
+import pickle
+import re
+import sys
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Callable, Mapping
+from copyreg import __newobj__  # type: ignore[attr-defined]
+from enum import Enum
+from functools import cache, partial
+from importlib import import_module
+from io import BytesIO
+from operator import attrgetter
+from pathlib import Path
+from types import BuiltinMethodType, FunctionType, MethodType, ModuleType
+from typing import Any, Final
+
+import mypy_extensions
+from librt.strings import BytesWriter
+from librt.vecs import vec
+from msgspec import Struct
+
+_PACKAGES: Final = tuple(
+    f"swapchain.{name}."
+    for name in (
+        "cluster.net", "cluster.node", "formats", "hardware", "planning", "policies", "protocol", "runtime", "sim",
+        "storage",
+    )
+)  # fmt: skip
+_VALUES: Final = (type(None), int, float, str, bytes, type, ModuleType)  # whose identity cannot matter
+_PROTOCOL: Final = 5
+
+Names = Mapping[str, object]
+
+
+def save(root: object, names: Names) -> bytes:
+    """A path is saved as a part of `names["folder"]`."""
+    file = BytesIO()
+    known = {id(each): (name, each) for name, each in names.items() if not isinstance(each, _VALUES)}
+    # Entering them in both sides' memos spares a call of `persistent_id` for every number and string.
+    file.write(pickle.PROTO + bytes([_PROTOCOL]))
+    for name, _ in known.values():
+        file.write(pickle.PERSID + name.encode() + b"\n" + pickle.MEMOIZE + pickle.POP)
+    saver = _Saver(file, names.get("folder"))
+    saver.memo = {key: (number, each) for number, (key, (_, each)) in enumerate(known.items())}
+    saver.dump(root)
+    while saver.unfilled:
+        objects: list[Any] = saver.unfilled
+        saver.unfilled = []
+        saver.dump((objects, [_reader(each.__class__)(each) for each in objects]))
+    saver.dump(None)
+    return file.getvalue()
+
+
+def load(saved: bytes, names: Names) -> Any:
+    loader = _Loader(BytesIO(saved), names)
+    root = loader.load()
+    while batch := loader.load():
+        for blank, fields in zip(*batch, strict=True):
+            named = (
+                fields.items()
+                if isinstance(fields, dict)
+                else zip(_field_names(blank.__class__), fields, strict=True)
+            )
+            for name, value in named:
+                setattr(blank, name, value)
+    return root
+
+
+def fields_of(name: str, owner: object) -> dict[str, object]:
+    """For `names`: the fields of an object that every process makes alike."""
+    fields = owner.__getstate__()
+    assert isinstance(fields, dict)
+    return {f"{name}.{field}": value for field, value in fields.items()}
+
+
+def constants() -> dict[str, object]:
+    """For `names`: the modules' own objects, which may be compared by identity."""
+    return {
+        f"{module.__name__}:{name}": value
+        for module in _modules()
+        for name, value in vars(module).items()
+        if not name.startswith("__") and not isinstance(value, _VALUES) and not callable(value)
+        and type(value).__module__ != "typing"
+    }  # fmt: skip
+
+
+class _Saver(pickle.Pickler):
+    def __init__(self, file: BytesIO, folder: Any) -> None:
+        super().__init__(file, _PROTOCOL)
+        self.unfilled: list[object] = []
+        self._folder = folder
+        self._vecs: dict[bytes, object] = {}
+
+    def reducer_override(self, each: Any) -> Any:
+        kind: Any = type(each)
+        if _starts_blank(kind):
+            self.unfilled.append(each)
+            return __newobj__, (kind,)
+        if isinstance(each, vec):
+            return self._vec(each)
+        if isinstance(each, MethodType | BuiltinMethodType) and _is_ours(type(each.__self__)):
+            return _method, (each.__self__, each.__name__)
+        if kind is BytesWriter:
+            return _writer, (each.getvalue(),)
+        if kind is memoryview:
+            return _view, (each.obj, each.format)
+        if isinstance(each, Path):
+            return _path, (self._folder, str(each.relative_to(self._folder)))
+        named = isinstance(each, type | FunctionType | BuiltinMethodType)
+        if named and not _is_ours(each) and each not in _OTHERS.values():
+            raise pickle.PicklingError(f"a checkpoint cannot hold {each!r}")
+        return NotImplemented
+
+    def _vec(self, box: Any) -> Any:
+        """Compiled fields that share a `vec` each give another box, with the same length and address in it."""
+        contents = ctypes.string_at(id(box) + object.__basicsize__, 16)
+        if len(box) and (first := self._vecs.setdefault(contents, box)) is not box:
+            return _same, (first,)
+        kind = repr(box[:0]).removesuffix("([])")
+        _vec_type(kind)  # to fail now, if at all
+        if type(box) in (vec[mypy_extensions.i64], vec[mypy_extensions.u8], vec[float]):
+            return _vec, (kind, _view_of(box))
+        return _vec, (kind, list(box))
+
+
+class _Loader(pickle.Unpickler):
+    def __init__(self, file: BytesIO, names: Names) -> None:
+        super().__init__(file)
+        self._names = names
+
+    def persistent_load(self, name: str) -> object:
+        module, colon, constant = name.partition(":")
+        return vars(_module(module))[constant] if colon else self._names[name]
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = _OTHERS.get((module, name)) or vars(_module(module)).get(name)
+        if (module, name) not in _OTHERS and not _is_ours(found):
+            raise pickle.UnpicklingError(f"{module}.{name} is none of swapchain's classes")
+        return found
+
+
+def _module(name: str) -> ModuleType:
+    if not name.startswith(_PACKAGES):
+        raise pickle.UnpicklingError(f"{name} holds none of swapchain's classes")
+    return import_module(name)
+
+
+def _modules() -> list[ModuleType]:
+    return [module for name, module in sorted(sys.modules.items()) if name.startswith(_PACKAGES)]
+
+
+def _is_ours(kind: object) -> bool:
+    return isinstance(kind, type) and kind.__module__.startswith(_PACKAGES)
+
+
+@cache
+def _starts_blank(kind: Any) -> bool:
+    """Not if it is made from its fields, or hashed by them."""
+    by_value = kind.__hash__ not in (object.__hash__, None) or issubclass(kind, Struct | Enum | list | dict)
+    return _is_ours(kind) and not by_value
+
+
+@cache
+def _field_names(kind: type) -> tuple[str, ...]:
+    """Of a compiled class."""
+    return tuple(name for name in dict.fromkeys(getattr(kind, "__mypyc_attrs__", ())) if name != "__dict__")
+
+
+@cache
+def _reader(kind: type) -> Callable[[Any], object]:
+    """What gets an object's fields: by name or, more quickly, in the order of `_field_names`."""
+    names = _field_names(kind)
+    if not hasattr(kind, "__mypyc_attrs__"):
+        return lambda each: {name: value for name, value in vars(each).items() if name != "__orig_class__"}
+    all_of = attrgetter(*names) if len(names) > 1 else None
+
+    def read(each: Any) -> object:
+        try:
+            if all_of is not None:
+                return all_of(each)
+        except AttributeError:  # some field is not set
+            pass
+        return {name: getattr(each, name) for name in names if hasattr(each, name)}
+
+    return read
+
+
+def _view_of(box: Any) -> tuple[bytes, str]:
+    view = memoryview(box)
+    return view.tobytes(), view.format
+
+
+@cache
+def _vec_type(kind: str) -> Any:
+    """From a name such as `vec[Event | None]`, which does not say the class's module."""
+    if inner := re.fullmatch(r"vec\[(.*)\]", kind):
+        return vec.__class_getitem__(_vec_type(inner[1]))  # type: ignore[attr-defined]
+    if kind.endswith(" | None"):
+        return _vec_type(kind.removesuffix(" | None")) | None
+    homes = [mypy_extensions, sys.modules["builtins"], *_modules()]
+    found = [
+        vars(home)[kind] for home in homes if getattr(vars(home).get(kind), "__module__", "") == home.__name__
+    ]
+    if len(found) != 1:
+        raise pickle.PicklingError(
+            f"a checkpoint cannot hold a vec of {kind}: {len(found)} classes have that name"
+        )
+    return found[0]
+
+
+# What a saved graph calls
+
+
+def _vec(kind: str, items: list[object] | tuple[bytes, str]) -> object:
+    return _vec_type(kind)(items if isinstance(items, list) else _view(*items))
+
+
+def _same(box: object) -> object:
+    return box
+
+
+def _method(owner: object, name: str) -> object:
+    if not _is_ours(type(owner)) or name.startswith("__"):
+        raise pickle.UnpicklingError(f"{name} is no method of one of swapchain's classes")
+    return getattr(owner, name)
+
+
+def _writer(contents: bytes) -> BytesWriter:
+    writer = BytesWriter()
+    writer.write(contents)
+    return writer
+
+
+def _view(contents: bytes | bytearray, items: Any) -> memoryview:
+    return memoryview(contents).cast(items)
+
+
+def _path(folder: Path, within: str) -> Path:
+    return folder / within
+
+
+_OTHERS: Final[dict[tuple[str, str], Any]] = {
+    (each.__module__, each.__name__): each
+    for each in (
+        *(_vec, _same, _method, _writer, _view, _path),
+        *(Counter, OrderedDict, defaultdict, deque, partial, dict, float, int, list, range, set),
+    )
+}

@@ -1,0 +1,49 @@
+"""A node in a checkpoint: all of its runtime, but for the files and the shared memory that it is wired to."""
+
+from typing import NamedTuple
+
+from swapchain.checkpoints import objects
+from swapchain.checkpoints.folder import Checkpoints, node_file
+from swapchain.cluster.control.child_messages import Saved
+from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.node.disk import RealDisk
+from swapchain.cluster.node.local_faults import LocalFaults
+from swapchain.cluster.node.runtime import SocketRuntime
+from swapchain.failures import describe
+from swapchain.runtime.trace_files import MappedTrace
+
+
+class OwnFiles(NamedTuple):
+    """A relay has only the first."""
+
+    trace: MappedTrace
+    disk: RealDisk | None = None
+    notes: memoryview | None = None
+
+
+def save_node(
+    context: HostContext, files: OwnFiles, runtime: SocketRuntime, faults: LocalFaults, time: int
+) -> Saved:
+    """Between two events, once all that was sent to it before this time is in its inbox."""
+    runtime.receive_all()
+    try:
+        saved = objects.save((runtime, faults), _names(context, files))
+        checksum = Checkpoints(context.folder).write(time, node_file(runtime.me), saved)
+    except Exception as error:  # it costs the checkpoint, and not the node
+        return Saved(time, failure=describe(error))
+    return Saved(time, checksum, files.trace.length(), files.disk.count if files.disk else None)
+
+
+def load_node(context: HostContext, files: OwnFiles, me: int, time: int) -> tuple[SocketRuntime, LocalFaults]:
+    """It has yet to be wired to its neighbours. The host has its counts so far."""
+    saved = Checkpoints(context.folder).saved(time, node_file(me)).read_bytes()
+    runtime, faults = objects.load(saved, _names(context, files))
+    files.trace.now, files.trace.observer = runtime.now, runtime.crash_point
+    runtime.messages = runtime.late_messages = 0
+    if runtime.site is not None:
+        runtime.site.delivered_requests = 0
+    return runtime, faults
+
+
+def _names(context: HostContext, files: OwnFiles) -> objects.Names:
+    return context.shared | files._asdict() | {"bounds": context.bounds}

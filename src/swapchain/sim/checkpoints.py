@@ -1,0 +1,103 @@
+"""Saves a whole simulation now and then, from a forked copy, and loads it again."""
+
+import os
+import signal
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from time import monotonic
+from typing import Any, Final, NoReturn
+
+from swapchain.checkpoints import objects
+from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles, build_of
+from swapchain.checkpoints.pace import Pace
+from swapchain.checkpoints.shared import shared_by
+from swapchain.failures import describe
+from swapchain.files.space import log
+from swapchain.formats.folder import RunFolder
+from swapchain.planning.planner import Planner
+
+_FILE: Final = "simulation"
+
+
+class SimCheckpoints:
+    def __init__(self, planner: Planner, folder: RunFolder, seconds: float | None) -> None:
+        self.files = Checkpoints(folder)
+        self.kept = self.files.kept()
+        self.stopping = False  # save once more, and then stop
+        self._folder = folder
+        self._mistakes = planner.mistakes
+        self._scenario = planner.network.scenario
+        self._names = shared_by(planner) | {"folder": folder.path, "checkpoints": self}
+        self._build = build_of(self._scenario)
+        self._pace = Pace(seconds)
+        self._on = seconds != 0
+        self._saver = 0  # its process
+
+    @contextmanager
+    def taking_signals(self) -> Iterator[None]:
+        """Ctrl-C or SIGTERM sets `stopping`. A second Ctrl-C stops the run at once."""
+
+        def stop(number: int, _: object) -> None:
+            if self.stopping and number == signal.SIGINT:
+                signal.default_int_handler(number, None)
+            self.stopping = True
+
+        before = {number: signal.signal(number, stop) for number in (signal.SIGINT, signal.SIGTERM)}
+        try:
+            yield
+        finally:
+            for number, handler in before.items():
+                signal.signal(number, handler)
+
+    def due(self, time: int, at_once: bool) -> bool:
+        self._reap(0 if at_once else os.WNOHANG)
+        wanted = self._on and (at_once or monotonic() >= self._pace.due)
+        return wanted and not self._saver and time > self.kept
+
+    def save(self, simulation: object, time: int, flush: Callable[[], dict[int, int]]) -> None:
+        """`flush` brings every trace and disk up to date, and returns the number of writes on each disk."""
+        began, writes, nodes = monotonic(), flush(), range(len(self._scenario.nodes))
+        files = {node: NodeFiles(self._folder.trace(node).stat().st_size, writes.get(node)) for node in nodes}
+        try:
+            self._saver = os.fork() or self._write(simulation, time, files)
+        except OSError as error:
+            log(f"No checkpoint was saved: {describe(error)}")
+        self._pace.took(monotonic() - began)
+
+    def load(self) -> Any:
+        """Cuts the folder back. Returns the simulation, or None if that must start afresh."""
+        manifests = self.files.manifests(self.kept, self._scenario)
+        self.files.go_back(self.kept, manifests, range(len(self._scenario.nodes)), [_FILE])
+        if not self.kept:
+            return None
+        saved = self.files.saved(self.kept, _FILE).read_bytes()
+        simulation, self._mistakes.count, self._mistakes.first = objects.load(saved, self._names)
+        return simulation
+
+    def close(self, finished: bool) -> None:
+        if finished and self._saver:
+            os.kill(self._saver, signal.SIGKILL)
+        self._reap(0)
+        if finished:
+            self.files.remove()
+
+    def _reap(self, flags: int) -> None:
+        if self._saver and os.waitpid(self._saver, flags)[0]:
+            self._saver, self.kept = 0, self.files.kept()
+
+    def _write(self, simulation: object, time: int, files: dict[int, NodeFiles]) -> NoReturn:
+        try:
+            for number in (signal.SIGINT, signal.SIGTERM):
+                signal.signal(number, signal.SIG_IGN)
+            state = simulation, self._mistakes.count, self._mistakes.first
+            self.files.begin(time)
+            checksum = self.files.write(time, _FILE, objects.save(state, self._names))
+            disks = [self._folder.disk(site) for site, its in files.items() if its.writes]
+            self.files.finish(time, 0, Manifest(self._build, files, {_FILE: checksum}), disks)
+            self.files.keep(time)
+        except Exception as error:
+            if self.files.kept() != time:
+                self.files.discard(time)
+            log(f"No checkpoint was saved: {describe(error)}")
+        finally:
+            os._exit(0)

@@ -1,0 +1,150 @@
+"""A `run` that is killed or stopped, and goes on from a checkpoint, is the same run."""
+
+import shutil
+import signal
+from random import Random
+from time import sleep
+
+from cluster.rig import AMNESIA, assert_clean, until
+
+from swapchain.checkpoints.folder import Checkpoints
+from swapchain.formats.folder import RunFolder
+from swapchain.formats.records import SIZE
+from swapchain.storage import write_log
+
+OFTEN = ("--checkpoint-s", "0.2")
+CIRCUITS = ("--set", "protocol.scheduler=greedy", "--set", "hardware.swap_success=0.7")
+
+
+def traces(path):
+    """Without the seals, which say when the engine stopped."""
+    return {trace.name: trace.read_bytes()[:-SIZE] for trace in path.glob("traces/*.trace")}
+
+
+def assert_same(rig, path, other):
+    ours, theirs = traces(path), traces(other)
+    assert ours.keys() == theirs.keys() and [name for name in ours if ours[name] != theirs[name]] == []
+    summary, expected = rig.summary(path), rig.summary(other)
+    assert_clean(summary)
+    assert summary["rates_trusted"] and not summary["node_crashes"] and not summary["interrupted"]
+    for key in ("delivered", "wait_ms", "faults_fired", "refusal_notes"):
+        assert summary[key] == expected[key]
+    assert not (path / "checkpoints").exists()
+
+
+def kept(path):
+    return Checkpoints(RunFolder(path)).kept()
+
+
+def test_every_process_killed_at_random_moments(rig):
+    """The second checkpoint that is resumed from has a paused site and a dead one."""
+    rig.do("run", *AMNESIA, "--checkpoint-s", "0", "--out", "unbroken")
+    rng = Random(1)
+    for attempt, time in enumerate((1_000_000, 3_600_000, 5_400_000)):
+        start = ("--resume", rig.out) if attempt else (*AMNESIA, "--out", rig.out)
+        run = rig.start("run", *start, *OFTEN, "--speed", "0.5")
+        until(lambda time=time, run=run: kept(rig.out) > time or run.poll() is not None, "it gets there")
+        sleep(rng.random() * 0.3)
+        rig.kill_all()
+        assert "No checkpoint" not in (rig.out / "host.log").read_text()
+    assert "Going on from the checkpoint" in rig.do("run", "--resume", rig.out, *OFTEN)
+    assert_same(rig, rig.out, rig.path / "unbroken")
+    messages = [RunFolder(path).facts().messages for path in (rig.out, rig.path / "unbroken")]
+    assert abs(messages[0] / messages[1] - 1) < 0.01
+    assert "only audited" in rig.do("run", "--resume", rig.out)
+
+
+def test_sigterm_to_all_processes_logs_no_crash_and_can_be_resumed(rig):
+    rig.do("sim", *CIRCUITS, "--out", "sim")
+    run = rig.start("run", *CIRCUITS, "--out", rig.out, "--speed", "0.2")
+    rig.first_delivery()
+    rig.signal_all(signal.SIGTERM)
+    assert f"To go on: swapchain run --resume {rig.out}" in rig.finish(run, None)
+    summary = rig.summary()
+    assert summary["interrupted"] and not summary["node_crashes"] and not summary["real_faults"]
+    assert kept(rig.out) and not (rig.out / "host.log").read_text()
+    rig.expect_no_processes()
+    rig.do("run", "--resume", rig.out)
+    assert_same(rig, rig.out, rig.path / "sim")
+
+
+def test_a_run_that_is_killed_before_its_first_checkpoint_starts_again(rig):
+    rig.do("sim", "--out", "sim")
+    rig.start("run", "--out", rig.out, "--speed", "0.2")
+    rig.first_delivery()
+    rig.kill_all()
+    assert "starts again" in rig.do("run", "--resume", rig.out)
+    assert_same(rig, rig.out, rig.path / "sim")
+
+
+def test_nodes_that_are_paused_or_dead_at_the_checkpoint_stay_so(rig):
+    faults = '[{at_ms=20, do="pause", nodes=["n3", "aspen"], for_ms=2000}, '
+    faults += '{at_ms=30, do="wipe", nodes=["clover"], for_ms=2000}]'
+    rig.do("run", "--set", f"fault={faults}", "--out", "unbroken")
+    rig.start("run", "--set", f"fault={faults}", "--out", rig.out, *OFTEN, "--speed", "0.1")
+    for _ in range(2):
+        before = max(kept(rig.out), 100_000)
+        until(lambda before=before: kept(rig.out) > before, "there is a checkpoint")
+        rig.kill_all()
+        assert kept(rig.out) < 2_000_000
+        run = rig.start("run", "--resume", rig.out, *OFTEN, "--speed", "0.1" if before == 100_000 else "auto")
+    rig.finish(run)
+    assert_same(rig, rig.out, rig.path / "unbroken")
+
+
+def test_live_faults_and_heals_are_done_again_at_their_times(rig):
+    run = rig.start(
+        "run", "--set", "fault=[]", "--set", "duration_ms=6000", "--out", rig.out, "--speed", "0.05"
+    )
+    rig.first_delivery()
+    rig.signal_all(signal.SIGTERM)
+    rig.finish(run, None)
+    rig.start("run", "--resume", rig.out, "--checkpoint-s", "0", "--speed", "0.05")
+    rig.wait_for(lambda status: status["phase"] == "running", "it goes on")
+    for fault in (["kill", "n3"], ["heal"], ["partition", "n1"], ["pause", "n2", "--for-ms", "1"], ["heal"]):
+        rig.do("fault", rig.out, *fault)
+    rig.deliver(5)
+    rig.kill_all()
+    first = RunFolder(rig.out).faults()
+    rig.do("run", "--resume", rig.out)
+    assert len(first) == 6 and first[0].time > kept(rig.out) and RunFolder(rig.out).faults() == first
+    assert_clean(rig.summary())
+
+
+def test_a_checkpoint_of_three_hosts_has_what_was_on_its_way_between_them(rig):
+    """It goes on as one machine."""
+    rig.do("run", *AMNESIA, "--out", "unbroken")
+    rig.write_hosts(3)
+    (rig.path / "key").write_text("ab" * 32)
+    for rank in range(3):
+        rig.start(
+            "host",
+            *AMNESIA,
+            "--hosts",
+            "hosts",
+            "--key",
+            "key",
+            "--out",
+            "three",
+            "--rank",
+            rank,
+            *OFTEN,
+            "--speed",
+            "0.5",
+        )
+
+    def complete():
+        times = [int(file.parent.name) for file in rig.path.glob("three/host-*/checkpoints/*/host-*.json")]
+        return max((time for time in times if times.count(time) >= 3 and time > 1_500_000), default=0)
+
+    until(complete, "all have a checkpoint")
+    rig.kill_all()
+    own = shutil.ignore_patterns("cluster.json", "placement.json", "reservations*", "live.json")
+    for rank in range(3):
+        folder = RunFolder(rig.path / "three" / f"host-{rank}")
+        write_log.remove(folder.disks, folder.disk)
+        shutil.copytree(folder.path, rig.out, ignore=own, dirs_exist_ok=True)
+    shutil.copy(rig.path / "unbroken" / "cluster.json", rig.out)
+    Checkpoints(RunFolder(rig.out)).keep(complete())
+    rig.do("run", "--resume", rig.out)
+    assert_same(rig, rig.out, rig.path / "unbroken")

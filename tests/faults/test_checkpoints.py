@@ -1,0 +1,170 @@
+"""A `sim` that is killed, and goes on from a checkpoint, is the same run."""
+
+import os
+import pickle
+import signal
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing
+from random import Random
+
+import pytest
+from cluster.rig import SWAPCHAIN, until
+from librt.vecs import vec
+from mypy_extensions import i64
+
+from swapchain.checkpoints import objects
+from swapchain.checkpoints.folder import Checkpoints
+from swapchain.explore.random_cases import draw_case
+from swapchain.formats.folder import RunFolder
+from swapchain.hardware.trace import Trace
+from swapchain.runtime.callback_timer import CallbackTimer
+from swapchain.runtime.event_queue import EventQueue
+from swapchain.scenario.load import load_scenario
+from swapchain.sim.simulation import resume, simulate
+
+ROUGH = ("amnesia", "--set", "hardware.swap_success=0.6", "--set", "protocol.scheduler=greedy")
+
+
+def contents(path):
+    """All that a run leaves which does not depend on wall time."""
+    folder, found = RunFolder(path), {}
+    for disk in sorted(folder.disks.glob("*.db")):
+        with closing(sqlite3.connect(disk)) as db:
+            found[disk.name] = db.execute("SELECT * FROM writes").fetchall()
+    facts = folder.facts()
+    found["facts"] = facts.end, facts.messages, facts.refusal_notes, facts.policy_errors, folder.faults()
+    return found | {trace.name: trace.read_bytes() for trace in path.glob("traces/*.trace")}
+
+
+def assert_same(path, other):
+    ours, theirs = contents(path), contents(other)
+    assert ours.keys() == theirs.keys() and [name for name in ours if ours[name] != theirs[name]] == []
+
+
+def swapchain(*arguments, status=0):
+    done = subprocess.run([*SWAPCHAIN, *map(str, arguments)], capture_output=True, text=True, timeout=600)
+    assert status is None or done.returncode == status, done.stdout + done.stderr
+    return done.stdout + done.stderr
+
+
+def start(*arguments):
+    command = [*SWAPCHAIN, *map(str, arguments)]
+    return subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
+    )
+
+
+def stop_at(time):
+    """For `progress`."""
+    return lambda now, _: now < time or signal.raise_signal(signal.SIGTERM)
+
+
+def test_killed_at_random_moments_with_circuits_loss_and_faults(tmp_path):
+    unbroken, out, rng = start("sim", *ROUGH, "--out", tmp_path / "unbroken"), tmp_path / "out", Random(1)
+    checkpoints = Checkpoints(RunFolder(out))
+    for attempt, time in enumerate(sorted(rng.sample(range(500_000, 7_000_000), 3))):
+        run = start(
+            "sim", *(("--resume", out) if attempt else (*ROUGH, "--out", out)), "--checkpoint-s", 0.05
+        )
+        until(lambda time=time, run=run: checkpoints.kept() > time or run.poll() is not None, "it gets there")
+        os.killpg(run.pid, signal.SIGKILL)
+        assert "No checkpoint" not in run.communicate()[0]
+    assert "Going on from the checkpoint at" in swapchain("sim", "--resume", out)
+    assert "all five promises held" in unbroken.communicate()[0]
+    assert_same(out, tmp_path / "unbroken")
+    assert not checkpoints.path.exists()
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_drawn_case_is_the_same_if_it_is_stopped_twice(seed, tmp_path, capfd):
+    scenario = draw_case(seed).scenario
+    end = simulate(scenario, tmp_path / "unbroken").facts().end
+    first, second = sorted(Random(seed).randrange(end) for _ in range(2))
+    folder = simulate(scenario, tmp_path / "out", stop_at(first), None)
+    assert folder.facts().interrupted and Checkpoints(folder).kept() >= first, capfd.readouterr().err
+    resume(folder, stop_at(second))
+    resume(folder)
+    assert_same(folder.path, tmp_path / "unbroken")
+
+
+def test_what_came_after_the_checkpoint_is_cut_off(tmp_path):
+    """Wipes and rollbacks among it. The folder has also been moved."""
+    scenario = load_scenario("amnesia", ["duration_ms=3000", "warmup_ms=0"])
+    folder = simulate(scenario, tmp_path / "out", stop_at(1_000_000), None)
+    kept = Checkpoints(folder).kept()
+    resume(folder, stop_at(2_900_000), 0)
+    assert Checkpoints(folder).kept() == kept < 1_200_000 and folder.facts().end >= 2_900_000
+    resume(RunFolder(folder.path.rename(tmp_path / "moved")))
+    assert_same(tmp_path / "moved", simulate(scenario, tmp_path / "unbroken").path)
+
+
+def test_a_run_with_no_checkpoint_starts_again_and_a_finished_one_is_only_audited(tmp_path):
+    scenario = load_scenario("amnesia", ["duration_ms=1500", "warmup_ms=0", "fault=[]"])
+    folder = simulate(scenario, tmp_path / "out", None, None)
+    assert not (folder.path / "checkpoints").exists()
+    assert "only audited" in swapchain("sim", "--resume", folder.path)
+    (folder.path / "engine.json").unlink()
+    assert "starts again" in swapchain("sim", "--resume", folder.path)
+    assert_same(folder.path, simulate(scenario, tmp_path / "unbroken").path)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_a_signal_saves_the_run_and_says_how_to_go_on(tmp_path, number):
+    run, out = start("sim", "--set", "duration_ms=1e7", "--out", tmp_path / "out"), tmp_path / "out"
+    until(lambda: any(out.glob("traces/*.trace")), "it runs")
+    os.killpg(run.pid, number)
+    assert f"To go on: swapchain sim --resume {out}" in run.communicate()[0]
+    assert Checkpoints(RunFolder(out)).kept() == RunFolder(out).facts().end
+
+
+@pytest.fixture
+def stopped(tmp_path):
+    return simulate(load_scenario(None), tmp_path / "out", stop_at(300_000), None)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "change", "why"),
+    [
+        ("checkpoints/*/simulation", lambda saved: saved[:-9], "has a missing or damaged simulation"),
+        (
+            "checkpoints/*/host-0.json",
+            lambda saved: saved.replace(b'"build":"', b'"build":"0'),
+            "another build",
+        ),
+        ("checkpoints/*/host-0.json", lambda saved: b"", "is damaged"),
+        ("traces/0.trace", lambda saved: saved[:32], "needs more of"),
+    ],
+)
+def test_a_checkpoint_that_does_not_fit_is_refused_and_nothing_is_cut(stopped, pattern, change, why):
+    (file,) = stopped.path.glob(pattern)
+    file.write_bytes(change(file.read_bytes()))
+    before = contents(stopped.path)
+    assert why in swapchain("sim", "--resume", stopped.path, status=2)
+    assert contents(stopped.path) == before
+    assert "Traceback" not in swapchain("check", stopped.path, status=None)  # which loads none
+
+
+def test_wrong_uses_of_resume_are_named(stopped, tmp_path):
+    assert "leave SCENARIO" in swapchain("sim", "line8", "--resume", stopped.path, status=2)
+    assert "only that can resume it" in swapchain("run", "--resume", stopped.path, status=2)
+    assert "is not a run folder" in swapchain("sim", "--resume", tmp_path, status=2)
+    assert "--checkpoint-s" in swapchain("sim", "--checkpoint-s", "-1", status=2)
+
+
+def test_a_chain_of_any_length_and_a_shared_vec_come_back():
+    page = vec[i64]([1, 2, 3, 4])
+    queue, timer = EventQueue(), CallbackTimer(EventQueue().cancel)
+    for _ in range(10 * sys.getrecursionlimit()):
+        timer = CallbackTimer(timer.on_timer)
+        queue.add(5, -1, timer)
+    loaded, one, other = objects.load(objects.save((queue, Trace(page), Trace(page)), {}), {})
+    one.record(7, 8)
+    assert other.page[1] == 8 != page[1] and loaded.count() == queue.count()
+
+
+@pytest.mark.parametrize("stranger", [os.getcwd, Random, RunFolder.create, simulate, Checkpoints])
+def test_only_swapchains_own_classes_are_loaded(stranger):
+    with pytest.raises(pickle.UnpicklingError):
+        objects.load(pickle.dumps(stranger), {})
