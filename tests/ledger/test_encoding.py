@@ -61,7 +61,7 @@ def test_a_confirm_arrives_as_it_was_sent(asks):
         "pair": HUGE - 1,
         "request": HUGE - 2,
     }
-    fields |= {"asks": asks, "from_relay": not asks}
+    fields |= {"strict": asks, "asks": asks, "from_relay": not asks}
     confirm = decode_peer_message(encode_peer_message(Confirm(**fields)))
     assert {name: getattr(confirm, name) for name in fields} == fields
 

@@ -8,6 +8,7 @@ from typing import Final
 from librt.strings import BytesWriter, read_i8, read_i64_le, write_i64_le
 from mypy_extensions import i64, mypyc_attr
 
+from swapchain.protocol.interfaces import CAN_WAIT, DECISIVE, URGENT
 from swapchain.protocol.messages import Routed
 
 UPDATE_KIND: Final = 0
@@ -19,6 +20,9 @@ _WATERMARK: Final = 5
 _LINK_UP: Final = 6
 _SURCHARGE: Final = 7
 _IDLE_CHECK: Final = 8
+_FROM_RELAY: Final = 1
+_ASKS: Final = 2
+_STRICT: Final = 4
 
 
 @mypyc_attr(acyclic=True)
@@ -33,7 +37,7 @@ class Confirm(PeerMessage):
 
     def __init__(
         self, holder: i64, attempt: i64, far_attempt: i64, pair: i64, request: i64, grade: i64, expiry: i64,
-        correction: i64, stored: i64, asks: bool, from_relay: bool,
+        correction: i64, stored: i64, strict: bool, asks: bool, from_relay: bool,
     ) -> None:  # fmt: skip
         self.holder: Final = holder  # the chain or circuit
         self.attempt: Final = attempt  # the try that holds the receiver's half
@@ -44,14 +48,15 @@ class Confirm(PeerMessage):
         self.expiry: Final = expiry
         self.correction: Final = correction
         self.stored: Final = stored
+        self.strict: Final = strict  # the receiver cannot open without it
         self.asks: Final = asks  # for a confirm in return
         self.from_relay: Final = from_relay
 
     def write(self, out: BytesWriter) -> None:
-        flags = i64(self.asks) << 1 | i64(self.from_relay)
+        flags = i64(self.strict) * _STRICT | i64(self.asks) * _ASKS | i64(self.from_relay) * _FROM_RELAY
         out.append(_CONFIRM)
         write_i64_le(out, self.holder)
-        write_i64_le(out, self.attempt << 24 | self.far_attempt << 8 | self.grade << 2 | flags)
+        write_i64_le(out, self.attempt << 24 | self.far_attempt << 8 | self.grade << 3 | flags)
         write_i64_le(out, self.pair)
         write_i64_le(out, self.request)
         write_i64_le(out, self.expiry)
@@ -136,8 +141,15 @@ def encode_peer_message(message: PeerMessage) -> bytes:
     return out.getvalue()
 
 
-def is_confirm(routed: Routed) -> bool:
-    return _is_of_kind(routed, _CONFIRM)
+def need_of(routed: Routed) -> i64:
+    """The one thing that a relay reads of the messages that it carries. A second commit is itself a repeat."""
+    at = 2 * routed.last + 2
+    if at >= len(routed.body) or read_i8(routed.body, at) != _CONFIRM:
+        return CAN_WAIT
+    flags = read_i64_le(routed.body, at + 9)
+    if flags & _FROM_RELAY:
+        return CAN_WAIT
+    return DECISIVE if flags & _STRICT else URGENT
 
 
 def is_idle_check(routed: Routed) -> bool:
@@ -157,7 +169,8 @@ def decode_short_message(data: bytes) -> PeerMessage:
         head, result = number_at(data, 1), number_at(data, 5)
         return Confirm(
             number_at(data, 0), head >> 24, head >> 8 & 0xFFFF, number_at(data, 2), number_at(data, 3),
-            head >> 2 & 0x3F, number_at(data, 4), result & 3, result >> 2, head & 2 != 0, head & 1 != 0,
+            head >> 3 & 0x1F, number_at(data, 4), result & 3, result >> 2, 
+            head & _STRICT != 0, head & _ASKS != 0, head & _FROM_RELAY != 0,
         )  # fmt: skip
     if kind in (_LINK_DOWN, _LINK_UP):
         path = tuple([int(number_at(data, place)) for place in range(len(data) // 8)])

@@ -18,7 +18,7 @@ from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
-from swapchain.protocol.interfaces import NEVER, LinkPort, Outlines, Runtime, Timer
+from swapchain.protocol.interfaces import CAN_WAIT, NEVER, LinkPort, Outlines, Runtime, Timer
 from swapchain.protocol.messages import LinkMessage
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.nodes.relay import RelayNode
@@ -33,9 +33,9 @@ _CHANNEL: Final = 102
 
 class ClassicalChannel(NumberedPort):
     def __init__(
-        self, runtime: "NodeRuntime", layer: LinkRepair, number: int, neighbour: int, delay: int
+        self, runtime: "NodeRuntime", layer: LinkRepair, number: int, neighbour: int, delay: int, back: int
     ) -> None:
-        super().__init__(layer, neighbour)
+        super().__init__(layer, neighbour, delay + back)
         self.runtime: Final = runtime
         self.number: i64 = number  # among the node's links
         self.delay: i64 = delay
@@ -44,14 +44,14 @@ class ClassicalChannel(NumberedPort):
         self.drop_outgoing = False  # what we send is lost
         self.drop_incoming = False  # what the neighbour sends is lost
 
-    def send(self, message: LinkMessage) -> None:
+    def send(self, message: LinkMessage, need: i64 = CAN_WAIT) -> None:
         crash_point = self.runtime.crash_point
         if crash_point is None or crash_point.allows_send(message):
-            super().send(message)
+            super().send(message, need)
 
-    def transmit(self, message: LinkMessage, tag: i64) -> None:
+    def transmit(self, message: LinkMessage, tag: i64, after: i64) -> None:
         if not self.drop_outgoing:
-            self.runtime.send(self, message, tag)
+            self.runtime.send(self, message, tag, after)
 
 
 class Disk:
@@ -104,7 +104,7 @@ class NodeRuntime(Runtime):
         self.channels: Final = IdentityMap[ClassicalChannel]()
         layer = LinkRepair(self, network, boot)
         for number, span in enumerate(network.spans[me].values()):
-            self.channels[span.far] = ClassicalChannel(self, layer, number, span.far, span.out)
+            self.channels[span.far] = ClassicalChannel(self, layer, number, span.far, span.out, span.back)
         self.site: SiteApplications | None = None
         self._planner = planner
         self._count: i64 = 0
@@ -209,8 +209,8 @@ class NodeRuntime(Runtime):
     def port(self, neighbour: int) -> LinkPort:
         return self.channels[neighbour]
 
-    def send(self, channel: ClassicalChannel, message: LinkMessage, tag: i64) -> None:
-        due = self.now + channel.delay + channel.slowed
+    def send(self, channel: ClassicalChannel, message: LinkMessage, tag: i64, after: i64) -> None:
+        due = self.now + after + channel.delay + channel.slowed
         if not self._noisy:
             self.transmit(channel, due, message, tag)
         elif self._draw() >= channel.loss:

@@ -271,7 +271,7 @@ class PairEnd(Timer):
     def _confirm(self, now: i64, terms: Terms, copied: bool, asks: bool) -> bool:
         confirm = Confirm(
             self.holder, self._far_attempt, self.attempt, self.chain, self.request, terms.grade, terms.expiry,
-            terms.correction, terms.stored, asks, False,
+            terms.correction, terms.stored, self.place.strict, asks, False,
         )  # fmt: skip
         # The terms leave the hold to spare even where the two clocks differ most.
         spare = min(2 * self.context.network.clock_error + 1, self.place.hold)

@@ -82,7 +82,9 @@ class RelayRole(ChainRole):
             return False
         self.contributed = True
         correction, stored = lease.correction ^ self._outcome, lease.stored + self._stored
-        onward.link_plan.port.send(Lease(self.chain, onward.attempt, correction, stored, lease.origin))
+        onward.link_plan.port.send(
+            Lease(self.chain, onward.attempt, correction, stored, lease.origin), onward.link_plan.lease_need
+        )
         return True
 
     def _send_second_commit(self, path: tuple[int, ...]) -> None:
@@ -94,7 +96,7 @@ class RelayRole(ChainRole):
         terms = self.terms(correction, far.stored + self._stored + near.stored)
         second_commit = Confirm(
             self.chain, near.origin, far.origin, self.chain, 0, terms.grade, terms.expiry, correction, terms.stored,
-            False, True,
+            False, False, True,
         )  # fmt: skip
         place = self.node_plan.place + 1
         port = self.context.ports[path[place]]

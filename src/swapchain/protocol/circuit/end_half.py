@@ -15,6 +15,7 @@ from swapchain.protocol.circuit.side import CircuitSide
 from swapchain.protocol.circuit.terms import heard_at, terms_of
 from swapchain.protocol.circuit_messages import EndLease, SwapResult
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import DECISIVE
 
 
 class HalfOwner:
@@ -70,7 +71,7 @@ class EndHalf(PairEnd):
         if self.chain:
             self._record(records.PAIR, self.chain, 0)
         self._record(records.LEASE, lease.expiry, self.plan.grade | records.IN_CIRCUIT)
-        self._side.plan.port.send(offer)
+        self._side.plan.port.send(offer, DECISIVE)
         self.lease(now, lease.expiry)
         self.read_commit(now)
 

@@ -86,7 +86,8 @@ class CircuitManager(EndOwner):
         booking.queue.on_booked(now, booking)
         payload = self._chain_manager.ledger_payload(now, self._peer_states[end.peer])
         port = node_plan.sides[0].port
-        port.send(
+        node_plan.pass_booking(
+            now, port,
             BookCircuit(
                 circuit, table_id, plan.encoded_table, booking.start, booking.seniority, bytes(bases),
                 booking.urgent, payload,

@@ -1,8 +1,9 @@
 """Repairs loss link by link, below everything else that a node does. A clean link only numbers its messages.
 
 A receiver that finds numbers missing reports them. The sender sends those messages again, and learns from the
-reports how lossy the link is. From then on it repeats each message unasked, since most cannot wait for a round trip.
-The receiver drops the repeats that it does not need. Nothing above depends on any of this for safety.
+reports how lossy the link is. From then on it repeats unasked each message that cannot wait for a report, and the last
+one before a silence, whose gap nothing would show. The receiver drops the repeats that it does not need. Nothing above
+depends on any of this for safety.
 
 A message travels with a *tag*: twice its number, plus one if it is a repeat.
 """
@@ -10,14 +11,14 @@ A message travels with a *tag*: twice its number, plus one if it is a repeat.
 from collections import deque
 from typing import Final
 
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.network import Network
-from swapchain.protocol.circuit_messages import CircuitMessage
-from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
-from swapchain.protocol.messages import Event, Herald, Lease, LinkMessage, LossReport, Routed
-from swapchain.protocol.peer_messages import is_confirm
+from swapchain.protocol.interfaces import CAN_WAIT, DECISIVE, NEVER, URGENT, LinkPort, Runtime, Timer
+from swapchain.protocol.messages import Event, LinkMessage, LossReport, Routed
+from swapchain.protocol.peer_messages import need_of
 from swapchain.protocol.transport.loss_rate import BURST, LossRate
 
 TAG_BITS: Final = 22
@@ -29,7 +30,7 @@ _WARNING_HOPS: Final = 4
 
 
 class LinkRepair(Timer):
-    """What a node's links share: the queue of repeats, and the warning that there is loss nearby."""
+    """What a node's links share: the watch for silences, and the warning that there is loss nearby."""
 
     def __init__(self, runtime: Runtime, network: Network, boot: int) -> None:
         super().__init__()
@@ -38,24 +39,20 @@ class LinkRepair(Timer):
         self.boot: Final = boot
         self.enabled: Final[bool] = network.scenario.protocol.link_repair
         self.ports: Final[list[NumberedPort]] = []
-        self._spacing = network.margin // 4  # so that three repeats fit in a timetable's margin
-        self._repeats: Final = deque[tuple[int, NumberedPort, LinkMessage, int, int]]()
+        self.spacing: Final[i64] = network.margin // 4  # so that three repeats fit in a timetable's margin
+        self.silence: Final[i64] = network.late_after // 2
         self._warned = -1  # for how many hops a warning has gone on from here
 
-    def repeat(self, port: "NumberedPort", message: LinkMessage, tag: int, times: int) -> None:
-        due = self.runtime.clock() + self._spacing
-        self._repeats.append((due, port, message, tag | 1, times))
-        self.runtime.set_timer_by(self, due)
-
     def on_timer(self, now: int) -> None:
-        repeats = self._repeats
-        while repeats and repeats[0][0] <= now:
-            _, port, message, tag, times = repeats.popleft()
-            port.transmit(message, tag)
-            if times > 1:
-                repeats.append((now + self._spacing, port, message, tag, times - 1))
-        if repeats:
-            self.runtime.set_timer(self, repeats[0][0])
+        """One look serves all links, so a silence counts from half its length on."""
+        for port in self.ports:
+            history = port.history
+            if history is not None and history.unfollowed != NEVER:
+                if now >= history.unfollowed + self.silence // 2:
+                    history.unfollowed = NEVER
+                    port.send_again(now, port.sent - 1, history.rate.repeats(port.count(), False))
+                else:
+                    self.runtime.set_timer_by(self, history.unfollowed + self.silence)
 
     def warn(self, hops: int) -> None:
         """There is loss so many hops inside the range of a warning. Links need not each lose a pair to learn of it."""
@@ -64,13 +61,13 @@ class LinkRepair(Timer):
             for port in self.ports:
                 port.expect_loss().rate.warned = True
                 if hops:
-                    port.send(LossReport(0, 0, hops - 1))
+                    port.send(LossReport(0, 0, hops - 1), URGENT)
 
 
 class NumberedPort(LinkPort):
     """An engine adds `transmit`, and passes on only the messages that `accept` lets through."""
 
-    def __init__(self, link_repair: LinkRepair, neighbour: int) -> None:
+    def __init__(self, link_repair: LinkRepair, neighbour: int, round_trip: int) -> None:
         super().__init__(neighbour)
         # A new incarnation starts far from its last, and from its neighbours' present numbers, all but surely.
         self.sent: i64 = hash_wide(0, link_repair.boot) & _NUMBERS if link_repair.boot else i64(0)
@@ -79,21 +76,33 @@ class NumberedPort(LinkPort):
         self.link_repair: Final = link_repair
         self._first: i64 = self.sent
         self._gaps: _Gaps | None = None
+        self.repair_time = (
+            link_repair.silence + round_trip + 3 * link_repair.network.jitter + link_repair.network.margin
+        )
         link_repair.ports.append(self)
 
-    def transmit(self, message: LinkMessage, tag: i64) -> None:
+    def transmit(self, message: LinkMessage, tag: i64, after: i64) -> None:
+        """The message leaves so long after now."""
         raise NotImplementedError
 
-    def send(self, message: LinkMessage) -> None:
+    def count(self) -> i64:
+        """Of the messages that this incarnation has sent."""
+        return self.sent - self._first
+
+    def send(self, message: LinkMessage, need: i64 = CAN_WAIT) -> None:
         number = self.sent
         self.sent = number + 1
-        self.transmit(message, number << 1 & _TAGS)
-        history = self.history
-        if history is not None:
-            history.keep(self.link_repair.runtime.clock(), number, message)
-            self._repeat(history.rate, number, message)
-            if history.rate.clean(number - self._first):
-                self.history = None
+        self.transmit(message, number << 1 & _TAGS, 0)
+        if self.history is not None:
+            self._insure(
+                self.history, number, message, need_of(message) if isinstance(message, Routed) else need
+            )
+
+    def send_again(self, now: i64, number: i64, times: i64) -> None:
+        assert self.history is not None
+        message = self.history.since(now - self.link_repair.network.base_timeout, number)
+        if message is not None:
+            self._repeat(message, number, 0, times)
 
     def accept(self, now: i64, message: Event, tag: i64) -> bool:
         """Whether a message that has arrived is for the node."""
@@ -108,13 +117,27 @@ class NumberedPort(LinkPort):
 
     def expect_loss(self) -> "_SentMessages":
         if self.history is None:
-            self.history = _SentMessages(LossRate(self.sent - self._first))
+            self.history = _SentMessages(LossRate(self.count()))
         return self.history
 
-    def _repeat(self, rate: LossRate, number: i64, message: LinkMessage) -> None:
-        times = rate.repeats(self.sent - self._first, _decisive(message))
-        if times:
-            self.link_repair.repeat(self, message, number << 1 & _TAGS, times)
+    def _insure(self, history: "_SentMessages", number: i64, message: LinkMessage, need: i64) -> None:
+        link_repair = self.link_repair
+        now = link_repair.runtime.clock()
+        history.keep(now, number, message)
+        if need == CAN_WAIT:
+            history.unfollowed = now
+            link_repair.runtime.set_timer_by(link_repair, now + link_repair.silence)
+        else:
+            history.unfollowed = NEVER
+            self._repeat(
+                message, number, link_repair.spacing, history.rate.repeats(self.count(), need == DECISIVE)
+            )
+        if history.rate.clean(self.count()):
+            self.history = None
+
+    def _repeat(self, message: LinkMessage, number: i64, after: i64, times: i64) -> None:
+        for copy in range(times):
+            self.transmit(message, number << 1 & _TAGS | 1, after + copy * self.link_repair.spacing)
 
     def _accept_out_of_turn(self, now: i64, tag: i64) -> bool:
         repeat, ahead = tag & 1 == 1, _distance(self.expected, tag >> 1)
@@ -138,12 +161,11 @@ class NumberedPort(LinkPort):
             self.link_repair.warn(report.hops)
             return
         history = self.expect_loss()
-        history.rate.on_gap(self.sent - self._first, report.count)
+        history.rate.on_gap(self.count(), report.count)
         first = self.sent + _distance(self.sent, report.first)
+        times = max(history.rate.repeats(self.count(), False), i64(1))
         for number in range(max(first, self.sent - _KEPT), min(first + report.count, self.sent)):
-            message = history.since(now - self.link_repair.network.base_timeout, number)
-            if message is not None:
-                self.transmit(message, number << 1 & _TAGS | 1)
+            self.send_again(now, number, times)
 
 
 class _SentMessages:
@@ -151,13 +173,14 @@ class _SentMessages:
 
     def __init__(self, rate: LossRate) -> None:
         self.rate: Final = rate
-        self._messages: Final[list[LinkMessage | None]] = [None] * _KEPT
-        self._times: Final = [0] * _KEPT
+        self.unfollowed: i64 = NEVER  # when the last message was sent, if it has had no repeat
+        self._messages: Final = vec[LinkMessage | None]([None] * _KEPT)
+        self._times: Final = vec[i64]([0] * _KEPT)
 
-    def keep(self, now: int, number: i64, message: LinkMessage) -> None:
+    def keep(self, now: i64, number: i64, message: LinkMessage) -> None:
         self._messages[number % _KEPT], self._times[number % _KEPT] = message, now
 
-    def since(self, time: int, number: i64) -> LinkMessage | None:
+    def since(self, time: i64, number: i64) -> LinkMessage | None:
         """One of the latest messages, unless it was sent before that time."""
         return self._messages[number % _KEPT] if self._times[number % _KEPT] >= time else None
 
@@ -198,7 +221,7 @@ class _Gaps(Timer):
             if lost:
                 if len(lost) < BURST:  # a burst is a fault of this link alone
                     port.link_repair.warn(_WARNING_HOPS)
-                port.send(LossReport(lost[0] & _NUMBERS, lost[-1] + 1 - lost[0], 0))
+                port.send(LossReport(lost[0] & _NUMBERS, lost[-1] + 1 - lost[0], 0), URGENT)
         if unreported:
             port.link_repair.runtime.set_timer(self, unreported[0][0])
 
@@ -207,15 +230,3 @@ def _distance(start: i64, number: i64) -> i64:
     """How far a number lies ahead of another, on the circle of those that a tag can hold. Negative if behind."""
     half_circle = _NUMBERS >> 1
     return (number - start + half_circle & _NUMBERS) - half_circle
-
-
-def _decisive(message: LinkMessage) -> bool:
-    """Whether its loss could leave a pair open at one end only, or a lossy link unnoticed.
-
-    A herald counts because, if it has to be asked for, its chain may commit too late for one end.
-    """
-    return (
-        is_confirm(message)
-        if isinstance(message, Routed)
-        else isinstance(message, (Herald, Lease, LossReport, CircuitMessage))
-    )
