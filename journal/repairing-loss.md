@@ -1,5 +1,7 @@
 # Repairing loss below the chains
 
+Which messages are repeated, and how a repeat leaves, has since changed: see [cheaper repeats](cheaper-repeats.md).
+
 ## The problem
 
 A chain of 12 hops takes about 90 message-hops, and almost any one of them ends it if it is lost. At 1% loss `skew12`

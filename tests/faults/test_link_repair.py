@@ -39,11 +39,11 @@ class Link:
     def runtime(self, node, boot):
         return SimRuntime(self.routed, self.planner, node, boot, Trace(vec[i64]([0] * 4096)))
 
-    def send(self, many):
+    def send(self, many, decisive=False):
         """Returns their numbers."""
         numbers = [next(self.numbers) for _ in range(many)]
         for number in numbers:
-            self.nodes[SENDER].channels[RECEIVER].send(Abort(number, 0, 0))
+            self.nodes[SENDER].channels[RECEIVER].send(Abort(number, 0, 0), decisive)
             self.wait(GAP)
         self.wait(10 * GAP)
         return numbers
@@ -70,9 +70,9 @@ class Link:
                 if not self.lose(message):
                     heappush(self.flying, (due, next(self.order), node, message, stand_in._events.tag))
 
-    def copies(self, many):
+    def copies(self, many, decisive=False):
         """The mean number of times that each of the next messages is sent."""
-        return sum(self.carried[number] for number in self.send(many)) / many
+        return sum(self.carried[number] for number in self.send(many, decisive)) / many
 
 
 def lossy(rate):
@@ -89,6 +89,12 @@ def test_a_link_repeats_as_its_measured_loss_calls_for(rate, least, most):
     assert sorted(link.passed_on)[-500:] == list(range(1000, 1500))
     assert len(set(link.passed_on)) == len(link.passed_on)
     assert (link.reports > 0) == (rate > 0)
+
+
+def test_a_decisive_message_is_repeated_once_more():
+    link = Link()
+    link.nodes[SENDER].channels[RECEIVER].accept(0, LossReport(0, 0, 0), 0)
+    assert (link.copies(50), link.copies(50, decisive=True)) == (2, 3)
 
 
 def test_a_loss_nearby_makes_a_young_link_repeat_until_it_knows_better():

@@ -12,11 +12,6 @@ from swapchain.protocol.messages import Event, LinkMessage
 
 NEVER: Final = 1 << 61
 
-# How much loss a message can bear, on a link that loses some.
-CAN_WAIT: Final = 0  # for its gap to be reported
-URGENT: Final = 1  # if it is late, a chain or a segment is lost
-DECISIVE: Final = 2  # if it is late, a pair opens at one end only
-
 # By peer and stream: its length, and the place and boot time of each `Epoch`.
 Outlines = dict[tuple[int, int], tuple[int, dict[int, int]]]
 
@@ -42,9 +37,9 @@ class LinkPort:
     def __init__(self, neighbour: int) -> None:
         self.neighbour: Final[i64] = neighbour
         self.down = False  # as far as the protocol can tell
-        self.repair_time: i64 = 0  # the most by which a loss delays a message that `CAN_WAIT`
 
-    def send(self, message: LinkMessage, need: i64 = CAN_WAIT) -> None:
+    def send(self, message: LinkMessage, decisive: bool = False) -> None:
+        """A message is `decisive` if its loss alone would leave a pair open at one end only."""
         raise NotImplementedError
 
 

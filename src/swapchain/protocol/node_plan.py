@@ -9,7 +9,6 @@ from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import LinkUse, expected_stays, link_uses
 from swapchain.planning.timetables.table import Timetable
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.interfaces import DECISIVE, URGENT
 from swapchain.protocol.route_place import RoutePlace
 
 
@@ -34,9 +33,10 @@ class LinkPlan:
         # A `measure` pair's end leases the bit that it has measured, so it waits for the herald.
         self.may_ride: bool = place in (0, len(table.tries)) and table.grade != MEASURED
         self.commit_point: bool = place == table.commit_points[0 if link < place else 1]
-        # From the first commit point on, the other end may have its commit. If no confirm follows, this is the only one.
+        # From the first commit point on, the end behind may have its commit. A `leased` pair has no confirm to
+        # stand in for the other's, and often no time for a query.
         commits = place <= table.commit_points[1] if link < place else place >= table.commit_points[0]
-        self.lease_need: i64 = DECISIVE if commits and table.grade == LEASED else URGENT
+        self.decisive: bool = commits and table.grade == LEASED
 
 
 class NodePlan(RoutePlace):

@@ -8,7 +8,6 @@ from typing import Final
 from librt.strings import BytesWriter, read_i8, read_i64_le, write_i64_le
 from mypy_extensions import i64, mypyc_attr
 
-from swapchain.protocol.interfaces import CAN_WAIT, DECISIVE, URGENT
 from swapchain.protocol.messages import Routed
 
 UPDATE_KIND: Final = 0
@@ -20,7 +19,8 @@ _WATERMARK: Final = 5
 _LINK_UP: Final = 6
 _SURCHARGE: Final = 7
 _IDLE_CHECK: Final = 8
-_FROM_RELAY: Final = 1
+
+_FROM_RELAY: Final = 1  # the flags of a confirm
 _ASKS: Final = 2
 _STRICT: Final = 4
 
@@ -141,15 +141,8 @@ def encode_peer_message(message: PeerMessage) -> bytes:
     return out.getvalue()
 
 
-def need_of(routed: Routed) -> i64:
-    """The one thing that a relay reads of the messages that it carries. A second commit is itself a repeat."""
-    at = 2 * routed.last + 2
-    if at >= len(routed.body) or read_i8(routed.body, at) != _CONFIRM:
-        return CAN_WAIT
-    flags = read_i64_le(routed.body, at + 9)
-    if flags & _FROM_RELAY:
-        return CAN_WAIT
-    return DECISIVE if flags & _STRICT else URGENT
+def is_strict_confirm(routed: Routed) -> bool:
+    return _is_of_kind(routed, _CONFIRM) and read_i64_le(routed.body, 2 * routed.last + 11) & _STRICT != 0
 
 
 def is_idle_check(routed: Routed) -> bool:
@@ -157,7 +150,7 @@ def is_idle_check(routed: Routed) -> bool:
 
 
 def _is_of_kind(routed: Routed, kind: i64) -> bool:
-    """The one thing that a relay reads of the messages that it carries."""
+    """With that flag, all that a relay reads of the messages that it carries."""
     at = 2 * routed.last + 2
     return at < len(routed.body) and i64(read_i8(routed.body, at)) == kind
 
@@ -169,7 +162,7 @@ def decode_short_message(data: bytes) -> PeerMessage:
         head, result = number_at(data, 1), number_at(data, 5)
         return Confirm(
             number_at(data, 0), head >> 24, head >> 8 & 0xFFFF, number_at(data, 2), number_at(data, 3),
-            head >> 3 & 0x1F, number_at(data, 4), result & 3, result >> 2, 
+            head >> 3 & 0x1F, number_at(data, 4), result & 3, result >> 2,
             head & _STRICT != 0, head & _ASKS != 0, head & _FROM_RELAY != 0,
         )  # fmt: skip
     if kind in (_LINK_DOWN, _LINK_UP):

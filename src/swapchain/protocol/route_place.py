@@ -7,8 +7,6 @@ from mypy_extensions import i64
 from swapchain.planning.timetables.stays import Stay
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.interfaces import CAN_WAIT, URGENT, LinkPort
-from swapchain.protocol.messages import BookRoute
 
 
 class RoutePlace:
@@ -36,7 +34,3 @@ class RoutePlace:
         back = network.crossing(nodes[place::-1]) + 2 * network.clock_error
         self.rebooking: int = back + network.crossing(nodes[: place + 1]) + network.margin
         self.restart: int = back + lead + 2
-        self.lead: i64 = lead - network.crossing(nodes[: place + 1])  # of a booking that leaves this node
-
-    def pass_booking(self, now: i64, port: LinkPort, book: BookRoute) -> None:
-        port.send(book, CAN_WAIT if now + port.repair_time + self.lead <= book.start else URGENT)

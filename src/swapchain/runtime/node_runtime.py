@@ -18,7 +18,7 @@ from swapchain.hardware.trace import Trace
 from swapchain.planning.planner import Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
-from swapchain.protocol.interfaces import CAN_WAIT, NEVER, LinkPort, Outlines, Runtime, Timer
+from swapchain.protocol.interfaces import NEVER, LinkPort, Outlines, Runtime, Timer
 from swapchain.protocol.messages import LinkMessage
 from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.protocol.nodes.relay import RelayNode
@@ -33,9 +33,9 @@ _CHANNEL: Final = 102
 
 class ClassicalChannel(NumberedPort):
     def __init__(
-        self, runtime: "NodeRuntime", layer: LinkRepair, number: int, neighbour: int, delay: int, back: int
+        self, runtime: "NodeRuntime", layer: LinkRepair, number: int, neighbour: int, delay: int
     ) -> None:
-        super().__init__(layer, neighbour, delay + back)
+        super().__init__(layer, neighbour)
         self.runtime: Final = runtime
         self.number: i64 = number  # among the node's links
         self.delay: i64 = delay
@@ -44,10 +44,10 @@ class ClassicalChannel(NumberedPort):
         self.drop_outgoing = False  # what we send is lost
         self.drop_incoming = False  # what the neighbour sends is lost
 
-    def send(self, message: LinkMessage, need: i64 = CAN_WAIT) -> None:
+    def send(self, message: LinkMessage, decisive: bool = False) -> None:
         crash_point = self.runtime.crash_point
         if crash_point is None or crash_point.allows_send(message):
-            super().send(message, need)
+            super().send(message, decisive)
 
     def transmit(self, message: LinkMessage, tag: i64, after: i64) -> None:
         if not self.drop_outgoing:
@@ -104,7 +104,7 @@ class NodeRuntime(Runtime):
         self.channels: Final = IdentityMap[ClassicalChannel]()
         layer = LinkRepair(self, network, boot)
         for number, span in enumerate(network.spans[me].values()):
-            self.channels[span.far] = ClassicalChannel(self, layer, number, span.far, span.out, span.back)
+            self.channels[span.far] = ClassicalChannel(self, layer, number, span.far, span.out)
         self.site: SiteApplications | None = None
         self._planner = planner
         self._count: i64 = 0
@@ -143,6 +143,11 @@ class NodeRuntime(Runtime):
         return self._events.next_due
 
     def deliver(self, sender: i64, due: i64, message: LinkMessage, tag: i64) -> None:
+        if self._noisy and self._jitter == 0:
+            channel = self.channels[sender]
+            if channel.needless(tag):  # `accept` would drop it, so it need not wait its turn
+                self.messages += 1
+                return
         self._events.add_tagged(due, sender, message, tag)
 
     def advance(self, until: i64) -> None:

@@ -173,7 +173,7 @@ class EndRole(ChainRole):
             self._own_stored = self.start - side.loaded
         self._record_lease(memory, side.attempt)
         side.link_plan.port.send(
-            Lease(self.chain, side.attempt, 0, self._own_stored, side.attempt), side.link_plan.lease_need
+            Lease(self.chain, side.attempt, 0, self._own_stored, side.attempt), side.link_plan.decisive
         )
         end.memory = side.memory
         self._on_leased(now, job)

@@ -6,7 +6,7 @@ from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.interfaces import URGENT, Timer
+from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.messages import Herald, Lease
 from swapchain.protocol.node_plan import LinkPlan
 
@@ -117,9 +117,7 @@ class LinkSide(Timer):
             count += 1
         self.loaded, self._waiting = now, True
         leased = link_plan.may_ride and count > 0 and owner.lease_tries(now, self._trying)
-        link_plan.port.send(
-            Herald(owner.chain, self._round, count, leased), link_plan.lease_need if leased else i64(URGENT)
-        )
+        link_plan.port.send(Herald(owner.chain, self._round, count, leased), leased and link_plan.decisive)
         context.runtime.set_timer(self, now + link_plan.timeout)
         self._resolve(now, owner)  # on a very short link, clock error can bring the herald before the load
 

@@ -83,7 +83,7 @@ class RelayRole(ChainRole):
         self.contributed = True
         correction, stored = lease.correction ^ self._outcome, lease.stored + self._stored
         onward.link_plan.port.send(
-            Lease(self.chain, onward.attempt, correction, stored, lease.origin), onward.link_plan.lease_need
+            Lease(self.chain, onward.attempt, correction, stored, lease.origin), onward.link_plan.decisive
         )
         return True
 

@@ -15,7 +15,6 @@ from swapchain.protocol.circuit.side import CircuitSide
 from swapchain.protocol.circuit.terms import heard_at, terms_of
 from swapchain.protocol.circuit_messages import EndLease, SwapResult
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.interfaces import DECISIVE
 
 
 class HalfOwner:
@@ -71,7 +70,7 @@ class EndHalf(PairEnd):
         if self.chain:
             self._record(records.PAIR, self.chain, 0)
         self._record(records.LEASE, lease.expiry, self.plan.grade | records.IN_CIRCUIT)
-        self._side.plan.port.send(offer, DECISIVE)
+        self._side.plan.port.send(offer, True)
         self.lease(now, lease.expiry)
         self.read_commit(now)
 

@@ -18,7 +18,7 @@ from swapchain.protocol.circuit.role import CircuitRole, MemorySharing, reaches_
 from swapchain.protocol.circuit.side import CircuitSide
 from swapchain.protocol.circuit_messages import ClearRelays, SegmentLost, SwapResult
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.interfaces import DECISIVE, NEVER, URGENT
+from swapchain.protocol.interfaces import NEVER
 
 _FREE_WAITS: Final = 4
 
@@ -224,7 +224,7 @@ class CircuitRelay(CircuitRole):
                 max(known.at_sequencer, record.time + plan.to_sequencer),
                 max(known.at_follower, record.time + plan.to_follower), known.lease,
             ),
-            URGENT if known.lease is None else DECISIVE,
+            known.lease is not None,
         )  # fmt: skip
 
     def _send_clear(self, index: int, relays: int) -> None:

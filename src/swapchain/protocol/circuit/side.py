@@ -12,7 +12,7 @@ from swapchain.planning.tries import MOST_TRIES
 from swapchain.protocol.circuit.plan import SidePlan
 from swapchain.protocol.circuit_messages import CircuitHerald, SegmentLost, SwapResult
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.interfaces import NEVER, URGENT, Timer
+from swapchain.protocol.interfaces import NEVER, Timer
 
 
 class SideListener(Timer):
@@ -175,7 +175,7 @@ class CircuitSide(Timer):
         if count:
             self._awaiting.append(loads)
             self._loaded += count
-            self.plan.port.send(CircuitHerald(self._circuit, first, count), URGENT)
+            self.plan.port.send(CircuitHerald(self._circuit, first, count))
             # On a very short link, clock error can bring the herald before the load.
             if self._heard is not None and self._heard.attempt == first and self._owner is not None:
                 owner = self._owner

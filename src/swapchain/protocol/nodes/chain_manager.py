@@ -55,9 +55,7 @@ class ChainManager(EndListener):
         payload = self.ledger_payload(now, peer_state)
         table = route_state.encoded_table(self._failover.avoid)
         route_state.table_id = route_state.table_id or end_role.chain
-        node_plan.pass_booking(
-            now,
-            node_plan.downstream.port,
+        node_plan.downstream.port.send(
             Book(
                 end_role.chain,
                 route_state.table_id,
@@ -67,7 +65,7 @@ class ChainManager(EndListener):
                 job.id,
                 booking.urgent,
                 payload,
-            ),
+            )
         )
         if node_plan.downstream.port.down:
             self._node.report_link_down(now, node_plan.nodes[:2])

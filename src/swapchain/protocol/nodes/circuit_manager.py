@@ -86,8 +86,7 @@ class CircuitManager(EndOwner):
         booking.queue.on_booked(now, booking)
         payload = self._chain_manager.ledger_payload(now, self._peer_states[end.peer])
         port = node_plan.sides[0].port
-        node_plan.pass_booking(
-            now, port,
+        port.send(
             BookCircuit(
                 circuit, table_id, plan.encoded_table, booking.start, booking.seniority, bytes(bases),
                 booking.urgent, payload,

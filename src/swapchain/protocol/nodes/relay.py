@@ -233,7 +233,7 @@ class RelayNode:
             if book.payload:
                 self.on_peer_message(now, node_plan.nodes[0], book.payload)
         elif booked:
-            node_plan.pass_booking(now, self._context.ports[node_plan.next], book)
+            self._context.ports[node_plan.next].send(book)
         elif book.payload:
             self._context.ports[node_plan.next].send(
                 route_along(node_plan.nodes, book.payload, place=node_plan.place + 1)

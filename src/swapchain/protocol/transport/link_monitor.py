@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Final
 
 from swapchain.planning.network import Network
-from swapchain.protocol.interfaces import NEVER, URGENT, LinkPort, Runtime, Timer
+from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
 from swapchain.protocol.messages import Ping
 
 _PINGS: Final = 3  # unanswered in a row, before a link counts as down
@@ -41,7 +41,7 @@ class LinkMonitor(Timer):
         if went_down:
             self._port.down, self._down_since = True, now
         self._missed += 1
-        self._port.send(Ping(now, False), URGENT)
+        self._port.send(Ping(now, False))
         if self._port.down:
             wait = min(max((now - self._down_since) // _OUTAGE_DIVISOR, self._pause // 2), self._rest)
         else:
@@ -57,7 +57,7 @@ class LinkMonitor(Timer):
                 self.on_down(now, self._port.neighbour)
                 self._tell_waiting(now)
         elif not ping.echo:
-            self._port.send(Ping(ping.sent, True), URGENT)
+            self._port.send(Ping(ping.sent, True))
         elif now - ping.sent <= self._patience:  # a link that has become much slower is no use for chains
             self._port.down = False
             self._runtime.cancel(self)
@@ -80,4 +80,4 @@ class RestartNotice(Timer):
 
     def on_timer(self, now: int) -> None:
         for port in self._ports:
-            port.send(Ping(now, False, restarted=True), URGENT)
+            port.send(Ping(now, False, restarted=True))

@@ -1,9 +1,8 @@
 """Repairs loss link by link, below everything else that a node does. A clean link only numbers its messages.
 
 A receiver that finds numbers missing reports them. The sender sends those messages again, and learns from the
-reports how lossy the link is. From then on it repeats unasked each message that cannot wait for a report, and the last
-one before a silence, whose gap nothing would show. The receiver drops the repeats that it does not need. Nothing above
-depends on any of this for safety.
+reports how lossy the link is. From then on it repeats each message unasked, since most cannot wait for a round trip.
+The receiver drops the repeats that it does not need. Nothing above depends on any of this for safety.
 
 A message travels with a *tag*: twice its number, plus one if it is a repeat.
 """
@@ -16,9 +15,9 @@ from mypy_extensions import i64
 
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.network import Network
-from swapchain.protocol.interfaces import CAN_WAIT, DECISIVE, NEVER, URGENT, LinkPort, Runtime, Timer
+from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
 from swapchain.protocol.messages import Event, LinkMessage, LossReport, Routed
-from swapchain.protocol.peer_messages import need_of
+from swapchain.protocol.peer_messages import is_strict_confirm
 from swapchain.protocol.transport.loss_rate import BURST, LossRate
 
 TAG_BITS: Final = 22
@@ -29,30 +28,17 @@ _KEPT: Final = 256  # messages that can be asked for again
 _WARNING_HOPS: Final = 4
 
 
-class LinkRepair(Timer):
-    """What a node's links share: the watch for silences, and the warning that there is loss nearby."""
+class LinkRepair:
+    """What a node's links share: the warning that there is loss nearby."""
 
     def __init__(self, runtime: Runtime, network: Network, boot: int) -> None:
-        super().__init__()
         self.runtime: Final = runtime
         self.network: Final = network
         self.boot: Final = boot
         self.enabled: Final[bool] = network.scenario.protocol.link_repair
         self.ports: Final[list[NumberedPort]] = []
         self.spacing: Final[i64] = network.margin // 4  # so that three repeats fit in a timetable's margin
-        self.silence: Final[i64] = network.late_after // 2
         self._warned = -1  # for how many hops a warning has gone on from here
-
-    def on_timer(self, now: int) -> None:
-        """One look serves all links, so a silence counts from half its length on."""
-        for port in self.ports:
-            history = port.history
-            if history is not None and history.unfollowed != NEVER:
-                if now >= history.unfollowed + self.silence // 2:
-                    history.unfollowed = NEVER
-                    port.send_again(now, port.sent - 1, history.rate.repeats(port.count(), False))
-                else:
-                    self.runtime.set_timer_by(self, history.unfollowed + self.silence)
 
     def warn(self, hops: int) -> None:
         """There is loss so many hops inside the range of a warning. Links need not each lose a pair to learn of it."""
@@ -61,13 +47,13 @@ class LinkRepair(Timer):
             for port in self.ports:
                 port.expect_loss().rate.warned = True
                 if hops:
-                    port.send(LossReport(0, 0, hops - 1), URGENT)
+                    port.send(LossReport(0, 0, hops - 1))
 
 
 class NumberedPort(LinkPort):
     """An engine adds `transmit`, and passes on only the messages that `accept` lets through."""
 
-    def __init__(self, link_repair: LinkRepair, neighbour: int, round_trip: int) -> None:
+    def __init__(self, link_repair: LinkRepair, neighbour: int) -> None:
         super().__init__(neighbour)
         # A new incarnation starts far from its last, and from its neighbours' present numbers, all but surely.
         self.sent: i64 = hash_wide(0, link_repair.boot) & _NUMBERS if link_repair.boot else i64(0)
@@ -75,34 +61,31 @@ class NumberedPort(LinkPort):
         self.history: _SentMessages | None = None  # only while loss is expected
         self.link_repair: Final = link_repair
         self._first: i64 = self.sent
+        self._latest: i64 = -1
         self._gaps: _Gaps | None = None
-        self.repair_time = (
-            link_repair.silence + round_trip + 3 * link_repair.network.jitter + link_repair.network.margin
-        )
         link_repair.ports.append(self)
 
     def transmit(self, message: LinkMessage, tag: i64, after: i64) -> None:
         """The message leaves so long after now."""
         raise NotImplementedError
 
-    def count(self) -> i64:
-        """Of the messages that this incarnation has sent."""
-        return self.sent - self._first
-
-    def send(self, message: LinkMessage, need: i64 = CAN_WAIT) -> None:
+    def send(self, message: LinkMessage, decisive: bool = False) -> None:
         number = self.sent
         self.sent = number + 1
         self.transmit(message, number << 1 & _TAGS, 0)
-        if self.history is not None:
-            self._insure(
-                self.history, number, message, need_of(message) if isinstance(message, Routed) else need
-            )
+        history = self.history
+        if history is not None:
+            history.keep(self.link_repair.runtime.clock(), number, message)
+            decisive = decisive or (isinstance(message, Routed) and is_strict_confirm(message))
+            for repeat in range(history.rate.repeats(self.sent - self._first, decisive)):
+                self.transmit(message, number << 1 & _TAGS | 1, (repeat + 1) * self.link_repair.spacing)
+            if history.rate.clean(number - self._first):
+                self.history = None
 
-    def send_again(self, now: i64, number: i64, times: i64) -> None:
-        assert self.history is not None
-        message = self.history.since(now - self.link_repair.network.base_timeout, number)
-        if message is not None:
-            self._repeat(message, number, 0, times)
+    def needless(self, tag: i64) -> bool:
+        """For each message in the order of their sending: whether it only repeats the one before."""
+        repeats, self._latest = tag == self._latest, tag | 1
+        return repeats
 
     def accept(self, now: i64, message: Event, tag: i64) -> bool:
         """Whether a message that has arrived is for the node."""
@@ -117,27 +100,8 @@ class NumberedPort(LinkPort):
 
     def expect_loss(self) -> "_SentMessages":
         if self.history is None:
-            self.history = _SentMessages(LossRate(self.count()))
+            self.history = _SentMessages(LossRate(self.sent - self._first))
         return self.history
-
-    def _insure(self, history: "_SentMessages", number: i64, message: LinkMessage, need: i64) -> None:
-        link_repair = self.link_repair
-        now = link_repair.runtime.clock()
-        history.keep(now, number, message)
-        if need == CAN_WAIT:
-            history.unfollowed = now
-            link_repair.runtime.set_timer_by(link_repair, now + link_repair.silence)
-        else:
-            history.unfollowed = NEVER
-            self._repeat(
-                message, number, link_repair.spacing, history.rate.repeats(self.count(), need == DECISIVE)
-            )
-        if history.rate.clean(self.count()):
-            self.history = None
-
-    def _repeat(self, message: LinkMessage, number: i64, after: i64, times: i64) -> None:
-        for copy in range(times):
-            self.transmit(message, number << 1 & _TAGS | 1, after + copy * self.link_repair.spacing)
 
     def _accept_out_of_turn(self, now: i64, tag: i64) -> bool:
         repeat, ahead = tag & 1 == 1, _distance(self.expected, tag >> 1)
@@ -161,11 +125,12 @@ class NumberedPort(LinkPort):
             self.link_repair.warn(report.hops)
             return
         history = self.expect_loss()
-        history.rate.on_gap(self.count(), report.count)
+        history.rate.on_gap(self.sent - self._first, report.count)
         first = self.sent + _distance(self.sent, report.first)
-        times = max(history.rate.repeats(self.count(), False), i64(1))
         for number in range(max(first, self.sent - _KEPT), min(first + report.count, self.sent)):
-            self.send_again(now, number, times)
+            message = history.since(now - self.link_repair.network.base_timeout, number)
+            if message is not None:
+                self.transmit(message, number << 1 & _TAGS | 1, 0)
 
 
 class _SentMessages:
@@ -173,7 +138,6 @@ class _SentMessages:
 
     def __init__(self, rate: LossRate) -> None:
         self.rate: Final = rate
-        self.unfollowed: i64 = NEVER  # when the last message was sent, if it has had no repeat
         self._messages: Final = vec[LinkMessage | None]([None] * _KEPT)
         self._times: Final = vec[i64]([0] * _KEPT)
 
@@ -221,7 +185,7 @@ class _Gaps(Timer):
             if lost:
                 if len(lost) < BURST:  # a burst is a fault of this link alone
                     port.link_repair.warn(_WARNING_HOPS)
-                port.send(LossReport(lost[0] & _NUMBERS, lost[-1] + 1 - lost[0], 0), URGENT)
+                port.send(LossReport(lost[0] & _NUMBERS, lost[-1] + 1 - lost[0], 0))
         if unreported:
             port.link_repair.runtime.set_timer(self, unreported[0][0])
 

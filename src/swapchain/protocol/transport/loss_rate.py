@@ -16,7 +16,7 @@ _AT_FIRST: Final = 768
 _ASSUMED_LATER: Final = 2e-4  # calls for one repeat of what is decisive
 BURST: Final = 3  # so many lost in a row would have taken their repeats with them
 _MOST_REPEATS: Final = 5
-# The loss that may be left on one hop. A chain takes about 100 hops, of which about half are decisive.
+# The loss that may be left on one hop. A chain takes about 100 hops, of which a few are decisive.
 _LEFT: Final = 3e-4
 _LEFT_IF_DECISIVE: Final = 3e-6
 
