@@ -59,6 +59,12 @@ serves again, but not while it has an unused pair with that machine.
 What remains: while no machine has gone on alone, two sites' times may differ by their route's delay. So one end's use can
 succeed just after the other's was refused. Both stamps are true, and "Leases end first" holds.
 
+The outside check found both this and a worse case, in its random runs. When a third machine died, nothing tied the two
+ends' times any more. One end was refused, and 0.4 wall seconds later the other opened the pair and used it. We first held every
+`lease_over` until the peer's heartbeat showed a later time. That would cure both, and we dropped it before it ran: a blocking client that is
+late once stays late for ever if each refusal takes longer than the gap between its pairs, and a peer may lag by a whole route's delay.
+So only pairs that were under way when some machine was lost are held.
+
 ## Replays and strangers
 
 A replayed heartbeat was ignored, except that its stamp was echoed from then on, so the real sender took our heartbeats for stale. Now a

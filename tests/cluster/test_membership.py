@@ -9,7 +9,7 @@ import pytest
 from cluster.rig import until
 
 from swapchain.cluster.clock.right_to_serve import RightToServe, uptime
-from swapchain.cluster.control.heartbeat import FRESH, Membership
+from swapchain.cluster.control.heartbeat import FRESH, HostState, Membership
 from swapchain.cluster.control.reservations import Reservation, Reservations
 from swapchain.cluster.host.grants import Grants
 from swapchain.cluster.host.majority import Majority
@@ -139,15 +139,19 @@ class Site:
             alive=lambda: self.beats,
             sent_after=lambda beat: beat.sent,
             is_majority=bool,
+            state=HostState(),
         )
-        self.grants = Grants(0, self.right, members, list)
+        self.grants = Grants(0, self.right, members, lambda rank: 1.0, lambda: 70)
         self.now = uptime() - 60 * SECOND
 
     def wait(self, seconds, hearing, acted=0):
         for _ in range(round(10 * seconds)):
             self.now += SECOND // 10
             self.beats |= {
-                rank: SimpleNamespace(sent=self.now, grant=SECOND, acted=acted) for rank in hearing
+                rank: SimpleNamespace(
+                    sent=self.now, grant=SECOND, acted=acted, reached=acted, state=HostState()
+                )
+                for rank in hearing
             }
             self.grants.look(self.now)
 
@@ -181,3 +185,20 @@ def test_after_a_pause_a_site_answers_nothing_without_a_majority(site):
 def test_a_site_goes_on_without_a_silent_machine_but_uses_no_pair_that_it_shares_with_it(site):
     site.wait(1.1, (1,))
     assert site.right.allows(0, [0, 1]) and not site.right.allows(0, [2])
+
+
+def test_once_a_third_machine_is_lost_a_lease_is_not_called_over_while_the_other_end_is_behind(site):
+    assert not site.right.untied()
+    site.wait(1.1, (1,), acted=99)
+    assert site.right.untied() == 70 and not site.right.is_past(1, 100) and site.right.is_past(0, 100)
+    site.wait(0.1, (1,), acted=100)
+    assert site.right.is_past(1, 100)
+
+
+def test_a_lease_is_called_over_once_a_silent_machine_has_no_grant_left(site, monkeypatch):
+    monkeypatch.setattr("swapchain.cluster.host.grants.uptime", lambda: site.now)
+    granted_until = 0
+    while not site.right.is_past(2, 100):
+        granted_until = max(granted_until, site.now + SECOND * site.grants.grant_to(2))
+        site.wait(0.1, (1,))
+    assert 0 < granted_until <= site.now and not site.grants.grant_to(2) and site.grants.grant_to(1)

@@ -27,6 +27,13 @@ class _Offered:
     used: bool = False
 
 
+class LeaseOver(Refusal):
+    def __init__(self, now: int, pair: Pair) -> None:
+        late = (now - pair.closes) / 1000
+        super().__init__("lease_over", f"the lease ended {late:.3f} ms ago; raise hold_ms or lower --speed")
+        self.pair = pair
+
+
 class OpenPairs:
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
@@ -59,7 +66,6 @@ class OpenPairs:
         if offered.used:
             raise Refusal("used", "the pair has been used")
         if not self._endpoint.usable(now, offered.pair.chain):
-            late = (now - offered.pair.closes) / 1000
-            raise Refusal("lease_over", f"the lease ended {late:.3f} ms ago; raise hold_ms or lower --speed")
+            raise LeaseOver(now, offered.pair)
         offered.used = True
         return offered

@@ -5,6 +5,7 @@ and leaves the descriptor readable if there is more.
 """
 
 from collections.abc import Callable
+from functools import partial
 from hmac import compare_digest
 from pathlib import Path
 from selectors import EVENT_READ, DefaultSelector
@@ -22,7 +23,7 @@ from swapchain.formats.entries import REASONS, Delivered, Request, Summary
 from swapchain.formats.folder import RunFolder
 from swapchain.gateway.connection import Connection
 from swapchain.gateway.events import EventPublisher, describe
-from swapchain.gateway.pairs import OpenPairs
+from swapchain.gateway.pairs import LeaseOver, OpenPairs
 from swapchain.gateway.replay import ReplayPositions, replay_ledger
 from swapchain.gateway.request_index import Mark, RequestIndex
 from swapchain.gateway.requests import RequestHandler
@@ -53,6 +54,8 @@ class Gateway:
         assert isinstance(endpoint, Endpoint) and site is not None
         # A pair has opened, and whether a program of its application is attached.
         self.on_offer: Callable[[Pair, bool], None] = lambda pair, attached: None
+        # A pair was used too late. It is given the call that says so.
+        self.on_late_use: Callable[[Pair, Callable[[], None]], None] = lambda pair, refuse: refuse()
         self._endpoint = endpoint
         self._site = site
         self._me = endpoint.me
@@ -219,7 +222,11 @@ class Gateway:
             try:
                 self._carry_out(now, subscription, _parse(next_up) if isinstance(next_up, bytes) else next_up)
             except Refusal as refusal:
-                connection.refuse(refusal, _ref(next_up) if isinstance(next_up, bytes) else next_up.ref)
+                ref = _ref(next_up) if isinstance(next_up, bytes) else next_up.ref
+                if isinstance(refusal, LeaseOver):
+                    self.on_late_use(refusal.pair, partial(_refuse, connection, refusal, ref))
+                else:
+                    connection.refuse(refusal, ref)
 
     def _carry_out(self, now: int, subscription: Subscription, command: AnyCommand) -> None:
         connection = subscription.connection
@@ -233,6 +240,12 @@ class Gateway:
             raise Refusal("bad_command", "a connection says hello once")
         else:
             self._handler.handle(now, subscription, command)
+
+
+def _refuse(connection: Connection, refusal: Refusal, ref: int | None) -> None:
+    if not connection.closed:
+        connection.refuse(refusal, ref)
+        connection.flush()
 
 
 def _parse(line: bytes) -> AnyCommand:

@@ -3,6 +3,9 @@
 In each heartbeat a host promises to wait so much longer for the receiver. That is a *grant*, which the receiver
 times by its own clock. After a grant has run out, the next one counts only from the sender's simulated time on.
 `models/away.pml` is the model.
+
+Links tie two machines' times together, unless some machine is left behind. So around that moment, a site says that a
+lease is over only once the other end can no longer use the pair.
 """
 
 from collections.abc import Iterable
@@ -12,9 +15,14 @@ from typing import Final
 from swapchain.cluster.clock.shared import SharedCells
 
 _NOT_BEFORE: Final = 0  # simulated time
-_UNTIL: Final = (
-    1  # for each rank, when its grant runs out. This machine's own stands for all that it waits for
-)
+_UNTIED: Final = 1  # the last simulated time at which machines were seen to part or meet
+_HEAD: Final = 2
+
+# A row for each machine.
+_UNTIL: Final = 0  # when its grant runs out. This machine's own stands for all that it waits for
+_REACHED: Final = 1  # it stamps no use earlier
+_OWED_UNTIL: Final = 2  # no grant to it lasts longer
+_ROW: Final = 3
 
 
 def uptime() -> int:
@@ -26,7 +34,7 @@ class RightToServe:
     """Make it before forking. The host writes it, and the sites read it."""
 
     def __init__(self, rank: int, placement: list[int], machines: int) -> None:
-        self._shared = SharedCells(_UNTIL + machines)
+        self._shared = SharedCells(_HEAD + _ROW * machines)
         self._cells = self._shared.view()
         self._rank = rank
         self._placement = placement
@@ -39,14 +47,33 @@ class RightToServe:
         ranks = {self._rank, *(self._placement[peer] for peer in peers)}
         return min(self.until(rank) for rank in ranks) > uptime() and now >= self.not_before()
 
+    def is_past(self, peer: int, time: int) -> bool:
+        """Whether a site on another machine will stamp no use before this time, which has passed here."""
+        row = _HEAD + _ROW * self._placement[peer]
+        gone = uptime() > self._cells[row + _OWED_UNTIL]
+        return self._placement[peer] == self._rank or gone or self._cells[row + _REACHED] >= time
+
+    def untied(self) -> int:
+        return self._cells[_UNTIED]
+
+    def untie(self, time: int) -> None:
+        self._cells[_UNTIED] = time
+
+    def owed_until(self, rank: int) -> int:
+        return self._cells[_HEAD + _ROW * rank + _OWED_UNTIL]
+
+    def note_heartbeat(self, rank: int, reached: int, owed_until: int) -> None:
+        self._cells[_HEAD + _ROW * rank + _REACHED] = reached
+        self._cells[_HEAD + _ROW * rank + _OWED_UNTIL] = owed_until
+
     def not_before(self) -> int:
         return self._cells[_NOT_BEFORE]
 
     def until(self, rank: int) -> int:
-        return self._cells[_UNTIL + rank]
+        return self._cells[_HEAD + _ROW * rank + _UNTIL]
 
     def catch_up(self, time: int) -> None:
         self._cells[_NOT_BEFORE] = max(time, self.not_before())
 
     def set_until(self, rank: int, until: int) -> None:
-        self._cells[_UNTIL + rank] = until
+        self._cells[_HEAD + _ROW * rank + _UNTIL] = until

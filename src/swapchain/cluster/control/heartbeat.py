@@ -47,6 +47,7 @@ class HostState(Struct, array_like=True):
     written: int | None = None  # see `WriteLogService.written`; None until its disks are known to be current
     usual_speed: float = 0.0  # before any real fault; 0 until it is known
     origin: int = 0  # the time that it went on from
+    left_behind: int = 0  # how many machines it goes on without
     held_up: bool = False  # it cannot join until it hears from some machine
     reservation: Reservation | None = None  # what it asks the others to record
 
@@ -60,6 +61,7 @@ class Heartbeat(Struct, array_like=True):
     is_answer: bool
     unused: int  # a host that joins must not go on from an earlier time
     acted: int  # see `Timekeeper.acted`
+    reached: int  # it stamps no use earlier
     grant: int  # for so long the sender will not go on without the receiver
     state: HostState
     written: int | None  # what the receiver, perhaps in an earlier incarnation, last said of its disks
@@ -104,7 +106,7 @@ class Membership:
         self.peers = {other: Member(addresses[other]) for other in ranks if other != rank}
         self.awaited = ""  # in words, whom this host needs in order to join
         self.news = Event()  # of some reservation
-        self.patience: Callable[[int], float] = lambda rank: 0.0  # see `BridgeService.patience`
+        self.patience: Callable[[int], float] = lambda rank: 0.0  # see `Grants.grant_to`
         self._offset = secrets.randbits(61)  # so that no stamp of an earlier incarnation looks recent
         self._rank = rank
         purpose = f"heartbeats {generation.number}" if generation else "heartbeats"
@@ -128,8 +130,10 @@ class Membership:
         echo, since = peer.stamp if answering is None else (answering, sent)
         grant = int(self.patience(rank) * 1e9)
         unused, acted = (time.origin, 0) if state.phase in STARTING else (time.unused(), time.acted())
+        reached = NEVER if state.phase in STARTING else time.reached()  # if so, it has no open pair
         heartbeat = Heartbeat(
-            sent, echo, sent - since, answering is not None, unused, acted, grant, state, peer.written, peer.stored
+            sent, echo, sent - since, answering is not None, unused, acted, reached, grant, state, peer.written,
+            peer.stored,
         )  # fmt: skip
         identity = self._identity | {"started": "" if state.phase == "gathering" else "yes"}
         envelope = _Envelope(self._rank, rank, identity, Raw(msgpack.encode(heartbeat)))

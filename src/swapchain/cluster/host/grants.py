@@ -10,24 +10,39 @@ from swapchain.cluster.control.heartbeat import FRESH, Membership
 
 _LOOK_EVERY: Final = 0.02  # wall seconds
 _AWAY: Final = 700_000_000  # nanoseconds; a host that has not looked for so long may have been left behind
+_OWED: Final = (
+    1_500_000_000  # nanoseconds from a machine's last heartbeat, after which it has no grant from here
+)
 
 
 class Grants:
-    """`given_up` are the machines that this one has gone on without."""
+    """`patience` is as in `BridgeService`, and 0 for a machine that this one has gone on without."""
 
     def __init__(
-        self, rank: int, right: RightToServe, membership: Membership, given_up: Callable[[], list[int]]
+        self,
+        rank: int,
+        right: RightToServe,
+        membership: Membership,
+        patience: Callable[[int], float],
+        now: Callable[[], int],
     ) -> None:
         self.awaited: list[int] = []  # no site answers until these are heard from
         self._rank = rank
         self._right = right
         self._membership = membership
-        self._given_up = given_up
+        self._patience = patience
+        self._now = now
+        self._outages: tuple[set[int], set[tuple[int, int]]] = set(), set()
         self._looked = 0
         self._back_since: int | None = None
 
     def start(self) -> None:
         Thread(target=self._work, daemon=True).start()
+
+    def grant_to(self, rank: int) -> float:
+        """In wall seconds from now."""
+        owed = (self._right.owed_until(rank) - uptime()) / 1e9
+        return max(min(self._patience(rank), owed), 0.0)
 
     def _work(self) -> None:
         while True:
@@ -37,16 +52,23 @@ class Grants:
     def look(self, now: int) -> None:
         right, membership = self._right, self._membership
         granted, refusing = set(), set()
-        for rank, beat in membership.alive().items():
+        beats = membership.alive()
+        for rank, beat in beats.items():
             sent = membership.sent_after(beat)
+            right.note_heartbeat(rank, beat.reached, sent + _OWED)
             if sent + beat.grant > now:
                 if right.until(rank) <= now:
                     right.catch_up(beat.acted)
                 right.set_until(rank, sent + beat.grant)
                 granted.add(rank)
-            elif not beat.grant and now < sent + _AWAY:
+            elif not beat.grant and now < sent + _AWAY and self._patience(rank):
                 refusing.add(rank)
         lapsed = membership.peers.keys() - granted
+        states = {rank: beat.state for rank, beat in beats.items()} | {self._rank: membership.state}
+        outages = lapsed, {(rank, state.left_behind) for rank, state in states.items() if state.left_behind}
+        if outages != self._outages:
+            self._outages = outages
+            right.untie(self._now())
         if now > self._looked + _AWAY:
             self._back_since = now
         # Silence shows that a machine is gone only to a host that was there to hear it.
@@ -55,6 +77,6 @@ class Grants:
         ):
             self._back_since = None
         self._looked = now
-        self.awaited = sorted(refusing.difference(self._given_up()) if self._back_since is None else lapsed)
+        self.awaited = sorted(refusing if self._back_since is None else lapsed)
         until = min([now + _AWAY, *map(right.until, granted)])
         right.set_until(self._rank, 0 if self.awaited else until)

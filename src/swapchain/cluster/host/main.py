@@ -96,11 +96,13 @@ class Host:
             time,
             config.generation,
         )
-        self._membership.patience = self._bridge.patience
         self._majority = majority = Majority(
             context.folder.path, config.rank, self._membership, context.mirror
         )
-        self._grants = Grants(config.rank, context.right_to_serve, self._membership, self._bridge.silent)
+        self._grants = Grants(
+            config.rank, context.right_to_serve, self._membership, self._bridge.patience, time.unused
+        )
+        self._membership.patience = self._grants.grant_to
         self._controller = RunController(
             context, self._processes, self._injector, time, self._membership, self._bridge, majority, self._grants
         )  # fmt: skip

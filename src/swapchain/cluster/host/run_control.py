@@ -88,6 +88,7 @@ class RunController:
     def step(self) -> float:
         """Returns the wall seconds until the next step is needed, unless the nodes reach their limit first."""
         own, present, time = self._membership.state, self._membership.present(), self._time
+        own.left_behind = len(self._bridge.silent())
         own.closing |= any(state.closing for state in present.values())
         if own.closing and own.phase == "running" and self.load_stopped is None:
             self._next_check = self.load_stopped = min(self._next_check, time.unused())

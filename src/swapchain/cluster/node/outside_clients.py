@@ -1,6 +1,7 @@
 """Where outside programs, which live in wall time, meet a site, which lives in simulated time."""
 
 import select
+from collections.abc import Callable
 from threading import Event, Thread
 from time import monotonic
 from typing import Final, Protocol
@@ -9,6 +10,7 @@ from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.config import RunOptions
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.files.space import announced_full
+from swapchain.formats.scenario_model import micros
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -16,6 +18,7 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 _HOLD: Final = 0.05  # wall seconds from a pair's opening in which no lease ends unused, if no speed is given
 _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulated time to move
 _RETRY: Final = 0.02  # wall seconds, while the site has no right to serve
+_LOOK_AGAIN: Final = 500  # microseconds at least, for a refusal that waits for the other end
 # An outside client may ask for anything, for any time, so a drain gives it only so many base timeouts.
 _GRACE: Final = 20
 
@@ -79,6 +82,15 @@ class OutsideClients(Timer):
         self._last_chances[chance] = None
         self._runtime.set_timer(chance, pair.closes - 1)
 
+    def on_late_use(self, pair: Pair, refuse: Callable[[], None]) -> None:
+        """Only a pair that was under way when the machines' times came apart may be far behind at its other end."""
+        network, untied = self._endpoint.network, self._right.untied()
+        fade = micros(network.scenario.hardware.fade_ms)
+        if untied and pair.closes < untied + fade + network.base_timeout:
+            _Refusal(self._runtime, self._right, pair, refuse).on_timer(self._runtime.clock())
+        else:
+            refuse()
+
     def wait_for_use(self, now: int, chance: "LastChance") -> None:
         """Time stands still here until the pair is used, or the program has had its share of wall time."""
         del self._last_chances[chance]
@@ -139,6 +151,28 @@ class LastChance(Timer):
 
     def on_timer(self, now: int) -> None:
         self._clients.wait_for_use(now, self)
+
+
+class _Refusal(Timer):
+    """Says that a lease is over once it is over at the other end too, whose time may be behind."""
+
+    def __init__(
+        self, runtime: SocketRuntime, right: RightToServe, pair: Pair, refuse: Callable[[], None]
+    ) -> None:
+        super().__init__()
+        self._runtime = runtime
+        self._right = right
+        self._peer = pair.peer
+        self._over = pair.closes + runtime.node.network.clock_error
+        self._refuse = refuse
+
+    def on_timer(self, now: int) -> None:
+        runtime = self._runtime
+        late = int(runtime.now) - self._over
+        if late >= 0 and self._right.is_past(self._peer, self._over):
+            self._refuse()
+        else:
+            runtime.set_timer(self, now + max(late // 4, _LOOK_AGAIN))
 
 
 class _Cancel(Timer):
