@@ -114,6 +114,8 @@ class Store:
                 f"{self._path}: has ledger format {found}, newer than this swapchain's {FORMAT}; upgrade"
             )
         self._db.execute(f"PRAGMA synchronous = {'FULL' if durable else 'OFF'}")
+        # A site keeps its file open for hours, so it would keep all that these let it.
+        self._db.executescript("PRAGMA cache_size = 64; PRAGMA wal_autocheckpoint = 128")
         if found == FORMAT or (found and read_only):
             return
         if read_only:  # its writer has not made the tables yet
@@ -252,11 +254,11 @@ class Store:
     def append(self, time: int, frames: list[Frame]) -> None:
         self.overwrite(self.last()[0], [(time, _encode(frames))])
 
-    def take_in(self, logged: list[NumberedWrite]) -> int:
-        """Add those that follow on. Returns the number of writes."""
+    def take_in(self, logged: list[NumberedWrite], pack: bool = True) -> int:
+        """Add those that follow on. Returns the number of writes. A caller in a hurry may leave packing to the next."""
         with self._transaction("IMMEDIATE"):
             count, writes = self.following(logged)
-            self._add([write[2:] for write in writes])
+            self._add([write[2:] for write in writes], pack)
         return count
 
     def overwrite(self, after: int, writes: list[Write]) -> None:
@@ -271,14 +273,12 @@ class Store:
                 self._db.execute("DELETE FROM parts WHERE key >= ?", ((start + 1) * ID_NODES,))
             self._add(writes)
 
-    def _add(self, writes: list[Write]) -> None:
+    def _add(self, writes: list[Write], pack: bool = True) -> None:
         if not writes:
             return
         last, time, batch = self.last()[0] + len(writes), writes[-1][0], _encode(writes)
-        if (
-            self._db.execute("SELECT total(length(writes)) FROM batches").fetchone()[0] + len(batch)
-            < PACK_SIZE
-        ):
+        (unpacked,) = self._db.execute("SELECT total(length(writes)) FROM batches").fetchone()
+        if not pack or unpacked + len(batch) < PACK_SIZE:
             self._db.execute("INSERT INTO batches VALUES (?, ?, ?)", (last, time, batch))
             return
         writes, outlines = self._batches_after(0) + writes, self.packed()[1]

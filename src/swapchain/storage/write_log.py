@@ -93,7 +93,8 @@ class LapWriter:
 class _LapReader:
     """What one of the two files holds. It can follow a file that is being written."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, only: int | None) -> None:
+        self._only = only
         self.identity = (-1, 0)  # the lap's number and salt
         self.writes: dict[int, list[NumberedWrite]] = defaultdict(list)  # by site
         self._path = path
@@ -111,7 +112,8 @@ class _LapReader:
                 self._start(identity)
             while (batch := self._batch(file, self._size, end))[1] and batch[0] == identity:
                 for write in _decode(batch[1]):
-                    self.writes[write[0]].append(write)
+                    if self._only is None or write[0] == self._only:
+                        self.writes[write[0]].append(write)
                 self._size += -(-(_HEAD.size + len(batch[1])) // BLOCK) * BLOCK
         finally:
             os.close(file)
@@ -136,11 +138,14 @@ class _LapReader:
 
 
 class LogReader:
-    """Reads these laps, or else the whole log. Read a site's writes first and its `Store` afterwards: they may move."""
+    """Reads these laps, or else the whole log. Read a site's writes first and its `Store` afterwards: they may move.
 
-    def __init__(self, disks: Path, laps: range = range(2)) -> None:
+    A process that needs `only` one site's writes says so, since it would never give the others' memory back.
+    """
+
+    def __init__(self, disks: Path, laps: range = range(2), only: int | None = None) -> None:
         self._disks = disks
-        self._laps = [_LapReader(lap_file(disks, lap)) for lap in laps]
+        self._laps = [_LapReader(lap_file(disks, lap), only) for lap in laps]
 
     def read(self) -> dict[int, list[NumberedWrite]]:
         """By site, what the log holds now."""
@@ -158,10 +163,10 @@ class LogReader:
         return sorted(self._laps, key=lambda lap: lap.identity)
 
 
-def move(disk: Path, writes: list[NumberedWrite]) -> int:
+def move(disk: Path, writes: list[NumberedWrite], pack: bool = True) -> int:
     """Make these of the log's writes durable in a site's own file. Returns how many writes that holds."""
     with closing(Store(disk)) as store:
-        return store.take_in(writes)
+        return store.take_in(writes, pack)
 
 
 def move_all(
@@ -175,16 +180,17 @@ def move_all(
 def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> None:
     """`Store.roll_back` for a dead site, whose last write began at `last_time`. Hold the `lock`."""
     disks = disk.parent
-    move(disk, LogReader(disks).read_site(site))
+    move(disk, LogReader(disks, only=site).read_site(site))
     cuts = _read_cuts(disks)
     write_durably(cuts_file(disks), json.encode(cuts | {site: max(last_time, cuts.get(site, -1))}))
     with closing(Store(disk)) as store:
         store.roll_back(time, now)
 
 
-def remove(disks: Path, disk_of: Callable[[int], Path]) -> None:
-    """Move all of a log that nobody is writing, if there is one, and delete it."""
-    move_all(LogReader(disks).read(), lambda site, writes: with_reserve(partial(move, disk_of(site), writes)))
+def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> None:
+    """Move the rest of a log that nobody is writing, if there is one, and delete it. Somebody waits for that."""
+    logged = LogReader(disks, unmoved).read()
+    move_all(logged, lambda site, writes: with_reserve(partial(move, disk_of(site), writes, False)))
     for file in (lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)):  # the cuts must outlast the laps
         with suppress(FileNotFoundError):
             file.unlink()

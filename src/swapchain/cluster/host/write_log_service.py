@@ -82,7 +82,7 @@ class WriteLogService:
         if announced_full() or self._slots.error():
             return
         try:
-            self._remove()
+            self._remove(self._slots.unmoved_laps() or range(2))
         except (OSError, sqlite3.Error) as error:
             if not is_no_room(error):
                 raise

@@ -38,7 +38,7 @@ class RealDisk(Disk):
         while not slots.durable(self._slot):  # the previous incarnation's last write
             slots.wake_appender()
             sleep(0.001)
-        logged = LogReader(path.parent).read_site(site)
+        logged = LogReader(path.parent, slots.unmoved_laps(), site).read_site(site)
         self._store = when_there_is_room(self.open)
         self.count, following = self._store.following(logged)
         self._unmoved.extend(following)

@@ -183,6 +183,12 @@ class Slots:
         """Only for the holder of the log's lock."""
         self._cells[self._rows + _ROW * slot + _MOVED] = count
 
+    def unmoved_laps(self) -> range:
+        """Those that may hold a write that is durable by now, and is not in its site's file."""
+        last = self._cells[self._head + _LAP]
+        _fence()
+        return range(self._cells[self._head + _MOVED_LAP] + 1, last + 1)
+
     def last_time(self, slot: i64) -> i64:
         return self._cells[self._rows + _ROW * slot + _TIME]
 
