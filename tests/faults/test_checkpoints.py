@@ -3,7 +3,6 @@
 import os
 import pickle
 import signal
-import sqlite3
 import subprocess
 import sys
 from contextlib import closing
@@ -23,6 +22,7 @@ from swapchain.runtime.callback_timer import CallbackTimer
 from swapchain.runtime.event_queue import EventQueue
 from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import resume, simulate
+from swapchain.storage.store import Store
 
 ROUGH = ("amnesia", "--set", "hardware.swap_success=0.6", "--set", "protocol.scheduler=greedy")
 
@@ -31,8 +31,8 @@ def contents(path):
     """All that a run leaves which does not depend on wall time."""
     folder, found = RunFolder(path), {}
     for disk in sorted(folder.disks.glob("*.db")):
-        with closing(sqlite3.connect(disk)) as db:
-            found[disk.name] = db.execute("SELECT * FROM writes").fetchall()
+        with closing(Store(disk, read_only=True)) as store:
+            found[disk.name] = store.writes(0, 1 << 60)
     facts = folder.facts()
     found["facts"] = facts.end, facts.messages, facts.refusal_notes, facts.policy_errors, folder.faults()
     return found | {trace.name: trace.read_bytes() for trace in path.glob("traces/*.trace")}

@@ -153,10 +153,7 @@ class Checkpoints:
             folder.clients(node).write_bytes(files.clients)
         if files.writes or folder.disk(node).exists():
             with closing(Store(folder.disk(node))) as store:
-                store.roll_back(time - 1, 1 << 62)
-                for aside in folder.disks.glob(f"{node}.until-*"):
-                    if int(aside.name.rpartition("-")[2]) >= time:
-                        aside.unlink()
+                store.go_back(time - 1)
                 if files.writes is not None:
                     if store.last()[0] < files.writes:
                         raise self._unusable(f"needs more of {folder.disk(node)} than there is")

@@ -7,6 +7,7 @@ plain containers can be loaded. `setup.py` lets compiled classes be made blank, 
 A lambda cannot be saved. A `set` may come back in another order, so no result may depend on that.
 """
 
+import builtins
 import ctypes
 import pickle
 import re
@@ -18,6 +19,7 @@ from enum import Enum
 from functools import cache, partial
 from importlib import import_module
 from io import BytesIO
+from itertools import chain
 from operator import attrgetter
 from pathlib import Path
 from types import BuiltinMethodType, FunctionType, MethodType, ModuleType
@@ -93,6 +95,13 @@ def constants() -> dict[str, object]:
     }  # fmt: skip
 
 
+def prepare() -> None:
+    """Before forking nodes: look at every module now, or each node would copy all their pages to do so."""
+    for kind in chain.from_iterable(_classes().values()):
+        if _starts_blank(kind):
+            _reader(kind)
+
+
 class _Saver(pickle.Pickler):
     def __init__(self, file: BytesIO, folder: Any) -> None:
         super().__init__(file, _PROTOCOL)
@@ -158,6 +167,17 @@ def _modules() -> list[ModuleType]:
     return [module for name, module in sorted(sys.modules.items()) if name.startswith(_PACKAGES)]
 
 
+@cache
+def _classes() -> dict[str, list[type]]:
+    """By their plain names."""
+    classes: dict[str, list[type]] = {}
+    for module in (mypy_extensions, builtins, *_modules()):
+        for name, each in vars(module).items():
+            if isinstance(each, type) and each.__module__ == module.__name__:
+                classes.setdefault(name, []).append(each)
+    return classes
+
+
 def _is_ours(kind: object) -> bool:
     return isinstance(kind, type) and kind.__module__.startswith(_PACKAGES)
 
@@ -206,10 +226,7 @@ def _vec_type(kind: str) -> Any:
         return vec.__class_getitem__(_vec_type(inner[1]))  # type: ignore[attr-defined]
     if kind.endswith(" | None"):
         return _vec_type(kind.removesuffix(" | None")) | None
-    homes = [mypy_extensions, sys.modules["builtins"], *_modules()]
-    found = [
-        vars(home)[kind] for home in homes if getattr(vars(home).get(kind), "__module__", "") == home.__name__
-    ]
+    found = _classes().get(kind, [])
     if len(found) != 1:
         raise pickle.PicklingError(
             f"a checkpoint cannot hold a vec of {kind}: {len(found)} classes have that name"
