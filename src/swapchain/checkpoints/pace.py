@@ -11,10 +11,10 @@ _MOST_COST: Final = 0.02  # of the wall time
 class Pace:
     """`seconds` is the wall time between two. 0 means never. By default it grows where saving is slow."""
 
-    def __init__(self, seconds: float | None) -> None:
+    def __init__(self, seconds: float | None, first_cost: float) -> None:
         self._seconds = seconds
         self.due = inf  # on the monotonic clock
-        self.took(0)
+        self.took(first_cost)
 
     def took(self, cost: float) -> None:
         """One has been saved, and has held the run up for so long."""

@@ -11,12 +11,14 @@ from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles, build_of
 from swapchain.checkpoints.pace import Pace
 from swapchain.checkpoints.shared import shared_by
+from swapchain.cores import usable_cores
 from swapchain.failures import describe
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.planner import Planner
 
 _FILE: Final = "simulation"
+_COST_A_NODE: Final = 0.0012  # wall seconds, as on `continental`, until one has been measured
 
 
 class SimCheckpoints:
@@ -29,9 +31,10 @@ class SimCheckpoints:
         self._scenario = planner.network.scenario
         self._names = shared_by(planner) | {"folder": folder.path, "checkpoints": self}
         self._build = build_of(self._scenario)
-        self._pace = Pace(seconds)
+        self._pace = Pace(seconds, _COST_A_NODE * len(self._scenario.nodes))
         self._on = seconds != 0
         self._saver = 0  # its process
+        self._held_up = 0.0  # wall seconds, by the last flush and fork
 
     @contextmanager
     def taking_signals(self) -> Iterator[None]:
@@ -62,7 +65,8 @@ class SimCheckpoints:
             self._saver = os.fork() or self._write(simulation, time, files)
         except OSError as error:
             log(f"No checkpoint was saved: {describe(error)}")
-        self._pace.took(monotonic() - began)
+        self._held_up = monotonic() - began
+        self._pace.took(self._held_up)
 
     def load(self) -> Any:
         """Cuts the folder back. Returns the simulation, or None if that must start afresh."""
@@ -82,8 +86,12 @@ class SimCheckpoints:
             self.files.remove()
 
     def _reap(self, flags: int) -> None:
-        if self._saver and os.waitpid(self._saver, flags)[0]:
+        """The pages that the two processes share cost each about the same system time to copy."""
+        ended, _, usage = os.wait4(self._saver, flags) if self._saver else (0, 0, None)
+        if ended and usage is not None:
             self._saver, self.kept = 0, self.files.kept()
+            on_our_core = usage.ru_utime + usage.ru_stime if usable_cores() == 1 else 0
+            self._pace.took(self._held_up + usage.ru_stime + on_our_core)
 
     def _write(self, simulation: object, time: int, files: dict[int, NodeFiles]) -> NoReturn:
         try:

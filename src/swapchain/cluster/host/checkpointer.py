@@ -30,6 +30,7 @@ from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import Address, RpcConnection
+from swapchain.cores import usable_cores
 from swapchain.failures import describe
 from swapchain.files.space import log
 from swapchain.formats.folder import EngineFacts
@@ -40,6 +41,7 @@ from swapchain.runtime.trace_files import trace_length
 _PATIENCE: Final = 60.0
 _LAST_PATIENCE: Final = 15.0  # a batch system kills soon after it has warned
 _POLL_EVERY: Final = 0.002
+_COST_A_NODE: Final = 0.008  # of one core, as for the first checkpoint of `continental`
 
 
 class Checkpointer:
@@ -70,7 +72,10 @@ class Checkpointer:
         options, leads = self._context.config.options, self._context.config.rank == self._context.ranks[0]
         if not options.stay_up and options.checkpoint_s != 0:
             self._build = build_of(self._context.config.scenario)
-            pace = Pace(options.checkpoint_s if leads else 0)
+            pace = Pace(
+                options.checkpoint_s if leads else 0,
+                _COST_A_NODE * len(self._context.places) / usable_cores(),
+            )
             Thread(target=self._lead, args=(addresses, pace), daemon=True).start()
 
     def interrupt(self) -> None:
