@@ -10,9 +10,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from witness import record, session
+from witness import episodes, progress, record, session, times
 from witness.judge import CHECKS, judge
+from witness.network import ALL_SITES, RELAYS
 from witness.record import Line
+from witness.verdict import Verdict
 
 ROOT = Path(__file__).parents[1]
 TERMS = dict(deadline_ms=500, hold_ms=5, confirmed=True, min_fidelity=0.9, bases="XZ")
@@ -55,6 +57,18 @@ def note(**message):
     return Line(0, 0, "", "", -1, "note", message)
 
 
+def afterwards():
+    """`a` cancels a request that has ended, and is refused a small one, though not as `overloaded`."""
+    ended = next(message for label, _, message in conversation("a", "b", 0, True) if label == "status1")
+    said = {
+        "cancel": ("sent", {"type": "cancel", "peer": "b", "key": "calm", "ref": 5}),
+        "cancelled": ("got", ended | {"ref": 5}),
+        "idle": ("sent", {"type": "submit", "peer": "b", "key": record.IDLE_KEY, "ref": 4}),
+        "far": ("got", {"type": "refused", "reason": "unreachable", "retry_ms": 5, "ref": 4}),
+    }
+    return {label: Line(0, 0, "a", "red", 0, *rest) for label, rest in said.items()}
+
+
 def honest():
     """Lines by label. `a` and `b` are the sites' first connections, and `A` and `B` those after the restart."""
     lines = {}
@@ -68,6 +82,8 @@ def honest():
             lines["unknown"] = Line(0, 0, "a", "red", 0, "got", unknown)
             lines["calm"] = note(about="calm", excuse="")
             lines["signal"] = note(about="signal", signal="SIGKILL relays", survived=True)
+            lines["progress"] = note(about="progress", since="every machine is back", served=True)
+            lines |= afterwards()
             lines["recall"] = Line(0, 0, "a", "red", 0, "recall", {})
         site = name.lower()
         for label, what, message in conversation(site, "ba"[connection % 2], 100 + connection, name != site):
@@ -149,6 +165,63 @@ FORGERIES = [
     ("verdicts", "opened at both", "*.delivered0", {"type": "void"}),
     ("restored", "it took 404 ms", "b.measured", {"at_ms": 509}),
     ("survived", "did not get over it", "signal", {"survived": False}),
+    ("progress", "does not serve", "progress", {"served": False}),
+    ("idle", "refused while idle", "far", REFUSED),
+    ("clock", "went back", "a.measured", {"at_ms": 99}),
+    ("cancels", "never ended", "*.ended1", None),
+]
+
+
+def timeline(*said):
+    """Each line is a site with its connection's number, and what it sent or got, about request R unless it says."""
+    lines = []
+    for who, what, type_, facts in said:
+        usual = {"type": type_, "peer": "ab"[who[0] == "a"], "request": "R", "key": "k", "pair": "P"}
+        lines.append(Line(0, 0, who[0], "red", int(who[1]), what, usual | facts))
+    return numbered(lines)
+
+
+def opened(who, at_ms, **facts):
+    return who, "got", "opened", {"at_ms": at_ms, "closes_ms": at_ms + 10} | facts
+
+
+def another(who, at_ms):
+    return opened(who, at_ms, request="other", pair=f"at {at_ms}")
+
+
+def use(who, **answer):
+    type_ = "refused" if "reason" in answer else "measured"
+    return (who, "sent", "measure", {"ref": 1}), (who, "got", type_, answer | {"ref": 1})
+
+
+def crossed(forged):
+    """`a`'s use is sent before `b`'s refusal arrives, or, if forged, after it."""
+    (send, answer), refusal = use("a1", at_ms=105), use("b2", reason="lease_over")
+    return opened("a1", 100), opened("b2", 100), *([*refusal, send] if forged else [send, *refusal]), answer
+
+
+def submitted(deadline_ms):
+    accepted = {"incoming": False, "deadline_ms": deadline_ms}
+    return another("a1", 100), ("a1", "sent", "submit", {"ref": 2}), ("a1", "got", "accepted", accepted)
+
+
+HELLO = ("a3", "sent", "hello", {})
+CANCEL = ("a1", "sent", "cancel", {"ref": 3}), ("a1", "got", "status", {"ref": 3, "outcome": "open"})
+EXPIRED = ("a1", "got", "ended", {"outcome": "expired"})
+# A story, with a value that keeps the promise and one that breaks it.
+TIMELINES = [
+    ("too_late", "other end was refused", crossed, False, True),
+    (
+        "too_late",
+        "old stamp",
+        lambda t: (opened("a1", 100), another("b2", t), *use("a1", at_ms=105)),
+        155,
+        165,
+    ),
+    ("clock", "went back", lambda t: (another("a1", 100), HELLO, opened("a3", t)), 100, 99),
+    ("cancels", "ran on", lambda t: (*CANCEL, another("a1", 100), opened("b2", t), EXPIRED), 150, 151),
+    ("deadlines", "moved", lambda t: (*submitted(60), another("a1", 120), opened("b2", t)), 170, 171),
+    ("deadlines", "expired early", lambda t: (*submitted(300), EXPIRED, another("a1", t)), 350, 349),
 ]
 
 
@@ -170,12 +243,62 @@ def test_a_doctored_record_fails(check, words, labels, change):
     assert any(words in breach for breach in judge(doctored(labels, change))[check].breaches)
 
 
+@pytest.mark.parametrize(("check", "words", "story", "honest_value", "forged_value"), TIMELINES)
+def test_a_doctored_timeline_fails(check, words, story, honest_value, forged_value):
+    for value, expected in ((honest_value, []), (forged_value, [True])):
+        verdict = Verdict()
+        getattr(times, check)(record.History(timeline(*story(value))), verdict)
+        assert [words in breach for breach in verdict.breaches] == expected
+
+
+@pytest.mark.parametrize("hosts", [2, 3, 4, 5])
+def test_an_episode_loses_at_most_one_disk_and_brings_every_machine_back(hosts):
+    drawn = episodes.draw(1, 300, hosts, cuts=True)
+    assert drawn == episodes.draw(1, 300, hosts, cuts=True) != episodes.draw(2, 300, hosts, cuts=True)
+    told = [episode for story in episodes.STORIES.values() for episode in story(0, list(range(1, hosts)))]
+    moves = {
+        "pause": ({"running"}, "paused"),
+        "resume": ({"paused"}, "running"),
+        "kill": ({"running", "paused"}, "dead"),
+        "start": ({"dead"}, "running"),
+    }
+    for episode in drawn + told:
+        states, lost, cut = ["running"] * hosts, set(), False
+        for step in episode:
+            do = "kill" if step.how == "machine" else step.do
+            for rank in step.ranks if do in moves else ():
+                assert states[rank] in moves[do][0]
+                states[rank] = moves[do][1]
+            if step.how in ("empty", "backup", "any backup", "wipe", "rollback"):
+                lost.add(step.ranks)
+            cut = do == "cut" or (cut and do != "mend")
+        assert set(states) == {"running"} and len(lost) <= 1 and not cut
+    kinds = {step.do for episode in drawn for step in episode}
+    assert kinds >= {
+        *moves,
+        "cut",
+        "back_up",
+        "cancel_and_kill",
+        "kill_site",
+        "node_fault",
+        "expect_progress",
+    }
+
+
+def test_progress_is_expected_only_of_sites_with_a_route_on_the_running_machines():
+    placement = dict.fromkeys([*ALL_SITES, *RELAYS, "reef"], 1)
+    placement |= dict.fromkeys(["alder", "r00", "r01", "fir", "r02", "r03", "birch", "isle", "skerry"], 0)
+    assert progress.couples(placement | {"r01": 1}, [0]) == [("birch", "fir")]
+    assert len(progress.couples(placement, [0])) == 3
+    assert len(progress.couples(placement, [0, 1])) == 16
+
+
 def test_a_lossy_run_does_not_count_as_a_calm():
     assert judge(doctored("calm", {"excuse": "the channel loses messages"}))["calm"].status == "excused"
 
 
 def test_every_check_has_a_forgery():
-    assert {check for check, *_ in FORGERIES} == {check.__name__ for check in CHECKS}
+    assert {check for check, *_ in FORGERIES + TIMELINES} == {check.__name__ for check in CHECKS}
 
 
 @pytest.mark.parametrize(

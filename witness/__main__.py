@@ -11,17 +11,23 @@ from pathlib import Path
 
 from witness import record
 from witness.cluster import RunFailed
+from witness.episodes import STORIES
 from witness.judge import judge, show
 from witness.network import SWAP_SUCCESS
-from witness.session import observe
+from witness.session import LOSSES, Settings, observe
 
 
 def _arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m witness", description=__doc__)
     add = parser.add_argument
     add("--seed", type=int, default=random.randrange(10**6), help="draws network, load and faults (random)")
-    add("--seconds", type=float, default=60, help="wall seconds of faults (60)")
-    add("--hosts", type=int, default=1, choices=range(1, 9), metavar="N", help="hosts on this machine (1)")
+    add("--episodes", type=int, default=0, metavar="N", help="random sequences of machine faults (0)")
+    add("--story", action="append", default=[], choices=STORIES, help="a fixed sequence; may be repeated")
+    add("--seconds", type=float, help="wall seconds of node faults (60, or 5 after machine faults)")
+    hosts = "hosts on this machine (1, or 3 for a story, or drawn from 2 to 5 for episodes)"
+    add("--hosts", type=int, choices=range(1, 9), metavar="N", help=hosts)
+    cuts = "whether episodes also cut hosts off, which needs `ip` and user namespaces (drawn)"
+    add("--cuts", action=argparse.BooleanOptionalAction, help=cuts)
     add("--speed", default="0.25", help="simulated seconds per wall second, or auto (0.25)")
     add("--loss", type=float, help="the share of messages that are lost (drawn: 0, 0.003 or 0.02)")
     add("--scheduler", choices=SWAP_SUCCESS, help="as in a scenario (drawn)")
@@ -32,7 +38,28 @@ def _arguments() -> argparse.Namespace:
         parser.error(f"{arguments.out} already exists")
     if arguments.judge and not arguments.judge.is_file():
         parser.error(f"{arguments.judge} is not a file")
+    if arguments.hosts == 1 and (arguments.episodes or arguments.story):
+        parser.error("machine faults need at least two hosts")
     return arguments
+
+
+def _settings(arguments: argparse.Namespace) -> Settings:
+    """Draws from the seed whatever was left out."""
+    seed, episodes, stories = arguments.seed, arguments.episodes, arguments.story
+    rng = random.Random(f"machines {seed}")
+    hosts, cuts = rng.choice([2, 3, 3, 4, 5]), rng.random() < 0.6
+    seconds = 5 if episodes or stories else 60
+    return Settings(
+        seed=seed,
+        seconds=seconds if arguments.seconds is None else arguments.seconds,
+        hosts=arguments.hosts or (3 if stories else hosts if episodes else 1),
+        speed=arguments.speed,
+        loss=random.Random(seed).choice(LOSSES) if arguments.loss is None else arguments.loss,
+        scheduler=arguments.scheduler or random.Random(f"scheduler {seed}").choice(list(SWAP_SUCCESS)),
+        episodes=episodes,
+        stories=stories,
+        cuts=episodes > 0 and (cuts if arguments.cuts is None else arguments.cuts),
+    )
 
 
 def _holds(path: Path) -> bool:
@@ -47,21 +74,14 @@ def main() -> int:
         return 0 if _holds(arguments.judge) else 1
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is stopped on the way out
     folder = (arguments.out or Path(tempfile.mkdtemp(prefix="witness-"))).resolve()
-    print(f"Seed {arguments.seed}, on {arguments.hosts} host(s), in {folder}", flush=True)
+    settings = _settings(arguments)
+    print(f"Seed {settings.seed}, on {settings.hosts} host(s), in {folder}")
+    print(f"Scheduler {settings.scheduler}, loss {settings.loss}", flush=True)
     try:
-        summary = asyncio.run(
-            observe(
-                folder,
-                arguments.seed,
-                arguments.seconds,
-                arguments.hosts,
-                arguments.speed,
-                arguments.loss,
-                arguments.scheduler,
-            )
-        )
+        summary = asyncio.run(observe(folder, settings))
     except RunFailed as error:
         print(f"witness: {error}", file=sys.stderr)
+        print(f"The run was cut short. To see what broke before that: --judge {folder / 'record.jsonl'}")
         return 3
     held = _holds(folder / "record.jsonl")
     violations = sum(summary["violations"].values())

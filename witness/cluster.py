@@ -1,24 +1,26 @@
 """Runs the `swapchain` commands as a user would, on one host or on several that share this machine."""
 
 import asyncio
-import ctypes
 import json
 import os
 import random
 import secrets
 import shutil
-import signal
 import socket
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, suppress
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from pathlib import Path
+from signal import SIGCONT, SIGKILL
 
+from witness.processes import descendants, freeze, send, wait_until_still
 from witness.record import Message
+from witness.switch import Switch
 
 COMMAND = str(Path(sys.executable).with_name("swapchain"))
-PORTS_PER_HOST = 32
 TIMEOUT_S = 90
 
 
@@ -27,51 +29,103 @@ class RunFailed(Exception):
 
 
 class Cluster:
-    def __init__(self, folder: Path, hosts: int, speed: str) -> None:
+    def __init__(self, folder: Path, hosts: int, speed: str, cuts: bool = False) -> None:
         self.folder, self.count, self.speed = folder, hosts, speed
         self.out = folder / "run"
         self.host_folders = [self.out] if hosts == 1 else [self.out / f"host-{rank}" for rank in range(hosts)]
         self.hosts: dict[int, subprocess.Popen[bytes]] = {}
+        self.paused: dict[int, list[int]] = {}  # by machine: the processes to continue
+        self.backups: dict[int, list[Path]] = defaultdict(list)
+        self.switch = Switch(hosts) if cuts else None
         if hosts > 1:
-            first = _free_ports(hosts * PORTS_PER_HOST)
-            lines = [f"127.0.0.1:{first + rank * PORTS_PER_HOST}\n" for rank in range(hosts)]
+            first = _free_ports(2 * hosts)
+            addresses = self.switch.addresses if self.switch else ["127.0.0.1"] * hosts
+            lines = [f"{address}:{first + 2 * rank}\n" for rank, address in enumerate(addresses)]
             (folder / "hosts.txt").write_text("".join(lines))
             (folder / "run.key").touch(0o600)
             (folder / "run.key").write_text(secrets.token_hex(32))
 
-    def address(self, site: str) -> Message:
-        for host_folder in self.host_folders:
-            with suppress(FileNotFoundError):
-                return dict(json.loads((host_folder / "gateways" / f"{site}.json").read_text()))
+    def _on(self, rank: int) -> AbstractContextManager[None]:
+        return self.switch.inside(rank) if self.switch else nullcontext()
+
+    def address(self, site: str) -> tuple[Message, socket.socket]:
+        """With a socket on that site's machine."""
+        for rank, host_folder in enumerate(self.host_folders):
+            if self.count == 1 or rank in self.hosts:  # a dead machine's ports may be somebody else's by now
+                with suppress(FileNotFoundError), self._on(rank):
+                    return json.loads(
+                        (host_folder / "gateways" / f"{site}.json").read_text()
+                    ), socket.socket()
         raise FileNotFoundError(site)
 
-    async def _run(self, *words: object, allowed: tuple[int, ...] = (0,)) -> str:
+    async def _run(
+        self, *words: object, rank: int = 0, allowed: tuple[int, ...] = (0,), timeout_s: float = 600
+    ) -> str:
         argv = [COMMAND, *map(str, words)]
-        done = await asyncio.to_thread(subprocess.run, argv, capture_output=True, text=True, timeout=600)
+
+        def run() -> subprocess.CompletedProcess[str]:
+            with self._on(rank):
+                return subprocess.run(argv, capture_output=True, text=True, timeout=timeout_s)
+
+        try:
+            done = await asyncio.to_thread(run)
+        except subprocess.TimeoutExpired as error:
+            raise RunFailed(str(error)) from error
         if done.returncode not in allowed:
             raise RunFailed(f"{' '.join(argv)} exited with {done.returncode}: {done.stdout}{done.stderr}")
         return done.stdout
 
     async def up(self) -> None:
         """Starts every host that is not running, and waits until all of them are."""
-        scenario, options = self.folder / "scenario", ["--out", str(self.out), "--speed", self.speed]
         if self.count == 1:
-            await self._run("up", *([] if self.out.exists() else [scenario]), *options)
+            scenario = [] if self.out.exists() else [self.folder / "scenario"]
+            await self._run("up", *scenario, "--out", self.out, "--speed", self.speed)
             return
-        options += ["--up", "--hosts", str(self.folder / "hosts.txt"), "--key", str(self.folder / "run.key")]
         for rank in set(range(self.count)) - set(self.hosts):
-            with (self.folder / f"host-{rank}.log").open("a") as log:
-                argv = [COMMAND, "host", str(scenario), "--rank", str(rank), *options]
-                self.hosts[rank] = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self.start(rank)
+        await self.running()
+
+    def start(self, rank: int) -> None:
+        words = [
+            "host",
+            self.folder / "scenario",
+            "--rank",
+            rank,
+            "--out",
+            self.out,
+            "--speed",
+            self.speed,
+            "--up",
+        ]
+        words += ["--hosts", self.folder / "hosts.txt", "--key", self.folder / "run.key"]
+        with (self.folder / f"host-{rank}.log").open("a") as log, self._on(rank):
+            argv = [COMMAND, *map(str, words)]
+            self.hosts[rank] = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    async def running(self) -> None:
         give_up = time.monotonic() + TIMEOUT_S
         while time.monotonic() < give_up and all(host.poll() is None for host in self.hosts.values()):
             with suppress(RunFailed):
                 if list((await self.status())["machines"].values()) == ["running"] * self.count:
                     return
+        await self.save_statuses()
         raise RunFailed(f"the hosts did not come up; see {self.folder}/host-*.log")
 
-    async def status(self) -> Message:
-        return dict(json.loads(await self._run("status", self.host_folders[0], "--json")))
+    async def status(self, rank: int = 0, timeout_s: float = TIMEOUT_S) -> Message:
+        return dict(
+            json.loads(
+                await self._run("status", self.host_folders[rank], "--json", rank=rank, timeout_s=timeout_s)
+            )
+        )
+
+    async def save_statuses(self) -> None:
+        """Keeps what each host says of itself, for whoever looks into a failure."""
+        for rank, host in self.hosts.items():
+            try:
+                said = json.dumps(await self.status(rank, 15))
+            except RunFailed as error:
+                said = f"{error}\nThe host's exit status: {host.poll()}"
+            (self.folder / f"status-{rank}.txt").write_text(said + "\n")
 
     async def fault(self, *words: object) -> None:
         await self._run("fault", self.host_folders[0], *words)
@@ -88,14 +142,55 @@ class Cluster:
         host.wait()
         await asyncio.sleep(0.5)  # the kernel ends its nodes
         if lose_disk:
+            self.replace_folder(rank, None)
+
+    def pause(self, rank: int) -> None:
+        self.paused[rank] = freeze(self.hosts[rank].pid)
+
+    def resume(self, rank: int) -> None:
+        send(reversed(self.paused.pop(rank)), SIGCONT)
+
+    def kill_machines(self, ranks: Iterable[int]) -> None:
+        """All their processes stop before any dies, so that none sees another's death."""
+        hosts = [self.hosts.pop(rank) for rank in ranks]
+        for host in hosts:
+            freeze(host.pid)
+        pids = [pid for host in hosts for pid in [host.pid, *descendants(host.pid)]]
+        send(pids, SIGKILL)
+        wait_until_still(pids, "ZX")
+        for host in hosts:
+            host.wait()
+        self.paused = {rank: pids for rank, pids in self.paused.items() if rank in self.hosts}
+
+    def cut(self, losing: set[tuple[int, int]]) -> None:
+        assert self.switch
+        self.switch.cut(losing)
+
+    def back_up(self, rank: int) -> None:
+        """Copies a folder as it is at one instant, like a file system's snapshot, but for its sites' addresses."""
+        running = rank in self.hosts and rank not in self.paused
+        if running:
+            self.pause(rank)
+            wait_until_still(self.paused[rank], "TZX")
+        if self.host_folders[rank].exists():
+            backup = self.folder / "backups" / f"host-{rank}.{len(self.backups[rank])}"
+            shutil.copytree(self.host_folders[rank], backup)
+            for address in backup.glob("gateways/*.json"):
+                address.unlink()
+            self.backups[rank].append(backup)
+        if running:
+            self.resume(rank)
+
+    def replace_folder(self, rank: int, backup: Path | None) -> None:
+        if self.host_folders[rank].exists():  # a host may have died before it made one
             shutil.rmtree(self.host_folders[rank])
+        if backup:
+            shutil.copytree(backup, self.host_folders[rank])
 
     def kill(self) -> None:
         """Sends SIGKILL to every process of this cluster, and waits until they are gone."""
         while pids := self._processes():
-            for pid in pids:
-                with suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGKILL)
+            send(pids, SIGKILL)
             time.sleep(0.05)
         while self.hosts:
             self.hosts.popitem()[1].wait()
@@ -105,21 +200,7 @@ class Cluster:
 
     def _processes(self) -> list[int]:
         """`up` detaches its host, so look among our own descendants: see `adopt_orphans`."""
-        found, parents = [], [os.getpid()]
-        while parents:
-            for children in Path(f"/proc/{parents.pop()}/task").glob("*/children"):
-                with suppress(OSError):
-                    for pid in map(int, children.read_text().split()):
-                        parents.append(pid)
-                        if Path(f"/proc/{pid}/cmdline").read_bytes():  # a zombie has none
-                            found.append(pid)
-        return found
-
-
-def adopt_orphans() -> None:
-    """Keeps detached processes among our descendants, so that we kill ours and nobody else's."""
-    pr_set_child_subreaper = 36
-    ctypes.CDLL(None).prctl(pr_set_child_subreaper, 1, 0, 0, 0)
+        return descendants(os.getpid())
 
 
 def _free_ports(count: int) -> int:

@@ -8,6 +8,7 @@ from collections import Counter
 from contextlib import suppress
 from signal import SIGKILL, SIGSTOP
 
+from witness import progress
 from witness.cluster import TIMEOUT_S, Cluster
 from witness.network import DISTANT, LINKS, RELAYS, SITES
 from witness.program import Program, Recorder
@@ -28,7 +29,15 @@ MOMENTS = {
 
 
 class FaultDriver:
-    def __init__(self, cluster: Cluster, programs: dict[str, Program], recorder: Recorder, seed: int) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        placement: progress.Placement,
+        programs: dict[str, Program],
+        recorder: Recorder,
+        seed: int,
+    ) -> None:
+        self.placement = placement
         self.cluster, self.programs, self.recorder = cluster, programs, recorder
         self.seed, self.rng = seed, random.Random(f"{seed} storm")
         self.counts: Counter[str] = Counter()
@@ -42,24 +51,26 @@ class FaultDriver:
         until = time.monotonic() + seconds
         for kind in itertools.chain([self.rng.choice(SIGNALS)], rounds):
             # A generator for each fault, so that timing cannot shift the draws of later ones.
-            await self._inject(kind, random.Random(self.rng.random()))
+            await self.inject(kind, random.Random(self.rng.random()))
             await asyncio.sleep(self.rng.expovariate(2))
             if time.monotonic() > until:
                 break
         await self.cluster.fault("heal")
-        with suppress(TimeoutError):  # a site has not reconciled, which the checks will report
+        served = False
+        with suppress(TimeoutError):
             await asyncio.wait_for(self._wipe_in_sequence(random.Random(f"{self.seed} wipes")), 3 * TIMEOUT_S)
+            served = True
+        self.recorder.note("progress", since="the faults are healed", served=served)
 
     async def _wipe_in_sequence(self, rng: random.Random) -> None:
         """Two sites of one host are wiped, each once the other is whole. Then that host is replaced."""
         status = await self.cluster.status()
-        nodes = status["nodes"]
         couples = list(itertools.permutations([site for site in SITES if site != DISTANT], 2))
-        together = [(a, b) for a, b in couples if nodes[a]["machine"] == nodes[b]["machine"]]
+        together = [(a, b) for a, b in couples if self.placement[a] == self.placement[b]]
         sites = rng.choice(together or couples)
         while (await self.cluster.status())["time_ms"] < status["time_ms"] + SETTLING_MS:
             await asyncio.sleep(0.2)
-        await self._reconciled(SITES)
+        await progress.whole(self.programs, self.placement)
         for site in sites:
             program = self.programs[site]
             program.stays = True
@@ -67,7 +78,8 @@ class FaultDriver:
             await asyncio.gather(self._fault("wipe", site, "--for-ms", 20), self._time_restoring(program))
             program.stays = False
         if self.cluster.count > 1:
-            await self._lose_host(nodes[sites[0]]["machine"], lose_disk=True)
+            await progress.whole(self.programs, self.placement)
+            await self._lose_host(self.placement[sites[0]], lose_disk=True)
 
     async def _time_restoring(self, program: Program) -> None:
         await program.reconnected(program.connection)
@@ -80,7 +92,7 @@ class FaultDriver:
     async def _signal(self, kind: str, rng: random.Random) -> None:
         signals, nodes = Signals(self.cluster), rng.sample(SITES if "sites" in kind else RELAYS, 3)
         nodes = nodes[: 1 if "fork server" in kind else rng.randint(1, 3)]
-        self._log(kind, *nodes)
+        self.log(kind, *nodes)
         if "fork server" in kind:
             survived = await signals.fork_server(nodes[0], SIGKILL if "KILL" in kind else SIGSTOP)
         elif "KILL" in kind:
@@ -93,11 +105,11 @@ class FaultDriver:
 
     async def blackout(self) -> None:
         """Kills every process of the cluster at once, and starts it again."""
-        self._log("blackout")
+        self.log("blackout")
         self.cluster.kill()
         await self.cluster.up()
 
-    async def _inject(self, kind: str, rng: random.Random) -> None:
+    async def inject(self, kind: str, rng: random.Random) -> None:
         nodes = rng.sample(rng.choice([SITES, RELAYS, SITES + RELAYS]), rng.randint(1, 3))
         links = [node for link in rng.sample(LINKS, rng.randint(1, 5)) for node in link]
         one_way = ["--one-way"] * (rng.random() < 0.3)
@@ -115,13 +127,13 @@ class FaultDriver:
             case "slow":
                 await self._fault(kind, *links, "--by-ms", rng.choice([2, 10, 60]), *lasting)
             case "relay disk":
-                await self._lose_disk(rng.choice(["wipe", "rollback"]), rng.choice(RELAYS), lasting, rng)
+                await self.lose_disk(rng.choice(["wipe", "rollback"]), rng.choice(RELAYS), lasting, rng)
             case "wipe" | "rollback":
                 site = rng.choice(SITES)
                 # Until it has reconciled, only the site that last lost its disk may lose one again.
                 if self._all_restored or len(self.unrestored) == 1:
                     site = site if self._all_restored else self.unrestored[0]
-                    await self._lose_disk(kind, site, lasting, rng)
+                    await self.lose_disk(kind, site, lasting, rng)
                     self._await_restore([site])
             case "blackout":
                 await self.blackout()
@@ -140,29 +152,32 @@ class FaultDriver:
         async def wait() -> None:
             await asyncio.sleep(0.5)  # for the fault to take hold, so that the restarted site answers
             await self._reconciled(sites)
+            if self.cluster.count > 1:  # the mirrors too, before a whole folder may be lost
+                await progress.whole(self.programs, self.placement)
 
         if self.restoring:
             self.restoring.cancel()
         self.unrestored, self.restoring = sites, asyncio.create_task(wait())
 
-    async def _lose_disk(self, kind: str, node: str, lasting: list[object], rng: random.Random) -> None:
+    async def lose_disk(self, kind: str, node: str, lasting: list[object], rng: random.Random) -> None:
         if kind == "rollback":
             to_ms = (await self.cluster.status())["time_ms"] * rng.choice([rng.random(), 0.98])
             lasting = [*lasting, "--to-ms", round(to_ms)]
         await self._fault(kind, node, *lasting)
 
     async def _lose_host(self, rank: int, lose_disk: bool) -> None:
-        self._log("host-replaced" if lose_disk else "host-killed", rank)
+        self.log("host-replaced" if lose_disk else "host-killed", rank)
         await self.cluster.kill_host(rank, lose_disk)
         await self.cluster.up()
         if lose_disk:
             self._await_restore(SITES)
 
     async def _fault(self, *words: object) -> None:
-        self._log(*words)
+        self.log(*words)
         await self.cluster.fault(*words)
 
-    def _log(self, *words: object) -> None:
-        self.counts[str(words[0])] += 1
+    def log(self, *words: object, counted: str = "") -> None:
+        if words[0] != "#":
+            self.counts[f"{words[0]} {counted}".strip()] += 1
         with (self.cluster.folder / "faults.log").open("a") as log:
             print(f"{time.monotonic() - self.recorder.started:.2f}", *words, file=log)

@@ -1,6 +1,6 @@
 """Checks a record, and nothing else, against every promise."""
 
-from witness import pairs, requests, rules, streams
+from witness import pairs, requests, rules, streams, times
 from witness.record import History, Line
 from witness.verdict import Verdict
 
@@ -8,7 +8,11 @@ CHECKS = [
     pairs.agreement,
     pairs.entangled,
     pairs.uses,
+    times.too_late,
     pairs.terms,
+    times.deadlines,
+    times.cancels,
+    times.clock,
     streams.identities,
     requests.outcome,
     requests.durable,
@@ -23,6 +27,8 @@ CHECKS = [
     rules.verdicts,
     rules.restored,
     rules.survived,
+    rules.progress,
+    rules.idle,
 ]
 SHOWN = 3
 

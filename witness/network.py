@@ -20,21 +20,27 @@ ATTACHED = {
 SITES = list(ATTACHED)
 NOISY = "fir"  # All other pairs are perfect, so that a single wrong bit proves a broken pair.
 DISTANT = "yew"  # Too far for a `keep` pair.
-ISLAND = "isle"  # No route leads there.
+ISLAND = "isle"  # No route leads there from the other sites.
+# These two share a relay and have no built-in clients. So their route can be idle, and usually lies on one machine.
+ISLAND_SITES = [ISLAND, "skerry"]
+ALL_SITES = SITES + ISLAND_SITES
 LINKS = [
     *((f"r{r}{c}", f"r{r}{c + 1}") for r in range(ROWS) for c in range(COLUMNS - 1)),
     *((f"r{r}{c}", f"r{r + 1}{c}") for r in range(ROWS - 1) for c in range(COLUMNS)),
     *((site, relay) for site, relays in ATTACHED.items() for relay in relays),
 ]
+ISLAND_LINKS = [(site, "reef") for site in ISLAND_SITES]
+
+
+def peers_of(site: str) -> list[str]:
+    return [peer for peer in (SITES if site in SITES else ISLAND_SITES) if peer != site]
 
 
 def write_scenario(folder: Path, rng: random.Random, loss: float, scheduler: str) -> None:
     folder.mkdir(parents=True)
     swap_success = SWAP_SUCCESS[scheduler]
-    nodes = [f"{name},relay" for name in [*RELAYS, "reef"]] + [
-        f"{name},endpoint" for name in [*SITES, ISLAND]
-    ]
-    links = [f"{a},{b},{_delays(a, rng)},{0.9 if a == NOISY else 1}" for a, b in [*LINKS, (ISLAND, "reef")]]
+    nodes = [f"{name},relay" for name in [*RELAYS, "reef"]] + [f"{name},endpoint" for name in ALL_SITES]
+    links = [f"{a},{b},{_delays(a, rng)},{0.9 if a == NOISY else 1}" for a, b in LINKS + ISLAND_LINKS]
     demand = [
         f"{a},{b},{rng.randint(1, 2)},{'measure' if b == DISTANT else rng.choice(['keep', 'measure'])}"
         for a, b in itertools.combinations(SITES, 2)

@@ -18,13 +18,13 @@ class Result(NamedTuple):
     line: Line
 
 
-def _openings(history: History) -> dict[tuple[str, str], Line]:
+def openings_of(history: History) -> dict[tuple[str, str], Line]:
     return {(line.site, line.message["pair"]): line for line in history.got("opened")}
 
 
 def agreement(history: History, verdict: Verdict) -> None:
     """A delivered `keep` pair opened at both sites, under one lease."""
-    openings = _openings(history)
+    openings = openings_of(history)
     listening_ms: dict[int, float] = {}
     for line in history.got("opened"):
         here = line.message
@@ -49,7 +49,7 @@ def agreement(history: History, verdict: Verdict) -> None:
 
 def uses(history: History, verdict: Verdict) -> None:
     """A pair can be used once, by its own application, and only while its lease lasts."""
-    openings = _openings(history)
+    openings = openings_of(history)
     used: dict[tuple[str, str], Line] = {}
     for exchange in history.sent("measure", "teleport"):
         if not exchange.answers:

@@ -4,16 +4,20 @@ import asyncio
 import itertools
 import json
 import random
+import socket
 import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from witness.network import DISTANT, ISLAND, SITES
-from witness.record import PROBE_KEY, UNUSED_KEY, Line, Message, What
+from witness.network import DISTANT, ISLAND, SITES, peers_of
+from witness.record import IDLE_KEY, PROBE_KEY, UNUSED_KEY, Line, Message, What
 
 MOST_OPEN = 6
 MANY_PAIRS = 40
 STANDING_PAIRS = 1_000_000
+DAY_MS = 86_400_000
+IDLE_REQUESTS = 5
+Finder = Callable[[str], tuple[Message, socket.socket]]  # a site's address, and a socket that can reach it
 
 
 class Recorder:
@@ -21,6 +25,7 @@ class Recorder:
         self.lines: list[Line] = []
         self.serials = itertools.count(1)
         self.started = time.monotonic()
+        self.cancelled: set[str] = set()  # no program cancels these again, which would hide a lost cancel
 
     def add(self, site: str, app: str, connection: int, what: What, message: Message) -> None:
         wall_s = round(time.monotonic() - self.started, 4)
@@ -31,10 +36,10 @@ class Recorder:
 
 
 class Program:
-    def __init__(self, site: str, app: str, address: Callable[[str], Message], recorder: Recorder, seed: int):
+    def __init__(self, site: str, app: str, address: Finder, recorder: Recorder, seed: int):
         self.site, self.app, self.address, self.recorder = site, app, address, recorder
         self.rng = random.Random(f"{seed} {site} {app}")
-        self.peers = [peer for peer in SITES if peer != site]
+        self.peers = peers_of(site)
         self.neighbour = self  # another application at this site, which tries to use our pairs
         self.writer: asyncio.StreamWriter | None = None
         self.connection = 0
@@ -47,6 +52,8 @@ class Program:
         self.keys = itertools.count()  # alike in all programs, so that keys clash unless they are scoped
         self.working = False
         self.stays = False  # it does not hang up, so a new connection means that the site has restarted
+        self.keeps: Callable[[Line], bool] = lambda _: False  # whether to leave this opened pair unused
+        self.calls: dict[int, tuple[Message, asyncio.Future[Message]]] = {}  # by the command's `id`
 
     @property
     def settled(self) -> bool:
@@ -58,7 +65,15 @@ class Program:
         self.unanswered[ref] = command
         if self.writer:
             self._note("sent", command | {"ref": ref})
-            self.writer.write(json.dumps(command | {"ref": ref}).encode() + b"\n")
+            if not self.writer.is_closing():
+                self.writer.write(json.dumps(command | {"ref": ref}).encode() + b"\n")
+
+    def call(self, command: Message) -> asyncio.Future[Message]:
+        """The answer. That to a use never comes if the connection breaks first."""
+        answer: asyncio.Future[Message] = asyncio.get_running_loop().create_future()
+        self.calls[id(command)] = command, answer
+        self.send(command)
+        return answer
 
     def hang_up(self, rewind: float = 0, what: What = "closed") -> None:
         """Drops the connection, and forgets this share of what it has heard from each peer."""
@@ -76,8 +91,15 @@ class Program:
             await asyncio.sleep(self.rng.uniform(0.01, 0.15))
 
     async def _run_connection(self) -> None:
-        address = self.address(self.site)
-        reader, writer = await asyncio.open_connection(address["host"], address["port"])
+        address, near = self.address(self.site)
+        near.setblocking(False)
+        try:
+            await asyncio.get_running_loop().sock_connect(near, (address["host"], address["port"]))
+        except BaseException:
+            near.close()
+            raise
+        near.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        reader, writer = await asyncio.open_connection(sock=near)
         self.writer, self.connection = writer, next(self.recorder.serials)
         hello = {"type": "hello", "app": self.app, "after": dict(self.cursors)}
         self._note("sent", hello)
@@ -100,6 +122,10 @@ class Program:
     def _hear(self, message: Message) -> None:
         command = self.unanswered.pop(message.get("ref") or 0, {})
         type_, request = message["type"], message.get("request", "")
+        if (call := self.calls.pop(id(command), None)) and not call[1].done():
+            call[1].set_result(message)
+        if type_ == "status" and command.get("type") == "cancel":
+            self.recorder.cancelled.add(request)
         if type_ in ("accepted", "status") and request not in self.requests:
             self.requests[request] = self.unfinished[request] = message
             if not self.working and message["pairs"] == STANDING_PAIRS:
@@ -110,7 +136,7 @@ class Program:
             self.submitted.setdefault(request, command)
         elif type_ == "refused" and command.get("key") == PROBE_KEY and message["retry_ms"] is not None:
             self._retry(command)
-        elif type_ == "opened":
+        elif type_ == "opened" and not self.keeps(self.recorder.lines[-1]):
             self._use(message)
         elif type_ in ("delivered", "void", "ended"):
             peer = message["peer"]
@@ -145,7 +171,7 @@ class Program:
         draw = self.rng.random()
         if draw < 0.05:
             self.neighbour.send(use)
-        if draw > 0.85:  # near the end of the lease, or after it
+        if draw > 0.9 or shared.random() < 0.1:  # near the end of the lease, or after it
             asyncio.get_running_loop().call_later(self.rng.uniform(0, 0.2), self.send, use)
         else:
             self.send(use)
@@ -172,13 +198,15 @@ class Program:
                 self._submit()
 
     def _name(self, type_: str, request: Message) -> None:
+        if type_ == "cancel" and request["request"] in self.recorder.cancelled:
+            return
         self.send({"type": type_} | {name: request[name] for name in ("peer", "key", "incoming")})
 
     def _submit(self) -> None:
         rng = self.rng
         command: Message = {
             "type": "submit",
-            "peer": ISLAND if rng.random() < 0.02 else rng.choice(self.peers),
+            "peer": ISLAND if rng.random() < 0.02 and self.site in SITES else rng.choice(self.peers),
             "key": f"k{next(self.keys)}",
             "kind": rng.choice(["keep", "keep", "measure"]),
             "pairs": STANDING_PAIRS if rng.random() < 0.01 else rng.choice([1, 1, 2, 3, 8, MANY_PAIRS]),
@@ -186,7 +214,7 @@ class Program:
             "min_fidelity": rng.choice([0, 0, 0, 0.8, 0.99]),
         }
         if command["pairs"] == STANDING_PAIRS:
-            command["deadline_ms"] = 86_400_000  # only a cancel can end it
+            command["deadline_ms"] = DAY_MS  # only a cancel can end it
         if command["kind"] == "measure":
             command["bases"] = rng.choice(["XYZ", "XZ", "X", "Y", "Z"])
         else:
@@ -208,6 +236,43 @@ class Program:
             kind = "measure" if DISTANT in (self.site, peer) or self.site < peer else "keep"
             terms = {"kind": kind, "pairs": 1, "deadline_ms": 10_000}
             self.send({"type": "submit", "peer": peer, "key": PROBE_KEY} | terms)
+
+    def _fresh(self, peer: str, prefix: str, **terms: object) -> Message:
+        return {"type": "submit", "peer": peer, "key": f"{prefix}{next(self.keys)}"} | terms
+
+    async def _accepted(self, command: Message) -> Message:
+        """Sends a key until it is accepted, or refused for good."""
+        while (answer := await self.call(command)).get("retry_ms") is not None:
+            await asyncio.sleep(0.2)
+        return answer
+
+    async def _finished(self, answer: Message) -> None:
+        while answer.get("request") in self.unfinished:
+            await asyncio.sleep(0.02)
+
+    async def get_a_pair(self, peer: str) -> None:
+        """Returns once a new request has been delivered."""
+        while True:
+            command = self._fresh(peer, "pair", kind="measure", pairs=1, deadline_ms=5000, min_fidelity=0)
+            await self._finished(await self._accepted(command))
+            if (await self.call(dict(command))).get("outcome") == "delivered":
+                return
+            await asyncio.sleep(0.2)
+
+    async def ask_and_cancel(self, peer: str) -> None:
+        """Returns as the cancel of an endless request is answered."""
+        terms = {"kind": "keep", "pairs": STANDING_PAIRS, "deadline_ms": DAY_MS, "min_fidelity": 0}
+        command = self._fresh(peer, "long", hold_ms=2, **terms)
+        if (await self._accepted(command))["type"] == "status":
+            await asyncio.sleep(0.2)
+            await self.call({"type": "cancel", "peer": peer, "key": command["key"]})
+
+    async def try_an_idle_route(self, peer: str) -> None:
+        """Asks for far too much, and when that has ended, for single pairs in turn."""
+        for pairs in (100, 300, 1000, 10_000):
+            await self._finished(await self.call(self._fresh(peer, "much", pairs=pairs, deadline_ms=200)))
+        for _ in range(IDLE_REQUESTS):
+            await self._finished(await self.call(self._fresh(peer, IDLE_KEY, pairs=1, deadline_ms=200)))
 
     def reread_history(self) -> None:
         self.hang_up(rewind=1, what="recall")

@@ -6,7 +6,7 @@ from itertools import accumulate
 
 from witness.network import DISTANT
 from witness.pairs import ROUNDING
-from witness.record import UNUSED_KEY, History, Line, first_by
+from witness.record import IDLE_KEY, UNUSED_KEY, History, Line, first_by
 from witness.verdict import Verdict
 
 RESTORED_MS = 400
@@ -83,3 +83,20 @@ def survived(history: History, verdict: Verdict) -> None:
     for line in history.notes("signal"):
         verdict.counts[line.message["signal"]] += 1
         verdict.expect(line.message["survived"], "the cluster did not get over it", line)
+
+
+def progress(history: History, verdict: Verdict) -> None:
+    """The cluster delivers again once all its machines are back, and a majority delivers without the rest."""
+    for line in history.notes("progress"):
+        verdict.counts[line.message["since"]] += 1
+        verdict.expect(line.message["served"], "the cluster does not serve", line)
+
+
+def idle(history: History, verdict: Verdict) -> None:
+    """An idle route refuses nobody as `overloaded`, even after requests on it have expired."""
+    for submit in history.sent("submit"):
+        if submit.command.message["key"].startswith(IDLE_KEY) and submit.answers:
+            verdict.counts[submit.refusal or "accepted"] += 1
+            verdict.expect(
+                submit.refusal != "overloaded", "refused while idle", submit.command, *submit.answers
+            )

@@ -4,31 +4,45 @@ import asyncio
 import random
 import time
 from collections.abc import Awaitable
+from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 
-from witness import record
-from witness.cluster import TIMEOUT_S, Cluster, adopt_orphans
+from witness import episodes, record
+from witness.cluster import TIMEOUT_S, Cluster
 from witness.faults import FaultDriver
-from witness.network import SITES, SWAP_SUCCESS, write_scenario
+from witness.machines import MachineDriver
+from witness.network import ALL_SITES, ISLAND_SITES, write_scenario
+from witness.processes import adopt_orphans
 from witness.program import Program, Recorder
 from witness.record import Message
 
 APPS = ("red", "blue")
+LOSSES = [0, 0, 0.003, 0.02]
 
 
-async def observe(
-    folder: Path, seed: int, seconds: float, hosts: int, speed: str, loss: float | None, scheduler: str | None
-) -> Message:
+@dataclass(frozen=True)
+class Settings:
+    seed: int
+    seconds: float
+    hosts: int
+    speed: str
+    loss: float
+    scheduler: str
+    episodes: int
+    stories: list[str]
+    cuts: bool  # whether each host has a network namespace, so that hosts can be cut off
+
+
+async def observe(folder: Path, settings: Settings) -> Message:
     """Leaves the record in `folder`, and returns the summary of swapchain's own audit."""
+    seed, seconds, loss = settings.seed, settings.seconds, settings.loss
     rng = random.Random(seed)
-    drawn = rng.choice([0, 0, 0.003, 0.02])
-    loss = drawn if loss is None else loss
-    scheduler = scheduler or random.Random(f"scheduler {seed}").choice(list(SWAP_SUCCESS))
-    print(f"Scheduler {scheduler}, loss {loss}", flush=True)
-    write_scenario(folder / "scenario", rng, loss, scheduler)
+    rng.choice(LOSSES)  # the draw of the loss, which comes first
+    write_scenario(folder / "scenario", rng, loss, settings.scheduler)
     adopt_orphans()
-    cluster, recorder = Cluster(folder, hosts, speed), Recorder()
-    at = {site: [Program(site, app, cluster.address, recorder, seed) for app in APPS] for site in SITES}
+    cluster, recorder = Cluster(folder, settings.hosts, settings.speed, settings.cuts), Recorder()
+    at = {site: [Program(site, app, cluster.address, recorder, seed) for app in APPS] for site in ALL_SITES}
     for one, other in at.values():
         one.neighbour, other.neighbour = other, one
     programs = [program for both in at.values() for program in both]
@@ -36,12 +50,13 @@ async def observe(
     try:
         await cluster.up()
         listening += [asyncio.create_task(program.stay_connected()) for program in programs]
-        driver = FaultDriver(cluster, {site: both[0] for site, both in at.items()}, recorder, seed)
+        placement = {name: node["machine"] for name, node in (await cluster.status())["nodes"].items()}
+        driver = FaultDriver(cluster, placement, {site: both[0] for site, both in at.items()}, recorder, seed)
         await _under_load(programs, asyncio.sleep(max(seconds / 4, 3)))
         late = (await cluster.status())["late_share"]
         excuse = "the channel loses messages" if loss else f"{late:.3%} of messages were late" if late else ""
         recorder.note("calm", excuse=excuse)
-        await _under_load(programs, driver.inject_for(seconds))
+        await _under_load(programs, _inject(settings, driver, programs))
         await _probe_and_reread(driver, programs)
         print("Faults:", ", ".join(f"{count} {kind}" for kind, count in sorted(driver.counts.items())))
         _stop(listening)
@@ -49,6 +64,16 @@ async def observe(
     finally:
         cluster.kill()
         record.save(recorder.lines, folder / "record.jsonl")
+
+
+async def _inject(settings: Settings, driver: FaultDriver, programs: list[Program]) -> None:
+    home = driver.placement[ISLAND_SITES[0]]
+    others = [rank for rank in range(settings.hosts) if rank != home]
+    plan = [episode for story in settings.stories for episode in episodes.STORIES[story](home, others)]
+    plan += episodes.draw(settings.seed, settings.episodes, settings.hosts, settings.cuts)
+    if plan:
+        await MachineDriver(driver, programs).run(plan)
+    await driver.inject_for(settings.seconds)
 
 
 async def _under_load(programs: list[Program], meanwhile: Awaitable[None]) -> None:
@@ -63,6 +88,10 @@ async def _under_load(programs: list[Program], meanwhile: Awaitable[None]) -> No
 async def _probe_and_reread(driver: FaultDriver, programs: list[Program]) -> None:
     for program in programs:
         program.probe()
+    await _settle(programs)
+    with suppress(TimeoutError):  # the checks will say what is missing
+        site, peer = ISLAND_SITES
+        await asyncio.wait_for(driver.programs[site].try_an_idle_route(peer), TIMEOUT_S)
     await _settle(programs)
     for program in programs:
         program.reread_history()

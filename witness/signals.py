@@ -1,13 +1,12 @@
 """Real signals, sent by process id, and only to processes of the cluster that this program started."""
 
 import asyncio
-import os
 import signal
 import time
 from contextlib import suppress
-from pathlib import Path
 
 from witness.cluster import TIMEOUT_S, Cluster, RunFailed
+from witness.processes import parent, send
 
 
 class Signals:
@@ -18,14 +17,14 @@ class Signals:
 
     async def kill(self, nodes: list[str]) -> bool:
         pids = await self._pids(nodes)
-        self._send(pids, signal.SIGKILL)
+        send(pids, signal.SIGKILL)
         return bool(pids and await self._pids(nodes, but_not=pids))
 
     async def stop(self, nodes: list[str], seconds: float) -> bool:
         pids = await self._pids(nodes)
-        self._send(pids, signal.SIGSTOP)
+        send(pids, signal.SIGSTOP)
         await asyncio.sleep(seconds)
-        self._send(pids, signal.SIGCONT)
+        send(pids, signal.SIGCONT)
         return bool(pids and await self._pids(nodes))
 
     async def fork_server(self, node: str, number: signal.Signals) -> bool:
@@ -34,12 +33,12 @@ class Signals:
             return False
         pids, servers = await self._pids([node]), []
         with suppress(OSError):  # a fault has killed the node meanwhile
-            servers = [_parent(pid) for pid in pids]
-        self._send(servers, number)
-        self._send(pids, signal.SIGKILL)
+            servers = [parent(pid) for pid in pids]
+        send(servers, number)
+        send(pids, signal.SIGKILL)
         if number == signal.SIGSTOP:
             await asyncio.sleep(0.5)
-            self._send(servers, signal.SIGCONT)
+            send(servers, signal.SIGCONT)
         return bool(await self._pids([node], but_not=pids))
 
     async def _pids(self, nodes: list[str], but_not: list[int] | None = None) -> list[int]:
@@ -53,30 +52,3 @@ class Signals:
                 if running and all(v.get("state") == "up" and v["pid"] not in (but_not or ()) for v in views):
                     return [view["pid"] for view in views]
         return []
-
-    def _send(self, pids: list[int], number: signal.Signals) -> None:
-        for pid in pids:
-            with suppress(ProcessLookupError):
-                process = os.pidfd_open(pid)  # from here on, the number cannot pass to another process
-                try:
-                    if _is_descendant(pid):
-                        signal.pidfd_send_signal(process, number)
-                finally:
-                    os.close(process)
-
-
-def _parent(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
-
-
-def _is_descendant(pid: int) -> bool:
-    """Goes up and not down, because a list of children misses those whose parent is just dying."""
-    ancestor = pid
-    while ancestor > 1:
-        try:
-            ancestor = _parent(ancestor)
-        except OSError:  # it has ended; if that was an ancestor, the process has a new one by now
-            return ancestor != pid and _is_descendant(pid)
-        if ancestor == os.getpid():
-            return True
-    return False

@@ -1,0 +1,194 @@
+"""Carries out episodes of machine faults, with programs that act at the worst moments."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections.abc import Awaitable
+from contextlib import suppress
+from signal import SIGKILL
+
+from witness import progress
+from witness.cluster import TIMEOUT_S, RunFailed
+from witness.episodes import Step
+from witness.faults import FaultDriver
+from witness.network import ALL_SITES, DISTANT, SITES, peers_of
+from witness.processes import send
+from witness.program import Program
+from witness.record import Line, Message
+
+MOMENT_S = 3  # how long a step waits for its bad moment, before it goes ahead without
+WINDOW_MS = 4  # of a pair that is sure to be still open when its machine stops
+
+
+class MachineDriver:
+    def __init__(self, faults: FaultDriver, programs: list[Program]) -> None:
+        self.faults, self.cluster, self.recorder = faults, faults.cluster, faults.recorder
+        self.programs = {(program.site, program.app): program for program in programs}
+        self.placement = faults.placement
+        self.rng = random.Random()
+        self.pids: dict[str, int] = {}
+        self.last_cut: Step | None = None
+        self.restarted: set[int] = set()
+        self.lost_disk = False
+        self.late_uses: dict[int, list[Line]] = {}  # by machine: a pair's two openings, that machine's last
+        self.cancelling: list[asyncio.Task[None]] = []
+
+    async def run(self, episodes: list[list[Step]]) -> None:
+        for rank in range(self.cluster.count):
+            self.cluster.back_up(rank)
+        for number, episode in enumerate(episodes):
+            self.restarted, self.lost_disk = set(), False
+            self.pids = {name: node["pid"] for name, node in (await self.cluster.status())["nodes"].items()}
+            for place, step in enumerate(episode):
+                self.rng.seed(f"{self.faults.seed} {number} {place}")
+                if step.do not in ("node_fault", "expect_progress"):  # these log what they come to
+                    self.faults.log(f"machine-{step.do}", str(step).partition(" ")[2], counted=step.how)
+                await getattr(self, step.do)(step)
+                await asyncio.sleep(step.then_s)
+            await self._expect("every machine is back", self._all_back())
+        for task in self.cancelling:
+            task.cancel()
+
+    async def _all_back(self) -> None:
+        await self.cluster.running()
+        await progress.whole(self.faults.programs, self.placement)
+
+    async def _expect(self, since: str, serving: Awaitable[None], **facts: object) -> None:
+        started, served = time.monotonic(), False
+        with suppress(TimeoutError, RunFailed):
+            await asyncio.wait_for(serving, TIMEOUT_S)
+            served = True
+        took_s = round(time.monotonic() - started, 1)
+        self.recorder.note("progress", since=since, served=served, took_s=took_s, **facts)
+        self.faults.log("#", since, "and serves after" if served else "and does not serve after", took_s, "s")
+        if not served:
+            await self.cluster.save_statuses()
+            raise RunFailed(
+                f"{since}, and the cluster does not serve; see {self.cluster.folder}/status-*.txt"
+            )
+
+    async def expect_progress(self, _: Step) -> None:
+        """A majority serves the sites that have a route within it, if the manual says that it must."""
+        count, cut = self.cluster.count, self.last_cut
+        ranks = set(self.cluster.hosts) - set(self.cluster.paused)
+        if cut:
+            if cut.how or len(cut.ranks + cut.others) < count:
+                return  # the manual does not say which side goes on
+            ranks = max(ranks & set(cut.ranks), ranks & set(cut.others), key=len)
+        majority = count // 2 + 1
+        if self.lost_disk or len(ranks) - 1 < count - majority + 1:
+            ranks -= self.restarted  # they have not heard from enough others, or may wait for a mirror
+        between = progress.couples(self.placement, ranks)
+        if majority <= len(ranks) < count and between and not self.lost_disk:
+            between = self.rng.sample(between, min(4, len(between)))
+            serving = progress.served(self.faults.programs, between)
+            await self._expect("a majority is up", serving, machines=sorted(ranks), between=between)
+
+    async def node_fault(self, step: Step) -> None:
+        self.lost_disk = step.how in ("wipe", "rollback")
+        if self.lost_disk:
+            await self.faults.lose_disk(step.how, self.rng.choice(SITES), ["--for-ms", 20], self.rng)
+        else:
+            await self.faults.inject(step.how, self.rng)
+
+    async def back_up(self, step: Step) -> None:
+        self.cluster.back_up(step.ranks[0])
+
+    async def pause(self, step: Step) -> None:
+        await self._catch_open_pair(step.ranks)
+        for rank in step.ranks:
+            self.cluster.pause(rank)
+
+    async def resume(self, step: Step) -> None:
+        await self._use_late(step.ranks)
+        self.cluster.resume(step.ranks[0])
+
+    async def cut(self, step: Step) -> None:
+        await self._catch_open_pair(step.ranks)
+        self.last_cut = step
+        outward = set(itertools.product(step.ranks, step.others))
+        inward = set(itertools.product(step.others, step.ranks))
+        self.cluster.cut({"": outward | inward, "outward": outward, "inward": inward}[step.how])
+
+    async def mend(self, _: Step) -> None:
+        await self._use_late(self.last_cut.ranks if self.last_cut else ())
+        self.last_cut = None
+        self.cluster.cut(set())
+
+    async def kill(self, step: Step) -> None:
+        self.cluster.kill_machines(step.ranks)
+
+    async def start(self, step: Step) -> None:
+        (rank,) = step.ranks
+        self.restarted.add(rank)
+        if step.how != "intact":
+            self.lost_disk = True
+            backups = self.cluster.backups[rank]
+            choices = {"empty": None, "backup": backups[-1], "any backup": self.rng.choice(backups)}
+            self.cluster.replace_folder(rank, choices[step.how])
+        self.cluster.start(rank)
+
+    async def kill_site(self, step: Step) -> None:
+        if sites := self._sites_of(step.ranks[0]):
+            await self._find_pids(step.ranks[0])
+            self._kill_site(self.rng.choice(sites))
+
+    async def cancel_and_kill(self, step: Step) -> None:
+        """The kill comes just as the site answers a cancel, if it does so soon."""
+        (rank,) = step.ranks
+        sites = [site for site in self._sites_of(rank) if site != DISTANT]
+        if sites:
+            site = self.rng.choice(sites)
+            peer = self.rng.choice([peer for peer in peers_of(site) if peer != DISTANT])
+            await self._find_pids(rank)
+            self.cancelling.append(asyncio.create_task(self.faults.programs[site].ask_and_cancel(peer)))
+            await asyncio.wait(self.cancelling[-1:], timeout=MOMENT_S)
+            if step.how == "site":
+                self._kill_site(site)
+        if step.how == "machine":
+            self.cluster.kill_machines(step.ranks)
+
+    def _sites_of(self, rank: int) -> list[str]:
+        return [site for site in ALL_SITES if self.placement[site] == rank]
+
+    async def _find_pids(self, rank: int) -> None:
+        with suppress(RunFailed):  # its host is still starting
+            nodes = (await self.cluster.status(rank, MOMENT_S))["nodes"]
+            self.pids |= {name: node["pid"] for name, node in nodes.items()}
+
+    def _kill_site(self, site: str) -> None:
+        if pid := self.pids.pop(site, None):
+            send([pid], SIGKILL)
+
+    async def _catch_open_pair(self, ranks: tuple[int, ...]) -> None:
+        """Returns as a pair has opened, unused, both on one of these machines and elsewhere."""
+        caught: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        first: dict[str, Line] = {}
+
+        def inside(line: Line) -> bool:
+            return self.placement[line.site] in ranks
+
+        def keep(line: Line) -> bool:
+            opened: Message = line.message
+            if caught.done() or inside(line) == (self.placement[opened["peer"]] in ranks):
+                return False
+            if opened["closes_ms"] - opened["at_ms"] < WINDOW_MS:
+                return False
+            if (other := first.setdefault(opened["pair"], line)) is not line:
+                far, near = sorted([line, other], key=inside)
+                self.late_uses[self.placement[near.site]] = [far, near]
+                caught.set_result(None)
+            return True
+
+        for program in self.programs.values():
+            program.keeps = keep
+        await asyncio.wait([caught], timeout=MOMENT_S)
+        caught.cancel()
+
+    async def _use_late(self, ranks: tuple[int, ...]) -> None:
+        """The far end tries the pair first. Its answer comes before the near end's use is sent."""
+        for rank in ranks:
+            for line, patience_s in zip(self.late_uses.pop(rank, []), (1, 0.05), strict=False):
+                use = {"type": "measure", "pair": line.message["pair"], "basis": "Z"}
+                await asyncio.wait([self.programs[line.site, line.app].call(use)], timeout=patience_s)

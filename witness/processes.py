@@ -1,0 +1,86 @@
+"""Finds and signals processes, and only those that descend from this one."""
+
+import ctypes
+import os
+import signal
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+
+def adopt_orphans() -> None:
+    """Keeps detached processes among our descendants, so that we kill ours and nobody else's."""
+    pr_set_child_subreaper = 36
+    ctypes.CDLL(None).prctl(pr_set_child_subreaper, 1, 0, 0, 0)
+
+
+def send(pids: Iterable[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            process = os.pidfd_open(pid)  # from here on, the number cannot pass to another process
+            try:
+                if _is_descendant(pid):
+                    signal.pidfd_send_signal(process, number)
+            finally:
+                os.close(process)
+
+
+def descendants(root: int) -> list[int]:
+    """Those that have not ended, each before its own children."""
+    found, parents = [], [root]
+    while parents:
+        with suppress(OSError):
+            for children in Path(f"/proc/{parents.pop()}/task").glob("*/children"):
+                with suppress(OSError):
+                    for pid in map(int, children.read_text().split()):
+                        parents.append(pid)
+                        if _state(pid) != "Z":
+                            found.append(pid)
+    return found
+
+
+def freeze(root: int) -> list[int]:
+    """Stops a process and all below it. Returns those that were not stopped already."""
+    seen: list[int] = []
+    stopped: list[int] = []
+    while new := [pid for pid in [root, *descendants(root)] if pid not in seen]:
+        running = [pid for pid in new if _state(pid) != "T"]
+        send(running, signal.SIGSTOP)
+        seen += new
+        stopped += running
+    return stopped
+
+
+def wait_until_still(pids: list[int], states: str) -> None:
+    while any(_state(pid) not in states for pid in pids):
+        time.sleep(0.002)
+
+
+def parent(pid: int) -> int:
+    return int(_stat(pid)[1])
+
+
+def _state(pid: int) -> str:
+    """As `ps` shows it: `T` if stopped, and `Z` if it has ended."""
+    try:
+        return _stat(pid)[0]
+    except OSError:
+        return "Z"
+
+
+def _stat(pid: int) -> list[str]:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+
+
+def _is_descendant(pid: int) -> bool:
+    """Goes up and not down, because a list of children misses those whose parent is just dying."""
+    ancestor = pid
+    while ancestor > 1:
+        try:
+            ancestor = parent(ancestor)
+        except OSError:  # it has ended; if that was an ancestor, the process has a new one by now
+            return ancestor != pid and _is_descendant(pid)
+        if ancestor == os.getpid():
+            return True
+    return False
