@@ -168,7 +168,6 @@ FORGERIES = [
     ("progress", "does not serve", "progress", {"served": False}),
     ("idle", "refused while idle", "far", REFUSED),
     ("clock", "went back", "a.measured", {"at_ms": 99}),
-    ("cancels", "never ended", "*.ended1", None),
 ]
 
 

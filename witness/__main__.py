@@ -68,6 +68,12 @@ def _holds(path: Path) -> bool:
     return all(verdict.status in ("held", "excused") for verdict in verdicts.values())
 
 
+def _unbroken(path: Path) -> bool:
+    verdicts = judge(record.load(path), whole=False)
+    show(verdicts)
+    return not any(verdict.status == "BROKEN" for verdict in verdicts.values())
+
+
 def main() -> int:
     arguments = _arguments()
     if arguments.judge:
@@ -81,8 +87,7 @@ def main() -> int:
         summary = asyncio.run(observe(folder, settings))
     except RunFailed as error:
         print(f"witness: {error}", file=sys.stderr)
-        print(f"The run was cut short. To see what broke before that: --judge {folder / 'record.jsonl'}")
-        return 3
+        return 3 if _unbroken(folder / "record.jsonl") else 1
     held = _holds(folder / "record.jsonl")
     violations = sum(summary["violations"].values())
     print(f"swapchain's own audit, which the verdicts do not use: {violations} violations")

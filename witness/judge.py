@@ -30,13 +30,17 @@ CHECKS = [
     rules.progress,
     rules.idle,
 ]
+NEED_THE_END = [requests.outcome, requests.durable, requests.answered, requests.recovery]
 SHOWN = 3
 
 
-def judge(lines: list[Line]) -> dict[str, Verdict]:
+def judge(lines: list[Line], whole: bool = True) -> dict[str, Verdict]:
     history = History(lines)
     verdicts = {check.__name__: Verdict() for check in CHECKS}
     for check in CHECKS:
+        if check in NEED_THE_END and not whole:
+            verdicts[check.__name__].excuse = "the run was cut short"
+            continue
         check(history, verdicts[check.__name__])
     return verdicts
 

@@ -60,6 +60,11 @@ class Program:
         caught_up = self.writer is not None and self.cursors == self.furthest
         return caught_up and not self.unanswered and not self.unfinished
 
+    @property
+    def awaited(self) -> list[Message]:
+        """A few of the commands that have no answer, and of the requests that have not ended."""
+        return [*self.unanswered.values(), *self.unfinished.values()][:2]
+
     def send(self, command: Message) -> None:
         ref = next(self.recorder.serials)
         self.unanswered[ref] = command

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from witness import episodes, record
-from witness.cluster import TIMEOUT_S, Cluster
+from witness.cluster import TIMEOUT_S, Cluster, RunFailed
 from witness.faults import FaultDriver
 from witness.machines import MachineDriver
 from witness.network import ALL_SITES, ISLAND_SITES, write_scenario
@@ -82,7 +82,9 @@ async def _under_load(programs: list[Program], meanwhile: Awaitable[None]) -> No
     _stop(working)
     for program in programs:
         program.stop_working()
-    await _settle(programs)
+    if not await _settle(programs):
+        unsettled = {f"{p.app} at {p.site}": p.awaited for p in programs if not p.settled}
+        raise RunFailed(f"{TIMEOUT_S} s after the load stopped, programs still wait or differ: {unsettled}")
 
 
 async def _probe_and_reread(driver: FaultDriver, programs: list[Program]) -> None:
@@ -99,8 +101,8 @@ async def _probe_and_reread(driver: FaultDriver, programs: list[Program]) -> Non
     await _settle(programs)
 
 
-async def _settle(programs: list[Program]) -> None:
-    """Waits until all is quiet for a second. If it never is, the checks will say what is missing."""
+async def _settle(programs: list[Program]) -> bool:
+    """Waits until all is quiet for a second, and returns whether it ever is."""
     quiet_since = started = time.monotonic()
     while (now := time.monotonic()) < started + TIMEOUT_S:
         heard = {(p.app, p.site, peer): cursor for p in programs for peer, cursor in p.cursors.items()}
@@ -108,8 +110,9 @@ async def _settle(programs: list[Program]) -> None:
         if not (level and all(program.settled for program in programs)):
             quiet_since = now
         elif now >= quiet_since + 1:
-            return
+            return True
         await asyncio.sleep(0.05)
+    return False
 
 
 def _stop(tasks: list[asyncio.Task[None]]) -> None:

@@ -90,13 +90,11 @@ def cancels(history: History, verdict: Verdict) -> None:
     """Once a cancel is answered, only pairs that were already leased still open, after any crash too."""
     stamps = Stamps(history)
     last = {line.message["request"]: line for line in sorted(history.got("opened"), key=_at)}
-    ends = first_by("request", history.got("ended"))
     for cancel in history.sent("cancel"):
         if cancel.answer.get("type") != "status":
             continue
         answer, request = cancel.answers[0], cancel.answer["request"]
         verdict.counts[f"answered as {cancel.answer['outcome']}"] += 1
-        verdict.expect(request in ends, "the request never ended", answer)
         if request in last and (then := stamps.after(answer)):
             leased = _at(last[request]) <= _at(then) + FADE_MS
             verdict.expect(leased, "the request ran on", answer, then, last[request])
