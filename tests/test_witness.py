@@ -296,6 +296,14 @@ def test_a_lossy_run_does_not_count_as_a_calm():
     assert judge(doctored("calm", {"excuse": "the channel loses messages"}))["calm"].status == "excused"
 
 
+def test_only_the_checks_of_a_missing_phase_are_excused():
+    def excused(verdicts):
+        return {name for name, verdict in verdicts.items() if verdict.status == "excused"}
+
+    assert excused(judge([note(about="machine faults only")])) == {"calm", "restored", "survived"}
+    assert excused(judge([], whole=False)) == {"outcome", "durable", "answered", "recovery"}
+
+
 def test_every_check_has_a_forgery():
     assert {check for check, *_ in FORGERIES + TIMELINES} == {check.__name__ for check in CHECKS}
 

@@ -23,7 +23,7 @@ def _arguments() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(10**6), help="draws network, load and faults (random)")
     add("--episodes", type=int, default=0, metavar="N", help="random sequences of machine faults (0)")
     add("--story", action="append", default=[], choices=STORIES, help="a fixed sequence; may be repeated")
-    add("--seconds", type=float, help="wall seconds of node faults (60, or 5 after machine faults)")
+    add("--seconds", type=float, help="wall seconds of node faults (60, or 0 after machine faults)")
     hosts = "hosts on this machine (1, or 3 for a story, or drawn from 2 to 5 for episodes)"
     add("--hosts", type=int, choices=range(1, 9), metavar="N", help=hosts)
     cuts = "whether episodes also cut hosts off, which needs `ip` and user namespaces (drawn)"
@@ -38,6 +38,8 @@ def _arguments() -> argparse.Namespace:
         parser.error(f"{arguments.out} already exists")
     if arguments.judge and not arguments.judge.is_file():
         parser.error(f"{arguments.judge} is not a file")
+    if arguments.seconds == 0 and not (arguments.episodes or arguments.story):
+        parser.error("with --seconds 0 and no machine faults, there is nothing to check")
     if arguments.hosts == 1 and (arguments.episodes or arguments.story):
         parser.error("machine faults need at least two hosts")
     return arguments
@@ -48,7 +50,7 @@ def _settings(arguments: argparse.Namespace) -> Settings:
     seed, episodes, stories = arguments.seed, arguments.episodes, arguments.story
     rng = random.Random(f"machines {seed}")
     hosts, cuts = rng.choice([2, 3, 3, 4, 5]), rng.random() < 0.6
-    seconds = 5 if episodes or stories else 60
+    seconds = 0 if episodes or stories else 60
     return Settings(
         seed=seed,
         seconds=seconds if arguments.seconds is None else arguments.seconds,

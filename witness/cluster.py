@@ -108,6 +108,7 @@ class Cluster:
             with suppress(RunFailed):
                 if list((await self.status())["machines"].values()) == ["running"] * self.count:
                     return
+            await asyncio.sleep(1)
         await self.save_statuses()
         raise RunFailed(f"the hosts did not come up; see {self.folder}/host-*.log")
 

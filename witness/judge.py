@@ -31,17 +31,21 @@ CHECKS = [
     rules.idle,
 ]
 NEED_THE_END = [requests.outcome, requests.durable, requests.answered, requests.recovery]
+NEED_NODE_FAULTS = [rules.calm, rules.restored, rules.survived]
 SHOWN = 3
 
 
 def judge(lines: list[Line], whole: bool = True) -> dict[str, Verdict]:
     history = History(lines)
     verdicts = {check.__name__: Verdict() for check in CHECKS}
+    machines_only = history.notes("machine faults only")
     for check in CHECKS:
         if check in NEED_THE_END and not whole:
             verdicts[check.__name__].excuse = "the run was cut short"
-            continue
-        check(history, verdicts[check.__name__])
+        elif check in NEED_NODE_FAULTS and machines_only:
+            verdicts[check.__name__].excuse = "the run had no calm and no round of node faults"
+        else:
+            check(history, verdicts[check.__name__])
     return verdicts
 
 

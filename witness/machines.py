@@ -35,6 +35,7 @@ class MachineDriver:
         self.cancelling: list[asyncio.Task[None]] = []
 
     async def run(self, episodes: list[list[Step]]) -> None:
+        await self._expect("every machine has started", self._all_back())
         for rank in range(self.cluster.count):
             self.cluster.back_up(rank)
         for number, episode in enumerate(episodes):

@@ -16,7 +16,6 @@ MOST_OPEN = 6
 MANY_PAIRS = 40
 STANDING_PAIRS = 1_000_000
 DAY_MS = 86_400_000
-IDLE_REQUESTS = 5
 Finder = Callable[[str], tuple[Message, socket.socket]]  # a site's address, and a socket that can reach it
 
 
@@ -273,11 +272,12 @@ class Program:
             await self.call({"type": "cancel", "peer": peer, "key": command["key"]})
 
     async def try_an_idle_route(self, peer: str) -> None:
-        """Asks for far too much, and when that has ended, for single pairs in turn."""
-        for pairs in (100, 300, 1000, 10_000):
-            await self._finished(await self.call(self._fresh(peer, "much", pairs=pairs, deadline_ms=200)))
-        for _ in range(IDLE_REQUESTS):
-            await self._finished(await self.call(self._fresh(peer, IDLE_KEY, pairs=1, deadline_ms=200)))
+        """Asks for far too much again and again, and then for little. Each request waits for the last to end."""
+        for pairs in [2000] * 8 + [20] * 4:
+            command = self._fresh(
+                peer, IDLE_KEY, kind="measure", pairs=pairs, deadline_ms=100, min_fidelity=0
+            )
+            await self._finished(await self.call(command))
 
     def reread_history(self) -> None:
         self.hang_up(rewind=1, what="recall")

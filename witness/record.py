@@ -13,7 +13,7 @@ Message = dict[str, Any]
 What = Literal["sent", "got", "closed", "recall", "note"]
 EVENTS = ("accepted", "opened", "delivered", "void", "ended")
 PROBE_KEY = "calm"  # of the requests that are made once every fault has been undone
-IDLE_KEY = "idle"  # starts the keys of small requests that have their route to themselves
+IDLE_KEY = "idle"  # starts the keys of requests that have their route to themselves
 UNUSED_KEY = "never submitted"  # an answer about it shows that a ledger is reconciled
 
 

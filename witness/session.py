@@ -52,10 +52,13 @@ async def observe(folder: Path, settings: Settings) -> Message:
         listening += [asyncio.create_task(program.stay_connected()) for program in programs]
         placement = {name: node["machine"] for name, node in (await cluster.status())["nodes"].items()}
         driver = FaultDriver(cluster, placement, {site: both[0] for site, both in at.items()}, recorder, seed)
-        await _under_load(programs, asyncio.sleep(max(seconds / 4, 3)))
-        late = (await cluster.status())["late_share"]
-        excuse = "the channel loses messages" if loss else f"{late:.3%} of messages were late" if late else ""
-        recorder.note("calm", excuse=excuse)
+        if seconds:
+            await _under_load(programs, asyncio.sleep(max(seconds / 4, 3)))
+            late = (await cluster.status())["late_share"]
+            lateness = f"{late:.3%} of messages were late" if late else ""
+            recorder.note("calm", excuse="the channel loses messages" if loss else lateness)
+        else:
+            recorder.note("machine faults only")
         await _under_load(programs, _inject(settings, driver, programs))
         await _probe_and_reread(driver, programs)
         print("Faults:", ", ".join(f"{count} {kind}" for kind, count in sorted(driver.counts.items())))
@@ -73,7 +76,10 @@ async def _inject(settings: Settings, driver: FaultDriver, programs: list[Progra
     plan += episodes.draw(settings.seed, settings.episodes, settings.hosts, settings.cuts)
     if plan:
         await MachineDriver(driver, programs).run(plan)
-    await driver.inject_for(settings.seconds)
+    if settings.seconds:
+        await driver.inject_for(settings.seconds)
+    else:
+        await driver.cluster.fault("heal")
 
 
 async def _under_load(programs: list[Program], meanwhile: Awaitable[None]) -> None:
