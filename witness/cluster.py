@@ -40,8 +40,8 @@ class Cluster:
         if hosts > 1:
             first = _free_ports(2 * hosts)
             addresses = self.switch.addresses if self.switch else ["127.0.0.1"] * hosts
-            lines = [f"{address}:{first + 2 * rank}\n" for rank, address in enumerate(addresses)]
-            (folder / "hosts.txt").write_text("".join(lines))
+            self.addresses = [f"{address}:{first + 2 * rank}" for rank, address in enumerate(addresses)]
+            (folder / "hosts.txt").write_text("\n".join([*self.addresses, ""]))
             (folder / "run.key").touch(0o600)
             (folder / "run.key").write_text(secrets.token_hex(32))
 
@@ -86,18 +86,9 @@ class Cluster:
         await self.running()
 
     def start(self, rank: int) -> None:
-        words = [
-            "host",
-            self.folder / "scenario",
-            "--rank",
-            rank,
-            "--out",
-            self.out,
-            "--speed",
-            self.speed,
-            "--up",
-        ]
+        words = ["host", self.folder / "scenario", "--up", "--rank", rank, "--out", self.out]
         words += ["--hosts", self.folder / "hosts.txt", "--key", self.folder / "run.key"]
+        words += ["--speed", self.speed, "--wait", 10 * TIMEOUT_S]
         with (self.folder / f"host-{rank}.log").open("a") as log, self._on(rank):
             argv = [COMMAND, *map(str, words)]
             self.hosts[rank] = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)

@@ -72,19 +72,41 @@ class MachineDriver:
     async def expect_progress(self, _: Step) -> None:
         """A majority serves the sites that have a route within it, if the manual says that it must."""
         count, cut = self.cluster.count, self.last_cut
-        ranks = set(self.cluster.hosts) - set(self.cluster.paused)
-        if cut:
-            if cut.how or len(cut.ranks + cut.others) < count:
-                return  # the manual does not say which side goes on
-            ranks = max(ranks & set(cut.ranks), ranks & set(cut.others), key=len)
+        if cut and (cut.how or len(cut.ranks + cut.others) < count):
+            return  # the manual does not say which side goes on
+        ranks = self._within_reach()
         majority = count // 2 + 1
-        if self.lost_disk or len(ranks) - 1 < count - majority + 1:
-            ranks -= self.restarted  # they have not heard from enough others, or may wait for a mirror
+        if self.lost_disk or not majority <= len(ranks) < count:
+            return
+        if len(ranks) - 1 < count - majority + 1:  # too few for a host that starts
+            ranks -= self.restarted
+        for rank in sorted(ranks & self.restarted):
+            await self._expect(
+                "enough hosts are back for one to start", self._started(rank, ranks), machine=rank
+            )
         between = progress.couples(self.placement, ranks)
-        if majority <= len(ranks) < count and between and not self.lost_disk:
+        if len(ranks) >= majority and between:
             between = self.rng.sample(between, min(4, len(between)))
             serving = progress.served(self.faults.programs, between)
             await self._expect("a majority is up", serving, machines=sorted(ranks), between=between)
+
+    async def _started(self, rank: int, serving: set[int]) -> None:
+        """A host starts, or says that it waits for a machine that is away, since that one may have its mirror."""
+        away = set(range(self.cluster.count)) - self._within_reach()
+        while True:
+            with suppress(RunFailed):
+                status = await self.cluster.status(rank)
+                if status["phase"] == "running":
+                    return
+                if any(self.cluster.addresses[other] in status["waiting_for"] for other in away):
+                    serving.remove(rank)
+                    return
+            await asyncio.sleep(1)
+
+    def _within_reach(self) -> set[int]:
+        """The running machines, on the larger side of any cut."""
+        ranks, cut = set(self.cluster.hosts) - set(self.cluster.paused), self.last_cut
+        return max(ranks & set(cut.ranks), ranks & set(cut.others), key=len) if cut else ranks
 
     async def node_fault(self, step: Step) -> None:
         self.lost_disk = step.how in ("wipe", "rollback")

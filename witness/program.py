@@ -116,14 +116,14 @@ class Program:
             for command in list(self.submitted.values())[-2:]:
                 self.send(command)
         while (text := await reader.readline()).endswith(b"\n") and self.writer:
-            message = json.loads(text)
-            self._note("got", message)
-            self._hear(message)
+            self._note("got", json.loads(text))
+            self._hear(self.recorder.lines[-1])
 
     def _note(self, what: What, message: Message) -> None:
         self.recorder.add(self.site, self.app, self.connection, what, message)
 
-    def _hear(self, message: Message) -> None:
+    def _hear(self, line: Line) -> None:
+        message = line.message
         command = self.unanswered.pop(message.get("ref") or 0, {})
         type_, request = message["type"], message.get("request", "")
         if (call := self.calls.pop(id(command), None)) and not call[1].done():
@@ -140,7 +140,7 @@ class Program:
             self.submitted.setdefault(request, command)
         elif type_ == "refused" and command.get("key") == PROBE_KEY and message["retry_ms"] is not None:
             self._retry(command)
-        elif type_ == "opened" and not self.keeps(self.recorder.lines[-1]):
+        elif type_ == "opened" and not self.keeps(line):
             self._use(message)
         elif type_ in ("delivered", "void", "ended"):
             peer = message["peer"]

@@ -6,7 +6,7 @@ from witness.record import EVENTS, PROBE_KEY, Exchange, History, Line, first_by
 from witness.verdict import Verdict
 
 TERMS = ("kind", "pairs", "deadline_ms", "hold_ms", "confirmed", "min_fidelity", "bases")
-FOR_NOW = {"overloaded", "unreachable", "disk_full", "too_many_requests"}
+FOR_NOW = {"overloaded", "unreachable", "disk_full", "disk_error", "too_many_requests"}
 OF_A_USE = {"lease_over", "used", "not_yours", "unknown_pair"}
 REASONS = {
     "submit": FOR_NOW | {"too_far", "no_route", "low_fidelity", "key_conflict"},
