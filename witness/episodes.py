@@ -160,7 +160,7 @@ def _stale_mirror(home: int, others: list[int]) -> list[list[Step]]:
 
 def _late_use(home: int, others: list[int]) -> list[list[Step]]:
     """A machine is paused while a pair is open, and is sent a use once the other end has been refused."""
-    return [[Step("pause", (rank,), then_s=GONE_S), Step("resume", (rank,))] for rank in [home, *others]]
+    return [[Step("pause", (rank,), then_s=GONE_S), Step("resume", (rank,))] for rank in [home, *others] * 3]
 
 
 def _lost_cancel(home: int, others: list[int]) -> list[list[Step]]:

@@ -18,7 +18,7 @@ from witness.program import Program
 from witness.record import Line, Message
 
 MOMENT_S = 3  # how long a step waits for its bad moment, before it goes ahead without
-WINDOW_MS = 4  # of a pair that is sure to be still open when its machine stops
+WINDOW_MS = 12  # of a pair that is sure to be still open when its machine stops
 
 
 class MachineDriver:
