@@ -96,7 +96,7 @@ class MachineDriver:
         while True:
             with suppress(RunFailed):
                 status = await self.cluster.status(rank)
-                if status["phase"] == "running":
+                if status["machines"][self.cluster.addresses[rank]] == "running":
                     return
                 if any(self.cluster.addresses[other] in status["waiting_for"] for other in away):
                     serving.remove(rank)
