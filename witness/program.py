@@ -15,6 +15,8 @@ from witness.record import IDLE_KEY, PROBE_KEY, UNUSED_KEY, Line, Message, What
 MOST_OPEN = 6
 MANY_PAIRS = 40
 STANDING_PAIRS = 1_000_000
+PROGRESS_KEY = "pair"  # starts the keys of requests that show progress, and that no program cancels
+LONG_HISTORY = 5000  # events; programs that often read more again would swamp the run
 DAY_MS = 86_400_000
 Finder = Callable[[str], tuple[Message, socket.socket]]  # a site's address, and a socket that can reach it
 
@@ -188,7 +190,8 @@ class Program:
             await asyncio.sleep(self.rng.expovariate(8))
             draw = self.rng.random()
             if draw < 0.03 and not self.stays:
-                self.hang_up(rewind=self.rng.choice([0, 0, 0, 0.1, 1]))
+                most = LONG_HISTORY / max(LONG_HISTORY, sum(self.cursors.values()))
+                self.hang_up(rewind=self.rng.choice([0, 0, 0, 0.1, 1]) * most**2)
             elif len(self.unanswered) > 4 * MOST_OPEN:
                 continue
             elif draw < 0.13 and self.submitted:
@@ -202,7 +205,8 @@ class Program:
                 self._submit()
 
     def _name(self, type_: str, request: Message) -> None:
-        if type_ == "cancel" and request["request"] in self.recorder.cancelled:
+        spared = request["request"] in self.recorder.cancelled or request["key"].startswith(PROGRESS_KEY)
+        if type_ == "cancel" and spared:
             return
         self.send({"type": type_} | {name: request[name] for name in ("peer", "key", "incoming")})
 
@@ -257,7 +261,9 @@ class Program:
     async def get_a_pair(self, peer: str) -> None:
         """Returns once a new request has been delivered."""
         while True:
-            command = self._fresh(peer, "pair", kind="measure", pairs=1, deadline_ms=5000, min_fidelity=0)
+            command = self._fresh(
+                peer, PROGRESS_KEY, kind="measure", pairs=1, deadline_ms=5000, min_fidelity=0
+            )
             await self._finished(await self._accepted(command))
             if (await self.call(dict(command))).get("outcome") == "delivered":
                 return

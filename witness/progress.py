@@ -4,7 +4,7 @@ import asyncio
 import itertools
 from collections.abc import Iterable
 
-from witness.network import ALL_SITES, ISLAND_LINKS, LINKS, peers_of
+from witness.network import ALL_SITES, DISTANT, ISLAND_LINKS, LINKS, peers_of
 from witness.program import Program
 
 Placement = dict[str, int]  # each node's machine
@@ -39,5 +39,9 @@ async def whole(programs: dict[str, Program], placement: Placement) -> None:
     A site answers only from a reconciled ledger. A machine serves two of its own sites only while it has a mirror.
     """
     await asyncio.gather(*(program.reconciled() for program in programs.values()))
-    together = {placement[a]: (a, b) for a in ALL_SITES for b in peers_of(a) if placement[a] == placement[b]}
+    every = [(a, b) for a in ALL_SITES for b in peers_of(a) if placement[a] == placement[b]]
+    every.sort(
+        key=lambda couple: DISTANT not in couple
+    )  # each machine's last counts, and near sites are quicker
+    together = {placement[a]: (a, b) for a, b in every}
     await served(programs, list(together.values()))
