@@ -18,6 +18,7 @@ from witness.program import Program
 from witness.record import Line, Message
 
 MOMENT_S = 3  # how long a step waits for its bad moment, before it goes ahead without
+OVERLOAD_S = 10  # how long the programs go on submitting while a cluster is expected to serve
 WINDOW_MS = 12  # of a pair that is sure to be still open when its machine stops
 
 
@@ -57,9 +58,13 @@ class MachineDriver:
 
     async def _expect(self, since: str, serving: Awaitable[None], **facts: object) -> None:
         started, served = time.monotonic(), False
+        # The load is more than the network can carry, and overload may refuse a long route for as long as it lasts.
+        relief = asyncio.get_running_loop().call_later(OVERLOAD_S, self._let_submit, False)
         with suppress(TimeoutError, RunFailed):
             await asyncio.wait_for(serving, TIMEOUT_S)
             served = True
+        relief.cancel()
+        self._let_submit(True)
         took_s = round(time.monotonic() - started, 1)
         self.recorder.note("progress", since=since, served=served, took_s=took_s, **facts)
         self.faults.log("#", since, "and serves after" if served else "and does not serve after", took_s, "s")
@@ -68,6 +73,10 @@ class MachineDriver:
             raise RunFailed(
                 f"{since}, and the cluster does not serve; see {self.cluster.folder}/status-*.txt"
             )
+
+    def _let_submit(self, submits: bool) -> None:
+        for program in self.programs.values():
+            program.submits = submits
 
     async def expect_progress(self, _: Step) -> None:
         """A majority serves the sites that have a route within it, if the manual says that it must."""

@@ -52,6 +52,7 @@ class Program:
         self.unfinished: dict[str, Message] = {}
         self.keys = itertools.count()  # alike in all programs, so that keys clash unless they are scoped
         self.working = False
+        self.submits = True  # new requests, while it works
         self.stays = False  # it does not hang up, so a new connection means that the site has restarted
         self.keeps: Callable[[Line], bool] = lambda _: False  # whether to leave this opened pair unused
         self.calls: dict[int, tuple[Message, asyncio.Future[Message]]] = {}  # by the command's `id`
@@ -201,7 +202,7 @@ class Program:
                 self._name("ask", self.rng.choice(list(self.requests.values())))
             elif draw < 0.25 and self.unfinished:
                 self._name("cancel", self.rng.choice(list(self.unfinished.values())))
-            elif sum(not each["incoming"] for each in self.unfinished.values()) < MOST_OPEN:
+            elif self.submits and sum(not each["incoming"] for each in self.unfinished.values()) < MOST_OPEN:
                 self._submit()
 
     def _name(self, type_: str, request: Message) -> None:
