@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import itertools
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -354,3 +355,48 @@ def test_a_real_cluster_keeps_its_promises(tmp_path, hosts, loss, scheduler):
     options = ("--seconds", 6, "--speed", 0.1, "--loss", loss, "--hosts", hosts, "--scheduler", scheduler)
     done = witness("--seed", 1, *options, "--out", tmp_path / "run")
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_a_real_cluster_keeps_its_promises_when_machines_fail(tmp_path):
+    options = (
+        "--story",
+        "stale-mirror",
+        "--episodes",
+        1,
+        "--no-cuts",
+        "--speed",
+        0.1,
+        "--scheduler",
+        "calendar",
+    )
+    done = witness("--seed", 1, *options, "--out", tmp_path / "run")
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+ACROSS_A_SWITCH = """
+import itertools, socket
+from contextlib import suppress
+from witness.switch import Switch
+
+switch, ends = Switch(3), []
+for rank, address in enumerate(switch.addresses):
+    with switch.inside(rank):
+        ends.append(socket.socket(type=socket.SOCK_DGRAM))
+    ends[-1].bind((address, 9))
+    ends[-1].settimeout(2)
+for losing in (set(), {(0, 1)}, {(1, 2), (2, 1)}, set()):
+    switch.cut(losing)
+    lost = set(itertools.permutations(range(3), 2))
+    for sender, receiver in sorted(lost):
+        ends[sender].sendto(b"x", (switch.addresses[receiver], 9))
+        with suppress(TimeoutError):
+            ends[receiver].recv(1)
+            lost.remove((sender, receiver))
+    assert lost == losing, (lost, losing)
+"""
+
+
+@pytest.mark.skipif(not shutil.which("ip"), reason="ip is not installed")
+def test_a_cut_loses_exactly_the_packets_that_it_names():
+    done = subprocess.run([sys.executable, "-c", ACROSS_A_SWITCH], cwd=ROOT, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
