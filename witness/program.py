@@ -239,6 +239,10 @@ class Program:
         for request in self.unfinished.values():
             if request["pairs"] == STANDING_PAIRS:
                 self._name("cancel", request)
+        for command in list(self.unanswered.values()):
+            if command.get("pairs") == STANDING_PAIRS and command not in self.submitted.values():
+                # It may wait for admission for most of its day.
+                self.send({"type": "cancel", "peer": command["peer"], "key": command["key"]})
 
     def probe(self) -> None:
         for peer in self.peers:
