@@ -210,7 +210,7 @@ CANCEL = ("a1", "sent", "cancel", {"ref": 3}), ("a1", "got", "status", {"ref": 3
 EXPIRED = ("a1", "got", "ended", {"outcome": "expired"})
 # A story, with a value that keeps the promise and one that breaks it.
 TIMELINES = [
-    ("too_late", "other end was refused", crossed, False, True),
+    ("lease_over", "other end was refused", crossed, False, True),
     (
         "too_late",
         "old stamp",

@@ -9,6 +9,7 @@ CHECKS = [
     pairs.entangled,
     pairs.uses,
     times.too_late,
+    times.lease_over,
     pairs.terms,
     times.deadlines,
     times.cancels,

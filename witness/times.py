@@ -6,6 +6,7 @@ command's time from below. One that it got after some other line bounds that lin
 
 from bisect import bisect
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import accumulate
 
 from witness.network import FADE_MS
@@ -59,31 +60,39 @@ def clock(history: History, verdict: Verdict) -> None:
             )
 
 
+def _answered_uses(history: History) -> Iterator[tuple[Exchange, Line]]:
+    """Each with its pair's opening at that site."""
+    openings = openings_of(history)
+    for use in history.sent("measure", "teleport"):
+        if use.answers and (opened := openings.get((use.command.site, use.command.message["pair"]))):
+            yield use, opened
+
+
 def too_late(history: History, verdict: Verdict) -> None:
-    """No use succeeds that was sent after the other site had been seen to be past the lease."""
-    stamps, openings = Stamps(history), openings_of(history)
+    """No use succeeds that was sent after the other site had told a time well past the lease."""
+    stamps = Stamps(history)
+    for use, opened in _answered_uses(history):
+        there = stamps.before(use.command, opened.message["peer"])
+        # One site's time can lead another's by the delay between them, which is below this if they share a pair.
+        if there and _at(there) > opened.message["closes_ms"] + FADE_MS:
+            verdict.counts["sent long after the lease"] += 1
+            verdict.expect(use.refusal, "used with an old stamp", opened, there, use.command, use.answers[0])
+        elif not use.refusal:
+            verdict.counts["in time"] += 1
+
+
+def lease_over(history: History, verdict: Verdict) -> None:
+    """No use succeeds that was sent after the other end had been refused as `lease_over`."""
     over: dict[tuple[str, str], Line] = {}
     for use in history.sent("measure", "teleport"):
         if use.refusal == "lease_over":
             over.setdefault((use.command.site, use.command.message["pair"]), use.answers[0])
-    for use in history.sent("measure", "teleport"):
-        command, pair = use.command, use.command.message["pair"]
-        opened = openings.get((command.site, pair))
-        if not opened or not use.answers:
-            continue
-        peer, answer = opened.message["peer"], use.answers[0]
-        refusal, there = over.get((peer, pair)), stamps.before(command, peer)
-        if refusal and refusal.number < command.number:
-            verdict.counts["sent after the other end's lease_over"] += 1
-            verdict.expect(
-                use.refusal, "used after the other end was refused", opened, refusal, command, answer
-            )
-        # One site's time can lead another's by the delay between them, which is below this if they share a pair.
-        if there and _at(there) > opened.message["closes_ms"] + FADE_MS:
-            verdict.counts["sent long after the lease"] += 1
-            verdict.expect(use.refusal, "used with an old stamp", opened, there, command, answer)
-        elif not use.refusal:
-            verdict.counts["in time"] += 1
+    for use, opened in _answered_uses(history):
+        refusal = over.get((opened.message["peer"], opened.message["pair"]))
+        late = refusal and refusal.number < use.command.number
+        verdict.counts["sent after such a refusal" if late else "sent before any"] += 1
+        evidence = opened, refusal, use.command, use.answers[0]
+        verdict.expect(use.refusal or not late, "used after the other end was refused", *evidence)
 
 
 def cancels(history: History, verdict: Verdict) -> None:
