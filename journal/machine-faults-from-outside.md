@@ -31,7 +31,7 @@ programs keep that pair. With windows of 4 ms and one try for each machine, the 
 **Judge time by what the programs knew.** Only openings and uses carry a time. A time heard before a command was sent bounds the
 command from below, and the next time on the same stream bounds a line from above. That gives four checks with no access to the clock. I expected
 false alarms from the strict rule that no use succeeds once the other end was refused, since one site may lead another by a
-link's delay. I kept it strict, and it has raised none.
+link's delay. I kept it strict, and it made the two findings below.
 
 **An island.** Two sites with one relay and no built-in clients give an idle route, and a ledger that lies on one machine and can
 deliver while others sleep. My first trial of the idle route, four large requests and then single pairs, passed on the old code. A
@@ -47,7 +47,8 @@ witness's own. A cut points a neighbour entry at an address that nobody has, so 
 |---|---|---|
 | A majority does not serve | I read `phase`, which is the cluster's. The machine was waiting for its mirror, and said so. | Read the machine's own state. |
 | The cluster does not serve, at `--speed 0.25` with fifteen hosts on four cores | The programs cancelled the very requests that were to show progress, again and again. | Those are spared. |
-| The same, for the distant site under `auto` | The load kept its route overloaded, and the manual allows refusals then. | After 10 s of waiting, the programs stop submitting. The limit is still 90 s. |
+| A submit is never answered | An endless request with a day's deadline may wait most of that day for admission. | The programs cancel it when the load stops. |
+| No service for the distant site under `auto` | The load kept its route overloaded, and the manual allows refusals then. | After 10 s of waiting, the programs stop submitting. The limit is still 90 s. |
 
 Programs that often read their whole history again made one record of 770,000 lines. They now go back less far once they have heard 5,000 events.
 
@@ -58,6 +59,20 @@ Against 08233b4, compiled:
 | Run | Broken |
 |---|---|
 | `--seed 1 --story stale-mirror --scheduler calendar`, twice | Both times `order`, `identities`, `keys`, `statuses`, `resuming`, `clock`, `too_late`, `deadlines` and `cancels` |
-| `--seed 1 --story late-use --hosts 2 --scheduler calendar` | `too_late`: a use got the stamp 2,508 ms after the other end had been refused at 3,319 ms. Also `idle`. |
+| `--seed 1 --story late-use --hosts 2 --scheduler calendar` | `lease_over`, then a part of `too_late`: a use got the stamp 2,508 ms after the other end had been refused at 3,319 ms. Also `idle`. |
 | `--seed 1 --story lost-cancel`, under `calendar` and `greedy` | `cancels`: requests ran on for 55 simulated seconds, until the run was stopped. |
 | `--episodes 4` with seeds 7 and 8 | `cancels` |
+
+The trial of the idle route failed on the old code under `calendar` and `auto`, and passed under `greedy`.
+
+## What it found in the new code
+
+Twenty runs of a2b6ea8, with `--episodes 3 --speed 0.1` and seeds 101 to 120, six at a time on a busy machine: 16 held, one
+ended in my false alarm about admission, and three broke `lease_over`. Nothing else broke.
+
+| Seeds | What the programs saw | Result |
+|---|---|---|
+| 112 | The machine with the relays between two sites was killed. One site was refused 28 ms after the close. The other opened that pair 0.36 wall seconds later, and used it. With no link between them, nothing tied their times. | d13d6b6 holds the refusal back for such pairs. |
+| 110, 119, and one run on a single host | One end was refused 1 to 6 ms after the close, and the other end's later use was stamped 1 µs before it. | Kept, and the manual says so. Both stamps are true, and holding back every refusal would keep a blocking client late for ever. |
+
+I left the check strict, but apart from `too_late`, so that the second kind cannot hide a use with an old stamp.
