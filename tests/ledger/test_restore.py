@@ -12,13 +12,16 @@ from faults.rig import REPAIRED, SURE, UNREPAIRED, A, B, Run, audited, line, net
 from msgspec import msgpack
 
 from swapchain.formats import records
-from swapchain.formats.entries import DELIVERED, ID_NODES, Delivered, Frame, Opened, Request
+from swapchain.formats.entries import DELIVERED, ID_NODES, Delivered, Epoch, Frame, Opened, Request, Void
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Ask
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
-from swapchain.protocol.ledger.repair_messages import Chunk, FetchEntries
+from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.ledger.repair_messages import Chunk, FetchEntries, Outline
 from swapchain.protocol.ledger.restore import CHUNK
+from swapchain.protocol.ledger.stream import Stream, outlives
+from swapchain.protocol.packed_entry import pack
 from swapchain.sim.simulation import Simulation
 from swapchain.storage.store import Store
 
@@ -124,6 +127,35 @@ def test_the_largest_chunk_fits_a_message():
     huge = 2**62
     request = Request(huge, "k" * 64, huge, True, huge, huge, huge, True, 0.5, "XYZ", 65535)
     assert len(msgpack.encode(Chunk(FetchEntries(1, huge, huge, huge), [request] * CHUNK))) < 40_000
+
+
+def restarted(times, *more):
+    """A stream whose author has restarted so often, with an entry after its first `Epoch`."""
+    stream = Stream(Runtime(), B, 0, {})
+    stream.accept(0, [pack(each) for each in (Epoch(1), Void(1, 1), *map(Epoch, range(2, times + 1)), *more)])
+    return stream
+
+
+def test_an_outline_fits_a_message_after_any_number_of_restarts():
+    outline = restarted(20_000).outline()
+    assert len(msgpack.encode(outline)) < 10_000
+    assert outlives(outline, Outline(0, {})) and not outlives(outline, Outline(1, {0: 1}))
+
+
+@pytest.mark.parametrize(
+    ("restarts", "more", "kept"),
+    [(3000, (), 3001), (2900, (), 2901), (2900, (Void(2, 2),), 2901), (100, (Void(2, 2),), 0)],
+)
+def test_a_shortened_outline_leaves_no_divergent_entry(restarts, more, kept):
+    old = restarted(restarts, *more)
+    old.align(restarted(3000).outline())
+    assert old.length == kept
+
+
+def test_a_shortened_outline_of_an_old_disk_cuts_nothing():
+    current = restarted(3000)
+    current.align(restarted(1000).outline())
+    assert current.length == 3001
 
 
 def test_restored_entries_wait_for_no_group_commit(tmp_path):

@@ -10,6 +10,7 @@ class Outline(Struct, array_like=True, gc=False):
 
     length: int
     epochs: dict[int, int]  # the place of each `Epoch` entry, and its boot time
+    since: int = 0  # some of those before this place are left out
 
 
 class FetchEntries(Struct, array_like=True, gc=False):

@@ -13,6 +13,7 @@ from swapchain.protocol.ledger.repair_messages import Outline
 from swapchain.protocol.packed_entry import PackedEntry, pack, write_frame_head
 
 _MOST_EARLY: Final = 256
+_MOST_EPOCHS: Final = 512  # in an outline
 _PER_READ: Final = 4096  # entries
 _SMALLEST_RING: Final = 4
 _LARGE_RING: Final = 256  # one of this size is given back when it is empty
@@ -23,9 +24,12 @@ def outlives(stream: Outline, copy: Outline) -> bool:
 
     An author appends nothing after its `Epoch` until that is on both disks.
     """
-    length, epochs = stream.length, stream.epochs
-    agreed = [boot for place, boot in epochs.items() if place + 1 < length and place + 1 not in epochs]
-    return max(agreed, default=0) > max(copy.epochs.values(), default=0)
+    agreed = _agreed_epochs(stream.length, stream.epochs)
+    return max([stream.epochs[place] for place in agreed], default=0) > max(copy.epochs.values(), default=0)
+
+
+def _agreed_epochs(length: int, epochs: dict[int, int]) -> list[int]:
+    return [place for place in epochs if place + 1 < length and place + 1 not in epochs]
 
 
 class Stream:
@@ -69,7 +73,12 @@ class Stream:
         return max([boot for place, boot in self.epochs.items() if place < end], default=0)
 
     def outline(self) -> Outline:
-        return Outline(self.length, self.epochs.copy())
+        """It must fit a message, however often the author has restarted."""
+        if len(self.epochs) <= _MOST_EPOCHS:
+            return Outline(self.length, self.epochs.copy())
+        latest = sorted(self.epochs)[-_MOST_EPOCHS:]
+        places = sorted(_agreed_epochs(self.length, self.epochs))[-1:] + latest  # which `outlives` needs
+        return Outline(self.length, {place: self.epochs[place] for place in places}, latest[0])
 
     def append(self, entry: PackedEntry) -> None:
         if entry.tag == EPOCH_TAG:
@@ -102,10 +111,14 @@ class Stream:
     def align(self, other: Outline) -> None:
         """Cut off any suffix that diverges from the other end's version.
 
-        Each incarnation of the author starts with an `Epoch`, so two versions diverge at one.
+        Each incarnation of the author starts with an `Epoch`, so two versions diverge at one. If they may
+        diverge before all that the outline names, this disk is very old, and nothing of it is kept.
         """
         shared, epochs = min(other.length, self.length), other.epochs
         forks = [i for i in self.epochs | epochs if i < shared and self.epochs.get(i) != epochs.get(i)]
+        if other.since:
+            in_common = self.epochs.get(other.since) == epochs[other.since]
+            forks = [place for place in forks if place >= other.since] if in_common else [0]
         if forks:
             self.length = self.durable = self._written = min(forks)
             self.base = min(self.base, self.length)
