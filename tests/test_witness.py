@@ -3,7 +3,6 @@
 import asyncio
 import copy
 import itertools
-import re
 import shutil
 import subprocess
 import sys
@@ -201,6 +200,13 @@ def crossed(forged):
     return opened("a1", 100), opened("b2", 100), *([*refusal, send] if forged else [send, *refusal]), answer
 
 
+def led(ago_ms, used_ms):
+    """`b` is refused so long after the close, and then `a` uses the pair."""
+    delays = ("a0", "note", "", {"about": "delays", "ms": {"a b": 5, "b a": 9}})
+    refusal = use("b2", reason="lease_over", message=f"the lease ended {ago_ms} ms ago")
+    return delays, opened("a1", 100), opened("b2", 100), *refusal, *use("a1", at_ms=used_ms)
+
+
 def submitted(deadline_ms):
     accepted = {"incoming": False, "deadline_ms": deadline_ms}
     return another("a1", 100), ("a1", "sent", "submit", {"ref": 2}), ("a1", "got", "accepted", accepted)
@@ -211,6 +217,8 @@ CANCEL = ("a1", "sent", "cancel", {"ref": 3}), ("a1", "got", "status", {"ref": 3
 EXPIRED = ("a1", "got", "ended", {"outcome": "expired"})
 # A story, with a value that keeps the promise and one that breaks it.
 TIMELINES = [
+    ("lease_over", "other end was refused", lambda ms: led(ms, 109), 4.999, 5.0),
+    ("lease_over", "other end was refused", lambda ms: led(1, ms), 110, 110.1),
     ("lease_over", "other end was refused", crossed, False, True),
     (
         "too_late",
@@ -229,13 +237,6 @@ TIMELINES = [
 def witness(*arguments):
     command = [sys.executable, "-m", "witness", *map(str, arguments)]
     return subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
-
-
-def assert_promises_held(done):
-    """`lease_over` asks for more than the manual promises, as witness/README.md explains, so it alone may fail."""
-    failed = re.findall(r"^(?:BROKEN|UNTESTED) +(\w+)", done.stdout, re.MULTILINE)
-    only_that = failed == ["lease_over"] and ": 0 violations" in done.stdout
-    assert done.returncode == 0 or only_that, done.stdout + done.stderr
 
 
 def test_an_honest_record_passes_every_check():
@@ -361,7 +362,8 @@ def test_a_witness_that_is_held_up_does_not_take_that_for_quiet(monkeypatch):
 )
 def test_a_real_cluster_keeps_its_promises(tmp_path, hosts, loss, scheduler):
     options = ("--seconds", 6, "--speed", 0.1, "--loss", loss, "--hosts", hosts, "--scheduler", scheduler)
-    assert_promises_held(witness("--seed", 1, *options, "--out", tmp_path / "run"))
+    done = witness("--seed", 1, *options, "--out", tmp_path / "run")
+    assert done.returncode == 0, done.stdout + done.stderr
 
 
 def test_a_real_cluster_keeps_its_promises_when_machines_fail(tmp_path):
@@ -376,7 +378,8 @@ def test_a_real_cluster_keeps_its_promises_when_machines_fail(tmp_path):
         "--scheduler",
         "calendar",
     )
-    assert_promises_held(witness("--seed", 1, *options, "--out", tmp_path / "run"))
+    done = witness("--seed", 1, *options, "--out", tmp_path / "run")
+    assert done.returncode == 0, done.stdout + done.stderr
 
 
 ACROSS_A_SWITCH = """

@@ -12,7 +12,7 @@ from witness import episodes, record
 from witness.cluster import TIMEOUT_S, Cluster, RunFailed
 from witness.faults import FaultDriver
 from witness.machines import MachineDriver
-from witness.network import ALL_SITES, ISLAND_SITES, write_scenario
+from witness.network import ALL_SITES, ISLAND_SITES, route_delays, write_scenario
 from witness.processes import adopt_orphans
 from witness.program import Program, Recorder
 from witness.record import Message
@@ -42,6 +42,7 @@ async def observe(folder: Path, settings: Settings) -> Message:
     write_scenario(folder / "scenario", rng, loss, settings.scheduler)
     adopt_orphans()
     cluster, recorder = Cluster(folder, settings.hosts, settings.speed, settings.cuts), Recorder()
+    recorder.note("delays", ms=route_delays(folder / "scenario"))
     at = {site: [Program(site, app, cluster.address, recorder, seed) for app in APPS] for site in ALL_SITES}
     for one, other in at.values():
         one.neighbour, other.neighbour = other, one
