@@ -77,7 +77,7 @@ def drawn(seed):
 def expected(scenario):
     ask = scenario.arrivals[0].ask
     network = Network(scenario)
-    offer = Planner(network).offer(ask.src, ask.dst, need_of(ask))
+    offer = Planner(network).offer(ask.src, ask.dst, need_of(ask), ask.pairs)
     return offer, offer.estimate(network) if offer.plans else None
 
 

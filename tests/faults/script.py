@@ -91,7 +91,7 @@ class Script:
 
     def line(self, relays, *settings):
         """Make the network: a, r1, r2 and so on, and b, with 2 ms between neighbours."""
-        scenario = network(line(int(relays)), *SURE, *settings)
+        scenario = network(line(int(relays)), *SURE, "protocol.scheduler=calendar", *settings)
         self._planner = Planner(Network(scenario))
         self._names = self._planner.network.names
         # The nodes send to stand-ins that never run, from whose queues the script takes each message.

@@ -6,7 +6,7 @@ from swapchain.planning.planner import Planner, need_of
 
 def first_pair(planner: Planner, ask: Ask) -> tuple[int, int] | None:
     """Microseconds from the booking to the start, and from then until the pair opens. None if no route fits."""
-    offer = planner.offer(ask.src, ask.dst, need_of(ask))
+    offer = planner.offer(ask.src, ask.dst, need_of(ask), ask.pairs)
     if offer.circuits:
         circuit = offer.circuits[0].plan(ask.pairs)
         return circuit.table.lead, min(circuit.first_pair, micros(ask.deadline_ms))

@@ -1,11 +1,12 @@
 """The planner, which finds the routes and timetables that can serve a request, or says why there are none."""
 
+from math import fsum
 from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
 from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
-from swapchain.planning.circuits.choice import circuit_wins, circuits_may_serve, keeps_to_cutoff
-from swapchain.planning.circuits.plan import CircuitRoute
+from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
+from swapchain.planning.circuits.plan import CircuitRoute, is_prescribed
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
@@ -23,6 +24,7 @@ from swapchain.plugins.mistakes import Mistakes
 from swapchain.policies.loading import find_policy
 
 _MOST_OFFERS: Final = 200_000
+NO_CIRCUITS: Final = 1 << 62
 _DEAREST: Final = 1.6  # a further route may cost so many times the best one, for the same utility
 _LOSSY_PLAN: Final = 0.5  # a plan that loses this much to failed links and storage may suit a lower grade
 
@@ -49,6 +51,9 @@ class PlanSet:
     ) -> None:
         self.plans = plans
         self.circuits: list[CircuitRoute] = []  # if there are any, they serve in place of the timetables
+        self.circuits_from = NO_CIRCUITS  # for fewer pairs than this, the planner offers no circuits
+        self.choice: Choice | None = None
+        self.by_circuit: PlanSet | None = None  # the offer for more
         self.reason = reason
         self.note = note
         self.nearest = nearest
@@ -79,35 +84,63 @@ class Planner:
         self._custom_route = CustomRoute(network, protocol.route, self.mistakes) if protocol.route else None
         self._offers: dict[tuple[int, int, Need], PlanSet] = {}
 
-    def offer(self, src: int, dst: int, need: Need) -> PlanSet:
-        """The plans for a network in which every link works."""
+    def offer(self, src: int, dst: int, need: Need, pairs: int = 1) -> PlanSet:
+        """The plans for so many pairs, in a network in which every link works."""
         offer = self._offers.get((src, dst, need))
         if offer is None:
             if len(self._offers) >= _MOST_OFFERS:
                 self._offers.clear()
             offer = self._offers[src, dst, need] = self._first_offer(src, dst, need)
-        return offer
+        if pairs < offer.circuits_from:
+            return offer
+        if offer.choice is not None:
+            circuits = self._chosen_circuits(offer, offer.choice, need, pairs)
+            if not circuits:
+                return offer
+            offer.by_circuit = offer.by_circuit or self._with_circuits(offer, circuits)
+        return offer.by_circuit or offer
 
-    def detour(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
-        """Plans round the damage. They have circuits if those for the whole network do."""
+    def detour(self, src: int, dst: int, need: Need, avoid: Avoid, by_circuit: bool = False) -> PlanSet:
+        """Plans round the damage."""
         offer = self._timetables(src, dst, need, avoid)
-        if offer.plans and self.offer(src, dst, need).circuits:
-            return self._with_circuits(offer, self._circuits(offer, need, avoid))
-        return offer
+        return (
+            self._with_circuits(offer, self._circuits(offer, need, avoid))
+            if offer.plans and by_circuit
+            else offer
+        )
 
     def _first_offer(self, src: int, dst: int, need: Need) -> PlanSet:
-        offer = self._timetables(src, dst, need, frozenset())
-        if not offer.plans or not circuits_may_serve(self.network, offer.plans[0]):
+        """The timetables, with what is known at once of circuits."""
+        network, offer = self.network, self._timetables(src, dst, need, frozenset())
+        protocol = network.scenario.protocol
+        if not offer.plans or protocol.scheduler == "calendar":
+            return offer
+        if not network.greedy and not is_prescribed(network):
+            if protocol.order in ORDERS:  # a researcher's own order makes timetables
+                offer.choice = Choice(network, offer.plans[0])
+                offer.circuits_from = offer.choice.fewest if offer.choice.fewest <= MANY else NO_CIRCUITS
             return offer
         if src > dst:  # the sequencer books all circuits between two sites, so it decides for both
             theirs = self.offer(dst, src, need)
-            offer.circuits = theirs.circuits
-            return theirs if theirs.reason and theirs.nearest is None else offer
-        routes = self._circuits(offer, need, frozenset())
-        no_timetable = self.network.greedy or not keeps_to_cutoff(self.network, offer.plans[0])
-        if no_timetable or circuit_wins(self.network, routes[0], offer.plans[0]):
-            return self._with_circuits(offer, routes)
-        return offer
+            if theirs.reason and theirs.nearest is None:
+                return theirs
+            circuits = self._with_circuits(offer, theirs.circuits) if theirs.circuits else offer
+        else:
+            circuits = self._with_circuits(offer, self._circuits(offer, need, frozenset()))
+        if circuits.circuits:
+            offer.circuits_from, offer.by_circuit = 1, circuits
+        must = network.greedy or not keeps_to_cutoff(network, offer.plans[0])
+        return circuits if circuits.reason and must else offer
+
+    def _chosen_circuits(self, offer: PlanSet, choice: Choice, need: Need, pairs: int) -> list[CircuitRoute]:
+        src, dst = offer.plans[0].table.nodes[0], offer.plans[0].table.nodes[-1]
+        if src > dst:
+            return self.offer(dst, src, need, pairs).circuits
+        return (
+            choice.routes
+            if choice.circuit_wins(pairs, lambda: self._circuits(offer, need, frozenset()))
+            else []
+        )
 
     def _circuits(self, offer: PlanSet, need: Need, avoid: Avoid) -> list[CircuitRoute]:
         """Cheapest first, on the timetables' routes and on the quickest, which leaves segments most time to wait."""
@@ -122,19 +155,41 @@ class Planner:
             grades[0], need.hold, confirms, 0, need.min_fidelity, grades == [CONFIRMED]
         )
         routes = [CircuitRoute(self.network, path, requirements) for path in dict.fromkeys(paths) if path]
-        for route in routes:
-            route.rehearse()
         routes.sort(key=lambda route: route.cost_per_utility())
         return routes
 
     def _with_circuits(self, offer: PlanSet, routes: list[CircuitRoute]) -> PlanSet:
-        best = routes[0]
-        if not best.works:
-            return PlanSet([], *no_circuit(self.network, best))
-        offer.circuits = [
-            route for route in routes if route.cost_per_utility() <= _DEAREST * best.cost_per_utility()
-        ]
-        return offer
+        for route in routes:
+            route.rehearse()
+        routes = sorted(routes, key=lambda route: route.cost_per_utility())
+        if not routes[0].works:
+            return PlanSet([], *no_circuit(self.network, routes[0]))
+        circuits, dearest = PlanSet(offer.plans), _DEAREST * routes[0].cost_per_utility()
+        circuits.circuits = [route for route in routes if route.cost_per_utility() <= dearest]
+        return circuits
+
+    def cheaper_circuit(
+        self, best: CircuitRoute, known: list[Path], prices: Prices, avoid: Avoid
+    ) -> CircuitRoute | None:
+        """One on the route that seems cheapest at these prices, if that is new and does cost less."""
+        cost = best.cost_at(prices)
+        # Each node has about an even part of the cost, as it has of a timetable's.
+        scale = len(best.nodes) / fsum([prices.of(node) / self.network.memories[node] for node in best.nodes])
+        path = self._cheapest_path(best.nodes, scale, prices, avoid)
+        if not path or path in known:
+            return None
+        route = CircuitRoute(self.network, path, best.timing.requirements)
+        if route.cost_at(prices) < cost:
+            route.rehearse()
+        return route if route.cost_at(prices) < cost else None
+
+    def _cheapest_path(self, path: Path, scale: float, prices: Prices, avoid: Avoid) -> Path:
+        """Between the same sites. `scale` turns a surcharge into a share of a link's cost."""
+        if self._custom_route is not None:
+            return ()
+        memories = self.network.memories
+        shares = {node: scale * extra / memories[node] for node, extra in prices.surcharges.items()}
+        return self.router.cheapest(path[0], path[-1], shares, avoid)
 
     def _timetables(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
         network, router, custom = self.network, self.router, self._custom_route
@@ -185,10 +240,8 @@ class Planner:
         """The best timetables at these prices for a plan's route, and for the route that now seems cheapest."""
         network, path = self.network, plan.table.nodes
         # A link holds each of its nodes for about its round trip, which is that share of the route's.
-        scale = plan.round_trip / plan.cost_at(prices)
-        shares = {node: scale * extra / network.memories[node] for node, extra in prices.surcharges.items()}
-        other = self.router.cheapest(path[0], path[-1], shares, avoid)
-        paths = [path, other] if other and other != path and self._custom_route is None else [path]
+        other = self._cheapest_path(path, plan.round_trip / plan.cost_at(prices), prices, avoid)
+        paths = [path, other] if other and other != path else [path]
         plans: list[Plan] = []
         for path in paths:
             priced = TimetableSearch(

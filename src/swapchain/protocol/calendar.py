@@ -107,6 +107,14 @@ class Calendar:
             booked += float(self._booked[slot & self._size - 1])
         return booked / float(slots * self._memories)
 
+    def unbooked(self, now: i64, until: i64) -> i64:
+        """The whole memories that stay free of bookings for so long, and are not kept for extra tries."""
+        self._advance_to(now // self._slot)
+        most: i64 = 0
+        for slot in range(self._current, min(until // self._slot + 1, self._current + self._size)):
+            most = max(most, i64(self._booked[slot & self._size - 1]))
+        return max(self._memories - self._unbooked - most, 0) // _WHOLE
+
     def used(self) -> int:
         """The memory time that was booked in all the slots that are past."""
         return int(self._used) * int(self._slot) // _WHOLE

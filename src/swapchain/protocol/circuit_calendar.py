@@ -6,6 +6,7 @@ Circuits last long and are booked far ahead. Left alone they would fill a node, 
 from typing import Final
 
 from swapchain.protocol.calendar import Calendar, MemoryDemand
+from swapchain.protocol.interfaces import Timer
 
 _ROOM: Final = 0.5  # a circuit is taken only where the others have at most this share
 _REMEMBERED: Final = 20  # base timeouts for which a chain's booking shows that the node serves chains
@@ -16,6 +17,7 @@ class CircuitCalendar:
 
     def __init__(self, calendar: Calendar, memories: int, slot: int, base_timeout: int) -> None:
         self.last_chain = -1 << 60
+        self.watcher: Timer | None = None  # wants to know of each chain, while circuits use unbooked memories
         self._calendar: Final = calendar
         self._memories: Final = memories
         self._slot: Final = slot
@@ -27,10 +29,13 @@ class CircuitCalendar:
         circuits = self._own_calendar()
         one_more = MemoryDemand(self._slot, [(0, demand.length, 1.0)] if demand.length else [])
         while (later := int(circuits.earliest(now, one_more, start, False))) != start:
-            if now > self.last_chain + self._remembered:
+            if not self.serves_chains(now):
                 break
             start = self._calendar.earliest(now, demand, later, urgent)
         return start
+
+    def serves_chains(self, now: int) -> bool:
+        return now <= self.last_chain + self._remembered
 
     def book(self, demand: MemoryDemand, start: int, sign: int = 1) -> None:
         self._calendar.book(demand, start, sign)

@@ -52,4 +52,6 @@ class NodeContext:
         if circuit:
             return self.circuit_calendar.earliest(now, demand, soonest, urgent)
         self.circuit_calendar.last_chain = now
+        if self.circuit_calendar.watcher is not None:
+            self.runtime.set_timer_by(self.circuit_calendar.watcher, now)
         return self.calendar.earliest(now, demand, soonest, urgent)

@@ -23,6 +23,7 @@ from scipy.sparse import csr_array, diags_array, vstack
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.planning.capacity.demand import DemandClass
+from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.planning.prices import Prices
@@ -53,7 +54,10 @@ class Ceiling:
 def ceiling(planner: Planner, demand_classes: list[DemandClass], seconds: float = _SECONDS) -> Ceiling:
     """`demand_classes` must not be empty, and each must have plans."""
     time_up, settled = process_time() + seconds, True
-    plans = [[] if demand.offer.circuits else list(demand.offer.plans) for demand in demand_classes]
+    only_circuits = planner.network.greedy or is_prescribed(planner.network)
+    plans = [
+        [] if only_circuits and each.offer.circuits else list(each.offer.plans) for each in demand_classes
+    ]
     found = _Programme(planner, demand_classes, plans)
     for _ in range(_MOST_ROUNDS):
         if found.worth.max() <= 0:

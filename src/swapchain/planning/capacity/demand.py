@@ -29,6 +29,6 @@ def demand_classes(planner: Planner) -> list[DemandClass]:
     arrivals = Counter(arrival.ask for arrival in scenario.arrivals)
     found = []
     for ask in clients + arrivals:
-        offer = planner.offer(ask.src, ask.dst, need_of(ask))
+        offer = planner.offer(ask.src, ask.dst, need_of(ask), ask.pairs + max(clients[ask] - 1, 0))
         found.append(DemandClass(ask, clients[ask], arrivals[ask], offer))
     return found

@@ -1,44 +1,119 @@
-"""Decides between a timetable and a circuit for a route. journal/circuit-plans.md has the measurements."""
+"""Chooses between a timetable and a circuit by what a delivered pair costs.
 
-from math import prod
+The cost is a time. It has the memory time at the node that fills first, a little for that of all nodes, and some of the
+client's wait. The pairs that are wanted at once share that wait, and the time in which a circuit fills and empties, so
+the choice depends on their number. journal/choosing-by-cost.md has the measurements.
+"""
+
+from collections.abc import Callable
+from math import fsum, inf
 from typing import Final
 
+from swapchain.formats.entries import MEASURED
 from swapchain.formats.scenario_model import micros
-from swapchain.planning.circuits.plan import CircuitRoute, is_prescribed, is_shared
-from swapchain.planning.network import Network
-from swapchain.planning.orders import ORDERS
+from swapchain.planning.circuits.plan import CircuitRoute
+from swapchain.planning.network import UTILITY_EXPONENT, Network
+from swapchain.planning.timetables.expected import mean_fidelity, memory_times, timetable_rate
 from swapchain.planning.timetables.plan import Plan
+from swapchain.planning.tries import circuit_hop
 
-_GOOD_HOP: Final = 0.86  # the chance that one try and one swap both work
-_GOOD_SWAPS: Final = 0.6  # the chance that all of a route's swaps do
-# A circuit must be so many times cheaper, since it takes time to fill and to empty. Beside other sites' bookings it
-# also packs worse than chains do, and a timetable's estimate leaves out the time that aborts give back.
-_GAIN: Final = 1.3
-_SHARED_GAIN: Final = 5.0
-_MANY_TRIES: Final = 1000  # for one link pair. A circuit skips those that fail, so it need not be cheaper
+MANY: Final = 64  # pairs; more change the choice no further
+_ANY_NODE: Final = 0.3  # the price of memory time, where that at the fullest node costs 1
+_WAITING: Final = 0.5  # and that of the client's time
+_GAPS: Final = 1.5  # chains seldom leave a node's memories idle for more than so many times what they book
+_DOUBT: Final = 1.15  # a rehearsal seldom finds a circuit so many times cheaper than the formula does
+_GAIN: Final = 1.1  # a circuit must be so many times cheaper, since its relays take three times the CPU time
+_CHAINS: Final = 16  # that are drawn for a timetable's mean fidelity
 
 
-def circuits_may_serve(network: Network, plan: Plan) -> bool:
-    """Under `auto`, good hardware keeps its timetables without the cost of planning a circuit."""
-    protocol = network.scenario.protocol
-    if protocol.scheduler != "auto":
-        return network.greedy
-    if is_prescribed(network):
-        return True
-    if protocol.order not in ORDERS:  # a researcher's own order makes timetables
+class Choice:
+    """For two sites and one need. Demands are tried in rising order, so no answer depends on what was asked before."""
+
+    def __init__(self, network: Network, plan: Plan) -> None:
+        nodes, times = plan.table.nodes, memory_times(network, plan)
+        self.routes: list[CircuitRoute] = []
+        self._network: Final = network
+        self._plan: Final = plan
+        self._tries: Final = 1 / plan.chance if plan.chance else inf
+        self._shares: Final = [
+            (times[at] + network.slot) / network.memories[node] * self._tries for at, node in enumerate(nodes)
+        ]
+        self._least_shares: Final = _least_shares(network, plan)
+        self._wins = False
+        self.fewest = 1  # pairs, for which a circuit may win
+        while self.fewest <= MANY and not self._may_win((1 + _GAPS) * max(self._shares), self.fewest):
+            self.fewest *= 2
+
+    def circuit_wins(self, pairs: int, find_routes: Callable[[], list[CircuitRoute]]) -> bool:
+        while not self._wins and self.fewest <= min(pairs, MANY):
+            gap = 1 / max(timetable_rate(self._network, self._plan), 1e-300)
+            if self._may_win(gap, self.fewest):
+                self.routes = self.routes or find_routes()
+                self._wins = self._wins_for(gap, self.fewest)
+            self.fewest *= 1 if self._wins else 2
+        return self._wins and pairs >= self.fewest
+
+    def _may_win(self, gap: float, pairs: int) -> bool:
+        """Against chains that are so far apart. This spares the planning of most circuits that would lose."""
+        least, shares = max(self._least_shares), fsum(self._least_shares)
+        filling = self._plan.round_trip / len(self._shares)
+        circuit = self._circuit_cost(
+            least, shares * (1 + filling / least / pairs), self._plan.round_trip // 2, pairs
+        )
+        return circuit < self._timetable_cost(gap, pairs)
+
+    def _wins_for(self, gap: float, pairs: int) -> bool:
+        limit = self._timetable_cost(gap, pairs) / _utility(mean_fidelity(self._network, self._plan, _CHAINS))
+        for route in self.routes:
+            if self._cost_of(route, pairs) > _DOUBT * limit:
+                break
+            route.rehearse()
+            if route.works:
+                return self._cost_of(route, pairs) < limit
         return False
-    spans = network.along(plan.table.nodes)
-    swaps: float = network.swap_success ** (len(spans) - 1)
-    chance: float = swaps * prod([span.success for span in spans])
-    return swaps < _GOOD_SWAPS or bool(chance < _GOOD_HOP ** len(spans))
+
+    def _timetable_cost(self, gap: float, pairs: int) -> float:
+        plan: Plan = self._plan
+        until_open: int = plan.lead + plan.table.opens
+        return self._cost(gap, fsum(self._shares), until_open * self._tries, pairs)
+
+    def _cost_of(self, route: CircuitRoute, pairs: int) -> float:
+        if not route.works:
+            return inf
+        plan = route.plan(pairs)
+        gap = 1 / plan.rate
+        filled: float = route.usual.cost_per_pair * (1 + plan.table.drain / gap / pairs)
+        return self._circuit_cost(gap, filled, plan.table.lead + route.timing.opens, pairs) / _utility(
+            route.fidelity
+        )
+
+    def _circuit_cost(self, gap: float, memory_time: float, opens: int, pairs: int) -> float:
+        """A circuit leases nothing until the request is on both disks."""
+        agreed = 1.5 * self._plan.round_trip + 2 * self._network.disk
+        return (_GAIN if len(self._shares) > 2 else 1.0) * self._cost(
+            gap, memory_time, max(opens + gap, agreed), pairs
+        )
+
+    def _cost(self, gap: float, memory_time: float, until_open: float, pairs: int) -> float:
+        verdict = self._plan.round_trip + 2 * self._network.disk
+        return gap + _ANY_NODE * memory_time + _WAITING * (until_open + verdict) / pairs
 
 
-def circuit_wins(network: Network, route: CircuitRoute, plan: Plan) -> bool:
-    if not route.works or is_prescribed(network):
-        return route.works
-    many_tries = min([hop.chance for hop in route.timing.hops]) * _MANY_TRIES < 1
-    gain = 1 / _GAIN if many_tries else _SHARED_GAIN if is_shared(network) else _GAIN
-    return route.cost_per_utility() * gain < plan.cost_per_utility
+def _least_shares(network: Network, plan: Plan) -> list[float]:
+    """For each node, a circuit's memory time for a pair if nothing waits, and if a failed swap costs only two links."""
+    nodes, spans = plan.table.nodes, network.along(plan.table.nodes)
+    times, swap = [0.0] * len(nodes), network.swap_success if len(spans) > 1 else 1.0
+    for i, span in enumerate(spans):
+        for at in (i, i + 1):
+            times[at] += circuit_hop(network, span).period / span.success / swap
+    for at in [] if plan.table.grade == MEASURED else [0, -1]:
+        times[at] = max(times[at], plan.round_trip / 2)
+    return [times[at] / network.memories[node] for at, node in enumerate(nodes)]
+
+
+def _utility(fidelity: float) -> float:
+    utility: float = max((4 * fidelity - 1) / 3, 0.1) ** UTILITY_EXPONENT
+    return utility
 
 
 def keeps_to_cutoff(network: Network, plan: Plan) -> bool:

@@ -1,6 +1,6 @@
 """The circuits that one route can carry: a small one for a single pair, and larger ones as more are wanted."""
 
-from math import inf, log2, sqrt
+from math import fsum, inf, sqrt
 from typing import Final
 
 from swapchain.formats.scenario_model import micros
@@ -12,27 +12,28 @@ from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
+from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.stays import Stay
 from swapchain.planning.timetables.timing import Requirements
 from swapchain.planning.tries import MOST_TRIES, Hop, circuit_hop
 
 _MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
 # Of its fullest node. Above 1 that node has no more to give, but more memories at the others spare it waits.
-_SHARES: Final = (0.125, 0.25, 0.5, 1.0, 1.5, 3.0)
-_FAIR_SHARE: Final = (
-    0.25  # where there are other sites: a wide circuit packs badly, and holds up all their chains
-)
-_PAIRS_TO_FILL: Final = 32  # a circuit for so many pairs may fill a node all the same
+_SHARES: Final = [0.125, 0.25, 0.5, 1.0, 1.5, 3.0]
+_FAIR_SHARE: Final = 0.25  # a wide circuit packs badly, and holds up all other bookings
 _THRIFT: Final = (
     1.3  # a circuit that is smaller than it may be can cost so many times more a pair than a full one
 )
-_FAIR_THRIFT: Final = 4.0  # and one that keeps to its fair share so many times
+_FAIR_THRIFT: Final = 4  # and one that keeps to its fair share so many times
 _WORTH_MORE: Final = 1.02  # more memories must raise the rate by this factor
 _FAIR_LENGTH: Final = 0.7  # of the time that its pairs should take, whose number has been rounded up
 _END_USE: Final = 0.6  # of an end's memories for a circuit, which it books. Relays must book all of theirs
 _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
+_STUDY_PAIRS: Final = (
+    64  # a prescribed circuit for so many gets every memory, and one for 16 times as many that length
+)
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
 _TREES: Final = 3  # that are rehearsed, if none of them gives a pair
 _PAIRS: Final = 32  # after which a planner's rehearsal ends
@@ -49,15 +50,6 @@ def is_prescribed(network: Network) -> bool:
     """Whether the scenario says how circuits are to run, so that the planner must not second-guess it."""
     protocol = network.scenario.protocol
     return bool(protocol.policy) or protocol.cutoff_ms is not None
-
-
-def is_shared(network: Network) -> bool:
-    return len(network.endpoints) > 2
-
-
-def _is_study(network: Network) -> bool:
-    """A prescribed circuit that has the network to itself gets every memory, and starts all its links at once."""
-    return is_prescribed(network) and not is_shared(network)
 
 
 class CircuitSize:
@@ -84,9 +76,14 @@ class CircuitSize:
 
 
 class CircuitPlan:
-    """A circuit's table for so many pairs, with what its planner expects of it."""
+    """A circuit's table for so many pairs, with what its planner expects of it.
 
-    def __init__(self, path: Path, size: CircuitSize, pairs: int) -> None:
+    It runs at `size` where the memories are free, and books only those of `least`.
+    """
+
+    def __init__(
+        self, path: Path, size: CircuitSize, least: CircuitSize, pairs: int, alone: bool = False
+    ) -> None:
         timing, memories = size.timing, size.memories
         network, requirements = timing.network, timing.requirements
         lending = _lending(size)
@@ -97,17 +94,30 @@ class CircuitPlan:
                 left = min(left + lending, network.memories[path[0]])
             if i == len(timing.hops) - 1:
                 right = min(right + lending, network.memories[path[-1]])
-            start = 0 if _is_study(network) else timing.loads[i] - timing.loads[i] % (network.attempt or 1)
+            start = (
+                0 if is_prescribed(network) else timing.loads[i] - timing.loads[i] % (network.attempt or 1)
+            )
             links.append(CircuitLink(hop.period, min(left, right) + lending, left, right, start))
+        booked = [
+            min(
+                sum(least.memories[max(2 * at - 1, 0) : 2 * at + 1]),
+                sum(memories[max(2 * at - 1, 0) : 2 * at + 1]),
+            )
+            for at in range(len(path))
+        ]
         self.size: Final = size
+        self.least: Final = least
         self.rate: Final = size.rate
         self.first_pair: Final = size.first_pair
         self.table: Final = CircuitTable(
             path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade, requirements.strict,
             requirements.hold, requirements.confirms, timing.werner, requirements.min_werner, _lead(timing, links),
-            _length(size, links, pairs), timing.oldest + max([link.period for link in links]), lending,
+            _length(least, links, pairs, alone), timing.oldest + max([link.period for link in links]), lending,
+            tuple(booked),
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
+        self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
+        self.booked_at_ends: Final[tuple[float, float]] = booked[0] * _END_USE, booked[-1] * _END_USE
 
 
 class CircuitRoute:
@@ -122,7 +132,9 @@ class CircuitRoute:
             max(timings, key=lambda timing: timing.slack)
         ]
         sizes = [
-            CircuitSize(timing, all_memories(timing) if _is_study(network) else share_memories(timing, 1.0))
+            CircuitSize(
+                timing, all_memories(timing) if is_prescribed(network) else share_memories(timing, 1.0)
+            )
             for timing in fitting
         ]
         # A lone circuit should be quick, and one of many should be cheap.
@@ -132,19 +144,32 @@ class CircuitRoute:
         self.fidelity = self.usual.fidelity  # the mean
         self.works = self.timing.fits  # as far as is known
         self._correction = 1.0
+        self._sizes: Final[dict[float, CircuitSize]] = {}
         self._rehearsed = bool(network.scenario.protocol.policy)  # only the built-in ones can be
-        self._plans: Final[dict[int, CircuitPlan]] = {}
+        self._plans: Final[dict[tuple[int, bool], CircuitPlan]] = {}
 
     def cost_per_utility(self) -> float:
         return self.usual.cost_per_utility if self.works else inf
+
+    def cost_at(self, prices: Prices) -> float:
+        """What the least circuit books for one pair, at these prices and for the utility that the pair gives."""
+        if not self.works:
+            return inf
+        memories, plan = self.timing.network.memories, self.plan(1)
+        booked = [
+            plan.table.booked[at] * prices.of(node) / memories[node] for at, node in enumerate(self.nodes)
+        ]
+        return fsum(booked) / plan.least.rate * plan.least.cost_per_utility / plan.least.cost_per_pair
 
     def rehearse(self) -> None:
         """Correct the formula's rate, or find that the circuit gives no pair."""
         if self._rehearsed or not self.works:
             return
         self._rehearsed, self.works = True, False
+        self._sizes.clear()
+        self._plans.clear()
         for size in self._trees:
-            rehearsal = self._rehearsal(CircuitPlan(self.nodes, size, 1), 0)
+            rehearsal = self._rehearsal(CircuitPlan(self.nodes, size, size, 1), 0)
             rehearsal.play(_PAIRS + _ROUNDS * size.memories[0], _EVENTS)
             rehearsal.play(1, _MOST_EVENTS)
             filling = size.timing.opens - max([hop.period for hop in size.timing.hops])
@@ -171,29 +196,44 @@ class CircuitRoute:
     def _rehearsal(self, plan: CircuitPlan, take: int) -> Rehearsal:
         return Rehearsal(self.timing.network, plan.table, self.timing.in_turn, take)
 
-    def plan(self, pairs: int) -> CircuitPlan:
-        """The circuit to book when so many pairs are wanted. Like demands get the very same object."""
-        pairs = 1 << (min(max(pairs, 1), _MOST_PAIRS) - 1).bit_length()
-        if pairs not in self._plans:
-            self._plans[pairs] = CircuitPlan(self.nodes, self._size_for(pairs), pairs)
-        return self._plans[pairs]
+    def plan(self, pairs: int, alone: bool = False) -> CircuitPlan:
+        """The circuit to book when so many pairs are wanted. It is `alone` if nobody else seems to want the route.
 
-    def _size_for(self, pairs: int) -> CircuitSize:
-        """The smallest that is not wasteful, and either makes the pairs in a crossing's time or has its fair share."""
-        timing, best = self.timing, None
-        if _is_study(timing.network):
-            return self.usual
-        fair = max(_FAIR_SHARE, pairs / _PAIRS_TO_FILL) if is_shared(timing.network) else inf
-        for share in _SHARES:
-            size = CircuitSize(timing, share_memories(timing, share), self._correction)
+        Like demands get the very same object.
+        """
+        pairs = 1 << (min(max(pairs, 1), _MOST_PAIRS) - 1).bit_length()
+        if (pairs, alone) not in self._plans:
+            studied = is_prescribed(self.timing.network) and pairs >= _STUDY_PAIRS
+            size = self.usual if studied else self._size_for(pairs, inf)
+            self._plans[pairs, alone] = CircuitPlan(
+                self.nodes, size, self._size_for(pairs, _FAIR_SHARE), pairs, alone
+            )
+        return self._plans[pairs, alone]
+
+    def _size_for(self, pairs: int, fair: float) -> CircuitSize:
+        """The smallest that is not wasteful, and either makes the pairs in a crossing's time or has a `fair` share."""
+        best: CircuitSize | None = None
+        # A smaller share than one memory a link would only starve the other nodes.
+        smallest = 1 / min([self.timing.network.widest(node) for node in self.nodes])
+        for share in [share for share in _SHARES if 2 * share > smallest]:
+            size = self._size(share)
             if best is None or size.rate > _WORTH_MORE * best.rate:
                 best = size
             waste = best.cost_per_pair / self.usual.cost_per_pair
-            if (waste < _THRIFT and pairs / best.rate < timing.opens) or (
+            if (waste < _THRIFT and pairs / best.rate < self.timing.opens) or (
                 waste < _FAIR_THRIFT and share >= fair
             ):
-                break
-        return best or self.usual
+                return best
+        # The formula thinks too little of spare memories, and too well of a side that has only one.
+        even = CircuitSize(self.timing, all_memories(self.timing), self._correction)
+        return even if best is None or even.rate * _WORTH_MORE > best.rate else best
+
+    def _size(self, share: float) -> CircuitSize:
+        if share not in self._sizes:
+            self._sizes[share] = CircuitSize(
+                self.timing, share_memories(self.timing, share), self._correction
+            )
+        return self._sizes[share]
 
 
 def _mean_fidelity(size: CircuitSize, pairs: int, werners: float) -> float:
@@ -203,12 +243,16 @@ def _mean_fidelity(size: CircuitSize, pairs: int, werners: float) -> float:
 def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
     """What a circuit books at one node."""
     stays: list[Stay] = []
+    share = table.booked[place] / table.memories(place) * (1.0 if 0 < place < len(table.links) else _END_USE)
     for i in range(max(place - 1, 0), min(place + 1, len(table.links))):
         link = table.links[i]
-        memories = (link.right if i < place else link.left) * (
-            1.0 if 0 < place < len(table.links) else _END_USE
+        stays.append(
+            (
+                link.start,
+                link.start + table.length + link.period,
+                share * (link.right if i < place else link.left),
+            )
         )
-        stays.append((link.start, link.start + table.length + link.period, memories))
     return stays
 
 
@@ -252,16 +296,16 @@ def _lead(timing: CircuitTiming, links: list[CircuitLink]) -> int:
     return lead + 2 * network.clock_error + network.margin
 
 
-def _length(size: CircuitSize, links: list[CircuitLink], pairs: int) -> int:
-    """About long enough for the pairs. With nobody to make way for, it also allows for more to be asked for."""
+def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool) -> int:
+    """About long enough for the pairs."""
     network = size.timing.network
-    if _is_study(network):
+    if is_prescribed(network) and pairs >= 16 * _STUDY_PAIRS:
         length = float(_STUDY_PAIR_TIMES * size.first_pair)
     else:
-        wanted = pairs * (_FAIR_LENGTH if is_shared(network) else 1 + log2(pairs) / 2) / size.rate
-        filling = min(float(network.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
-        if not is_shared(network):  # its end loses every segment, and it closes anyway once no pair is wanted
+        wanted = pairs * _FAIR_LENGTH / size.rate
+        if alone:  # its end loses every segment, and it closes anyway once no pair is wanted
             wanted = max(wanted, float(_PAIR_TIMES * min(size.first_pair, network.lifetime)))
+        filling = min(float(network.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
         length = min(
             wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
         )

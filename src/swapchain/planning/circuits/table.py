@@ -31,6 +31,9 @@ class CircuitTable(Struct, array_like=True, frozen=True):
     length: int  # links try for so long, each from its own start
     drain: int  # after which relays go on swapping for so long
     lending: int = 0  # a relay may move so many memories to the side on which it holds fewer halves
+    booked: tuple[
+        int, ...
+    ] = ()  # at each node. The circuit gets its other memories while nobody has booked them
 
     def memories(self, place: int) -> int:
         """The most that the circuit takes at a node."""

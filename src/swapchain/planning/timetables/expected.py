@@ -13,7 +13,8 @@ from swapchain.planning.timetables.table import Timetable, Tries
 from swapchain.planning.tries import link_chance
 
 _STEP: Final = 1.03  # of the search for the gap between chains
-_PACKED: Final = 0.8  # of that even packing, which a site reaches that sees no calendar but its own
+_PACKED_SITE: Final = 0.9  # of that even packing, which a run reaches
+_PACKED_RELAY: Final = 0.7  # a site learns of a full relay only by being declined
 _ROUNDING: Final = 0.05  # a calendar counts in sixteenths of a memory
 _CHAINS: Final = 256  # that are drawn for the mean fidelity
 
@@ -24,23 +25,27 @@ def timetable_estimate(network: Network, plan: Plan) -> Estimate:
 
 def timetable_rate(network: Network, plan: Plan) -> float:
     """Pairs a microsecond, if chains follow each other as closely as every node's calendar and memories allow."""
-    table, times = plan.table, plan.booked_times()
-    places, spans = range(len(table.nodes)), network.along(table.nodes)
-    # Tries that are not booked take memory time too.
+    table, times, longest = plan.table, memory_times(network, plan), 0.0
+    for at, node in enumerate(table.nodes):
+        memories, stays = (
+            network.memories[node],
+            expected_stays(network, table, at, link_uses(network, table, at)),
+        )
+        gap = times[at] / memories
+        while _peak(stays, gap) > memories + _ROUNDING:
+            gap *= _STEP
+        longest = max(longest, gap / (_PACKED_SITE if network.is_endpoint[node] else _PACKED_RELAY))
+    return plan.chance / longest
+
+
+def memory_times(network: Network, plan: Plan) -> list[float]:
+    """For each node, what one chain books there, or what its tries take if they are not all booked."""
+    tries, booked = plan.table.tries, plan.booked_times()
+    spans = network.along(plan.table.nodes)
     trying = [
-        link_chance(span, table.tries[i].most()) / span.success * table.tries[i].period
-        for i, span in enumerate(spans)
+        link_chance(span, tries[i].most()) / span.success * tries[i].period for i, span in enumerate(spans)
     ]
-    gap = max(
-        [
-            max(times[at], sum(trying[max(at - 1, 0) : at + 1])) / network.memories[table.nodes[at]]
-            for at in places
-        ]
-    )
-    stays = [expected_stays(network, table, at, link_uses(network, table, at)) for at in places]
-    while any([_peak(stays[at], gap) > network.memories[table.nodes[at]] + _ROUNDING for at in places]):
-        gap *= _STEP
-    return _PACKED * plan.chance / gap
+    return [max(booked[at], sum(trying[max(at - 1, 0) : at + 1])) for at in range(len(spans) + 1)]
 
 
 def _peak(stays: list[Stay], gap: float) -> float:

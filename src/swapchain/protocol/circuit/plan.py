@@ -47,6 +47,7 @@ class CircuitNodePlan(RoutePlace):
         # Its memories must be ready before the first tick.
         self.first_load = min([side.start for side in self.sides]) - 1
         self.memories: int = table.memories(place)
+        self.booked: int = 0 if network.greedy else table.booked[place]
         self.reach: tuple[int, int] = table.reaches[place]
         self.cutoff: int = table.cutoff
         self.grade: int = table.grade

@@ -21,18 +21,18 @@ from swapchain.protocol.circuit_messages import (
     SwapResult,
 )
 from swapchain.protocol.context import NodeContext
-from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Abort
 
 
-class MemorySharing:
+class MemorySharing(Timer):
     """What decides how many memories a circuit that is trying may have at this node."""
 
     def join(self, now: int, role: "CircuitRole") -> None:
-        role.set_share(now, role.plan.memories)
+        raise NotImplementedError
 
     def leave(self, now: int, role: "CircuitRole") -> None:
-        pass
+        raise NotImplementedError
 
 
 class CircuitRole(SideListener):

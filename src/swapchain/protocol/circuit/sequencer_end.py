@@ -48,9 +48,7 @@ class SequencerEnd(CircuitEnd):
 
     def review(self, now: int) -> None:
         """The queue has changed."""
-        if self.booking.outgrown(now) or (
-            now < self.start and not self._queue.wanted() and not self.booking.linger
-        ):
+        if now < self.start and not self._queue.wanted() and not self.booking.linger:
             self.fail(now, records.UNWANTED)
         elif now >= self.start:
             self.decide(now)

@@ -61,7 +61,9 @@ class Endpoint(RelayNode):
         self.applications: Final = applications
         self.disk_refusal = 0  # the reason to give while the disk takes no writes
         self.failover: Final = Failover(context, planner.router, self.forward)
-        self.scheduler: Final = ChainScheduler(context, planner, self.failover, self.identities)
+        self.scheduler: Final = ChainScheduler(
+            context, planner, self.failover, self.identities, self._open_requests
+        )
         self._planner = planner
         self._writer: Final = WriteBatcher(context)
         pairs = self._pair_manager = PairManager(self, self.failover, applications, self.peer_states)
@@ -402,6 +404,10 @@ class Endpoint(RelayNode):
         # A circuit leases only for a request that is agreed, so the acknowledgement must not wait.
         urgent = route_set.by_circuit and request.planner == self._context.me
         peer_state.submit(now, request, urgent).route_set = route_set
+
+    def _open_requests(self, peer: int) -> int:
+        peer_state = self.peer_states.get(peer)
+        return 0 if peer_state is None else len(peer_state.jobs)
 
     def _choose_planner(self, now: int, peer_state: PeerState, route_set: RouteSet) -> int:
         """The busier end plans: it alone knows when its memories are free, and whose turn it is.

@@ -12,8 +12,8 @@ from swapchain.protocol.chain.relay import RelayRole
 from swapchain.protocol.chain.role import ChainRole
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.relay import CircuitRelay
-from swapchain.protocol.circuit.role import CircuitRole, MemorySharing
-from swapchain.protocol.circuit.sharing import GreedySharing
+from swapchain.protocol.circuit.role import CircuitRole
+from swapchain.protocol.circuit.sharing import NodeSharing
 from swapchain.protocol.circuit_messages import BookCircuit, CircuitHerald, CircuitMessage
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import stamp_of
@@ -62,8 +62,7 @@ class RelayNode:
         self.boot: Final = context.boot
         self.trace: Final = context.trace
         self.circuits: Final = IdentityMap[CircuitRole]()
-        memories = context.network.memories[context.me]
-        self.sharing: Final = GreedySharing(memories) if context.network.greedy else MemorySharing()
+        self.sharing: Final = NodeSharing(context)
         self._policy: Final = policy
         for monitor in context.monitors.values():
             monitor.on_down, monitor.on_up = self._on_down, self.report_link_up

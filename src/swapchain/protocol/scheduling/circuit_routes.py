@@ -1,21 +1,36 @@
-"""The routes on which circuits serve one kind of request to one peer."""
+"""The routes on which circuits serve one kind of request to one peer, and how large those circuits may be.
 
+A circuit is sized for the pairs that wait, times the set's *boldness*. That grows while circuits start on time and end
+with pairs still wanted, and falls when one has to wait for others. So two sites get all of an idle route in long
+circuits, and keep to short and narrow ones in a crowd.
+"""
+
+from math import sqrt
 from typing import Final
 
 from swapchain.planning.circuits.plan import CircuitPlan, CircuitRoute, circuit_stays, is_prescribed
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Planner, PlanSet
+from swapchain.planning.prices import Prices
 from swapchain.planning.routes.router import Avoid, touches
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
+from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.route import Route
-from swapchain.protocol.scheduling.route_set import RouteSet
+from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
 _MANY: Final = 1024  # pairs, for which a route's largest circuit is planned
-_BARREN: Final = (
-    12.0  # pairs that circuits should have made, of which none came; chance explains 1 in 160,000
-)
+_BOLDER: Final = 4  # the factor by which boldness moves
+_ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
+_TURNS: Final = 2  # good yields in a row that may be no more than its turn among others
+_STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
+_BARREN: Final = 12.0  # pairs that were due, of which none came. Chance explains that once in 160,000 times
 _REST: Final = 8  # times as long as it took to find that out
+_FIRST_REPLAN: Final = (
+    2  # circuits that had to wait, before a cheaper route is looked for; then twice as many
+)
+_SLOWNESS: Final = 0.25  # so much of the time that a route needs for a circuit's pairs counts as waiting
+_FULL: Final = 16.0  # the surcharge that a set puts on the relays that it fills itself
 
 
 class CircuitRouteState(Route):
@@ -27,94 +42,181 @@ class CircuitRouteState(Route):
         self.takes = network.crossing(route.nodes) + least.table.hold
         self.pair_time = float(self.lead + max(least.first_pair, self.takes))
         self.least_gap = 1 / max(route.plan(_MANY).rate, 1e-15)
+        self.pair_cost = route.usual.cost_per_pair
         self.rests_until = 0  # its circuits gave nothing
         self._context: Final = context
         self._plan: CircuitPlan | None = None
 
-    def size_for(self, pairs: int) -> CircuitPlan:
+    def size_for(self, pairs: int, alone: bool) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
-        plan, context = self.circuits.plan(pairs), self._context
+        plan, context = self.circuits.plan(pairs, alone), self._context
         if plan is not self._plan and not context.network.greedy:
             self.demand = MemoryDemand(context.slot, circuit_stays(plan.table, 0))
         self._plan, self.lead = plan, plan.table.lead
         return plan
 
+    def meets(self, other: Route) -> bool:
+        return self.nodes == other.nodes or not set(self.nodes[1:-1]).isdisjoint(other.nodes)
+
 
 class CircuitRouteSet(RouteSet):
+    """`chains` is the set of timetables for the same requests."""
+
     def __init__(
-        self, context: NodeContext, planner: Planner, prices: HeardPrices, peer: int, need: Need
+        self,
+        context: NodeContext,
+        planner: Planner,
+        prices: HeardPrices,
+        chains: RouteSet,
+        offer: PlanSet,
+        alone: bool,
     ) -> None:
-        super().__init__(context, planner, prices, peer, need)
+        super().__init__(context, planner, prices, chains.peer, chains.need, offer)
         self.by_circuit = True
-        self._first_circuits: Final = self._states(self.offer.circuits)
-        self._circuits = self._first_circuits
+        self.alone = alone  # the site has no other peer, and no circuit has been held up
+        self.boldness = _STUDY_BOLDNESS if is_prescribed(context.network) else 1
+        self._chains: Final = chains
+        self._known: Final = self._states(offer.circuits)
+        self._circuits = self._known
         self._checked: Avoid | None = None
-        self._chains: RouteSet | None = None
         self._missing = 0.0  # pairs that circuits should have made since the last one came
         self._missing_time = 0
+        self._last_pairs = 1.0  # that the last circuit was good for
+        self._held_up = 0  # circuits since the last look for a cheaper route
+        self._filled = 0  # and those that had their routes to themselves
+        self._on_time = 0  # circuits in a row
+        self._came = 0  # pairs since the last circuit ended
+        self._look_after = _FIRST_REPLAN
 
     def serving(self, now: int) -> RouteSet:
         """Timetables take over while all circuits rest, unless the scenario asks for circuits."""
-        network = self._context.network
-        if (
-            any([now >= route.rests_until for route in self._circuits or self._first_circuits])
-            or network.greedy
-            or is_prescribed(network)
-        ):
-            return self
-        if self._chains is None:
-            self._chains = RouteSet(self._context, self._planner, self._prices, self._peer, self.need)
-        return self._chains
+        network, routes = self._context.network, self._circuits or self._known
+        resting = all([now < route.rests_until for route in routes])
+        return self._chains if resting and not network.greedy and not is_prescribed(network) else self
 
     def on_delivered(self, now: int, first_booked: int) -> None:
         self._missing, self._missing_time = 0.0, 0
+        self._came += 1
+
+    def on_ended(self, plan: CircuitPlan, on_time: bool) -> None:
+        """A circuit has run for its whole length. Under `greedy` none is held up, so its yield must show a crowd."""
+        due = plan.rate * plan.table.length
+        if self._context.network.greedy and self._came < _ALONE * due - sqrt(due):
+            self.on_held_up()
+        elif on_time:
+            self._filled += int(self.boldness > _BOLDER)
+            self._on_time += 1
+            if self._on_time > (_TURNS if self._context.network.greedy else 0):
+                self.boldness = min(self.boldness * _BOLDER, _MANY)
+        self._came = 0
+
+    def on_held_up(self) -> None:
+        """A circuit has had to wait for other bookings."""
+        self.boldness, self._on_time, self.alone = 1, 0, False
+        self._held_up += 1
 
     def on_ran(self, now: int, route: Route, plan: CircuitPlan) -> None:
         """A circuit has run for its whole length, and pairs are still wanted."""
         assert isinstance(route, CircuitRouteState)
-        self._missing += min(plan.rate * plan.table.length, _BARREN / 3)  # one circuit proves nothing
+        self._missing += min(plan.least.rate * plan.table.length, _BARREN / 3)  # one circuit proves nothing
         self._missing_time += plan.table.lead + plan.table.length + plan.first_pair
         if self._missing > _BARREN:
             route.rests_until = now + _REST * self._missing_time
             self._missing, self._missing_time = 0.0, 0
+
+    def note_open(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> int:
+        """Takes the route, plan and end of each open circuit. Returns when the next booking could leave.
+
+        Circuits run side by side only if the set is bold, on routes that share no relay, and if both sites have room.
+        """
+        for _, plan, _ in circuits[-1:]:
+            self._last_pairs, self._reprice_at = plan.rate * plan.table.length, 0
+        room_from, soonest = self._room_at_sites(circuits), NEVER
+        for route in self._circuits:
+            ends = [room_from] + [
+                end for other, _, end in circuits if self.boldness == 1 or route.meets(other)
+            ]
+            route.busy_until = float(max(ends) - route.lead)
+            soonest = min(soonest, max(int(route.busy_until), route.rests_until if circuits else 0))
+        return soonest
 
     def first(self, avoid: Avoid) -> Route | None:
         routes = self._usable(avoid)
         return routes[0] if routes else None
 
     def usual_route(self) -> Route:
-        return self._first_circuits[0]
+        return self._known[0]
 
     def has(self, route: Route, avoid: Avoid) -> bool:
         return route in self._usable(avoid)
 
     def most_chains(self) -> int:
         """Enough pairs to lease every half at this end, and to cover those that await their verdicts."""
-        network, route = self._context.network, self._first_circuits[0]
-        settling = 3 * route.takes + 2 * (network.commit_gap + network.disk)
-        return min(network.memories[self._context.me] + int(2 * settling / route.least_gap), _MANY)
+        network, routes = self._context.network, self._known
+        settling = 3 * routes[0].takes + 2 * (network.commit_gap + network.disk)
+        rate = sum(
+            [1 / route.least_gap for route in routes if route is routes[0] or not route.meets(routes[0])]
+        )
+        return min(network.memories[self._context.me] + 1 + int(2 * settling * rate), _MANY)
 
     def choose(self, now: int, avoid: Avoid) -> Route | None:
+        if self._usable(avoid) and now >= self._reprice_at:
+            self._reprice_at = now + REPRICE * self._context.network.base_timeout
+            self._price_circuits(avoid)
         best: Route | None = None
         least = 0.0
-        for route in self._usable(avoid):
+        for route in self._circuits:
             delay = route.delay(now) + max(route.rests_until - now, 0)
             if best is None or delay < least:
                 best, least = route, delay
         return best
 
+    def _room_at_sites(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> int:
+        """When so many of these circuits have ended that both sites have memories for one more like them."""
+        memories, first, last = self._context.network.memories, 0.0, 0.0
+        for _, plan, end in sorted(circuits, key=lambda circuit: -circuit[2]):
+            here, there = plan.booked_at_ends
+            first, last = first + here, last + there
+            if first + here > memories[self._context.me] or last + there > memories[self.peer]:
+                return end
+        return 0
+
+    def _price_circuits(self, avoid: Avoid) -> None:
+        """A bold set causes its routes' prices itself, so it goes by their waits."""
+        if self._held_up + self._filled >= self._look_after:
+            self._add_cheapest(self._own_prices() if self._filled > self._held_up else self._prices, avoid)
+            self._held_up, self._filled, self._look_after = 0, 0, 2 * self._look_after
+        for route in self._circuits:
+            route.price = PRICE * route.circuits.cost_at(self._prices) / self.boldness
+            route.price += _SLOWNESS * self._last_pairs * route.least_gap
+
+    def _own_prices(self) -> Prices:
+        prices = Prices(self._context.network.is_endpoint)
+        prices.surcharges.update({relay: _FULL for route in self._known for relay in route.nodes[1:-1]})
+        return prices
+
+    def _add_cheapest(self, prices: Prices, avoid: Avoid) -> None:
+        known = self._known
+        costs = [route.circuits.cost_at(prices) for route in known]
+        best = known[costs.index(min(costs))].circuits
+        found = self._planner.cheaper_circuit(best, [route.nodes for route in known], prices, avoid)
+        if found is not None:
+            added = costs[len(self.offer.circuits) :]
+            if len(added) >= EXTRA_ROUTES:
+                del known[len(self.offer.circuits) + added.index(max(added))]
+            known.append(CircuitRouteState(self._context, found))
+            self._checked = None
+            self._usable(avoid)
+
     def _usable(self, avoid: Avoid) -> list[CircuitRouteState]:
-        """The usual routes that are intact or, if none is, routes round the damage."""
+        """The known routes that are intact or, if none is, routes round the damage."""
         if avoid is not self._checked:
-            self._checked = avoid
-            intact = [route for route in self._first_circuits if not touches(route.nodes, avoid)]
+            self._checked, self._reprice_at = avoid, 0
+            intact = [route for route in self._known if not touches(route.nodes, avoid)]
             self._circuits = intact or self._states(
-                self._planner.detour(self._context.me, self._peer, self.need, avoid).circuits
+                self._planner.detour(self._context.me, self.peer, self.need, avoid, True).circuits
             )
         return self._circuits
 
     def _states(self, routes: list[CircuitRoute]) -> list[CircuitRouteState]:
-        states = [CircuitRouteState(self._context, route) for route in routes]
-        for state in states:
-            state.price = 2 * state.pair_time
-        return states
+        return [CircuitRouteState(self._context, route) for route in routes]

@@ -5,6 +5,7 @@ if the half makes no pair. While any waits, a circuit is booked or in the schedu
 """
 
 from collections.abc import Callable
+from math import fsum
 from typing import Final
 
 from swapchain.formats import records
@@ -19,7 +20,6 @@ from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-_OUTGROWN: Final = 1.5  # a circuit is replaced by one that is so many times as fast
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
@@ -28,7 +28,11 @@ class CircuitBooking(Booking):
 
     def __init__(self, queue: "PairQueue", first: Booking, now: int) -> None:
         super().__init__(first.job, first.route_set, now)
+        assert isinstance(first.route_set, CircuitRouteSet)
+        self.circuit_set: Final = first.route_set
         self.queue: Final = queue
+        self.due = 0  # when it would start if no other booking were in its way
+        self.on_time = True
         self.turn = first.turn
         self.seniority = 0
         self.pairs = 0  # for which it was sized
@@ -42,16 +46,14 @@ class CircuitBooking(Booking):
     def fit(self, route: Route) -> None:
         assert isinstance(route, CircuitRouteState)
         self.pairs = self.queue.peak
-        self.plan = route.size_for(self.pairs)
+        self.plan = route.size_for(self.pairs * self.circuit_set.boldness, self.circuit_set.alone)
+        if not self.chain:  # it has not been declined
+            self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
 
-    def outgrown(self, now: int) -> bool:
-        """Whether so many more pairs are now wanted that a larger circuit should take its place."""
-        route, plan = self.route_state, self.plan
-        if self.queue.peak < 2 * self.pairs or not isinstance(route, CircuitRouteState) or plan is None:
-            return False
-        left = self.start + plan.table.length - max(now, self.start)
-        faster: bool = route.circuits.plan(self.queue.peak).rate > _OUTGROWN * plan.rate
-        return faster and left > 2 * (plan.table.lead + plan.first_pair)
+    def end(self) -> int:
+        """When its nodes have the memories back."""
+        assert self.plan is not None
+        return self.start + self.plan.booked_for
 
 
 class PairQueue(Timer):
@@ -132,11 +134,17 @@ class PairQueue(Timer):
         self._queued = None
         self._open.append(circuit)
         circuit.linger = self._context.network.base_timeout // 2 if circuit.pairs >= _STEADY else 0
+        # A circuit may be declined for its own predecessor, since each node rounds bookings to its slots.
+        allowed = 2 * self._context.slot + (circuit.end() - circuit.start) // 8
+        if circuit.on_time and circuit.start > circuit.due + allowed:
+            circuit.on_time = False
+            circuit.circuit_set.on_held_up()
         self._book_next(now)
 
     def on_closed(self, now: int, circuit: CircuitBooking, abort: Abort | None) -> None:
         self._open.remove(circuit)
         circuit.review = None
+        self._note_open(circuit.circuit_set)
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
         if abort is not None and cause in (records.DECLINED, records.NO_HERALD) and self._queued is None:
             self._queued = circuit
@@ -144,13 +152,12 @@ class PairQueue(Timer):
             return
         if abort is not None and route is not None and cause == records.UNWANTED:
             route.usable_from = max(route.usable_from, abort.hint)
-        route_set, plan = circuit.route_set, circuit.plan
-        if abort is None and self._ready and isinstance(route_set, CircuitRouteSet):
-            assert route is not None and plan is not None
-            route_set.on_ran(now, route, plan)
-            self._hand_over(now, route_set.serving(now))
-        if self._queued is not None and not self._open:
-            self._queued.not_before = 0
+        if abort is None and circuit.plan is not None:
+            circuit.circuit_set.on_ended(circuit.plan, circuit.on_time)
+        if abort is None and self._ready:
+            assert route is not None and circuit.plan is not None
+            circuit.circuit_set.on_ran(now, route, circuit.plan)
+            self._hand_over(now, circuit.circuit_set.serving(now))
         if abort is None or not self.wanted():
             self.peak, self._recent_peak = self._recent_peak, self.wanted()
         self._book_next(now)
@@ -170,11 +177,11 @@ class PairQueue(Timer):
             return
         due = max(self._prune_at, 2 * now - self._changed_at)  # ever more seldom while nothing changes
         if self._queued is None:
-            end, successor_due = self._successor() if self._open else (0, now)
+            successor_due = self._successor_due() if self._open else now
             if now >= successor_due:
                 first = min(self._waiting(), key=lambda booking: booking.turn)
                 self._queued = CircuitBooking(self, first, now)
-                self._queued.not_before = max(end, 0 if self._ready else self._agreed_by(now, first))
+                self._queued.not_before = 0 if self._ready else self._agreed_by(now, first)
                 self._queued.seniority = min([booking.since() for booking in self._waiting()])
                 self._scheduler.schedule(self._queued)
             else:
@@ -188,14 +195,25 @@ class PairQueue(Timer):
             return 0
         return now + round_trip + network.disk
 
-    def _successor(self) -> tuple[int, int]:
-        """When the last circuit stops trying, and when to book the next. A few pairs may yet come of this one."""
-        last = self._open[-1]
+    def _successor_due(self) -> int:
+        """When to book another circuit. None is needed if the pairs that are on their way are enough."""
+        last, late = self._open[-1], self._context.network.late_after
         assert last.plan is not None
         table = last.plan.table
-        end, notice = last.start + table.length, table.lead + self._context.network.late_after
-        coming = last.plan.rate * (notice + table.drain + table.lead)
-        return end, max(end - notice, last.start) if self.peak > max(coming, 1.0) else NEVER
+        lanes = {each.route_state: each.plan.rate for each in self._open if each.plan}
+        coming = fsum(lanes.values()) * (2 * table.lead + late + table.drain)
+        free = self._note_open(last.circuit_set)
+        # One that has not started may yet be declined.
+        return max(free - late, last.start) if self.peak > max(coming, 1.0) else NEVER
+
+    def _note_open(self, route_set: CircuitRouteSet) -> int:
+        return route_set.note_open(
+            [
+                (each.route_state, each.plan, each.end())
+                for each in self._open
+                if each.route_state and each.plan
+            ]
+        )
 
     def _waiting(self) -> list[Booking]:
         return [*self._ready.values(), *self._unagreed]

@@ -21,6 +21,7 @@ class Route:
         self.price = 0.0  # as waiting: its memory time for a pair as good as the first route gives
         self.pair_time = 0.0  # that one pair takes in a quiet network
         self.least_gap = 0.0  # between pairs, however many are wanted
+        self.pair_cost = 0.0  # memory time of one pair; each node's counts as a share of all its memories
         self.busy_until = 0.0
         self._memory = 6.0 * network.base_timeout
         self._backoff = 0.0

@@ -5,7 +5,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats.entries import CONFIRMED
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.routes.router import Avoid, Path, Router, touches
 from swapchain.planning.routes.second_routes import with_second_routes
 from swapchain.planning.timetables import table as timetable
@@ -16,14 +16,14 @@ from swapchain.protocol.node_plan import NodePlan, second_route_loop
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.route import Route
 
-_REPRICE: Final = 4  # base timeouts between two looks at the nodes' prices
+REPRICE: Final = 4  # base timeouts between two looks at the nodes' prices
 _FIRST_REPLAN: Final = 16  # choices of a route before its set is planned again; then twice as many
 _RAREST_REPLAN: Final = 256
 _DRIFT: Final = 1.2  # a route is planned again only once its cost has moved by this factor
 _GAIN: Final = 0.97  # a new timetable must cost less than this share of the one that it replaces
-_EXTRA_ROUTES: Final = 2  # than the first plans have
+EXTRA_ROUTES: Final = 2  # than the first plans have
 _FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
-_PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
+PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
 _HEAVY: Final = 0.15  # a route set that alone takes this share of a relay heeds prices by half
 _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
 
@@ -41,6 +41,7 @@ class RouteState(Route):
         self.pair_time = (self.lead + self.takes) / max(plan.chance, 1e-9)  # with one chain at a time
         # No route gives pairs faster than its share of a node's memories allows.
         self.least_gap = plan.cost_per_pair / len(plan.table.nodes)
+        self.pair_cost = plan.cost_per_pair
         self._network = context.network
         self._router = router
         self._encoded_table = plan.encoded_table
@@ -85,14 +86,21 @@ class RouteState(Route):
 
 class RouteSet:
     def __init__(
-        self, context: NodeContext, planner: Planner, prices: HeardPrices, peer: int, need: Need
+        self,
+        context: NodeContext,
+        planner: Planner,
+        prices: HeardPrices,
+        peer: int,
+        need: Need,
+        offer: PlanSet,
     ) -> None:
-        self.offer = planner.offer(context.me, peer, need)
+        self.offer = offer
         self.reason = self.offer.reason  # why no route will do, or 0
         self.by_circuit = False
+        self.circuits: RouteSet | None = None  # for the same requests, once those have been chosen
         self._context = context
         self._planner = planner
-        self._peer = peer
+        self.peer = peer
         self._prices: Final = prices
         self._repriced = 0
         self._reprice_at: i64 = 0
@@ -114,10 +122,10 @@ class RouteSet:
                 [] if mended else self._intact(self._route_states, avoid)
             )
             if not route_states and self.usual:
-                plans = self._planner.detour(self._context.me, self._peer, self.need, avoid).plans
+                plans = self._planner.detour(self._context.me, self.peer, self.need, avoid).plans
                 route_states = [RouteState(self._context, self._planner.router, plan) for plan in plans]
             for route_state in route_states:
-                route_state.price = route_state.plan.cost_per_utility * route_states[0].plan.utility * _PRICE
+                route_state.price = route_state.plan.cost_per_utility * route_states[0].plan.utility * PRICE
             self._route_states, self._reprice_at = route_states, 0
         return self._route_states
 
@@ -151,7 +159,7 @@ class RouteSet:
         best: RouteState | None = None
         least = 0.0
         if self.route_states(avoid) and now >= self._reprice_at and self._prices.any_heard:
-            self._reprice_at = now + _REPRICE * self._context.network.base_timeout
+            self._reprice_at = now + REPRICE * self._context.network.base_timeout
             self._reprice(now, avoid)
         self._choices += 1
         for route_state in self._route_states:
@@ -182,7 +190,7 @@ class RouteSet:
                 price_weight * route_state.cost
                 + (1 - price_weight) * _HEAVY_PRICE * route_state.plan.cost_per_utility
             )
-            route_state.price = cost * self.offer.plans[0].utility * _PRICE
+            route_state.price = cost * self.offer.plans[0].utility * PRICE
 
     def _replan(self, best: RouteState, avoid: Avoid) -> None:
         self._choices, self._patience = 0, min(2 * self._patience, _RAREST_REPLAN)
@@ -206,7 +214,7 @@ class RouteSet:
             route_states[route_states.index(same[0])] = new
             return
         added = route_states[len(self.offer.plans) :]
-        if len(added) >= _EXTRA_ROUTES:
+        if len(added) >= EXTRA_ROUTES:
             route_states.remove(max(added, key=lambda route_state: route_state.cost))
         route_states.append(new)
 
@@ -218,7 +226,7 @@ class RouteSet:
             return intact
         # Confirms go round the damage too, and may then take longer than a timetable has to spare.
         router, me = self._planner.router, self._context.me
-        usual, now = router.round_trip(me, self._peer, frozenset()), router.round_trip(me, self._peer, avoid)
+        usual, now = router.round_trip(me, self.peer, frozenset()), router.round_trip(me, self.peer, avoid)
         return [
             route_state
             for route_state in intact

@@ -5,6 +5,7 @@ retried at the head of the queue, and time that an abort gives back can be used 
 first served, with a head start for routes that take long, so that all of a busy site's clients wait alike.
 """
 
+from collections.abc import Callable
 from typing import Final
 
 from librt.vecs import append, pop, vec
@@ -12,7 +13,7 @@ from librt.vecs import append, pop, vec
 from swapchain.formats.entries import Request
 from swapchain.hardware.rng import hash_wide
 from swapchain.planning.heap import Heap
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import NO_CIRCUITS, Need, Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
@@ -34,7 +35,12 @@ _DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes th
 
 class ChainScheduler(Timer):
     def __init__(
-        self, context: NodeContext, planner: Planner, failover: Failover, identities: Identities
+        self,
+        context: NodeContext,
+        planner: Planner,
+        failover: Failover,
+        identities: Identities,
+        open_requests: Callable[[int], int],
     ) -> None:
         super().__init__()
         self.for_circuits: list[
@@ -45,6 +51,7 @@ class ChainScheduler(Timer):
         self.booking_end: Final = BookingEnd(context.me, context.network.base_timeout)
         self._context: Final = context
         self._planner = planner
+        self._open_requests: Final = open_requests  # with a peer
         self._identities: Final = identities
         self._route_sets: dict[tuple[int, bool, int, bool, float], RouteSet] = {}
         self._turns: Final = Heap()  # the queue, as the numbers that `_queued` has its bookings under
@@ -71,17 +78,28 @@ class ChainScheduler(Timer):
         return 0 if self._head is None else max(self._waited, now - self._head.queued)
 
     def route_set(self, peer: int, request: Request) -> RouteSet:
+        """Circuits or timetables, whichever suit the request beside the others that are open between the two sites."""
+        chains = self._chain_set(peer, request)
+        if chains.offer.circuits_from == NO_CIRCUITS:
+            return chains
+        pairs = request.pairs + self._open_requests(peer)
+        offer = self._planner.offer(self._context.me, peer, chains.need, pairs)
+        if offer.circuits and chains.circuits is None:
+            alone = all(key[0] == peer for key in self._route_sets)
+            chains.circuits = CircuitRouteSet(self._context, self._planner, self.prices, chains, offer, alone)
+        return chains.circuits if offer.circuits and chains.circuits is not None else chains
+
+    def _chain_set(self, peer: int, request: Request) -> RouteSet:
         key = (peer, request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity)
         route_set = self._route_sets.get(key)
         if route_set is None:
             if len(self._route_sets) >= _MOST_ROUTE_SETS:
                 self._route_sets.clear()
             need = Need(*key[1:])
-            if self._planner.offer(self._context.me, peer, need).circuits:
-                route_set = CircuitRouteSet(self._context, self._planner, self.prices, peer, need)
-            else:
-                route_set = RouteSet(self._context, self._planner, self.prices, peer, need)
-            self._route_sets[key] = route_set
+            offer = self._planner.offer(self._context.me, peer, need, 0)
+            route_set = self._route_sets[key] = RouteSet(
+                self._context, self._planner, self.prices, peer, need, offer
+            )
         return route_set
 
     def too_soon(self, now: int, route_set: RouteSet, request: Request) -> str:
@@ -211,10 +229,8 @@ class ChainScheduler(Timer):
     def _route_set_of(self, job: Job) -> RouteSet:
         if job.route_set is None:
             job.route_set = self.route_set(job.peer, job.request)
-            if job.route_set.by_circuit and job.peer < self._context.me:  # left to us under other settings
-                job.route_set = RouteSet(
-                    self._context, self._planner, self.prices, job.peer, job.route_set.need
-                )
+            if job.route_set.by_circuit and job.peer < self._context.me:  # only the sequencer books circuits
+                job.route_set = self._chain_set(job.peer, job.request)
         return job.route_set
 
     def _latest_opening(self, booking: Booking) -> int:
