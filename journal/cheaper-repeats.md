@@ -18,7 +18,7 @@ strict pair's confirm. A circuit's lease may be a commit, so it counts too.
 | Design, seed 1 | Hops a request | Requests a simulated second |
 |---|---|---|
 | Before | 205 | 25,643 |
-| Ledger updates, aborts, second commits and early bookings wait for a gap's report. One is repeated only if its link then falls silent for 2.5 ms (LOSER) | 134 | 25,382 |
+| Ledger updates, aborts, second commits and early bookings wait for a gap's report. One is repeated only if its link then falls silent for 2.5 ms (e9a1d36) | 134 | 25,382 |
 | The same, with a silence of 5 ms | 131 | 25,232 |
 | With 1 ms | 141 | 25,389 |
 | 2.5 ms, and every booking is repeated | 137 | 25,375 |
