@@ -143,26 +143,27 @@ BUGS = {
         "physics", "hardware gave bit", Sequencer._judge, "(end_role.bit, there.bit)", "(end_role.bit, end_role.bit)",
     ),
     "discard after passing a lease on": bug(
-        "use", "lost the committed", CircuitRelay._pass_on, "known, plan = record.known, self.plan",
-        "known, plan = record.known, self.plan\n        if known.lease and index: "
-        "self.sides[index].plan.port.send(SegmentLost(self.circuit, known.attempt))",
+        "use", "lost the committed", CircuitRelay._pass_on, "result = SwapResult(",
+        "half.lease and index and self.sides[index].plan.port.send(SegmentLost(self.circuit, half.attempt))\n"
+        "        result = SwapResult(",
         CIRCUITS,
     ),
     "forward only some results": bug(
         "use", "no fault, loss or late message", CircuitRelay.on_result,
-        "if record is not None and", "if record is not None and (index or now % 5) and",
+        "self._pass_on(index, half)", "(index or now % 5) and self._pass_on(index, half)",
         (*CIRCUITS, "hardware.fade_ms=20"),
     ),
     "a wrong correction after forwarding": bug(
         "physics", "swaps give", CircuitRelay.on_result,
-        "record.known = result", "result.correction = record.known.correction; record.known = result", CIRCUITS,
+        "half.learn(result)", "result.correction = half.correction; half.learn(result)", CIRCUITS,
     ),
     "forward to the wrong try": bug(
-        "use", "never joined", CircuitRelay._pass_on, "self.circuit, record.other_attempt,",
-        "self.circuit, record.other_attempt ^ 1,", CIRCUITS,
+        "use", "never joined", CircuitRelay._pass_on, "self.circuit, half.other_attempt,",
+        "self.circuit, half.other_attempt ^ 1,", CIRCUITS,
     ),
     "take a failed swap for a good one": bug(
-        "use", "never joined", CircuitRelay._swap, "if outcome < 0:", "if (outcome := max(outcome, 0)) < 0:", CIRCUITS,
+        "use", "never joined", CircuitRelay._on_swapped,
+        "if outcome < 0:", "if (outcome := max(outcome, 0)) < 0:", CIRCUITS,
     ),
     "the ends work out different expiries": bug(
         "use", "where the other end's expires", terms_of,
@@ -179,22 +180,22 @@ BUGS = {
     ),
     "use a try twice": bug(
         "memory", "reuses the identity", CircuitSide._load,
-        "self.plan.quantum_link, tries.attempt)", "self.plan.quantum_link, tries.attempt % 8)", CIRCUITS,
+        "plan.quantum_link, tries.attempt)", "plan.quantum_link, tries.attempt % 8)", CIRCUITS,
     ),
     "give a pair its circuit's identity": bug(
         "memory", "that identity is used twice", SequencerEnd._lease,
         "self._identities.take(now)", "self._identities.take(now) if half.attempt % 7 else self.circuit", CIRCUITS,
     ),
     "swap a try that only one side loaded": bug(
-        "physics", "made no link pair", CircuitSide._resolve, "herald.attempt + herald.count", "1 << 16", CIRCUITS,
+        "physics", "made no link pair", CircuitSide._resolve, "first + count", "1 << 16", CIRCUITS,
     ),
     "swap a circuit's half before its herald": bug(
         "physics", "before its herald", CircuitSide._load,
-        "self.plan.port.send(CircuitHerald(self._circuit, first, count))",
-        "self._heard = CircuitHerald(self._circuit, first, count)", CIRCUITS,
+        "plan.port.send(CircuitHerald(self._circuit, first, count))",
+        "self._heard_first, self._heard_count = first, count", CIRCUITS,
     ),
     "leave a relay's storage out of a circuit's fidelity": bug(
-        "physics", "at most", CircuitRelay._pass_on, "known.stored + record.stored", "known.stored", CIRCUITS,
+        "physics", "at most", CircuitRelay._pass_on, "half.stored + stored", "half.stored", CIRCUITS,
     ),
     "open a circuit's pair unconfirmed": bug(
         "use", "no commit to confirm", PairEnd.__init__, "self._confirmed = False", "self._confirmed = True", CIRCUITS,

@@ -24,8 +24,8 @@ GUARDS = {
     "a closed relay passes results on": seen(
         "closing_a_circuit_frees_no_lease",
         CircuitRelay.on_result,
-        "if record is not None and",
-        "if not self.closed and record is not None and",
+        "self._pass_on(index, half)",
+        "self.closed or self._pass_on(index, half)",
     ),
     "a confirm is sent again": seen(
         "a_lost_commit_is_made_up_for-circuit", EndHalf.peer_can_query, "return False", "return True"

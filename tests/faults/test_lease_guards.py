@@ -248,7 +248,7 @@ GUARDS = {
     "a deadline stops a circuit's swap": seen(
         "a_deadline_stops_a_circuits_swap",
         CircuitRelay._last_use,
-        "known.lease.expiry - plan.notice",
+        "half.lease.expiry - plan.notice",
         "NEVER",
     ),
     "leases that meet too late make no pair": seen(

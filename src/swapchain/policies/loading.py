@@ -11,3 +11,10 @@ _BUILT_IN: dict[str, Policy] = {"parallel": swap_asap.policy, "sequential": sequ
 def find_policy(order: str, name: str, mistakes: Mistakes) -> Policy:
     """The policy for `protocol.order` and `protocol.policy`. Under `auto` the nesting tree decides the order."""
     return CustomPolicy(name, mistakes) if name else _BUILT_IN.get(order, nested.policy)
+
+
+def least_reach(policy: Policy, place: int, reach: tuple[int, int]) -> tuple[int, int] | None:
+    """For a policy that is known to do nothing but swap, the places that a segment must reach for it to look at one."""
+    if policy is nested.policy:
+        return reach
+    return (place - 1, place + 1) if policy is swap_asap.policy else None

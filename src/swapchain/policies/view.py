@@ -6,10 +6,13 @@ The route's nodes have places 0 to `hops`. The left side leads to place 0, which
 from random import Random
 from typing import Final
 
+from mypy_extensions import mypyc_attr
+
 LEFT: Final = 0
 RIGHT: Final = 1
 
 
+@mypyc_attr(acyclic=True)
 class Segment:
     """A half that the relay holds, and the links that it is known to be joined to. It may already reach further."""
 

@@ -2,11 +2,13 @@
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.protocol.circuit.end_half import EndHalf, HalfOwner
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.role import CircuitRole, MemorySharing, reaches_further
-from swapchain.protocol.circuit.side import CircuitSide
+from swapchain.protocol.circuit.side import CircuitSide, Try
 from swapchain.protocol.circuit_messages import SegmentLost, SwapResult
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
@@ -34,8 +36,8 @@ class CircuitEnd(CircuitRole):
         self._owner: Final = owner
         self._peer_restarted = False
 
-    def on_linked(self, now: int, side: CircuitSide, memory: int, link_pair: SwapResult) -> None:
-        half = EndHalf(self.context, self.plan, side, memory, link_pair, self._owner)
+    def on_linked(self, now: i64, side: CircuitSide, link_try: Try) -> None:
+        half = EndHalf(self.context, self.plan, side, self.circuit, link_try, self._owner)
         self.halves[half.attempt] = self.unleased[half.attempt] = half
         if now - half.start >= self.context.network.lifetime:
             self.discard(now, half, records.TOO_LATE)
@@ -46,7 +48,9 @@ class CircuitEnd(CircuitRole):
         half = self.halves.get(result.attempt)
         if half is None:
             self.sides[0].plan.port.send(SegmentLost(self.circuit, result.attempt))
-        elif reaches_further(result, half.known, self.plan.place) and self._listens_for(half):
+        elif reaches_further(result, half.known.far, half.known.lease, self.plan.place) and self._listens_for(
+            half
+        ):
             half.known = result
             half.read_commit(now)
             return result.lease is not None

@@ -11,7 +11,7 @@ from swapchain.formats import records
 from swapchain.protocol.agreement.end import PairEnd, PairOwner
 from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.circuit.plan import CircuitNodePlan
-from swapchain.protocol.circuit.side import CircuitSide
+from swapchain.protocol.circuit.side import CircuitSide, Try
 from swapchain.protocol.circuit.terms import heard_at, terms_of
 from swapchain.protocol.circuit_messages import EndLease, SwapResult
 from swapchain.protocol.context import NodeContext
@@ -32,19 +32,20 @@ class EndHalf(PairEnd):
     """Its `start` is its load."""
 
     def __init__(
-        self, context: NodeContext, plan: CircuitNodePlan, side: CircuitSide, memory: i64, link_pair: SwapResult,
+        self, context: NodeContext, plan: CircuitNodePlan, side: CircuitSide, circuit: i64, link_try: Try,
         owner: HalfOwner,
     ) -> None:  # fmt: skip
-        super().__init__(context, plan, link_pair.circuit, link_pair.oldest, owner.pair_owner)
-        self.memory, self.attempt = memory, link_pair.attempt
+        loaded = link_try.loaded
+        super().__init__(context, plan, circuit, loaded, owner.pair_owner)
+        self.memory, self.attempt = link_try.memory, link_try.attempt
         self.plan: Final = plan
-        self.known = link_pair
-        self.loaded_into: Final = memory
+        self.known = SwapResult(circuit, self.attempt, side.plan.far, 0, 0, loaded, loaded, 0, 0, None)
+        self.loaded_into: Final = link_try.memory
         self._side: Final = side
         self._half_owner: Final = owner
         self._measured = False
         self._stored: i64 = 0  # until it was measured
-        self._sent = link_pair  # once it is leased: what went out with the lease
+        self._sent = self.known  # once it is leased: what went out with the lease
 
     def measure(self, now: int, bases: list[int]) -> None:
         pool = self.context.pool

@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from mypy_extensions import i64
+
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.planning.circuits.limits import Limits
 from swapchain.planning.circuits.plan import circuit_stays
@@ -15,18 +17,20 @@ class SidePlan:
 
     def __init__(self, context: NodeContext, table: CircuitTable, place: int, far: int) -> None:
         network, link, neighbour = context.network, table.links[min(place, far)], table.nodes[far]
-        self.far: Final = far
+        self.far: Final[i64] = far
         self.port: Final = context.ports[neighbour]
         self.quantum_link: Final = context.pool.device.quantum_links[neighbour]
-        self.period: int = link.period
-        self.width: int = link.width
-        self.start: int = link.start
-        self.end: int = link.start + table.length
+        self.period: i64 = link.period
+        self.width: i64 = link.width
+        self.start: i64 = link.start
+        self.end: i64 = link.start + table.length
         self.memories: int = link.left if place < far else link.right
         # How long after a load the other side's herald has come, at the latest.
-        self.herald: int = (
+        self.herald: i64 = (
             network.spans[context.me][neighbour].back + network.jitter + 2 * network.clock_error
         )
+        self.silence: i64 = network.base_timeout // 2  # without a herald, before the link is suspected
+        self.retry: i64 = max(link.period // 2, network.margin // 2, 1)  # between two looks for a free memory
         # By the number of links, less one: the Werner value of a segment on this side, before any storage.
         self.werners: Final[list[float]] = []
         for span in network.along(table.nodes[place:] if place < far else table.nodes[place::-1]):
@@ -40,7 +44,7 @@ class CircuitNodePlan(RoutePlace):
         network, nodes = context.network, table.nodes
         place = nodes.index(context.me)
         super().__init__(context, nodes, table.lead, [] if network.greedy else circuit_stays(table, place))
-        self.hops: Final = len(nodes) - 1
+        self.hops: Final[i64] = len(nodes) - 1
         self.sides: Final = [
             SidePlan(context, table, place, far) for far in (place - 1, place + 1) if 0 <= far <= self.hops
         ]
@@ -49,7 +53,7 @@ class CircuitNodePlan(RoutePlace):
         self.memories: int = table.memories(place)
         self.booked: int = 0 if network.greedy else table.booked[place]
         self.reach: tuple[int, int] = table.reaches[place]
-        self.cutoff: int = table.cutoff
+        self.cutoff: i64 = table.cutoff
         self.grade: int = table.grade
         self.measured: bool = table.grade == MEASURED
         self.strict: bool = table.strict
@@ -57,21 +61,21 @@ class CircuitNodePlan(RoutePlace):
         self.hold: int = limits.hold
         self.confirms: tuple[int, int] = table.confirms
         self.werner: float = table.werner
-        self.most_stored: int = limits.most_stored
-        self.longest_lease: int = limits.longest_lease
-        self.to_sequencer: int = limits.to_sequencer
-        self.to_follower: int = limits.to_follower
+        self.most_stored: i64 = limits.most_stored
+        self.longest_lease: i64 = limits.longest_lease
+        self.to_sequencer: i64 = limits.to_sequencer
+        self.to_follower: i64 = limits.to_follower
         self.round_trip: int = limits.round_trip
         self.has_time: bool = limits.has_time
-        self.notice: int = limits.notice
+        self.notice: i64 = limits.notice
         # At an end: how long the other end's confirm takes.
         way_back = self.round_trip - self.crossing
         self.confirm_delay: int = (
             table.confirms[0 if self.last else 1] if self.grade == CONFIRMED else way_back
         )
         self.length: int = table.length + max([link.start for link in table.links])
-        self.lending: int = table.lending
+        self.lending: i64 = table.lending
         # How long after the last tick the node still swaps or leases. An end waits for the last swap's result.
-        self.drain: int = table.drain + (way_back + 2 * network.clock_error if len(self.sides) == 1 else 0)
+        self.drain: i64 = table.drain + (way_back + 2 * network.clock_error if len(self.sides) == 1 else 0)
         # How long after the last tick every lease is over. Until then, relays pass results on.
         self.horizon: int = table.drain + 2 * self.round_trip + self.hold + network.longest_tail

@@ -7,16 +7,18 @@ discard a segment whose lease this relay has passed on, nor one that could have 
 from math import exp
 from typing import Final
 
+from librt.vecs import append, remove, vec
 from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
 from swapchain.hardware.rng import hash32, hash_wide, seed_hash
 from swapchain.policies.actions import Action, Clear, Discard, Pause, Policy, Swap, Wait
+from swapchain.policies.loading import least_reach
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.role import CircuitRole, MemorySharing, reaches_further
-from swapchain.protocol.circuit.side import CircuitSide
-from swapchain.protocol.circuit_messages import ClearRelays, SegmentLost, SwapResult
+from swapchain.protocol.circuit.side import CircuitSide, Try
+from swapchain.protocol.circuit_messages import ClearRelays, EndLease, SegmentLost, SwapResult
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 
@@ -25,31 +27,64 @@ _FREE_WAITS: Final = 4
 
 @mypyc_attr(acyclic=True)
 class _Half:
-    def __init__(self, now: int, memory: int, link_pair: SwapResult) -> None:
-        self.attempt: int = link_pair.attempt
-        self.memory: Final = memory
-        self.loaded: int = link_pair.oldest
-        self.known = link_pair
+    """A half, from its herald until its segment is lost. From `far` on come the fields of the best `SwapResult`."""
+
+    def __init__(self, now: i64, link_try: Try, far: i64) -> None:
+        self.attempt: Final = link_try.attempt
+        self.memory: Final = link_try.memory
+        self.loaded: Final = link_try.loaded
         self.grown = now  # when it was last heard to reach further
-        self.last_use = 0  # it is discarded after this
+        self.last_use: i64 = 0  # it is discarded after this
+        self.far = far
+        self.correction: i64 = 0
+        self.stored: i64 = 0
+        self.oldest = link_try.loaded
+        self.far_loaded = link_try.loaded
+        self.at_sequencer: i64 = 0
+        self.at_follower: i64 = 0
+        self.lease: EndLease | None = None
+        # Once it has been swapped:
+        self.outcome: i64 = -1
+        self.swapped: i64 = 0
+        self.other_attempt: i64 = 0
+        self.other_loaded: i64 = 0
+
+    def learn(self, result: SwapResult) -> None:
+        self.far, self.correction, self.stored = result.far, result.correction, result.stored
+        self.oldest, self.far_loaded, self.lease = result.oldest, result.far_loaded, result.lease
+        self.at_sequencer, self.at_follower = result.at_sequencer, result.at_follower
 
 
-@mypyc_attr(acyclic=True)
-class _SwapRecord:
-    """One side of a swap that worked."""
+class _Halves:
+    """Those of one side."""
 
-    def __init__(self, known: SwapResult, other: _Half, outcome: int, stored: int, time: int) -> None:
-        self.known = known
-        self.other_attempt: Final = other.attempt
-        self.other_loaded: Final = other.loaded
-        self.outcome: Final = outcome
-        self.stored: Final = stored
-        self.time: Final = time
+    def __init__(self) -> None:
+        self.held = vec[_Half]()  # not swapped, in the order of their heralds
+        self._by_try = vec[_Half | None]()
+
+    def get(self, attempt: i64) -> _Half | None:
+        return self._by_try[attempt] if 0 <= attempt < len(self._by_try) else None
+
+    def get_held(self, attempt: int) -> _Half | None:
+        for half in self.held:
+            if int(half.attempt) == attempt:
+                return half
+        return None
+
+    def add(self, half: _Half) -> None:
+        self.held = append(self.held, half)
+        while len(self._by_try) <= half.attempt:
+            self._by_try = append(self._by_try, None)
+        self._by_try[half.attempt] = half
+
+    def take(self, half: _Half) -> None:
+        self.held = remove(self.held, half)
+
+    def forget(self, attempt: i64) -> None:
+        self._by_try[attempt] = None
 
 
 class CircuitRelay(CircuitRole):
-    """Both tables are by side, and then by try."""
-
     def __init__(
         self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, seniority: int,
         sharing: MemorySharing, policy: Policy,
@@ -60,40 +95,45 @@ class CircuitRelay(CircuitRole):
             hash32(seed_hash(context.network.scenario.seed), context.me), circuit
         )
         self._views: i64 = 0
-        self._asked_for = NEVER  # when the policy wants to be asked again
-        self._waits = 0  # in a row that nothing else has ended
-        self._held: Final[list[dict[int, _Half]]] = [{}, {}]
-        self._swapped: Final[list[dict[int, _SwapRecord]]] = [{}, {}]
+        least = least_reach(policy, plan.place, plan.reach)
+        self._only_swaps: Final = least is not None
+        low, high = (plan.place - 1, plan.place + 1) if least is None else least
+        self._low: Final[i64] = low  # the policy is shown the segments that reach so far
+        self._high: Final[i64] = high
+        self._asked_for: i64 = NEVER  # when the policy wants to be asked again
+        self._waits: i64 = 0  # in a row that nothing else has ended
+        self._halves: Final = vec[_Halves]([_Halves(), _Halves()])
 
-    def on_linked(self, now: int, side: CircuitSide, memory: int, link_pair: SwapResult) -> None:
-        half = _Half(now, memory, link_pair)
+    def on_linked(self, now: i64, side: CircuitSide, link_try: Try) -> None:
+        half = _Half(now, link_try, side.plan.far)
         half.last_use = self._last_use(half)
-        self._held[LEFT if side is self.sides[LEFT] else RIGHT][half.attempt] = half
+        self._halves[LEFT if side is self.sides[LEFT] else RIGHT].add(half)
 
     def on_result(self, now: int, index: int, result: SwapResult) -> bool:
-        half, record = self._held[index].get(result.attempt), self._swapped[index].get(result.attempt)
-        if half is not None and reaches_further(result, half.known, self.plan.place):
-            if result.far != half.known.far:
-                half.grown = now
-            half.known = result
-            half.last_use = self._last_use(half)
-            return True
-        if record is not None and reaches_further(result, record.known, self.plan.place):
-            record.known = result
-            self._pass_on(index, record)
-        elif half is None and record is None:
+        half = self._halves[index].get(result.attempt)
+        if half is None:
             self.sides[index].plan.port.send(SegmentLost(self.circuit, result.attempt))
+        elif reaches_further(result, half.far, half.lease, self.plan.place):
+            if result.far != half.far:
+                half.grown = now
+            half.learn(result)
+            if half.outcome < 0:
+                half.last_use = self._last_use(half)
+                return True
+            self._pass_on(index, half)
         return False
 
     def on_lost(self, now: int, index: int, attempt: int) -> bool:
-        record = self._swapped[index].pop(attempt, None)
-        if record is not None:
-            del self._swapped[1 - index][record.other_attempt]
-            self.sides[1 - index].plan.port.send(SegmentLost(self.circuit, record.other_attempt))
-        half = self._held[index].get(attempt)
-        if half is not None:
+        half = self._halves[index].get(attempt)
+        if half is None:
+            return False
+        if half.outcome < 0:
             self._release(now, index, half)
-        return half is not None
+            return True
+        self._halves[index].forget(attempt)
+        self._halves[1 - index].forget(half.other_attempt)
+        self.sides[1 - index].plan.port.send(SegmentLost(self.circuit, half.other_attempt))
+        return False
 
     def on_clear(self, now: int, index: int, relays: int) -> bool:
         """A relay that held nothing does not ask its policy, or two could clear each other for ever."""
@@ -109,86 +149,111 @@ class CircuitRelay(CircuitRole):
         """The shortest segments go first."""
         if count > 0:
             halves = sorted(
-                self._held[index].values(), key=lambda half: abs(half.known.far - self.plan.place)
+                list(self._halves[index].held), key=lambda half: abs(int(half.far) - self.plan.place)
             )
             for half in halves[:count]:
                 self._discard(now, index, half, records.UNWANTED)
 
     def act(self, now: int) -> int:
-        for index in (LEFT, RIGHT):
-            for half in [half for half in self._held[index].values() if half.last_use < now]:
-                cut_off = now - half.known.oldest > self.plan.cutoff
+        self._discard_stale(now, LEFT)
+        self._discard_stale(now, RIGHT)
+        due: i64 = NEVER
+        if not self._only_swaps or (self._shows_any(LEFT) and self._shows_any(RIGHT)):
+            due = self._consult(now)
+        if self.plan.lending:
+            self._lend(now)
+        for side in self.sides:
+            side.refill(now)
+        for halves in self._halves:
+            for half in halves.held:
+                due = min(due, half.last_use + 1)
+        return due
+
+    def _shows(self, half: _Half) -> bool:
+        return half.far <= self._low or half.far >= self._high
+
+    def _shows_any(self, index: i64) -> bool:
+        return any(self._shows(half) for half in self._halves[index].held)
+
+    def _discard_stale(self, now: i64, index: i64) -> None:
+        halves = self._halves[index]
+        at: i64 = 0
+        while at < len(halves.held):
+            half = halves.held[at]
+            if half.last_use < now:
+                cut_off = now - half.oldest > self.plan.cutoff
                 self._discard(now, index, half, records.CUT_OFF if cut_off else records.TOO_LATE)
-        plan, due = self.plan, NEVER
+            else:
+                at += 1
+
+    def _consult(self, now: i64) -> i64:
+        """Do as the policy says. Returns when it wants to be asked again."""
+        plan = self.plan
         self._views += 1
         left, right = self._segments(now, LEFT), self._segments(now, RIGHT)
         view = View(plan.place, plan.hops, plan.reach, left, right, self._views << 32 | self._seed)
         for side in self.sides:
             side.paused = False
+        due: i64 = NEVER
         for action in self._policy(view):
             due = min(due, self._carry_out(now, action))
-        due = max(due, now + self._least_wait(now))
-        self._asked_for = due
-        if plan.lending:
-            self._lend(now)
-        for index, side in enumerate(self.sides):
-            side.refill(now)
-            for half in self._held[index].values():
-                due = min(due, half.last_use + 1)
-        return due
+        self._asked_for = max(due, now + self._least_wait(now))
+        return self._asked_for
 
     def _lend(self, now: int) -> None:
         """The side that holds more halves gives free memories to the other, whose pairs they wait for."""
-        fuller, other = self.sides if self.sides[LEFT].held > self.sides[RIGHT].held else self.sides[::-1]
+        fuller, other = self.sides[RIGHT], self.sides[LEFT]
+        if other.held > fuller.held:
+            fuller, other = other, fuller
         other.borrowed = min(self.plan.lending, 2 * (fuller.held - other.held), fuller.quota - fuller.held)
         fuller.borrowed = -other.borrowed
         fuller.refill(now)
 
-    def _least_wait(self, now: int) -> int:
+    def _least_wait(self, now: i64) -> i64:
         """A policy that asks for one short wait after another is asked less and less often."""
         self._waits = self._waits + 1 if now >= self._asked_for else 0
         return min(1 << min(max(self._waits - _FREE_WAITS, 0), 40), max(self.context.network.margin, 1))
 
-    def _last_use(self, half: _Half) -> int:
+    def _last_use(self, half: _Half) -> i64:
         """Until the cut-off, unless the half could fade or no pair could come of it in time."""
-        plan, known = self.plan, half.known
-        at_end = known.far in (0, plan.hops)
-        spare = plan.most_stored - known.stored + half.loaded
-        last = min(
-            known.oldest + plan.cutoff,
-            half.loaded + self.context.network.lifetime - 1,
-            spare if at_end and plan.measured else (spare + known.far_loaded) // 2,
-        )
-        if known.lease is not None:
-            return min(last, known.lease.expiry - plan.notice)
+        plan = self.plan
+        at_end = half.far == 0 or half.far == plan.hops
+        spare = plan.most_stored - half.stored + half.loaded
+        last = min(half.oldest + plan.cutoff, half.loaded + i64(self.context.network.lifetime) - 1)
+        last = min(last, spare if at_end and plan.measured else (spare + half.far_loaded) // 2)
+        if half.lease is not None:
+            return min(last, half.lease.expiry - plan.notice)
         if at_end and not plan.measured:
-            return min(last, known.far_loaded + plan.longest_lease - plan.notice)
+            return min(last, half.far_loaded + plan.longest_lease - plan.notice)
         return last
 
-    def _segments(self, now: int, index: int) -> list[Segment]:
+    def _segments(self, now: i64, index: i64) -> list[Segment]:
         plan, segments = self.plan, list[Segment]()
-        for half in self._held[index].values():
-            known = half.known
-            links, stored = abs(known.far - plan.place), known.stored + now - half.loaded
-            if not (plan.measured and known.far in (0, plan.hops)):
-                stored += now - known.far_loaded
-            werner = plan.sides[index].werners[links - 1] * exp(
-                -max(float(stored), 0.0) / self.context.network.coherence
-            )
-            age = max(now - known.oldest, 0)
+        werners, coherence = self.sides[index].plan.werners, self.context.network.coherence
+        for half in self._halves[index].held:
+            if not self._shows(half):
+                continue
+            links, stored = abs(int(half.far) - plan.place), half.stored + now - half.loaded
+            if not (plan.measured and (half.far == 0 or half.far == plan.hops)):
+                stored += now - half.far_loaded
+            werner = werners[links - 1] * exp(-max(float(stored), 0.0) / coherence)
+            age = max(now - half.oldest, i64(0))
             segments.append(
-                Segment(half.attempt, index, known.far, links, age, now - half.grown, (1 + 3 * werner) / 4)
+                Segment(half.attempt, index, half.far, links, age, now - half.grown, (1 + 3 * werner) / 4)
             )
         return segments
 
-    def _carry_out(self, now: int, action: Action) -> int:
+    def _carry_out(self, now: i64, action: Action) -> i64:
         """Leaves out an action that names a half that is gone. Returns when the policy wants to be asked again."""
         if isinstance(action, Swap):
-            left, right = self._held[LEFT].get(action.left.key), self._held[RIGHT].get(action.right.key)
+            left, right = (
+                self._halves[LEFT].get_held(action.left.key),
+                self._halves[RIGHT].get_held(action.right.key),
+            )
             if left is not None and right is not None:
                 self._swap(now, left, right)
         elif isinstance(action, Discard):
-            half = self._held[action.segment.side].get(action.segment.key)
+            half = self._halves[action.segment.side].get_held(action.segment.key)
             if half is not None:
                 self._discard(now, action.segment.side, half, records.CUT_OFF)
         elif isinstance(action, Pause):
@@ -199,33 +264,32 @@ class CircuitRelay(CircuitRole):
             return now + int(action.time)
         return NEVER
 
-    def _swap(self, now: int, left: _Half, right: _Half) -> None:
+    def _swap(self, now: i64, left: _Half, right: _Half) -> None:
         outcome = self.context.pool.swap(left.memory, right.memory, self.circuit)
-        stored = 2 * now - left.loaded - right.loaded
-        for index in (LEFT, RIGHT):
-            half, other = (left, right) if index == LEFT else (right, left)
-            del self._held[index][half.attempt]
-            if outcome < 0:
-                self.report_lost(self.sides[index], half.memory, half.attempt, records.SWAP_FAILED)
-            else:
-                record = self._swapped[index][half.attempt] = _SwapRecord(
-                    half.known, other, outcome, stored, now
-                )
-                self._pass_on(index, record)
-            self.sides[index].on_freed(now)
+        self._on_swapped(now, LEFT, left, right, outcome)
+        self._on_swapped(now, RIGHT, right, left, outcome)
 
-    def _pass_on(self, index: int, record: _SwapRecord) -> None:
+    def _on_swapped(self, now: i64, index: i64, half: _Half, other: _Half, outcome: i64) -> None:
+        self._halves[index].take(half)
+        if outcome < 0:
+            self._halves[index].forget(half.attempt)
+            self.report_lost(self.sides[index], half.memory, half.attempt, records.SWAP_FAILED)
+        else:
+            half.outcome, half.swapped = outcome, now
+            half.other_attempt, half.other_loaded = other.attempt, other.loaded
+            self._pass_on(index, half)
+        self.sides[index].on_freed(now)
+
+    def _pass_on(self, index: i64, half: _Half) -> None:
         """Tell the other side what is known of this one, with the relay's own swap."""
-        known, plan = record.known, self.plan
-        self.sides[1 - index].plan.port.send(
-            SwapResult(
-                self.circuit, record.other_attempt, known.far, known.correction ^ record.outcome,
-                known.stored + record.stored, min(known.oldest, record.other_loaded), known.far_loaded,
-                max(known.at_sequencer, record.time + plan.to_sequencer),
-                max(known.at_follower, record.time + plan.to_follower), known.lease,
-            ),
-            known.lease is not None,
+        plan, stored = self.plan, 2 * half.swapped - half.loaded - half.other_loaded
+        result = SwapResult(
+            self.circuit, half.other_attempt, half.far, half.correction ^ half.outcome, half.stored + stored,
+            min(half.oldest, half.other_loaded), half.far_loaded,
+            max(half.at_sequencer, half.swapped + plan.to_sequencer),
+            max(half.at_follower, half.swapped + plan.to_follower), half.lease,
         )  # fmt: skip
+        self.sides[1 - index].plan.port.send(result, half.lease is not None)
 
     def _send_clear(self, index: int, relays: int) -> None:
         side = self.plan.sides[index]
@@ -237,6 +301,7 @@ class CircuitRelay(CircuitRole):
         self._release(now, index, half)
 
     def _release(self, now: int, index: int, half: _Half) -> None:
-        del self._held[index][half.attempt]
+        self._halves[index].take(half)
+        self._halves[index].forget(half.attempt)
         self.context.pool.release(half.memory, self.circuit)
         self.sides[index].on_freed(now)

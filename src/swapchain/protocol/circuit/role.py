@@ -10,6 +10,9 @@ Until the horizon, a node remembers every try that a commit could name. So any o
 
 from typing import Final
 
+from librt.vecs import vec
+from mypy_extensions import i64
+
 from swapchain.formats import records
 from swapchain.protocol.circuit.plan import CircuitNodePlan
 from swapchain.protocol.circuit.side import CircuitSide, SideListener
@@ -17,6 +20,7 @@ from swapchain.protocol.circuit_messages import (
     CircuitHerald,
     CircuitMessage,
     ClearRelays,
+    EndLease,
     SegmentLost,
     SwapResult,
 )
@@ -49,9 +53,9 @@ class CircuitRole(SideListener):
         self.horizon: Final = self.end + plan.horizon
         self.seniority: Final = seniority
         self.closed = False
-        self.sides: Final = [
-            CircuitSide(self, side, start + side.start, start + side.end) for side in plan.sides
-        ]
+        self.sides: Final = vec[CircuitSide](
+            [CircuitSide(self, side, start + side.start, start + side.end) for side in plan.sides]
+        )
         self._sharing: Final = sharing
         self._trying = False
         context.circuit_calendar.book(plan.demand, start)
@@ -172,7 +176,7 @@ class CircuitRole(SideListener):
             self._sharing.leave(now, self)
 
 
-def reaches_further(result: SwapResult, known: SwapResult, place: int) -> bool:
-    return abs(result.far - place) > abs(known.far - place) or (
-        result.lease is not None and known.lease is None
-    )
+def reaches_further(result: SwapResult, far: i64, lease: EndLease | None, place: i64) -> bool:
+    """Than a segment that is known to reach from this place to `far`."""
+    beyond = result.far < far if far < place else result.far > far
+    return beyond or (result.lease is not None and lease is None)

@@ -6,11 +6,12 @@ sleeps through the ticks at which none does. A try that the other side has not h
 
 from typing import Final
 
-from mypy_extensions import mypyc_attr
+from librt.vecs import append, pop, remove, vec
+from mypy_extensions import i64, mypyc_attr
 
 from swapchain.planning.tries import MOST_TRIES
 from swapchain.protocol.circuit.plan import SidePlan
-from swapchain.protocol.circuit_messages import CircuitHerald, SegmentLost, SwapResult
+from swapchain.protocol.circuit_messages import CircuitHerald, SegmentLost
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
 
@@ -18,12 +19,12 @@ from swapchain.protocol.interfaces import NEVER, Timer
 class SideListener(Timer):
     """The role that a `CircuitSide` reports to."""
 
-    def __init__(self, context: NodeContext, circuit: int) -> None:
+    def __init__(self, context: NodeContext, circuit: i64) -> None:
         super().__init__()
         self.context: Final = context
         self.circuit: Final = circuit
 
-    def on_linked(self, now: int, side: "CircuitSide", memory: int, link_pair: SwapResult) -> None:
+    def on_linked(self, now: i64, side: "CircuitSide", link_try: "Try") -> None:
         """A half is heralded. It counts against the side's quota until `on_freed`."""
         raise NotImplementedError
 
@@ -32,27 +33,27 @@ class SideListener(Timer):
         raise NotImplementedError
 
 
-@mypyc_attr(acyclic=True)
-class _Loads:
-    """The memories of one tick that await a herald."""
+@mypyc_attr(acyclic=True, free_list_len=1)
+class Try:
+    """A memory that has been loaded."""
 
-    def __init__(self, time: int, first: int) -> None:
-        self.time: Final = time
-        self.named: Final = first  # the tick's first try, which is what a herald names
-        self.first = first  # the try of `memories[0]`
-        self.memories: Final[list[int]] = []
+    def __init__(self, loaded: i64, named: i64, attempt: i64, memory: i64) -> None:
+        self.loaded: Final = loaded
+        self.named: Final = named  # its tick's first try, which is what a herald names
+        self.attempt: Final = attempt
+        self.memory: Final = memory
 
 
 class CircuitSide(Timer):
     """Its ticks are a period apart, from `start` until before `end`."""
 
-    def __init__(self, owner: SideListener, plan: SidePlan, start: int, end: int) -> None:
+    def __init__(self, owner: SideListener, plan: SidePlan, start: i64, end: i64) -> None:
         super().__init__()
         self.plan: Final = plan
-        self.quota = 0  # memories, whether they try or hold a half
-        self.borrowed = 0  # from the other side's quota; negative if lent
-        self.held = 0
-        self.linked = 0  # all the halves that it has made, of which a `measure` end holds none
+        self.quota: i64 = 0  # memories, whether they try or hold a half
+        self.borrowed: i64 = 0  # from the other side's quota; negative if lent
+        self.held: i64 = 0
+        self.linked: i64 = 0  # all the halves that it has made, of which a `measure` end holds none
         self.paused = False
         self._owner: SideListener | None = owner
         self._context: Final = owner.context
@@ -60,77 +61,83 @@ class CircuitSide(Timer):
         self._start: Final = start
         self._end: Final = end
         self._tries: Final = owner.context.pool.device.tries(owner.circuit, plan.quantum_link)
-        self._reserved: Final[list[int]] = []
-        self._newly_reserved = 0  # so many of those were not free before `_reserved_at`
-        self._reserved_at = 0
-        # Oldest first. Clock error can delay a herald past the next tick.
-        self._awaiting: Final[list[_Loads]] = []
-        self._loaded = 0  # their memories
-        self._heard: CircuitHerald | None = None  # the latest
-        self._given_up = (0, 0)  # the range of the last tries that had no herald
-        self._suspect_from = start + self._context.network.base_timeout // 2
+        self._tick = self._tick_of_next_try()
+        self._reserved = vec[i64]()
+        self._newly_reserved: i64 = 0  # so many of those were not free before `_reserved_at`
+        self._reserved_at: i64 = 0
+        # The tries without a herald, oldest first. Clock error can delay a herald past the next tick.
+        self._awaiting = vec[Try]()
+        self._heard_first: i64 = -1  # the tries that the latest herald named
+        self._heard_count: i64 = 0
+        self._given_up_first: i64 = 0  # the last tries that had no herald
+        self._given_up_end: i64 = 0
+        self._suspect_from: i64 = start + plan.silence
 
-    def on_herald(self, now: int, herald: CircuitHerald) -> None:
-        self._suspect_from = now + self._context.network.base_timeout // 2
-        if self._heard is None or herald.attempt > self._heard.attempt:
-            self._heard = herald
-        self._resolve(now, herald)
-        if self._given_up[0] == herald.attempt:
+    def on_herald(self, now: i64, herald: CircuitHerald) -> None:
+        first, count = herald.attempt, herald.count
+        self._suspect_from = now + self.plan.silence
+        if first > self._heard_first:
+            self._heard_first, self._heard_count = first, count
+        self._resolve(now, first, count)
+        if self._given_up_first == first:
             # It is late, and the other side may take these for link pairs.
-            for attempt in range(herald.attempt, min(self._given_up[1], herald.attempt + herald.count)):
+            for attempt in range(first, min(self._given_up_end, first + count)):
                 self.plan.port.send(SegmentLost(self._circuit, attempt))
-            self._given_up = (0, 0)
+            self._given_up_first = self._given_up_end = 0
 
-    def on_named(self, now: int, attempt: int) -> None:
+    def on_named(self, now: i64, attempt: i64) -> None:
         """A message about a try shows that the other side loaded it, as its herald would have."""
-        for loads in self._awaiting:
-            if loads.first <= attempt < loads.first + len(loads.memories):
-                self._link(now, loads, attempt + 1)
+        for link_try in self._awaiting:
+            if link_try.attempt == attempt:
+                self._link(now, link_try.named, attempt + 1)
                 self.refill(now)
                 return
 
-    def on_freed(self, now: int) -> None:
+    def on_freed(self, now: i64) -> None:
         self.held -= 1
         self.refill(now)
 
-    def refill(self, now: int) -> None:
+    def refill(self, now: i64) -> None:
         """Reserve or give back memories to suit the quota, and wait for the next tick at which something happens."""
         if self._owner is None:
             return
-        context, reserved = self._context, self._reserved
+        context, plan = self._context, self.plan
         if now < self._start - 1:
             context.runtime.set_timer(self, self._start - 1)
             return
         tick = self._next_tick(now)
-        trying = (
-            now < self._end and tick != NEVER and not self.paused
-        )  # tries that will fail take memories too
-        wanted = min(self.plan.width, self.quota + self.borrowed - self.held) - self._loaded if trying else 0
+        wanted: i64 = 0
+        if now < self._end and tick != NEVER and not self.paused:  # tries that will fail take memories too
+            wanted = max(
+                min(plan.width, self.quota + self.borrowed - self.held) - len(self._awaiting), wanted
+            )
         if self._reserved_at != now:
             self._reserved_at, self._newly_reserved = now, 0
-        while len(reserved) > max(wanted, 0):
-            context.pool.unreserve(reserved.pop())
-            self._newly_reserved = max(self._newly_reserved - 1, 0)
-        while len(reserved) < wanted and context.pool.has_room():
-            reserved.append(context.pool.reserve())
+        while len(self._reserved) > wanted:
+            context.pool.unreserve(self._take_reserved())
+            self._newly_reserved -= i64(self._newly_reserved > 0)
+        while len(self._reserved) < wanted and context.pool.has_room():
+            self._reserved = append(self._reserved, context.pool.reserve())
             self._newly_reserved += 1
-        due = min(tick, self._end) if reserved else NEVER
-        if len(reserved) < wanted:
-            due = min(due, now + max(self.plan.period // 2, context.network.margin // 2, 1))
-        if self._awaiting:
-            due = min(due, self._awaiting[0].time + max(self.plan.period, self.plan.herald + 1))
+        due: i64 = NEVER
+        if len(self._reserved):
+            due = min(tick, self._end)
+        if len(self._reserved) < wanted:
+            due = min(due, now + plan.retry)
+        if len(self._awaiting):
+            due = min(due, self._awaiting[0].loaded + max(plan.period, plan.herald + 1))
         if due == NEVER:
             context.runtime.cancel(self)
         elif due != self.due:
             context.runtime.set_timer(self, due)
 
     def on_timer(self, now: int) -> None:
-        while self._awaiting and now > self._awaiting[0].time + self.plan.herald:
-            loads = self._awaiting[0]
-            self._given_up = (loads.first, loads.first + len(loads.memories))
-            self._release(loads)
+        while len(self._awaiting) and now > self._awaiting[0].loaded + self.plan.herald:
+            oldest = self._awaiting[0]
+            self._given_up_first = oldest.attempt
+            self._given_up_end = oldest.attempt + self._release(oldest.named)
             if now >= self._suspect_from:
-                self._suspect_from = now + self._context.network.base_timeout // 2
+                self._suspect_from = now + self.plan.silence
                 self._context.monitors[self.plan.port.neighbour].suspect(now)
         if self._next_tick(now) == now < self._end:
             self._load(now)
@@ -138,76 +145,91 @@ class CircuitSide(Timer):
 
     def abandon(self) -> None:
         """Give up the tries that await a herald."""
-        while self._awaiting:
-            loads = self._awaiting[0]
-            for attempt in range(loads.first, loads.first + len(loads.memories)):
-                self.plan.port.send(SegmentLost(self._circuit, attempt))
-            self._release(loads)
+        for link_try in self._awaiting:
+            self.plan.port.send(SegmentLost(self._circuit, link_try.attempt))
+        while len(self._awaiting):
+            self._release(self._awaiting[0].named)
 
     def stop(self) -> None:
         self.abandon()
         self._owner = None
         self._context.runtime.cancel(self)
-        while self._reserved:
-            self._context.pool.unreserve(self._reserved.pop())
+        while len(self._reserved):
+            self._context.pool.unreserve(self._take_reserved())
 
-    def _next_tick(self, now: int) -> int:
+    def _next_tick(self, now: i64) -> i64:
         """The first tick, from now on, with a try that would work and has not been made."""
-        tries, plan = self._tries, self.plan
-        while tries.attempt < MOST_TRIES:
-            tick = self._start + int(tries.index) // plan.width * plan.period
-            if tick >= min(now, self._end):
-                return tick
-            tries.advance()
-        return NEVER
+        while self._tick < min(now, self._end):
+            self._advance()
+        return self._tick
 
-    def _load(self, now: int) -> None:
-        tries, width, pool = self._tries, self.plan.width, self._context.pool
-        first, row = tries.attempt, tries.index // width
-        slots = len(self._reserved) - (self._newly_reserved if self._reserved_at == now else 0)
-        loads = _Loads(now, first)
-        while tries.index // width == row and tries.attempt < MOST_TRIES:
-            if tries.index % width < slots and not self.paused:
-                loads.memories.append(self._reserved.pop())
-                pool.load_reserved(loads.memories[-1], self._circuit, self.plan.quantum_link, tries.attempt)
-            tries.advance()
-        count = len(loads.memories)
+    def _advance(self) -> None:
+        self._tries.advance()
+        self._tick = self._tick_of_next_try()
+
+    def _tick_of_next_try(self) -> i64:
+        if self._tries.attempt >= MOST_TRIES:
+            return NEVER
+        # Any tick beyond the end is as good as another, and one far beyond could overflow.
+        ticks = min(self._tries.index // self.plan.width, (self._end - self._start) // self.plan.period + 1)
+        return self._start + ticks * self.plan.period
+
+    def _take_reserved(self) -> i64:
+        self._reserved, memory = pop(self._reserved)
+        return memory
+
+    def _load(self, now: i64) -> None:
+        tries, plan, pool = self._tries, self.plan, self._context.pool
+        first, slots = tries.attempt, len(self._reserved)
+        if self._reserved_at == now:
+            slots -= self._newly_reserved
+        count: i64 = 0
+        while self._tick == now:
+            if tries.index % plan.width < slots and not self.paused:
+                memory = self._take_reserved()
+                pool.load_reserved(memory, self._circuit, plan.quantum_link, tries.attempt)
+                self._awaiting = append(self._awaiting, Try(now, first, tries.attempt, memory))
+                count += 1
+            self._advance()
         if count:
-            self._awaiting.append(loads)
-            self._loaded += count
-            self.plan.port.send(CircuitHerald(self._circuit, first, count))
+            plan.port.send(CircuitHerald(self._circuit, first, count))
             # On a very short link, clock error can bring the herald before the load.
-            if self._heard is not None and self._heard.attempt == first and self._owner is not None:
+            if self._heard_first == first and self._owner is not None:
                 owner = self._owner
-                self._resolve(now, self._heard)
+                self._resolve(now, first, self._heard_count)
                 owner.decide(now)
 
-    def _resolve(self, now: int, herald: CircuitHerald) -> None:
-        for loads in self._awaiting:
-            if loads.named == herald.attempt:
-                self._link(now, loads, herald.attempt + herald.count)
-                self._release(loads)
-                self.refill(now)
-                return
+    def _resolve(self, now: i64, first: i64, count: i64) -> None:
+        """The other side loaded so many of the tries of this tick."""
+        if self._oldest_of(first) is not None:
+            self._link(now, first, first + count)
+            self._release(first)
+            self.refill(now)
 
-    def _link(self, now: int, loads: _Loads, end: int) -> None:
-        while loads.first < end and loads.memories and self._owner is not None:
-            loaded, attempt = loads.time, loads.first
-            link_pair = SwapResult(self._circuit, attempt, self.plan.far, 0, 0, loaded, loaded, 0, 0, None)
-            loads.first += 1
-            self._loaded -= 1
+    def _oldest_of(self, named: i64) -> Try | None:
+        for link_try in self._awaiting:
+            if link_try.named == named:
+                return link_try
+        return None
+
+    def _link(self, now: i64, named: i64, end: i64) -> None:
+        while (
+            (link_try := self._oldest_of(named)) is not None
+            and link_try.attempt < end
+            and self._owner is not None
+        ):
+            self._awaiting = remove(self._awaiting, link_try)
             self.held += 1
             self.linked += 1
-            memory = loads.memories.pop(0)
-            if not loads.memories:
-                self._awaiting.remove(loads)
-            self._owner.on_linked(now, self, memory, link_pair)
+            self._owner.on_linked(now, self, link_try)
 
-    def _release(self, loads: _Loads) -> None:
-        """Their memories stay reserved, and can try at the very next tick."""
-        if loads.memories:
-            self._awaiting.remove(loads)
-        while loads.memories:
-            self._loaded -= 1
-            self._reserved.append(loads.memories.pop())
-            self._context.pool.empty(self._reserved[-1], self._circuit)
+    def _release(self, named: i64) -> i64:
+        """Returns how many tries of a tick were left. Their memories stay reserved, and can try at the very next."""
+        before = len(self._awaiting)
+        for at in range(before - 1, -1, -1):
+            link_try = self._awaiting[at]
+            if link_try.named == named:
+                self._awaiting = remove(self._awaiting, link_try)
+                self._reserved = append(self._reserved, link_try.memory)
+                self._context.pool.empty(link_try.memory, self._circuit)
+        return before - len(self._awaiting)
