@@ -148,3 +148,47 @@ def test_a_checkpoint_of_three_hosts_has_what_was_on_its_way_between_them(rig):
     Checkpoints(RunFolder(rig.out)).keep(complete())
     rig.do("run", "--resume", rig.out)
     assert_same(rig, rig.out, rig.path / "unbroken")
+
+
+def test_a_run_that_goes_on_after_its_window_keeps_its_speed_and_its_policys_errors(rig):
+    (rig.path / "nodes.csv").write_text("name,role\na,endpoint\nq,relay\nr,relay\nb,endpoint\n")
+    (rig.path / "links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms\na,q,1,1\nq,r,1,1\nr,b,1,1\n")
+    (rig.path / "trace.csv").write_text(
+        "at_ms,src,dst\n" + "".join(f"{ms},a,b\n" for ms in range(0, 3000, 50))
+    )
+    (rig.path / "scenario.toml").write_text(
+        'duration_ms = 200\n[network]\nnodes = "nodes.csv"\nlinks = "links.csv"\n[load]\ntrace = "trace.csv"\n'
+        '[protocol]\npolicy = "own:policy"\n'
+    )
+    policy = "from swapchain.policies import swap_asap\ndef policy(view):\n    return swap_asap.policy(view)"
+    (rig.path / "own.py").write_text(f"{policy} + [None] * (view.hops > 2 and view.random.random() < 0.1)\n")
+    rig.do("sim", "scenario.toml", "--out", "sim", status=3)
+    rig.start("run", "scenario.toml", "--out", rig.out, *OFTEN, "--speed", "0.2")
+    until(lambda: kept(rig.out) > 400_000, "the window is over")
+    rig.kill_all()
+    (rig.path / "own.py").rename(rig.path / "as_it_was")
+    (rig.path / "own.py").write_text(policy)
+    assert "scenario's own code" in rig.do("run", "--resume", rig.out, status=2)
+    (rig.path / "as_it_was").replace(rig.path / "own.py")
+    rig.do("run", "--resume", rig.out, status=3)
+    assert_same(rig, rig.out, rig.path / "sim")
+    assert rig.summary()["policy_errors"] == rig.summary(rig.path / "sim")["policy_errors"] > 0
+    assert 0 < rig.summary()["speed"] < 0.21
+
+
+def test_a_checkpoint_that_cannot_be_written_costs_nothing_else(rig):
+    rig.do("sim", "--out", "sim")
+    rig.run_first(
+        "import errno, pathlib\nwrite = pathlib.Path.write_bytes\n"
+        "def fail(path, data):\n"
+        "    if path.name in ('3.node', 'simulation'): raise OSError(errno.ENOSPC, 'full')\n"
+        "    return write(path, data)\n"
+        "pathlib.Path.write_bytes = fail\n"
+    )
+    assert "No checkpoint was saved: the disk is full" in rig.do(
+        "sim", "--out", "full", "--checkpoint-s", "0.01"
+    )
+    rig.do("run", "--out", rig.out, *OFTEN, "--speed", "2")
+    assert "No checkpoint was saved: the disk is full" in (rig.out / "host.log").read_text()
+    for path in (rig.out, rig.path / "full"):
+        assert_same(rig, path, rig.path / "sim")

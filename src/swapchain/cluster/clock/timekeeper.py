@@ -45,6 +45,7 @@ class Timekeeper:
         # Among several machines: is told the mark, and returns as much of it as a majority has recorded.
         self.reserve: Callable[[int], int] = lambda mark: mark
         self.margin = 0  # the mark is at least so far ahead of the limit
+        self.earlier_speed = 0.0  # of a resumed run, if its window was over by its checkpoint
         self.held_before = NEVER  # for a checkpoint
         self.still_for = 0.0  # wall seconds that the host has spent watching the nodes get no further
         self._looked_at = monotonic()
@@ -162,8 +163,12 @@ class Timekeeper:
 
     def measured_speed(self) -> float:
         """Over the measurement window."""
-        (first, opened), (last, closed) = self._passed
-        return (last - first) / 1e6 / (closed - opened) if last > first and closed > opened else 0.0
+        (first, opened), (last, closed) = self._passed if len(self._passed) == 2 else [(0, 0.0)] * 2
+        return (
+            (last - first) / 1e6 / (closed - opened)
+            if last > first and closed > opened
+            else self.earlier_speed
+        )
 
     def _keep_mark_ahead(self, wall: float, limit: int, lead: int) -> None:
         """A host that joins starts at the mark, and waits there for the others. So it comes down when they slow."""

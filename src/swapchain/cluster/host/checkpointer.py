@@ -18,6 +18,7 @@ from time import monotonic, sleep
 from typing import Final
 
 from msgspec import json
+from msgspec.structs import replace
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles, build_of, node_file
 from swapchain.checkpoints.pace import Pace
@@ -63,6 +64,8 @@ class Checkpointer:
         self._build = ""
         self._newest = context.config.resume_at or 0
         self.kept = self._newest  # the checkpoint that counts. Among several machines, the keeper says which
+        for earlier in self.files.manifests(self.kept, context.config.scenario) if self.kept else ():
+            time.earlier_speed = max(time.earlier_speed, earlier.facts.speed if earlier.facts else 0.0)
         self._one_at_a_time = Lock()
         self._stop_by: float | None = None
         self._stopping = Event()
@@ -93,7 +96,8 @@ class Checkpointer:
 
     def close(self) -> None:
         """Before the nodes are ended. A checkpoint that is being made durable is waited for."""
-        self._one_at_a_time.acquire(timeout=_PATIENCE)
+        if self._one_at_a_time.acquire(timeout=_PATIENCE):
+            self._one_at_a_time.release()
 
     def _stop(self) -> None:
         self._state.interrupted |= self._state.phase != "auditing"
@@ -198,11 +202,10 @@ class Checkpointer:
             files = NodeFiles(its.trace, its.writes) if its else NodeFiles(trace_length(folder.trace(node)))
             files.clients = folder.clients(node).read_bytes() if folder.clients(node).exists() else b""
             nodes[node] = files
+        facts = replace(self._facts(), speed=self._time.measured_speed())
         counts = {cell: processes.total(cell) for cell in counter_layout.COUNTS}
         checksums = {node_file(node): its.checksum for node, its in saved.items()}
-        return Manifest(
-            self._build, nodes, checksums, faults, json.encode(injector.fault_set), counts, self._facts()
-        )
+        return Manifest(self._build, nodes, checksums, faults, json.encode(injector.fault_set), counts, facts)
 
     def _finish(self, time: int, manifest: Manifest) -> bool:
         context = self._context
