@@ -38,6 +38,12 @@ _PACKAGES: Final = tuple(
     )
 )  # fmt: skip
 _VALUES: Final = (type(None), int, float, str, bytes, type, ModuleType)  # whose identity cannot matter
+_NUMBERS: Final[dict[object, str]] = {
+    vec[mypy_extensions.i64]: "vec[i64]", vec[mypy_extensions.u8]: "vec[u8]", vec[float]: "vec[float]",
+}  # fmt: skip
+_BOX: Final = (
+    ctypes.c_char * 16
+)  # what follows the head of a `vec` object: its length, and its items' address
 _PROTOCOL: Final = 5
 
 Names = Mapping[str, object]
@@ -131,13 +137,14 @@ class _Saver(pickle.Pickler):
 
     def _vec(self, box: Any) -> Any:
         """Compiled fields that share a `vec` each give another box, with the same length and address in it."""
-        contents = ctypes.string_at(id(box) + object.__basicsize__, 16)
+        contents = _BOX.from_address(id(box) + object.__basicsize__).raw
         if len(box) and (first := self._vecs.setdefault(contents, box)) is not box:
             return _same, (first,)
-        kind = repr(box[:0]).removesuffix("([])")
+        if kind := _NUMBERS.get(type(box)):
+            view = memoryview(box)
+            return _numbers, (kind, view.tobytes(), view.format)
+        kind = sys.intern(repr(box[:0]).removesuffix("([])"))
         _vec_type(kind)  # to fail now, if at all
-        if type(box) in (vec[mypy_extensions.i64], vec[mypy_extensions.u8], vec[float]):
-            return _vec, (kind, _view_of(box))
         return _vec, (kind, list(box))
 
 
@@ -214,11 +221,6 @@ def _reader(kind: type) -> Callable[[Any], object]:
     return read
 
 
-def _view_of(box: Any) -> tuple[bytes, str]:
-    view = memoryview(box)
-    return view.tobytes(), view.format
-
-
 @cache
 def _vec_type(kind: str) -> Any:
     """From a name such as `vec[Event | None]`, which does not say the class's module."""
@@ -237,8 +239,12 @@ def _vec_type(kind: str) -> Any:
 # What a saved graph calls
 
 
-def _vec(kind: str, items: list[object] | tuple[bytes, str]) -> object:
-    return _vec_type(kind)(items if isinstance(items, list) else _view(*items))
+def _vec(kind: str, items: list[object]) -> object:
+    return _vec_type(kind)(items)
+
+
+def _numbers(kind: str, contents: bytes, items: str) -> object:
+    return _vec_type(kind)(_view(contents, items))
 
 
 def _same(box: object) -> object:
@@ -268,7 +274,7 @@ def _path(folder: Path, within: str) -> Path:
 _OTHERS: Final[dict[tuple[str, str], Any]] = {
     (each.__module__, each.__name__): each
     for each in (
-        *(_vec, _same, _method, _writer, _view, _path),
+        *(_vec, _numbers, _same, _method, _writer, _view, _path),
         *(Counter, OrderedDict, defaultdict, deque, partial, dict, float, int, list, range, set),
     )
 }
