@@ -1,9 +1,6 @@
 """A node in a checkpoint: all of its runtime, but for the files and the shared memory that it is wired to."""
 
-import os
 from typing import NamedTuple
-
-from msgspec import msgpack
 
 from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints, node_file
@@ -29,20 +26,6 @@ def save_node(
 ) -> Saved:
     """Between two events, once all that was sent to it before this time is in its inbox."""
     runtime.receive_all()
-    reading, writing = os.pipe()
-    if not (copy := os.fork()):
-        os.write(writing, msgpack.encode(_save(context, files, runtime, faults, time)))
-        os._exit(0)
-    os.close(writing)
-    with open(reading, "rb") as answer:
-        saved = msgpack.decode(answer.read(), type=Saved)
-    os.waitpid(copy, 0)
-    return saved
-
-
-def _save(
-    context: HostContext, files: OwnFiles, runtime: SocketRuntime, faults: LocalFaults, time: int
-) -> Saved:
     try:
         saved = objects.save((runtime, faults), _names(context, files))
         checksum = Checkpoints(context.folder).write(time, node_file(runtime.me), saved)
