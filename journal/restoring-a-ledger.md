@@ -1,5 +1,7 @@
 # Restoring a ledger in bulk
 
+[Long ledgers](long-ledgers.md) replaces what this says of the file's format, its index, replay and the keys that a site remembers.
+
 ## The problem
 
 A wiped end took its ledger back by the path that carries new entries: 12 to a letter, 512 on their way, and after any

@@ -1,5 +1,7 @@
 # Letting a client resume
 
+The index is no longer nameless, or built anew at each restart: see [long ledgers](long-ledgers.md).
+
 ## The problem
 
 A program must end with the same pairs as the one at the far site, none missing and none twice, although its

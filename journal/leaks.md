@@ -1,0 +1,28 @@
+# Looking for leaks
+
+Nodes run without the garbage collector. We ran `sim` interpreted, walked everything that the simulation can reach at four times, and
+counted the items of each attribute of each class. Whatever grew in all three steps was a suspect. The loads were the demo with a fault every second and 1% loss, the same with circuits, and
+an overloaded crowd. Compiled runs then showed the resident size, and a real `run` each process's private memory.
+
+| What grew | How much | Now |
+|---|---|---|
+| Finished roles at a busy node | 2.8 MB a simulated second on a line of two links: 64 MB at 12 s, 370 MB at 120 s | 40 MB from 60 s to 600 s |
+| Decoded timetables | Each restart and detour makes new ones, up to 4,096 a node. On `continental` with a fault a second: 24,600 at 4 s, 38,800 at 40 s | Two generations, by time of last use |
+| The numbers that a lossy link has missed | Up to 2,048 for each end of a link, however old | Only those within the window |
+| Dead nodes under `sim` | All of them. The demo with a fault a second: 38 MB at 20 s, 55 MB at 200 s | 41 and 46 MB |
+| The write log, in a restarted site | It decoded both laps of all sites' writes | It keeps its own, of the unmoved laps |
+| A disk's cache of decoded entries | 4,000 entries, kept for good after a restart | Dropped as they are read |
+| Keys of ended requests | Up to 200,000 a ledger | None: see [long ledgers](long-ledgers.md) |
+
+**Pruning** saved up a budget of 256 roles a period until that covered all roles. A node that made more than 256 a period never caught up. The target is now fixed when a pruning ends, at twice
+what it left. New roles and passing time both count towards it.
+
+**A limit is not flatness.** Three of these had a limit, and would have passed any review. But a limit of 4,096 at each of 920 nodes is gigabytes, which an hour of faults would reach. Forgetting by age
+keeps the size at what is in use.
+
+**Calling the collector was not enough** for dead nodes. It does not see into mypyc's `acyclic` objects, so a `Job` that refers to its routes, and through them to the node, looks like an outside holder of all of it.
+`NodeRuntime.dismantle` cuts the two ways back. The next collection frees the node and its jobs, and the one after that frees the rest. We first took that delay for a leak.
+
+Nothing grew without faults or loss, other than the roles.
+
+`tests/test_flat_memory.py` counts Python's allocated blocks, because `gc.get_objects` misses just those `acyclic` objects. It leaves the nodes' own allocator off, whose blocks are not counted.
