@@ -26,6 +26,7 @@ class RequestOptions(TypedDict, total=False):
     confirmed: bool  # keep: take no `leased` pairs
     min_fidelity: float  # every pair's fidelity is above this; by default the scenario's, which is 0.5
     bases: str  # measure: each site draws one of these for each pair; "XYZ"
+    priority: float  # twice the priority gets twice the memory time; by default the scenario's, which is 1
 
 
 class Site:

@@ -53,6 +53,7 @@ class Submit(Command):
     confirmed: bool = False
     min_fidelity: Annotated[float, Meta(ge=0, le=1)] | None = None
     bases: Annotated[str, Meta(pattern=r"^[XYZ]{1,3}\Z")] = "XYZ"
+    priority: Annotated[float, Meta(ge=0.001, le=1000)] | None = None
 
 
 class Ask(Command):
@@ -97,6 +98,7 @@ class Request(Message):
     confirmed: bool
     min_fidelity: float
     bases: str
+    priority: float = 1.0
 
 
 class Welcome(Message):

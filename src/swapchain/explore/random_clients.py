@@ -16,7 +16,9 @@ _A_DAY_MS: Final = 86_400_000  # the longest deadline that a client may give
 def submit(scenario: Scenario, ask: Ask, key: str) -> messages.Submit:
     deadline, hold = min(ask.deadline_ms, _A_DAY_MS), round_ms(ask.hold_ms)
     peer = scenario.nodes[ask.dst].name
-    return messages.Submit(peer, key, ask.kind, ask.pairs, deadline, hold, min_fidelity=ask.min_fidelity)
+    return messages.Submit(
+        peer, key, ask.kind, ask.pairs, deadline, hold, min_fidelity=ask.min_fidelity, priority=ask.priority
+    )
 
 
 def draw_steps(

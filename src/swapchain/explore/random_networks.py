@@ -117,6 +117,8 @@ def draw_ask(rng: Random, scenario: Scenario) -> Ask:
         round_ms(time_scale(scenario) * rng.choice((0.3, 1, 2, 5, 10, 20))),
         usually(rng, round_ms(fade / 50), 0, round_ms(fade / 3)),
         usually(rng, 0.5, 0, 0, 0.8, 0.95, share=0.5),
+        # Drawn apart, so that a seed gives the same case but for its priorities.
+        usually(Random(hash(rng.getstate()[1])), 1, 0.001, 0.5, 4, 1000, share=0.5),
     )
 
 

@@ -67,7 +67,7 @@ class Epoch(Struct, array_like=True, gc=False, tag=EPOCH_TAG):
     boot: int
 
 
-class Request(Struct, array_like=True, gc=False, tag=REQUEST_TAG):
+class Request(Struct, array_like=True, gc=False, omit_defaults=True, tag=REQUEST_TAG):
     """A request, in the stream of the site where it was submitted."""
 
     id: int
@@ -81,6 +81,7 @@ class Request(Struct, array_like=True, gc=False, tag=REQUEST_TAG):
     min_fidelity: float = 0.0
     bases: str = "XYZ"  # for `measure`: each end draws one of these for each pair
     planner: int = -1  # the end that books its chains; the protocol fills this in
+    priority: float = 1.0  # left out if it is 1, as releases without priorities left it
 
 
 class Opened(Struct, array_like=True, gc=False, omit_defaults=True, tag=OPENED_TAG):

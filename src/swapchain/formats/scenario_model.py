@@ -62,6 +62,7 @@ class Load(Struct, frozen=True):
     deadline_ms: float = 10000
     hold_ms: float = 1
     min_fidelity: float = MIN_FIDELITY
+    priority: float = 1
 
 
 class Node(Struct, frozen=True):
@@ -92,6 +93,7 @@ class Ask(Struct, frozen=True):
     deadline_ms: float = 10000
     hold_ms: float = 1
     min_fidelity: float = MIN_FIDELITY
+    priority: float = 1
 
 
 class Demand(Struct, frozen=True):

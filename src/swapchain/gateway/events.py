@@ -38,6 +38,7 @@ def describe(request: entries.Request, peer: str, me: int) -> tuple[Topic, Statu
         confirmed=request.confirmed,
         min_fidelity=request.min_fidelity,
         bases=request.bases,
+        priority=request.priority,
     )
 
 

@@ -136,12 +136,12 @@ class RequestHandler:
             return
         self._wait(peer, key, subscription, command)
         identity, measure = endpoint.identities.take(now), command.kind == "measure"
-        least = command.min_fidelity
-        if least is None:
-            least = endpoint.network.scenario.load.min_fidelity
+        load = endpoint.network.scenario.load
+        least = load.min_fidelity if command.min_fidelity is None else command.min_fidelity
         request = Request(
             identity, key, 0, measure, command.pairs, stamp_of(identity) + micros(command.deadline_ms),
             micros(command.hold_ms or 0), command.confirmed, least, command.bases,
+            priority=command.priority or load.priority,
         )  # fmt: skip
         if command.hold_ms is None and not measure:
             request.hold = self._longest_hold(peer, request)
@@ -193,7 +193,7 @@ class RequestHandler:
 
 def _differences(command: Submit, first: Status) -> list[str]:
     """An option that is left for the site to choose matches whatever it chose."""
-    options = ("kind", "pairs", "confirmed", "min_fidelity", "bases", "deadline_ms", "hold_ms")
+    options = ("kind", "pairs", "confirmed", "min_fidelity", "bases", "deadline_ms", "hold_ms", "priority")
     given = ((option, getattr(command, option), getattr(first, option)) for option in options)
     return [
         option

@@ -32,6 +32,7 @@ class BuiltInClient:
         self.timeout = micros(ask.deadline_ms)
         self.hold = micros(ask.hold_ms)
         self.min_fidelity: float = ask.min_fidelity
+        self.priority = float(ask.priority)
         self.start = start
         self.stop = stop
         self.index = 0  # among its site's, once it has asked
@@ -124,7 +125,7 @@ class Workload(Timer):
             )
             request = Request(
                 identity, client.key, identity, client.measure, client.pairs, submitted + client.timeout,
-                client.hold, False, client.min_fidelity,
+                client.hold, False, client.min_fidelity, "XYZ", -1, client.priority,
             )  # fmt: skip
             endpoint.submit(now, client.peer, request)
 

@@ -29,6 +29,7 @@ ASK: dict[str, Rule] = {
     "deadline_ms": SPAN,
     "hold_ms": TIME,
     "min_fidelity": Number(0, 1, below=True),
+    "priority": Number(0.001, 1000),
 }
 TOP: dict[str, Rule] = {"name": Text(), "seed": SEED, "duration_ms": SPAN, "warmup_ms": TIME}
 SECTIONS: dict[str, dict[str, Rule]] = {

@@ -118,7 +118,7 @@ class PeerState(Timer):
         return self.ready and not self.jobs and not unanswered and self.ledger.settled()
 
     def backlog(self, now: int) -> int:
-        return max(self._scheduler.backlog(now), self.ledger.peer_backlog)
+        return max(self._scheduler.backlog(now, self.peer), self.ledger.peer_backlog)
 
     def find(self, key: str) -> Job | None:
         """A request that a built-in client has sent again after a restart. The gateway knows outside clients' keys.
@@ -277,6 +277,7 @@ class PeerState(Timer):
     def _end(self, now: int, job: Job, outcome: int, reason: int) -> None:
         job.outcome, job.reason = outcome, reason
         job.drop_bookings()
+        self._scheduler.on_ended(job)
         self.admission.on_ended(now, job, self.backlog(now))
 
     def _start_stored(self, now: int) -> None:

@@ -72,7 +72,7 @@ class ChainManager(EndListener):
 
     def ledger_payload(self, now: int, peer_state: PeerState) -> bytes:
         """A booking carries any ledger update that is waiting for the peer."""
-        update = peer_state.ledger.next_update(now, self._scheduler.backlog(now), True)
+        update = peer_state.ledger.next_update(now, self._scheduler.backlog(now, peer_state.peer), True)
         peer_state.mark_dirty()
         return b"" if update is None else encode_peer_message(update)
 

@@ -162,7 +162,8 @@ class Endpoint(RelayNode):
             if len(self._circuit_manager.queues):
                 self._circuit_manager.review(now, peer_state.peer)
                 self._send_bookings(now)
-            while (update := peer_state.ledger.next_update(now, self.scheduler.backlog(now))) is not None:
+            backlog = self.scheduler.backlog(now, peer_state.peer)
+            while (update := peer_state.ledger.next_update(now, backlog)) is not None:
                 suspect = update.again or peer_state.ledger.unheard
                 self.forward(now, self.failover.quickest(peer_state.peer).routed(update, suspect))
             self._writer.add(peer_state)
@@ -243,7 +244,7 @@ class Endpoint(RelayNode):
             self._chain_manager.on_peer_message(now, sender, message)
 
     def review_prices(self, now: int) -> None:
-        self.price.review(now, self.scheduler.backlog(now))
+        self.price.review(now, self.scheduler.site_backlog(now))
         self.scheduler.prices.hear(now, self._context.me, self.price.surcharge)
         self.scheduler.prices.forget_old(now)
 
@@ -417,10 +418,8 @@ class Endpoint(RelayNode):
         me, peer = self._context.me, peer_state.peer
         if route_set.by_circuit:
             return min(me, peer)
-        busier = self.scheduler.booking_end.gives_way(
-            now, peer, self.scheduler.backlog(now), peer_state.ledger.peer_backlog
-        )
-        if not busier:
+        backlog = self.scheduler.backlog(now, peer)
+        if not self.scheduler.booking_end.gives_way(now, peer, backlog, peer_state.ledger.peer_backlog):
             return me
         there = self._planner.offer(peer, me, route_set.need)
         return peer if (peer < me if there.circuits else there.plans) else me

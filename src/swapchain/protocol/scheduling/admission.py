@@ -55,6 +55,10 @@ class Admission:
         self._base_timeout = base_timeout
         self._mine = 0  # open requests that were submitted here
         self._my_pairs = 0
+        self._my_pressing_pairs = 0  # of requests that had far less time than those that they found
+        self._pressing: Final[set[int]] = set()
+        self._allowed = 0  # summed over all open requests, as is the next
+        self._priorities = 0.0
         self._caution = 1.0  # multiplies forecasts
         self._pause = 0.0
         self._lengthened = -NEVER
@@ -68,10 +72,16 @@ class Admission:
         self._queue_seen = -NEVER  # when the route last had a standing queue
 
     def on_request(self, now: int, job: Job) -> None:
-        self.forecast.on_request(now, job.pairs)
+        allowed = job.deadline - stamp_of(job.id)
+        if job.mine and self._presses(allowed):
+            self._pressing.add(job.id)
+            self._my_pressing_pairs += job.pairs
+        self._allowed += allowed
+        self._priorities += job.priority
         if job.mine:
             self._mine += 1
             self._my_pairs += job.pairs
+        self.forecast.on_request(now, job.pairs)
 
     def on_ended(self, now: int, job: Job, backlog: int) -> None:
         """With no queue and no pairs, an expiry is due to a fault. One late pair may be bad luck.
@@ -80,6 +90,11 @@ class Admission:
         """
         self.forecast.on_ended(now, job.pairs)
         allowed, silence = job.deadline - stamp_of(job.id), now - self.forecast.last_pair
+        self._allowed -= allowed
+        self._priorities = self._priorities - job.priority if self.forecast.requests else 0.0
+        if self._my_pressing_pairs and job.id in self._pressing:
+            self._pressing.remove(job.id)
+            self._my_pressing_pairs -= job.pairs
         queued = backlog > allowed // 2
         outage = stamp_of(job.id) < self._reset_at or now - job.deadline > _OVERDUE * self._base_timeout
         crowded_out = job.outcome == EXPIRED and not outage and (queued or silence < allowed // 2)
@@ -102,7 +117,7 @@ class Admission:
             self._lengthen_pause(now, job, _PAUSE_UP)
 
     def on_admitted(self, now: int, applicant: Applicant) -> None:
-        self._turn += (now - applicant.since - self._turn) / 4
+        self._turn += ((now - applicant.since) * applicant.priority - self._turn) / 4
 
     def reset(self, now: int) -> None:
         """There has been a fault. How requests have fared, and how the open ones will, says nothing of the load."""
@@ -127,7 +142,11 @@ class Admission:
             self._queue_seen = now
         if self.waiting is not None:
             first = self.waiting.longest_kept_out()
-            junior = first.returned and now - applicant.since < _NEARLY_AS_LONG * (now - first.since)
+            kept_out, first_kept_out = (
+                (now - applicant.since) * applicant.priority,
+                (now - first.since) * first.priority,
+            )
+            junior = first.returned and kept_out < _NEARLY_AS_LONG * first_kept_out
             easier = applicant.pairs < first.pairs or _NEARLY_AS_LONG * applicant.allowed > first.allowed
             if junior and not easier:
                 return False
@@ -145,6 +164,7 @@ class Admission:
         applicant.gives_up = now + (
             max(patience, applicant.chain_time) if self._paused(applicant) else patience
         )
+        applicant.rank += self._turn * (1 / applicant.priority - 1 / self._usual_priority(applicant))
         waiting.add(applicant)
         self.waiting = waiting
         return True
@@ -188,19 +208,22 @@ class Admission:
 
     def retry_hint(self, now: int, applicant: Applicant) -> int:
         """Half of the time until the client's turn."""
-        wait = min((self._turn - (now - applicant.since)) / 2, applicant.allowed / 2)
+        wait = min((self._turn / applicant.priority - (now - applicant.since)) / 2, applicant.allowed / 2)
         return int(max(wait, self._base_timeout) * _jitter(applicant.id))
 
     def _admits(self, now: int, applicant: Applicant) -> bool:
         allowed, left = applicant.allowed, applicant.deadline - now
         if self.forecast.requests >= _MOST_OPEN:
             return False
-        age = now - applicant.since
+        weight = applicant.priority / self._usual_priority(applicant)
+        age = (now - applicant.since) * weight
         limit = self._limit(applicant) * (1.0 + _SENIORITY * age / (age + allowed))
         if not self._mine and self.forecast.requests and self.forecast.last_pair > self._last_end:
             # The other end's pairs show what a trial would. Its load must not keep this end out altogether.
             limit = max(limit, _NEWCOMER * allowed)
-        if self._forecast(now, applicant) * self._caution <= min(limit, _MOST_OF_REST * left):
+        if self._forecast(now, applicant) * self._caution <= min(
+            limit * max(weight, 1.0), _MOST_OF_REST * left * min(weight, 1.0)
+        ):
             return True
         if applicant.pairs * applicant.route.least_gap > allowed:
             return self._mine < _MOST_ENDLESS
@@ -219,14 +242,25 @@ class Admission:
         return self.forecast.duration(now, applicant.pairs, applicant.route.pair_time, free)
 
     def _trial_from(self, applicant: Applicant) -> int:
-        if self._mine and (self._pause > 0.0 or self._my_pairs > _next_to_nothing(applicant)):
+        if self._mine and (self._pause > 0.0 or self._pairs_before(applicant) > _next_to_nothing(applicant)):
             return NEVER
         pause = self._pause * min(applicant.allowed, self._last_allowed)
         return self._last_end + int(pause * _jitter(self._last_end))
 
+    def _usual_priority(self, applicant: Applicant) -> float:
+        return (self._priorities + applicant.priority) / (self.forecast.requests + 1)
+
+    def _presses(self, allowed: int) -> bool:
+        return 4 * allowed * self.forecast.requests < self._allowed
+
+    def _pairs_before(self, applicant: Applicant) -> int:
+        """A small request with far less time than the open ones will pass them in the queue."""
+        small = applicant.pairs <= FREE_PAIRS
+        return self._my_pressing_pairs if small and self._presses(applicant.allowed) else self._my_pairs
+
     def _paused(self, applicant: Applicant) -> bool:
         """Whether nothing but the pause keeps it from being a trial."""
-        return self._pause > 0.0 and self._my_pairs <= _next_to_nothing(applicant)
+        return self._pause > 0.0 and self._pairs_before(applicant) <= _next_to_nothing(applicant)
 
     def _check_from(self) -> int:
         if self.waiting is None or not self._paused(first := self.waiting.longest_kept_out()):

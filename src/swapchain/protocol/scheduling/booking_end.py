@@ -40,4 +40,5 @@ class BookingEnd:
             if now < self._giving_way[peer]:
                 return peer_backlog > backlog - self._long
             del self._giving_way[peer]
-        return peer_backlog > backlog + self._long
+        both_queue = peer < self._me and peer_backlog > self._long
+        return peer_backlog > (backlog - self._long if both_queue else backlog + self._long)

@@ -6,7 +6,6 @@ from msgspec import msgpack
 from mypy_extensions import mypyc_attr
 
 from swapchain.formats.entries import ID_NODES, OPEN, Request
-from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
@@ -25,6 +24,7 @@ class Job:
         self.pairs: int = request.pairs
         self.deadline: int = request.deadline
         self.planner: int = request.planner
+        self.priority: float = request.priority
         self.bases: str | None = request.bases if request.measure else None
         self.index = index  # its place in its stream
         self._data = data
@@ -36,6 +36,9 @@ class Job:
         # At the end that plans: its routes, and its chains that are queued, or booked and not yet settled.
         self.route_set: RouteSet | None = None
         self.chains = 0
+        self.window = 0  # the most that it may have at once; 0 until it has a place in the queue
+        self.turn = 0.0  # of its latest pair, in its lane
+        self.urgent = False
         self._booked: Booking | None = None  # the first of a linked list
         # At the sequencer: leases sent whose pairs may yet need a verdict.
         self.leases = 0
@@ -86,12 +89,11 @@ class Job:
 class Booking:
     """One wanted chain, or one pair of a circuit: first in the queue, then on its way."""
 
-    def __init__(self, job: Job, route_set: RouteSet, queued: int) -> None:
+    def __init__(self, job: Job, route_set: RouteSet, queued: int, turn: float = 0.0) -> None:
         self.job = job
         self.route_set: Final = route_set
         self.queued = queued
-        # The time that a request has waited for admission counts for its first chains.
-        self.turn = (queued if job.delivered else stamp_of(job.id)) - route_set.service
+        self.turn = turn
         self.first_booked = NEVER
         self.urgent = False
         self.delay = 0  # what the last decline asked for
@@ -102,6 +104,9 @@ class Booking:
         self.next: Booking | None = None  # among its job's
         self.declines = 0  # in a row
         self.not_before = 0
+
+    def before(self, other: "Booking") -> bool:
+        return self.turn < other.turn or (self.turn == other.turn and self.job.id < other.job.id)
 
     def wanted(self, now: int) -> bool:
         return self.job.wants_pairs()

@@ -108,7 +108,6 @@ class RouteSet:
         self._patience: i64 = _FIRST_REPLAN
         self.need = need
         self._most_chains = 0
-        self.service = 0  # how long its pairs have lately taken, from their first booking
         self.usual = [RouteState(context, planner.router, plan) for plan in self.offer.plans]
         self._route_states = self.usual
         self._avoid: Avoid | None = None  # for which they were chosen
@@ -145,7 +144,7 @@ class RouteSet:
         return self
 
     def on_delivered(self, now: int, first_booked: int) -> None:
-        self.service += (now - first_booked - self.service) // 4
+        """One of its pairs has been delivered."""
 
     def most_chains(self) -> int:
         """Of one request at a time: enough to keep all its routes busy, so that more could only delay others."""

@@ -1,8 +1,7 @@
 """Decides which request gets the next chain from this end, by which route, and when it starts.
 
-Requests wait here and not in the calendar, which is filled only a little way ahead. So a failed chain can be
-retried at the head of the queue, and time that an abort gives back can be used again. The queue is first come,
-first served, with a head start for routes that take long, so that all of a busy site's clients wait alike.
+Requests wait here, in a fair queue, and not in the calendars, which are filled only a little way ahead. So an urgent
+chain finds room soon, a failed one is retried first, and time that an abort gives back is used again.
 """
 
 from collections.abc import Callable
@@ -12,23 +11,24 @@ from librt.vecs import append, pop, vec
 
 from swapchain.formats.entries import Request
 from swapchain.hardware.rng import hash_wide
-from swapchain.planning.heap import Heap
 from swapchain.planning.planner import NO_CIRCUITS, Need, Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
-from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.booking_end import BookingEnd
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
+from swapchain.protocol.scheduling.fair_queue import FairQueue, Lane
 from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 
 _MOST_ROUTE_SETS: Final = 20_000
-_HORIZON: Final = 2  # base timeouts for which an end fills its own calendar
-_URGENT_AFTER: Final = 6  # base timeouts since a request's first booking
+_AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
+_HORIZON: Final = 0.5  # base timeouts for which an end fills its own calendar
+_PRESSED: Final = 8  # a request is pressed for time if it has less than so many pairs take in a quiet network
+_RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 _OLDEST: Final = 60  # base timeouts; a request's age counts up to this
 _DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
 
@@ -54,13 +54,11 @@ class ChainScheduler(Timer):
         self._open_requests: Final = open_requests  # with a peer
         self._identities: Final = identities
         self._route_sets: dict[tuple[int, bool, int, bool, float], RouteSet] = {}
-        self._turns: Final = Heap()  # the queue, as the numbers that `_queued` has its bookings under
-        self._queued: Final = IdentityMap[Booking]()
-        self._head: Booking | None = None
+        self._queue: Final = FairQueue()
         self._stranded = vec[Booking]()  # no route is left for these
         self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
         self._waited = 0  # by recent first bookings
-        self._count = 0
+        self._head_since = NEVER  # since when the booking has waited that this end has no room for
         self._resume = 0
         self._stranded_until = 0
         self._restoring: set[int] = set()
@@ -73,9 +71,13 @@ class ChainScheduler(Timer):
             self._restoring.remove(peer)
             self._stranded_until = now
 
-    def backlog(self, now: int) -> int:
-        """About how long a new request would wait in the queue."""
-        return 0 if self._head is None else max(self._waited, now - self._head.queued)
+    def site_backlog(self, now: int) -> int:
+        """About how long a new request would wait for room at this site."""
+        return 0 if self._head_since == NEVER else max(self._waited, now - self._head_since)
+
+    def backlog(self, now: int, peer: int) -> int:
+        """The same, or for room on the way to a peer."""
+        return max(self.site_backlog(now), self._queue.lane(peer).backlog(now))
 
     def route_set(self, peer: int, request: Request) -> RouteSet:
         """Circuits or timetables, whichever suit the request beside the others that are open between the two sites."""
@@ -126,8 +128,16 @@ class ChainScheduler(Timer):
             route_set = self._route_set_of(job).serving(now)
             if route_set.reason or (job.chains and job.chains >= route_set.most_chains()):
                 return
+            route = route_set.usual_route()
+            if not job.window:
+                waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
+                self._queue.open(job, route_set.most_chains(), job.deadline - now < waits)
             job.chains += 1
-            self.enqueue(Booking(job, route_set, now))
+            self.enqueue(Booking(job, route_set, now, self._queue.next_turn(job, route.pair_cost)))
+
+    def on_ended(self, job: Job) -> None:
+        if job.window:
+            self._queue.close(job)
 
     def adopt(self, now: int, job: Job) -> Booking:
         """A booking for a chain that an earlier incarnation of this end booked, and that still awaits its verdict."""
@@ -144,13 +154,13 @@ class ChainScheduler(Timer):
 
     def schedule(self, booking: Booking) -> None:
         """Queue a chain, or a whole circuit."""
-        self._count += 1
-        self._turns.push(float(booking.turn), self._count)
-        self._queued[self._count] = booking
-        self._head = self._queued[self._turns.first()]
+        self._queue.push(booking)
+        if booking.job.urgent:
+            self._resume = 0
 
     def on_delivered(self, now: int, booking: Booking) -> None:
         booking.route_set.on_delivered(now, booking.first_booked)
+        self._queue.on_delivered(now, booking, booking.route_set.usual_route().takes)
         booking.job.chains -= 1
         self.top_up(now, booking.job)
 
@@ -197,26 +207,59 @@ class ChainScheduler(Timer):
             for stranded in self._stranded:
                 self.schedule(stranded)
             self._stranded = vec[Booking]()
-        while (booking := self._head) is not None and now >= self._resume:
-            wanted = booking.wanted(now) and not (self._restoring and booking.job.peer in self._restoring)
-            route_state = booking.route_set.choose(now, self.failover.avoid) if wanted else None
-            if route_state is not None and not self._place(now, booking, route_state):
-                break
-            del self._queued[self._turns.pop()]
-            self._head = self._queued[self._turns.first()] if self._turns.size else None
-            if booking.first_booked == NEVER:
-                booking.first_booked = now
-                self._waited += (now - booking.queued - self._waited) // 8
-            if route_state is not None and booking.start + route_state.takes < self._latest_opening(booking):
-                route_state.on_booked(now, 1)
+        while now >= self._resume and (booking := self._take_next(now)) is not None:
+            route = booking.route_state
+            if route is not None and booking.start + route.takes < self._latest_opening(booking):
+                route.on_booked(now, 1)
                 return booking
             if booking.wanted(now):
                 self._strand(now, booking)
-        if self._head is not None:
-            self._context.runtime.set_timer_by(self, self._resume)
+        if (due := self._resume if now < self._resume else self._queue.next_release()) != NEVER:
+            self._context.runtime.set_timer_by(self, due)
         if len(self._stranded):
             self._context.runtime.set_timer_by(self, self._stranded_until)
         return None
+
+    def _take_next(self, now: int) -> Booking | None:
+        """The booking whose turn it is, unless this end has no room. It has a route and a start, if any will do."""
+        queue = self._queue
+        while (lane := queue.first_lane(now)) is not None or len(queue.urgent.heap):
+            booking = queue.urgent.heap[0] if lane is None else lane.heap[0]
+            wanted = booking.wanted(now) and not (self._restoring and booking.job.peer in self._restoring)
+            route = booking.route_set.choose(now, self.failover.avoid) if wanted else None
+            new, since = (
+                booking.first_booked == NEVER,
+                max(booking.queued, 0 if lane is None else lane.released),
+            )
+            if route is None:
+                booking.route_state = None
+            elif lane is not None and (until := self._held_until(now, lane, route, new)) > now:
+                queue.hold(lane, until)
+                continue
+            elif not self._place(now, booking, route):
+                self._head_since = since
+                return None
+            if lane is None:
+                queue.urgent.pop()
+            elif new and route is not None:
+                queue.take(lane, float(route.demand.length + self._context.slot))
+                lane.on_booked(now, booking)
+            else:
+                queue.take(lane, 0.0)
+            if new:
+                booking.first_booked = now
+                self._waited += (now - since - self._waited) // 8
+            return booking
+        self._head_since = NEVER
+        return None
+
+    def _held_until(self, now: int, lane: Lane, route: Route, new: bool) -> int:
+        """A lane waits while its own chains fill the route, or others' do. The latter may soon be over."""
+        chain_time = route.lead + route.takes
+        ahead = int(_AHEAD * chain_time)
+        crowding = route.backoff(now) - ahead if new else 0
+        paced = min(lane.next_booking(crowding), now + chain_time) if crowding > 0 else 0
+        return max(int(route.busy_until) - ahead, paced)
 
     def _move_circuit(self, now: int, booking: Booking, route: Route, start: int) -> None:
         """Gaps for circuits are rare, so one takes each start that is named, until all nodes of its route have room."""
@@ -254,17 +297,17 @@ class ChainScheduler(Timer):
             return False
         booking.fit(route_state)
         soonest = now + route_state.lead
-        if context.usable_from > soonest + _HORIZON * base_timeout:
+        if context.usable_from > soonest + _RESTARTING * base_timeout:
             # The wait after a restart may yet be cut short.
             self._resume = now + base_timeout // 4
             return False
         circuit = booking.route_set.by_circuit
-        booking.urgent = circuit or now - booking.first_booked > _URGENT_AFTER * base_timeout
+        booking.urgent = circuit or booking.job.urgent or booking.first_booked != NEVER
         crowded = route_state is booking.route_state or booking.declines > _DECLINES_WITH_HINT
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, self._usable_from(route_state), booking.not_before)
         start = context.earliest(now, route_state.demand, wanted + 1, booking.urgent, circuit)
-        too_far_ahead = start - max(wanted + base_timeout // 4 + slot, now + _HORIZON * base_timeout)
+        too_far_ahead = start - wanted - int(_HORIZON * base_timeout) - slot
         if too_far_ahead > 0 and not circuit:  # the queue must not wait for a gap as large as a circuit
             self._resume = now + min(too_far_ahead, base_timeout // 4)
             return False

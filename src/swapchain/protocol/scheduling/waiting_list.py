@@ -24,8 +24,10 @@ class Applicant:
         self.chain_time = route.lead + route.takes  # no less than a round trip
         self.window = window  # pairs that fill its routes
         self.came = now
+        self.priority: float = request.priority
         self.since = since
         self.returned = since < now  # after a refusal
+        self.rank = float(since)  # the least enters first
         self.gives_up = now
 
 
@@ -39,7 +41,7 @@ class WaitingList:
     def add(self, applicant: Applicant) -> None:
         self.applicants[applicant.id] = applicant
         self.pairs += applicant.pairs
-        self._by_seniority.push(float(applicant.since), applicant.id)
+        self._by_seniority.push(applicant.rank, applicant.id)
         self._by_patience.push(float(applicant.gives_up), applicant.id)
 
     def remove(self, applicant: Applicant) -> Applicant:

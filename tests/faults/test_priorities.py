@@ -1,0 +1,91 @@
+"""Requests share a bottleneck by their priorities, and urgent ones meet their deadlines beside bulk."""
+
+import numpy as np
+import pytest
+from faults.rig import A, B, C, D, audited, line, network
+from msgspec.structs import replace
+
+from swapchain.formats.entries import DELIVERED
+from swapchain.formats.scenario_model import Ask
+
+PRIORITIES = (1, 2, 4)
+# Links, the nodes with few memories, the two sites of each of three rows, and settings.
+BOTTLENECKS = {
+    "one route": (line(2), ("r1", "r2"), [(A, B)] * 3, ()),
+    "both directions": (line(2), ("r1", "r2"), [(A, B), (B, A), (A, B)], ()),
+    "a site": (
+        ["a r1 2", "r1 b 2", "a r2 2", "r2 c 2", "a r3 2", "r3 d 2"],
+        ("a",),
+        [(A, B), (A, C), (A, D)],
+        (),
+    ),
+    "a relay": ([f"{site} r1 2" for site in "abcdef"], ("r1",), [(A, B), (C, D), (4, 5)], ()),
+    "circuits": (line(2), ("r1", "r2"), [(A, B)] * 3, ("hardware.swap_success=0.5",)),
+    "greedy": (line(2), ("r1", "r2"), [(A, B)] * 3, ("protocol.scheduler=greedy",)),
+}
+at_bottlenecks = pytest.mark.parametrize("bottleneck", BOTTLENECKS)
+as_bulk_or_crowd = pytest.mark.parametrize(
+    ("pairs", "clients"), [(60_000, 1), (1, 120)], ids=["bulk", "crowd"]
+)
+
+
+def run(tmp_path, bottleneck, **load):
+    links, narrow, _, settings = BOTTLENECKS[bottleneck]
+    scenario = network(links, "duration_ms=4000", *settings, **load)
+    nodes = tuple(replace(node, memories=8) if node.name in narrow else node for node in scenario.nodes)
+    return audited(replace(scenario, nodes=nodes), tmp_path)
+
+
+@at_bottlenecks
+@as_bulk_or_crowd
+def test_priorities_get_their_shares(tmp_path, bottleneck, pairs, clients):
+    clients = (
+        min(clients, 30) if bottleneck == "circuits" else clients
+    )  # so that all are served several times
+    rows = [
+        (Ask(*sites, pairs=pairs, deadline_ms=4000 if pairs > 1 else 60_000, priority=priority), clients)
+        for sites, priority in zip(BOTTLENECKS[bottleneck][2], PRIORITIES, strict=True)
+    ]
+    result = run(tmp_path, bottleneck, clients=rows)
+    demand, requests, made = result.folder.scenario().demand, result.tables.requests, result.tables.pairs
+    of_request = {
+        id: demand[client // clients].ask.priority for id, client in requests[["id", "client"]].tolist()
+    }
+    made = made[(made["delivered"] > 1_000_000) & (made["delivered"] < 4_000_000)]
+    priorities = [of_request[request] for request in made["request"].tolist()]
+    shares = [7 * priorities.count(priority) / len(priorities) for priority in PRIORITIES]
+    assert shares == pytest.approx(PRIORITIES, rel=0.15)
+
+
+@at_bottlenecks
+@as_bulk_or_crowd
+def test_urgent_requests_meet_twice_their_usual_wait_beside_a_full_load(tmp_path, bottleneck, pairs, clients):
+    first, *others = BOTTLENECKS[bottleneck][2]
+
+    def urgent(deadline_ms, load):
+        asks = [(Ask(*first, deadline_ms=deadline_ms), at) for at in range(500, 3500, 75)]
+        requests = run(tmp_path, bottleneck, clients=load, requests=asks).tables.requests
+        return requests[requests["client"] < 0]
+
+    alone_ms = float(np.percentile(urgent(3000, [])["wait"], 95)) / 1000
+    load = [(Ask(*sites, pairs=pairs, deadline_ms=4000), clients) for sites in others]
+    assert np.mean(urgent(round(2 * alone_ms), load)["outcome"] == DELIVERED) >= 0.95
+
+
+def test_a_crowd_in_a_hurry_does_not_starve_patient_clients(tmp_path):
+    rows = [(Ask(A, B, deadline_ms=200), 100), (Ask(A, B, deadline_ms=3000), 10)]
+    result = run(tmp_path, "one route", clients=rows)
+    demand, requests = result.folder.scenario().demand, result.tables.requests
+    first = 0 if demand[0].clients == 10 else 100
+    patient = requests[(requests["client"] >= first) & (requests["client"] < first + 10)]
+    assert len(patient) > 100 and (patient["outcome"] == DELIVERED).all()
+
+
+def test_the_least_priority_has_most_of_a_route_that_nobody_else_wants(tmp_path):
+    rates = [
+        run(
+            tmp_path, "one route", clients=[(Ask(A, B, pairs=200, priority=priority), 2)]
+        ).summary.pairs_per_sim_s
+        for priority in (0.001, 1)
+    ]
+    assert rates[0] >= 0.8 * rates[1]
