@@ -10,7 +10,6 @@ A lambda cannot be saved. A `set` may come back in another order, so no result m
 import builtins
 import ctypes
 import pickle
-import re
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Mapping
@@ -38,9 +37,12 @@ _PACKAGES: Final = tuple(
     )
 )  # fmt: skip
 _VALUES: Final = (type(None), int, float, str, bytes, type, ModuleType)  # whose identity cannot matter
-_NUMBERS: Final[dict[object, str]] = {
-    vec[mypy_extensions.i64]: "vec[i64]", vec[mypy_extensions.u8]: "vec[u8]", vec[float]: "vec[float]",
-}  # fmt: skip
+_VecKind = tuple[int, str, str, bool]  # its depth, its items' module and class, and whether None is one
+_NUMBERS: Final[dict[object, _VecKind]] = {
+    vec[mypy_extensions.i64]: (1, "mypy_extensions", "i64", False),
+    vec[mypy_extensions.u8]: (1, "mypy_extensions", "u8", False),
+    vec[float]: (1, "builtins", "float", False),
+}
 _BOX: Final = (
     ctypes.c_char * 16
 )  # what follows the head of a `vec` object: its length, and its items' address
@@ -140,12 +142,14 @@ class _Saver(pickle.Pickler):
         contents = _BOX.from_address(id(box) + object.__basicsize__).raw
         if len(box) and (first := self._vecs.setdefault(contents, box)) is not box:
             return _same, (first,)
-        if kind := _NUMBERS.get(type(box)):
+        if (kind := _NUMBERS.get(type(box))) is not None:
             view = memoryview(box)
             return _numbers, (kind, view.tobytes(), view.format)
-        kind = sys.intern(repr(box[:0]).removesuffix("([])"))
-        _vec_type(kind)  # to fail now, if at all
-        return _vec, (kind, list(box))
+        empty = box[:0]
+        for kind, example in _kinds_named(repr(empty)):
+            if example == empty:
+                return _vec, (kind, list(box))
+        raise pickle.PicklingError(f"a checkpoint cannot hold a {empty!r}")
 
 
 class _Loader(pickle.Unpickler):
@@ -222,28 +226,34 @@ def _reader(kind: type) -> Callable[[Any], object]:
 
 
 @cache
-def _vec_type(kind: str) -> Any:
-    """From a name such as `vec[Event | None]`, which does not say the class's module."""
-    if inner := re.fullmatch(r"vec\[(.*)\]", kind):
-        return vec.__class_getitem__(_vec_type(inner[1]))  # type: ignore[attr-defined]
-    if kind.endswith(" | None"):
-        return _vec_type(kind.removesuffix(" | None")) | None
-    found = _classes().get(kind, [])
-    if len(found) != 1:
-        raise pickle.PicklingError(
-            f"a checkpoint cannot hold a vec of {kind}: {len(found)} classes have that name"
-        )
-    return found[0]
+def _kinds_named(empty: str) -> list[tuple[_VecKind, object]]:
+    """Those that print as this, such as `vec[Event | None]([])`, each with an empty `vec` to compare."""
+    name = empty.removesuffix("([])").replace("vec[", "").rstrip("]")
+    items = _classes().get(name.removesuffix(" | None"), [])
+    kinds = [
+        (empty.count("vec["), item.__module__, item.__name__, name.endswith(" | None")) for item in items
+    ]
+    return [(kind, _vec_type(kind)()) for kind in kinds]
+
+
+@cache
+def _vec_type(kind: _VecKind) -> Any:
+    depth, module, name, optional = kind
+    item = vars(sys.modules[module] if module in ("builtins", "mypy_extensions") else _module(module))[name]
+    item = item | None if optional else item
+    for _ in range(depth):
+        item = vec.__class_getitem__(item)  # type: ignore[attr-defined]
+    return item
 
 
 # What a saved graph calls
 
 
-def _vec(kind: str, items: list[object]) -> object:
+def _vec(kind: _VecKind, items: list[object]) -> object:
     return _vec_type(kind)(items)
 
 
-def _numbers(kind: str, contents: bytes, items: str) -> object:
+def _numbers(kind: _VecKind, contents: bytes, items: str) -> object:
     return _vec_type(kind)(_view(contents, items))
 
 
