@@ -13,8 +13,8 @@ from statistics import median
 from tempfile import TemporaryDirectory
 from time import monotonic
 
+from swapchain.audit.saved import FILE
 from swapchain.cores import usable_cores
-from swapchain.report.cache import FILE
 
 SWAPCHAIN = Path(sys.executable).with_name("swapchain")
 REPEATS = 3

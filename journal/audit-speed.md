@@ -1,5 +1,7 @@
 # Halving the audit's CPU time
 
+[The audit as a stream](streaming-audit.md) replaces what this says of the ledger checks.
+
 ## The problem
 
 On one core the audit was a fifth of a `sim` command, and every run, sweep point and explored schedule pays for it. We measured

@@ -147,7 +147,7 @@ told although it was told a later one. Requests between two sites that a lasting
 
 - Percentiles are by nearest rank. If a run ends during its warm-up, `window_ms` and the rates are `null`.
 - A request that is sent again under its key counts once. Its wait runs from its first submission.
-- A request has the length of its last delivered pair, so one with no pair is in `by_kind` only.
+- A request has the length of its last delivered pair. One with no pair counts under the shortest route that served its sites.
 - `starved_clients` and `slowest_client_per_sim_s` leave out clients that were refused for good, that ask only outside the
   measurement window, or whose site's trace has a gap in it.
 - `peak_memory_mb` sums proportional set sizes, taken every 30 s and at the end. With 1,000 nodes or more, it is scaled up from a sample.
@@ -165,19 +165,7 @@ of a cluster can map its own nodes and reduce a share of the buckets.
 | `reduce_chains` | A bucket of chains, from about 500,000 records | Joins, leases, uses and physics |
 | `reduce_ledgers` | A bucket of ledgers, from about 250,000 records | Outcomes, order and drops |
 
-A longer run gets more buckets. A ledger is not split, so a process needs about 8 kB for each request of the
-largest one (570 MB for 72,000), and the percentiles take 7 bytes for each request of the run. The buckets go in a
-scratch folder inside the run folder, and are about as large as the traces.
-
-`swapchain.audit.live.advance(folder, until)` audits the records of a live run that are stamped before `until`,
-saves a checkpoint in `DIR/audit/`, and punches holes in the traces behind it (on Linux). A later audit goes on
-from the checkpoint and gives the same summary and tables. Ledgers are checked only then. `chain_records` cannot
-show a chain whose records were dropped.
-
-`sim continental --set duration_ms=4000 --set warmup_ms=1000` leaves 87,000 requests in 7.5 million records, or 231 MB of
-traces. One process audits them in 5.9 CPU seconds and 120 MB. These are
-medians of six and of three audits on a busy, shared AMD EPYC machine with Python 3.11. A live audit keeps about a fifteenth of the
-traces' size.
+A longer run gets more buckets, and a very long one is [audited in rounds](streaming-audit.md).
 
 ## How the auditor is tested
 

@@ -12,6 +12,7 @@ from typing import Any, Literal
 
 import polars as pl
 
+from swapchain.audit import live
 from swapchain.audit.summary import write_summary
 from swapchain.errors import BadInput, RunFailed
 from swapchain.report.run import Run
@@ -24,17 +25,25 @@ from swapchain.sweep.result_log import ResultLog
 from swapchain.sweep.sources import Scenarios
 
 
-def simulate(scenario: Where = None, overrides: Overrides = (), *, out: str | Path | None = None) -> Run:
+def simulate(
+    scenario: Where = None,
+    overrides: Overrides = (),
+    *,
+    out: str | Path | None = None,
+    drop_traces: bool | None = None,
+) -> Run:
     """Runs a scenario in this process, in exact time, as `swapchain sim` does.
 
     Args:
         scenario: A `Scenario`, or whatever the command takes. By default, the demo.
         overrides: Keys to change, such as `{"hardware.fade_ms": 30}`.
         out: A new or empty folder. Without one, the run's files last as long as the `Run`.
+        drop_traces: Whether to audit and drop the traces as the run goes. By default, once they are large.
     """
     started, loaded, place = monotonic(), load(scenario, overrides), _Place(out)
-    simulation.simulate(loaded, place.path)
+    simulation.simulate(loaded, place.path, drop_traces=drop_traces)
     run = place.run()
+    live.finish(run.folder)
     if run.summary.interrupted:
         raise KeyboardInterrupt
     write_summary(run.folder, run.summary, started)
@@ -48,6 +57,7 @@ def run_cluster(
     *,
     out: str | Path | None = None,
     speed: float | Literal["auto"] = "auto",
+    drop_traces: bool | None = None,
 ) -> Run:
     """Runs a scenario with one process for each node, as `swapchain run` does. See `simulate`.
 
@@ -58,6 +68,7 @@ def run_cluster(
     # A fresh interpreter, because each node is a fork, and would inherit a notebook's memory and threads.
     with TemporaryDirectory(prefix="swapchain-") as files:
         arguments = [str(write_scenario(loaded, files)), "--out", str(place.path), "--speed", str(speed)]
+        arguments += {True: ["--drop-traces"], False: ["--keep-traces"], None: []}[drop_traces]
         done = subprocess.run(
             [sys.executable, "-c", "from swapchain.cli.main import main; main()", "run", *arguments],
             capture_output=True,

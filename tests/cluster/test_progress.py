@@ -26,3 +26,17 @@ def test_a_host_that_joins_does_not_set_the_clusters_phase():
     view = overview(load_scenario("demo"), (Machine("a", 1), Machine("b", 1)), {0: joining, 1: draining("")})
     assert (view.phase, view.time_ms, view.speed) == ("draining", 2000, 0.5)
     assert view.machines == {"a:1": "starting", "b:1": "draining"}
+
+
+def test_the_line_tells_the_time_left_and_when_traces_begin_to_be_dropped(monkeypatch, capsys, tmp_path):
+    clock = [0.0]
+    monkeypatch.setattr(progress, "monotonic", lambda: clock[0])
+    with progress.ProgressLine(3_600_000, tmp_path) as line:
+        for clock[0] in (10.0, 20.0, 30.0, 40.0):
+            line.show(int(clock[0] * 2e6), "going")
+            if clock[0] == 20:
+                (tmp_path / "audit").mkdir()
+                (tmp_path / "audit" / "checkpoint").touch()
+    first, second, note, _, _ = capsys.readouterr().err.splitlines()
+    assert (first, second) == ("20.00 s simulated, going", "40.00 s simulated, going; about 30 min left")
+    assert "dropped; --keep-traces keeps them" in note

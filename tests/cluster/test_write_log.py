@@ -84,7 +84,7 @@ class Machine:
 
     def audited(self, site):
         batches = read_disk(self.folder.disk(site), TraceState(site))
-        return [entry.boot for frames in batches for frame in frames for entry in frame.entries]
+        return [boot for rows in batches for boot in rows["time"].tolist()]
 
     def in_file(self, site):
         with closing(Store(self.folder.disk(site))) as store:

@@ -13,6 +13,8 @@ from cluster.rig import SWAPCHAIN, until
 from librt.vecs import vec
 from mypy_extensions import i64
 
+from swapchain.audit.check import audit_tables
+from swapchain.audit.saved import conclude
 from swapchain.checkpoints import objects
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.explore.random_cases import draw_case
@@ -168,3 +170,28 @@ def test_a_chain_of_any_length_and_a_shared_vec_come_back():
 def test_only_swapchains_own_classes_are_loaded(stranger):
     with pytest.raises(pickle.UnpicklingError):
         objects.load(pickle.dumps(stranger), {})
+
+
+@pytest.mark.parametrize("checkpoint_s", [0, 0.05])
+def test_a_run_that_drops_its_traces_is_resumed_to_the_same_result(tmp_path, monkeypatch, checkpoint_s):
+    monkeypatch.setattr("swapchain.audit.pipeline.checkpoint._PATIENCE", 8)
+    for wait in ("_ROUND_EVERY", "_LOOK_EVERY"):
+        monkeypatch.setattr(f"swapchain.audit.schedule.{wait}", 0.02)
+    scenario, out = load_scenario(None, ["duration_ms=6000", "hardware.fade_ms=30"]), tmp_path / "out"
+
+    def stop(now, _):
+        if now > 3_000_000 and (out / "audit" / "checkpoint").exists():
+            raise KeyboardInterrupt
+
+    folder = simulate(scenario, out, stop, checkpoint_s, drop_traces=True)
+    assert conclude(folder).interrupted
+    resume(folder, None, checkpoint_s, drop_traces=True)
+    ours, theirs = (
+        audit_tables(folder),
+        audit_tables(simulate(scenario, tmp_path / "whole", drop_traces=False)),
+    )
+    assert ours.summary.held and ours.summary.audited_live_until_ms > 0
+    assert (ours.requests.tobytes(), ours.pairs.tobytes()) == (
+        theirs.requests.tobytes(),
+        theirs.pairs.tobytes(),
+    )

@@ -13,7 +13,7 @@ import pytest
 import swapchain
 from swapchain.networks import shapes
 from swapchain.networks.files import read_graph
-from swapchain.report import cache
+from swapchain.report import results
 
 SHORT = {"duration_ms": 400, "warmup_ms": 100}
 
@@ -100,11 +100,12 @@ def test_saved_tables_serve_only_while_the_evidence_is_unchanged(copy, monkeypat
     first = swapchain.Run(copy)
     assert first.held
     with monkeypatch.context() as patch:
-        patch.delattr(cache, "audit_tables")
+        patch.delattr(results, "last_round")
         again = swapchain.Run(copy)
         assert again.pairs.equals(first.pairs) and again.summary == first.summary
-    (copy / cache.FILE).write_bytes((copy / cache.FILE).read_bytes()[:1000])
-    assert swapchain.Run(copy).held
+    for file in (copy / "results").iterdir():
+        file.write_bytes(file.read_bytes()[:1000])
+        assert swapchain.Run(copy).pairs.equals(first.pairs)
     first.folder.trace(0).unlink()
     assert not swapchain.Run(copy).held
 

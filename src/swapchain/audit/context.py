@@ -2,7 +2,7 @@
 
 import fcntl
 from functools import cached_property
-from typing import Final
+from typing import Final, TypeVar
 
 import numpy as np
 import rustworkx
@@ -11,11 +11,13 @@ from swapchain.audit.rows import NEVER, RowIndex, Rows
 from swapchain.audit.traces import TraceState
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import FaultEvent, RunFolder
-from swapchain.formats.records import FIRST_ARRIVAL
-from swapchain.formats.scenario_model import Ask, micros
+from swapchain.formats.records import FIRST_ARRIVAL, OUTSIDE
+from swapchain.formats.scenario_model import micros
 
 _DEADLY: Final = ("kill", "wipe", "rollback")
 _STAMP_LEAD: Final = 1000  # the most by which the stamp in an identity can be ahead of its node's clock
+
+_Identities = TypeVar("_Identities", int, Rows)
 
 
 def in_use(folder: RunFolder) -> bool:
@@ -41,6 +43,10 @@ class RunContext:
         self.facts = folder.facts()
         self.faults = folder.faults()
         self.disk_faults = [e for e in self.faults if e.do in ("wipe", "rollback") and not e.undone]
+        self._disk_losses: dict[int, list[int]] = {}
+        for event in self.disk_faults:
+            for node in event.nodes:
+                self._disk_losses.setdefault(node, []).append(event.time)
         self.names = [node.name for node in scenario.nodes]
         self.endpoint = np.array([node.endpoint for node in scenario.nodes])
         self.clock_error = micros(scenario.hardware.clock_error_ms)
@@ -63,9 +69,10 @@ class RunContext:
     def name(self, node: int) -> str:
         return self.names[node] if node < len(self.names) else f"node {node}"
 
-    def made_at(self, identity: int) -> int:
+    def made_at(self, identity: _Identities) -> _Identities:
         """At the earliest."""
-        return identity // ID_NODES - _STAMP_LEAD - self.clock_error
+        time: _Identities = identity // ID_NODES - _STAMP_LEAD - self.clock_error
+        return time
 
     def sides(self, nodes: Rows, peers: Rows) -> Rows:
         """Each node's side of its link to its peer, or -1 if they are not neighbours."""
@@ -110,28 +117,38 @@ class RunContext:
         return neighbours
 
     @cached_property
-    def _asks(self) -> dict[int, Ask]:
-        """What each built-in client asks for, by its number in SUBMIT."""
-        closed = [row.ask for row in self.scenario.demand for _ in range(row.clients)]
-        arrivals = {FIRST_ARRIVAL - number: row.ask for number, row in enumerate(self.scenario.arrivals)}
-        return dict(enumerate(closed)) | arrivals
+    def _asks(self) -> Rows:
+        """The `min_fidelity` and the timeout of each client, to be indexed with its number in SUBMIT."""
+        demand, arrivals = self.scenario.demand, self.scenario.arrivals[::-1]
+        asks = [row.ask for row in demand] + [row.ask for row in arrivals]
+        rows = [
+            (ask.min_fidelity * self.strict, micros(ask.deadline_ms) if self._keeps_deadlines else NEVER)
+            for ask in asks
+        ]
+        table = np.array([*rows, (0, NEVER)], [("min_fidelity", "<f8"), ("timeout", "<i8")])
+        return table.repeat([row.clients for row in demand] + [1] * (len(arrivals) + 1))
+
+    def _asked_by(self, clients: Rows) -> Rows:
+        arrivals = len(self.scenario.arrivals)
+        known = (FIRST_ARRIVAL - arrivals < clients) & (clients < len(self._asks) - arrivals - 1)
+        return self._asks.take(np.where(known, clients, OUTSIDE))
+
+    def least_fidelities(self, clients: Rows) -> Rows:
+        """What the scenario asks for these clients. It asks nothing for an outside one."""
+        return self._asked_by(clients)["min_fidelity"]
+
+    def timeouts(self, clients: Rows) -> Rows:
+        return self._asked_by(clients)["timeout"]
 
     @cached_property
-    def least_fidelity(self) -> dict[int, float]:
-        return {client: ask.min_fidelity for client, ask in self._asks.items()} if self.strict else {}
-
-    @cached_property
-    def timeouts(self) -> dict[int, int]:
-        asks = self._asks if self._keeps_deadlines else {}
-        return {client: micros(ask.deadline_ms) for client, ask in asks.items()}
-
-    @cached_property
-    def deaths(self) -> list[tuple[int, int]]:
-        """Each time that a fault killed a node: the node, and when."""
-        return [(n, e.time) for e in self.faults if e.do in _DEADLY and not e.undone for n in e.nodes]
+    def relay_deaths(self) -> tuple[Rows, int]:
+        """Each time that a fault killed a relay, in order, as `node << shift | time`, and that shift."""
+        events, shift = (e for e in self.faults if e.do in _DEADLY and not e.undone), 47
+        deaths = {node << shift | e.time for e in events for node in e.nodes if not self.endpoint[node]}
+        return np.array(sorted(deaths), np.int64), shift
 
     def disk_losses(self, node: int) -> list[int]:
-        return [e.time for e in self.disk_faults if node in e.nodes]
+        return self._disk_losses.get(node, [])
 
     @cached_property
     def lasting(self) -> list[FaultEvent]:

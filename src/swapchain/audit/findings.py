@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Final, Literal, get_args
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 
 from swapchain.audit.rows import NEVER, Rows
 
@@ -45,3 +45,20 @@ class Findings(Struct):
     def _take(self, heading: Heading, count: int, examples: list[tuple[int, str]]) -> None:
         self.counts[heading] = self.counts.get(heading, 0) + count
         self.examples[heading] = sorted(self.examples.get(heading, []) + examples)[:SHOWN]
+
+
+class Provisional(Struct):
+    """Findings that count only if the whole run was of some kind, which is not known until it has ended."""
+
+    unfinished: Findings = field(
+        default_factory=Findings
+    )  # violations if its drain had its chance, or else unchecked
+    undisturbed: Findings = field(default_factory=Findings)  # if it had no fault, loss or late message
+    # If it drained, and its machines lost and delayed nothing. Only those under the time of its last resumption count.
+    punctual: dict[int, Findings] = {}
+
+    def merge(self, other: "Provisional") -> None:
+        self.unfinished.merge(other.unfinished)
+        self.undisturbed.merge(other.undisturbed)
+        for resumed, findings in other.punctual.items():
+            self.punctual.setdefault(resumed, Findings()).merge(findings)

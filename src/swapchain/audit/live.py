@@ -2,18 +2,19 @@
 
 import mmap
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from importlib import import_module
 from itertools import product
 from pathlib import Path
 from shutil import rmtree
+from typing import Final
 
 import msgspec
 
-from swapchain.audit.check import default_workers, run_phases, unread
 from swapchain.audit.context import RunContext, in_use
 from swapchain.audit.findings import Findings
 from swapchain.audit.pipeline.checkpoint import (
-    KEPT,
     Checkpoint,
     Round,
     RoundExchange,
@@ -22,41 +23,107 @@ from swapchain.audit.pipeline.checkpoint import (
     pack,
 )
 from swapchain.audit.pipeline.exchange import FileExchange
-from swapchain.audit.traces import TraceState
+from swapchain.audit.pipeline.ledger_bucket import TABLES
+from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.pipeline.workers import Workers, default_workers, unread
+from swapchain.audit.traces import TraceState, count_before
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.holes import free_start, shed
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
 
+_RECORDS_A_BUCKET: Final = 500_000  # in one round, which bounds a worker's memory
+_SYNCS_AT_ONCE: Final = 16
+
 
 def advance(folder: RunFolder, until: int, drop: bool = True, workers: int | None = None) -> Findings:
     """Audit the records stamped before `until`, in microseconds, and return all that has been found so far.
 
-    Every such record, and every fault before then, must be in its file already. With `drop`, the audited
+    Every such record, and every fault and write before then, must be in its file already. With `drop`, the audited
     records are then given back to the file system. `check.audit` goes on from here, with the same verdict
     as if it had read everything itself. A call that is killed half-way loses nothing.
     """
     context = RunContext(folder)
     with checkpoint_of(context, exclusive=True) as checkpoint:
-        if until > checkpoint.until:
-            workers = workers or default_workers(
-                sum(unread(folder, trace_state) for trace_state in checkpoint.trace_states)
-            )
-            with next_round(context, checkpoint, "rows", list(range(len(context.names)))) as path:
-                this_round = Round(context, checkpoint, RoundExchange(folder, path, checkpoint.rounds), until)
-                checkpoint.trace_states = run_phases(
-                    this_round, checkpoint.trace_states, checkpoint.totals, workers
-                )
-            checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
-            save(folder, checkpoint)
-        if drop:
-            drop_traces(folder, checkpoint.trace_states)
+        _catch_up(context, checkpoint, until, drop, workers)
         return checkpoint.totals.findings
+
+
+def finish(folder: RunFolder) -> None:
+    """After a drained run whose traces were being dropped: do so with the rest too, but for the last few pairs'.
+
+    Those are left for `explain` to draw. The last audit then has next to nothing to do.
+    """
+    context = RunContext(folder)
+    if context.facts is None or not context.drained or not (audit_folder(context) / "checkpoint").exists():
+        return
+    with checkpoint_of(context, exclusive=True) as checkpoint:
+        if checkpoint.shared or checkpoint.until > context.facts.end:
+            return
+        earlier = max(checkpoint.until, context.window(checkpoint.trace_states)[1] - 20 * context.fade)
+        _round(context, checkpoint, context.facts.end + 1, None, stopped=True, traces_from=earlier)
+        states = [
+            TraceState(state.node, _read_before(folder, state, earlier)) for state in checkpoint.trace_states
+        ]
+        let_go(folder, checkpoint, states)
+
+
+def _read_before(folder: RunFolder, trace_state: TraceState, time: int) -> int:
+    return count_before(folder.trace(trace_state.node), time, trace_state.read) if trace_state.read else 0
+
+
+def _catch_up(
+    context: RunContext, checkpoint: Checkpoint, until: int, drop: bool, workers: int | None
+) -> None:
+    """In as many rounds as keep each one's size within bounds."""
+    folder, start = context.folder, max(checkpoint.until, 0)
+    records = sum(unread(folder, trace_state) for trace_state in checkpoint.trace_states)
+    steps = 1 + records // (_RECORDS_A_BUCKET * checkpoint.buckets.chains)
+    for step in range(1, steps + 1):
+        if (time := start + (until - start) * step // steps) > checkpoint.until:
+            _round(context, checkpoint, time, workers or default_workers(records // steps))
+        let_go(folder, checkpoint, checkpoint.trace_states if drop else [])
+
+
+def _round(
+    context: RunContext,
+    checkpoint: Checkpoint,
+    until: int,
+    workers: int | None,
+    stopped: bool = False,
+    traces_from: int | None = None,
+) -> None:
+    folder, nodes, totals = context.folder, list(range(len(context.names))), checkpoint.totals
+    workers = workers or default_workers(sum(trace_state.read for trace_state in checkpoint.trace_states))
+    with next_round(context, checkpoint, "rows", nodes) as path:
+        this_round = Round(
+            context, checkpoint, RoundExchange(folder, path, checkpoint, last=False), until, stopped
+        )
+        with Workers(this_round, totals, workers, load_columns) as pool:
+            checkpoint.trace_states = pool.run_phases(checkpoint.trace_states)
+        write_results(folder, totals, checkpoint.rounds, 0)
+    checkpoint.end_round(context, until, stopped)
+    checkpoint.traces_from = traces_from
+    save(folder, checkpoint)
+
+
+def load_columns() -> None:
+    """Polars takes a while to load, and must not be in use when workers are forked."""
+    import_module("swapchain.audit.columns")
+
+
+def write_results(folder: RunFolder, totals: PartialResult, number: int, rank: int) -> None:
+    """Takes the rows of requests and pairs out of `totals`."""
+    from swapchain.audit.columns import write_part
+
+    home = folder.path / "results"
+    _sync_all([*write_part(home, f"{number}-{rank}", totals.requests, totals.pairs), home, folder.path])
+    totals.requests, totals.pairs = [], []
 
 
 @contextmanager
 def next_round(context: RunContext, checkpoint: Checkpoint, source: str, nodes: list[int]) -> Iterator[Path]:
-    """An empty folder for the round's rows, which are packed afterwards.
+    """An empty folder for the round's rows. Afterwards it has only those that wait or are shelved.
 
     They and the nodes' traces are on the disk before the checkpoint is, and that before any trace is dropped.
     """
@@ -65,30 +132,40 @@ def next_round(context: RunContext, checkpoint: Checkpoint, source: str, nodes: 
     path.mkdir(parents=True)
     try:
         yield path
-        for name, bucket in product(KEPT, range(checkpoint.buckets.ledgers)):
+        for name, bucket in product(TABLES, range(checkpoint.buckets.ledgers)):
             pack(FileExchange(path), name, bucket, source)
         for table in path.glob("*/"):
             if not table.name.endswith(("-packed", "-waiting")):
                 rmtree(table)
         traces = filter(Path.exists, map(context.folder.trace, nodes))
-        for part in (*traces, *path.rglob("*"), path, path.parent, path.parent.parent):
-            sync(part)
+        _sync_all([*traces, *path.rglob("*"), path, path.parent, path.parent.parent])
     except OSError:  # such as a full disk, which needs the room back
         rmtree(path, ignore_errors=True)
         raise
 
 
+def _sync_all(paths: list[Path]) -> None:
+    with ThreadPoolExecutor(_SYNCS_AT_ONCE) as pool:
+        list(pool.map(sync, paths))
+
+
 def save(folder: RunFolder, checkpoint: Checkpoint) -> None:
-    home = folder.path / "audit"
-    home.mkdir(exist_ok=True)
-    write_durably(home / "checkpoint", msgspec.msgpack.encode(checkpoint))
-    for table in (*home.glob("*/*-waiting"), *home.glob("*/surveys-*")):
-        if table.parent.name != str(checkpoint.rounds - 1):
-            rmtree(table) if table.is_dir() else table.unlink()
+    (folder.path / "audit").mkdir(exist_ok=True)
+    write_durably(folder.path / "audit" / "checkpoint", msgspec.msgpack.encode(checkpoint))
 
 
-def drop_traces(folder: RunFolder, trace_states: list[TraceState]) -> None:
-    """No offset moves. The last record stays: a restarted node writes on from it."""
+def let_go(folder: RunFolder, checkpoint: Checkpoint, trace_states: list[TraceState]) -> None:
+    """Once the checkpoint is saved: of earlier rounds' waiting rows, and of these traces as far as they are read.
+
+    No offset moves. A trace's last record stays, since a restarted node writes on from it.
+    """
+    for home in (folder.path / "audit").glob("*/"):
+        if home.name.isdecimal() and int(home.name) < checkpoint.rounds - 1:
+            for part in home.iterdir():
+                if not part.name.endswith("-packed"):
+                    rmtree(part) if part.is_dir() else part.unlink()
+            if not any(home.iterdir()):
+                home.rmdir()
     running = in_use(folder)
     for trace_state in trace_states:
         trace = folder.trace(trace_state.node)

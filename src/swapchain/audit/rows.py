@@ -4,8 +4,6 @@ Times are true simulated microseconds. Between phases, a thing that did not happ
 that plain comparisons work; in `REQUEST` and `PAIR` it has NONE.
 """
 
-import struct
-from math import prod
 from typing import Any, Final
 
 import numpy as np
@@ -82,6 +80,39 @@ MISS: Final = np.dtype(
 HEARD_ALL: Final = 1  # so no lost message can be the cause
 HEARD_COMMIT: Final = 2  # of a pair that was planned as `confirmed`
 
+# One entry on one site's disk. A field has the meaning that it has in `formats.entries`, where the entry has it.
+COPY: Final = np.dtype(
+    [
+        ("digest", "<u8"),  # of all its fields, also those that no check reads
+        ("tag", "u1"),
+        ("stream", "u1"),
+        ("node", "<u2"),
+        ("peer", "<u2"),
+        ("grade", "u1"),
+        ("correction", "u1"),
+        ("place", "<i8"),  # in its stream
+        ("request", "<i8"),
+        ("chain", "<i8"),  # in a `Request`, a hash of its key, or 0 if that is empty
+        ("serial", "<i8"),
+        ("time", "<i8"),  # a deadline, or an `Epoch`'s boot
+        ("hold", "<i8"),
+        ("pairs", "<i8"),
+        ("fidelity", "<f8"),  # claimed, or asked for
+        ("reading", "<u4"),  # as in `TraceState`
+        ("letters", "<u4"),  # of a request's bases: for each, the bit of its place in the alphabet
+        ("outcome", "u1"),
+        ("reason", "u1"),
+        ("measure", "?"),
+        ("confirmed", "?"),
+        ("bases", "u1", 2),
+        ("bits", "u1", 2),
+    ]
+)
+CUT: Final = 255  # a tag that no entry has: the stream holds nothing from this place on
+
+# An entry that the two ends have settled on, with when it was on both disks, and a delivered pair's position.
+ENTRY: Final = np.dtype([*COPY.descr, ("agreed", "<i8"), ("position", "<i8")])
+
 OUTCOMES: Final = (*entries.OUTCOMES, "refused")
 REFUSED: Final = OUTCOMES.index("refused")
 
@@ -136,20 +167,27 @@ def one_of(*kinds: int) -> Rows:
 
 
 def as_acts(rows: Rows, node: int) -> Rows:
-    words = np.empty((len(rows), ACT.itemsize // 8), "<i8")
-    words[:, :-1], words[:, -1] = rows.view("<i8").reshape(-1, RECORD.itemsize // 8), node
-    return words.reshape(-1).view(ACT)
+    return widened(rows, ACT, node)
+
+
+def widened(rows: Rows, dtype: np.dtype[np.void], fill: int = 0) -> Rows:
+    """The rows as a type that has more fields at its end. Each new word is `fill`."""
+    words, width = np.empty((len(rows), dtype.itemsize // 8), "<i8"), rows.itemsize // 8
+    words[:, :width], words[:, width:] = rows.view("<i8").reshape(-1, width), fill
+    return words.reshape(-1).view(dtype)
+
+
+def blank(dtype: np.dtype[np.void], **fields: float) -> Rows:
+    """One row, to stand at the end of a table for the place -1."""
+    row = np.zeros(1, dtype)
+    for name, value in fields.items():
+        row[name] = value
+    return row
 
 
 def join(parts: list[Rows]) -> Rows:
     """`np.concatenate`, which copies structured arrays field by field."""
     return np.concatenate([part.view(np.uint8) for part in parts]).view(parts[0].dtype)
-
-
-def layout(dtype: np.dtype[np.void]) -> struct.Struct:
-    """Packs and unpacks one row as a flat tuple, several times faster than NumPy does."""
-    fields = [dtype[name] for name in dtype.names or ()]
-    return struct.Struct("<" + "".join(f.base.char.replace("l", "q") * prod(f.shape) for f in fields))
 
 
 def stable_order(keys: Rows) -> Rows:

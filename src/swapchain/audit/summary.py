@@ -10,11 +10,12 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from swapchain.audit.checks.disturbances import check_faults_fired_once
+from swapchain.audit.checks.disturbances import check_faults_fired_once, settle
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import HEADINGS, Findings, Heading, ms
-from swapchain.audit.pipeline.partial_result import WAIT, PartialResult
-from swapchain.audit.rows import NEVER, Rows
+from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.pipeline.waits import condensed, percentile
+from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
 from swapchain.errors import RunFailed
 from swapchain.files.durable import sync
@@ -154,7 +155,7 @@ def summarise(
     start, stop = window = context.window(trace_states)
     seconds = max(stop - start, 1) / 1e6
     counts: dict[str, Any] = {name: int(totals.sums.get(name, 0)) for name in _COUNTS}
-    waits = np.frombuffer(b"".join(totals.waits), WAIT)
+    waits = _waits(totals)
     by_hops, by_kind = _shares(totals, waits)
     rate = sum(share.delivered for share in by_kind.values()) / seconds
     pair_rate = sum(share.pairs for share in by_kind.values()) / seconds
@@ -163,6 +164,7 @@ def summarise(
     late_share = facts.late_messages / max(facts.messages, 1)
     findings = Findings()
     findings.merge(totals.findings)
+    settle(context, trace_states, totals.provisional, findings)
     check_faults_fired_once(context, findings)
     real_faults = len({event.fault for event in context.faults if event.fault < 0})
     # A pause makes messages late, and the count does not say which. So any pause excuses all lateness.
@@ -182,7 +184,7 @@ def summarise(
         **counts,
         reasons={key[7:]: int(n) for key, n in sorted(totals.sums.items()) if key.startswith("reason/")},
         refusal_notes=facts.refusal_notes,
-        peak_stranded_endpoints=_peak(totals.stranded),
+        peak_stranded_endpoints=totals.most_stranded(),
         window_ms=(start / 1000, stop / 1000) if start < stop else None,
         delivered_per_sim_s=rate if start < stop else None,
         delivered_per_wall_s=rate * facts.speed if start < stop else None,
@@ -222,17 +224,28 @@ def _percentile(values: Rows, percent: int) -> float:
     return round(float(np.percentile(values, percent, method="inverted_cdf")), 3)
 
 
+def _waits(totals: PartialResult) -> Rows:
+    """A request that got no pair counts under the shortest route that served its two sites.
+
+    Without it, a route's waits would be those of its lucky requests alone.
+    """
+    waits = condensed(totals.waits)
+    unrouted = np.flatnonzero(waits["hops"] == 0)
+    waits["hops"][unrouted] = [totals.shortest.get(key, 0) for key in waits["ledger"][unrouted].tolist()]
+    return waits
+
+
 def _wait_figures(waits: Rows) -> tuple[Waits, AtLeast, float | None]:
     """With the share that expired. Such a request would have waited longer, so no figure from its wait up is known."""
     if not len(waits):
         return Waits(None, None, None, None), AtLeast(False, False, False, False), None
-    times, expired = waits["ms"], waits["ms"][waits["expired"]]
-    p50, p99, longest = (_percentile(times, percent) for percent in (50, 99, 100))
-    known_below = round(float(expired.min(initial=np.inf)), 3)
+    p50, p99, longest = percentile(waits, 50), percentile(waits, 99), int(waits["longest"].max())
+    expired, count = pick(waits, waits["expired"]), int(waits["count"].sum())
+    known_below = min(int(expired["wait"][0]), longest) if len(expired) else NEVER
     return (
-        Waits(p50, p99, longest, round(float(times.mean(dtype=np.float64)), 3)),
+        Waits(p50 / 1000, p99 / 1000, longest / 1000, round(int(waits["total"].sum()) / count / 1000, 3)),
         AtLeast(p50 >= known_below, p99 >= known_below, len(expired) > 0, len(expired) > 0),
-        len(expired) / len(times),
+        int(expired["count"].sum()) / count,
     )
 
 
@@ -245,7 +258,7 @@ def _shares(totals: PartialResult, waits: Rows) -> tuple[dict[str, HopShare], di
                 sums[what, group] += amount
 
     def share(group: str, chosen: Rows) -> dict[str, Any]:
-        wait_ms, at_least, expired_share = _wait_figures(waits[chosen])
+        wait_ms, at_least, expired_share = _wait_figures(pick(waits, chosen))
         known = sums["known", group]
         return {
             "delivered": int(sums["delivered", group]),
@@ -286,18 +299,6 @@ def _served(
     ]
     clients = np.flatnonzero(np.repeat(asking, [row.clients for row in demand])).tolist() if demand else []
     return np.array([totals.clients.get(client, 0) for client in clients if client not in totals.turned_away])
-
-
-def _peak(spans: list[tuple[int, int, int]]) -> int:
-    """The most nodes that are within one of their (node, from, until) spans at one time."""
-    held: dict[int, int] = defaultdict(int)
-    peak = now = 0
-    steps = [(time, step, node) for node, *times in spans for time, step in zip(times, (1, -1), strict=True)]
-    for _, step, node in sorted(steps):
-        now += (held[node] + step > 0) - (held[node] > 0)
-        held[node] += step
-        peak = max(peak, now)
-    return peak
 
 
 def _unfinished(context: RunContext, unsettled: int) -> list[str]:

@@ -1,7 +1,9 @@
 """Reads traces, and notes the gaps in them."""
 
 import os
+from bisect import bisect_left
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
@@ -30,6 +32,8 @@ class TraceState(Struct):
     gaps: list[tuple[int, int]] = []  # spans of time whose records may be lost
     synced: bool = False  # it has written to its disk
     disk: bool = True  # false if it is an endpoint whose disk cannot be read
+    last_write: tuple[int, int] = (0, -1)  # the number and the time of the last that was read of its disk
+    reading: int = 0  # the round in which its disk was last read from the start
     busy: int = 0  # memory-microseconds for which it held live halves
     memories: bytes = b""  # the last LOAD of each memory
 
@@ -69,6 +73,17 @@ def read_chunks(path: Path, first: int = 0, until: int = NEVER) -> Iterator[tupl
             for start, stop in edges.reshape(-1, 2).tolist():
                 yield first + start, chunk[start:stop]
             first += len(chunk)
+            if not len(edges):
+                with suppress(OSError):  # if only a hole is left, it is read through
+                    first = os.lseek(file.fileno(), first * r.SIZE, os.SEEK_DATA) // r.SIZE
+
+
+def count_before(path: Path, time: int, records: int) -> int:
+    """Of the first so many records, those before this time. Dropped ones count as such."""
+    with path.open("rb", buffering=0) as file:
+        return bisect_left(
+            range(records), time, key=lambda at: int(_read(file.fileno(), at, 1)["time"].sum())
+        )
 
 
 def _read(file: int, first: int, count: int) -> Rows:

@@ -137,6 +137,11 @@ class Checkpoints:
         for pattern in _OF_THE_LAST_ATTEMPT:
             for file in folder.path.glob(pattern):
                 file.unlink()
+        if not time:  # no live audit passes a checkpoint, but one may have begun without any
+            for name in ("audit", "results"):
+                rmtree(folder.path / name, ignore_errors=True)
+            for mark in folder.path.glob("traces/*.free"):
+                mark.unlink()
         sync(folder.path)
         for later in [other for other in self._times() if other > time]:
             self.discard(later)

@@ -31,12 +31,6 @@ SshOption = Annotated[str, typer.Option("--ssh", metavar="COMMAND", help="How to
 WaitOption = Annotated[
     float, typer.Option("--wait", metavar="SECONDS", min=0, help="How long to wait for a machine to show up.")
 ]
-DropTracesOption = Annotated[
-    bool,
-    typer.Option(
-        "--drop-traces", help="Audit while the run goes on, and free the traces behind. For long runs."
-    ),
-]
 
 
 def read_speed(text: str) -> float | None:

@@ -29,7 +29,7 @@ def explore(
     from rich.console import Console
     from rich.progress import Progress
 
-    from swapchain.audit.check import default_workers
+    from swapchain.audit.pipeline.workers import default_workers
     from swapchain.explore.search import case_for_seed, search
 
     settings = overrides or []

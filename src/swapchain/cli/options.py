@@ -41,6 +41,15 @@ SetOption = Annotated[
         show_default=False,
     ),
 ]
+DropTracesOption = Annotated[
+    bool | None,
+    typer.Option(
+        "--drop-traces/--keep-traces",
+        help="Audit while the run goes on and free the traces behind, or never do. Default: once they pass 2 GB, "
+        "or a fifth of the disk's room.",
+        show_default=False,
+    ),
+]
 
 ResumeOption = Annotated[
     Path | None,

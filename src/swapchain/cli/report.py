@@ -2,6 +2,7 @@
 
 import atexit
 import gc
+import os
 import shlex
 import warnings
 from collections.abc import Iterator
@@ -13,6 +14,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from swapchain.cli.options import RunFolderArgument
+from swapchain.cores import usable_cores
 
 if TYPE_CHECKING:
     import polars as pl
@@ -98,7 +100,7 @@ def explain(
 
     run = Run(folder)
     if pair is None:
-        _list(select_pairs.drawable(run, between), folder)
+        _list(select_pairs.drawable(run, between), None if between else run.summary.pairs_delivered, folder)
         return
     timeline = select_pairs.timeline_of(run, select_pairs.identity(run, pair, between))
 
@@ -111,13 +113,13 @@ def explain(
     _done(page, browse)
 
 
-def _list(pairs: "pl.DataFrame", folder: Path) -> None:
+def _list(pairs: "pl.DataFrame", delivered: int | None, folder: Path) -> None:
     import polars as pl
 
     from swapchain.report import select_pairs
 
     voids = select_pairs.voids(pairs)
-    typer.echo(f"Pairs: {pairs.height - voids.height:,} delivered, {voids.height:,} void")
+    typer.echo(f"Pairs: {delivered or pairs.height - voids.height:,} delivered, {voids.height:,} void")
     if pairs.is_empty():
         return
     rows = [
@@ -132,6 +134,9 @@ def _list(pairs: "pl.DataFrame", folder: Path) -> None:
 
 def cut_overheads() -> None:
     """Call before importing NumPy, Polars and Matplotlib."""
+    os.environ.setdefault(
+        "POLARS_MAX_THREADS", str(min(usable_cores(), 8))
+    )  # each takes memory for its own rows
     gc.set_threshold(100_000)
     atexit.register(gc.freeze)  # or leaving Python would walk all those objects once more
 

@@ -9,7 +9,6 @@ import typer
 
 from swapchain.cli.cluster_options import (
     SPEED_FOR_CLIENTS,
-    DropTracesOption,
     HostsOption,
     SpeedOption,
     SshOption,
@@ -18,6 +17,7 @@ from swapchain.cli.cluster_options import (
 )
 from swapchain.cli.options import (
     CheckpointOption,
+    DropTracesOption,
     OutOption,
     ResumeOption,
     ScenarioArgument,
@@ -50,7 +50,7 @@ def run(
     hosts: HostsOption = None,
     ssh: SshOption = "ssh",
     wait: WaitOption = 60,
-    drop_traces: DropTracesOption = False,
+    drop_traces: DropTracesOption = None,
     resume: ResumeOption = None,
     checkpoint_s: CheckpointOption = None,
 ) -> None:
@@ -81,7 +81,7 @@ def run(
     )
     launcher = Launcher(config, ssh, started)
     launcher.start(range(len(machines) or 1))
-    with ProgressLine(scenario.duration_ms) as line:
+    with ProgressLine(scenario.duration_ms, path) as line:
         summary = launcher.until_finished(line.show_hosts)
     try:
         conclude(path, summary, started)
@@ -105,7 +105,7 @@ def up(
     hosts: HostsOption = None,
     ssh: SshOption = "ssh",
     wait: WaitOption = 60,
-    drop_traces: DropTracesOption = False,
+    drop_traces: DropTracesOption = None,
 ) -> None:
     """Start a cluster and leave it up for outside clients, or bring a used folder's cluster up again."""
     started = monotonic()
@@ -160,7 +160,7 @@ def host(
     speed: UpSpeedOption = None,
     stay_up: Annotated[bool, typer.Option("--up", help="Stay up for outside clients until `down`.")] = False,
     wait: WaitOption = 60,
-    drop_traces: DropTracesOption = False,
+    drop_traces: DropTracesOption = None,
     checkpoint_s: CheckpointOption = None,
 ) -> None:
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
@@ -245,7 +245,7 @@ def _machines(hosts: Path | None) -> "tuple[Machine, ...]":
 
 
 def _options(
-    speed: str | None, stay_up: bool, drop_traces: bool, checkpoint_s: float | None = 0
+    speed: str | None, stay_up: bool, drop_traces: bool | None, checkpoint_s: float | None = 0
 ) -> "RunOptions":
     from swapchain.cluster.config import RunOptions
 

@@ -6,6 +6,7 @@ import typer
 
 from swapchain.cli.options import (
     CheckpointOption,
+    DropTracesOption,
     OutOption,
     ResumeOption,
     ScenarioArgument,
@@ -21,10 +22,11 @@ def sim(
     overrides: SetOption = None,
     resume: ResumeOption = None,
     checkpoint_s: CheckpointOption = None,
+    drop_traces: DropTracesOption = None,
 ) -> None:
     """Run a scenario in one process, in exact virtual time, and audit it. Same seed, same traces."""
-    started = monotonic()
-    from swapchain.checkpoints.folder import open_to_resume
+    started: float | None = monotonic()
+    from swapchain.checkpoints.folder import is_finished, open_to_resume
     from swapchain.cli.progress import ProgressLine
     from swapchain.cli.summary import finish, say_how_to_resume, say_where_from
     from swapchain.scenario.load import load_scenario
@@ -34,16 +36,18 @@ def sim(
         only_resume(source, out, overrides)
         folder = open_to_resume(resume, "sim")
         say_where_from(folder)
+        started = None if is_finished(folder) else started
     scenario = load_scenario(source, overrides or ()) if resume is None else folder.scenario()
-    with ProgressLine(scenario.duration_ms) as line:
+    path = resume or out_folder(out, scenario.name)
+    with ProgressLine(scenario.duration_ms, path) as line:
 
         def show(time: int, delivered: int) -> None:
             line.show(time, f"{delivered:,} delivered")
 
         if resume is None:
-            folder = simulation.simulate(scenario, out_folder(out, scenario.name), show, checkpoint_s)
+            folder = simulation.simulate(scenario, path, show, checkpoint_s, drop_traces)
         else:
-            simulation.resume(folder, show, checkpoint_s)
+            simulation.resume(folder, show, checkpoint_s, drop_traces)
     status = finish(folder, started)
     say_how_to_resume(folder)
     raise typer.Exit(status)

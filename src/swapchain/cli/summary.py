@@ -12,6 +12,7 @@ from rich.text import Text
 
 from swapchain.audit.check import audit
 from swapchain.audit.findings import Heading
+from swapchain.audit.saved import conclude
 from swapchain.audit.summary import Summary, write_summary
 from swapchain.checkpoints.folder import Checkpoints, is_finished
 from swapchain.compiled import HOW_TO_COMPILE
@@ -36,7 +37,7 @@ def finish(folder: RunFolder, started: float | None) -> int:
 
     `started` is `time.monotonic()` at the start of the command that made the run, or None for a later audit.
     """
-    summary = audit(folder)
+    summary = audit(folder) if started is None else conclude(folder)
     saved = started is not None or os.access(folder.path, os.W_OK)
     if saved:
         write_summary(folder, summary, started)
@@ -59,7 +60,8 @@ def show(summary: Summary, console: Console) -> None:
     for reason, note in summary.refusal_notes.items():
         console.print(Text.assemble((f"Refused as {reason}: ", "yellow"), note), soft_wrap=True)
     if summary.audited_live_until_ms is not None:
-        console.print(f"Traces up to {summary.audited_live_until_ms:,.0f} ms were audited during the run.")
+        dropped = f"Traces up to {summary.audited_live_until_ms:,.0f} ms were audited during the run"
+        console.print(f"{dropped}, and dropped. --keep-traces keeps them.", soft_wrap=True)
     errors = summary.node_errors or []
     for text in errors[:_ERRORS_SHOWN]:
         console.print(text, style="red", soft_wrap=True)

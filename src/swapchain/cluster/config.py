@@ -27,7 +27,7 @@ class RunOptions(Struct, frozen=True):
     speed: float | None = None  # None: the fastest that the machines hold, up to `fastest`
     fastest: float = 20.0
     stay_up: bool = False  # serve outside clients until `down`
-    drop_traces: bool = False
+    drop_traces: bool | None = None  # None: once they are large
     checkpoint_s: float | None = None  # as `Pace` takes it. A cluster that stays up saves none
 
     @property

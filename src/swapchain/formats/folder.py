@@ -1,5 +1,6 @@
 """The layout of a run folder."""
 
+import os
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
@@ -66,6 +67,7 @@ class RunFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.disks = path / "disks"
+        self.homes = [path]  # and those of the run's other machines, if they are read together
 
     @classmethod
     def create(cls, path: Path, scenario: Scenario, engine: Literal["run", "sim"]) -> "RunFolder":
@@ -123,8 +125,12 @@ class RunFolder:
 
     def audit_rows(self, scratch: Path, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
         """The files of one bucket that these rounds of the live audit have left or, with none, that `scratch` has."""
-        homes = [self.path / "audit" / str(number) for number in rounds] or [scratch]
-        return [file.read_bytes() for home in homes for file in sorted(home.glob(f"{table}/{bucket}/*"))]
+        homes = [f"{home}/audit/{number}" for number in rounds for home in self.homes] or [str(scratch)]
+        folders = [Path(folder) for home in homes if os.path.isdir(folder := f"{home}/{table}/{bucket}")]
+        return [file.read_bytes() for folder in folders for file in sorted(folder.iterdir())]
+
+    def glob(self, pattern: str) -> list[Path]:
+        return sorted(file for home in self.homes for file in home.glob(pattern))
 
     def write_facts(self, facts: EngineFacts) -> None:
         write_durably(self.path / "engine.json", msgspec.json.encode(facts))

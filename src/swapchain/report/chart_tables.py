@@ -5,9 +5,11 @@ from typing import Final
 import numpy as np
 import polars as pl
 
-from swapchain.report.frames import percentile, wait_figures
+from swapchain.formats.entries import EXPIRED, MEASURED
+from swapchain.report.frames import OUTCOME_NAMES, label
 from swapchain.report.results import RunResults
 from swapchain.report.site_pairs import with_sites
+from swapchain.report.tallies import collected, counted_percentile, tally_requests, wait_figures, within
 
 OUTCOMES: Final = ("delivered", "refused", "expired", "failed")
 KINDS: Final = ("keep", "measure")
@@ -19,21 +21,46 @@ def time_table(run: RunResults) -> pl.DataFrame:
 
     A bin has about 25 requests, so that a line shows the rate and not the noise.
     """
-    count = int(np.clip(run.requests.height / 25, 10, 200))
+    count, requests = int(np.clip(run.summary.submitted / 25, 10, 200)), run.rows("requests")
     edges = np.linspace(0, run.end_ms, count + 1)
     table = pl.DataFrame({"bin": np.arange(count), "from_ms": edges[:-1], "to_ms": edges[1:]})
-    for outcome in OUTCOMES:
-        ended = run.requests.filter(outcome=outcome)["ended_ms"].drop_nulls().to_numpy()
-        per_second = np.histogram(ended, edges)[0] * 1000 / edges[1]
-        table = table.with_columns(pl.Series(f"{outcome}_per_sim_s", per_second))
-    pairs = np.histogram(run.pairs["delivered_ms"].drop_nulls().to_numpy(), edges)[0]
-    table = table.with_columns(pairs_per_sim_s=pairs * 1000 / edges[1])
-    waits = (
-        run.requests.drop_nulls(["accepted_ms", "wait_ms"])
-        .group_by(bin=(pl.col("submitted_ms") // edges[1]).cast(pl.Int64).clip(0, count - 1))
-        .agg(wait_figures(50, 99))
+
+    def bin_of(column: str) -> pl.Expr:
+        return (pl.col(column) // (1000 * float(edges[1]))).cast(pl.Int64).clip(0, count - 1).alias("bin")
+
+    def per_second(counts: pl.DataFrame) -> pl.Series:
+        counts = counts.drop_nulls("bin")
+        return pl.Series(
+            np.bincount(counts["bin"].to_numpy(), counts["len"].to_numpy(), count) * 1000 / edges[1]
+        )
+
+    ended = collected(requests.group_by(bin_of("ended"), "outcome").len())
+    table = table.with_columns(
+        *(
+            per_second(ended.filter(outcome=OUTCOME_NAMES.index(name))).alias(f"{name}_per_sim_s")
+            for name in OUTCOMES
+        ),
+        pairs_per_sim_s=per_second(collected(run.rows("pairs").group_by(bin_of("delivered")).len())),
     )
-    return table.join(waits, on="bin", how="left").sort("bin").drop("bin")
+    waits = tally_requests(requests, run.large, bin_of("submitted")).drop_nulls("wait_ms").sort("wait_ms")
+    return (
+        table.join(waits.group_by("bin").agg(wait_figures(50, 99)), on="bin", how="left")
+        .sort("bin")
+        .drop("bin")
+    )
+
+
+def window_tally(run: RunResults) -> pl.DataFrame:
+    """The requests whose waits the summary counts, by kind and hops, in order of wait."""
+    inside, unrouted = run.rows("requests").filter(within("submitted", run.window_ms)), pl.col("hops") == 0
+    keys = (pl.col("measure"), pl.col("hops"), pl.when(unrouted).then(pl.col("src", "dst")))
+    shortest = with_sites(run.tally.filter(~unrouted)).group_by("a", "b").agg(shortest=pl.min("hops"))
+    return (
+        with_sites(tally_requests(inside, run.large, *keys).drop_nulls("wait_ms"))
+        .join(shortest, on=["a", "b"], how="left")
+        .with_columns(hops=pl.when(unrouted).then("shortest").otherwise("hops"))
+        .sort("wait_ms")
+    )
 
 
 def hops_table(run: RunResults, by_kind: bool = True) -> pl.DataFrame:
@@ -52,30 +79,33 @@ def hops_table(run: RunResults, by_kind: bool = True) -> pl.DataFrame:
     table = pl.DataFrame(counts, schema, orient="row").with_columns(
         delivered_per_sim_s=pl.col("delivered") * 1000 / (stop - start)
     )
-    waited = (
-        with_sites(run.requests)
-        .with_columns(pl.col("hops").fill_null(pl.min("hops").over("a", "b")))
-        .filter(pl.col("submitted_ms").is_between(start, stop, closed="left"))
-    )
-    pairs = run.pairs.filter(pl.col("delivered_ms").is_between(start, stop, closed="left")).with_columns(
-        kind=pl.when(grade="measured").then(pl.lit("measure")).otherwise(pl.lit("keep"))
+    fidelity = pl.col("fidelity").fill_nan(None)
+    pairs = (
+        run.rows("pairs")
+        .filter(within("delivered", run.window_ms))
+        .group_by("hops", fidelity.round(5) if run.large else fidelity, measure=pl.col("grade") == MEASURED)
+        .agg(count=pl.len().cast(pl.Int64))
     )
     of_pairs = [
-        (pl.len() * 1000 / (stop - start)).alias("pairs_per_sim_s"),
-        *(percentile("fidelity", percent).alias(f"fidelity_p{percent}") for percent in _SPREAD),
+        (pl.sum("count") * 1000 / max(stop - start, 1e-9)).alias("pairs_per_sim_s"),
+        *(counted_percentile("fidelity", percent).alias(f"fidelity_p{percent}") for percent in _SPREAD),
     ]
-    for frame, figures in ((waited, wait_figures(*_SPREAD)), (pairs, of_pairs)):
-        groups = frame.group_by("hops", kind="kind" if by_kind else pl.lit("all"))
+    for tally, figures in (
+        (window_tally(run), wait_figures(*_SPREAD)),
+        (collected(pairs).sort("fidelity"), of_pairs),
+    ):
+        groups = tally.group_by(
+            pl.col("hops").cast(pl.Int64), kind=label(KINDS, "measure") if by_kind else pl.lit("all")
+        )
         table = table.join(groups.agg(figures), on=["hops", "kind"], how="left")
     return table.sort("hops", "kind")
 
 
 def waits_table(run: RunResults) -> pl.DataFrame:
     """The percentiles of the waits that the summary counts."""
-    inside = pl.col("submitted_ms").is_between(*run.window_ms, closed="left")
-    waited = run.requests.filter(inside).drop_nulls(["accepted_ms", "wait_ms"])
-    waits = waited["wait_ms"].sort()
-    percents = pl.Series("percent", np.arange(1, 101 if len(waits) else 1))
-    table = pl.DataFrame([percents, waits.gather((len(waits) * percents + 99) // 100 - 1)])
-    known_below = waited.filter(outcome="expired")["wait_ms"].min()
+    tally = window_tally(run)
+    counts, percents = tally["count"].cum_sum().to_numpy(), np.arange(1, 101 if tally.height else 1)
+    places = counts.searchsorted((int(tally["count"].sum()) * percents + 99) // 100)
+    table = pl.DataFrame({"percent": percents, "wait_ms": tally["wait_ms"].gather(places)})
+    known_below = tally.filter(outcome=EXPIRED)["wait_ms"].min()
     return table.with_columns(at_least=pl.col("wait_ms") >= (np.inf if known_below is None else known_below))

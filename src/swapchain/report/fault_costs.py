@@ -20,8 +20,10 @@ from swapchain.report.fault_intervals import FaultInterval
 from swapchain.report.frames import percentile
 from swapchain.report.results import RunResults
 from swapchain.report.site_pairs import with_sites
+from swapchain.report.tallies import collected
 
 USUAL_PAIRS: Final = 5  # the routes of two sites' last so many pairs are their usual ones
+_LOOK_BACK_MS: Final = 10_000  # for them, in a large run
 _PERMANENT: Final = ("too_far", "no_route", "low_fidelity")  # refusals that no fault causes
 _SCHEMA: Final = {
     "fault": pl.Int64,
@@ -40,7 +42,9 @@ _SCHEMA: Final = {
 
 def fault_cost_frame(run: RunResults, faults: Sequence[FaultInterval]) -> pl.DataFrame:
     """A fault's costs are null if a trace that would show whom it hit is missing or was dropped, or a ledger is."""
-    names, costs = [node.name for node in run.scenario.nodes], _Costs(run) if faults else None
+    names, dropped_until = [node.name for node in run.scenario.nodes], run.summary.audited_live_until_ms or 0
+    known = [interval.start_ms for interval in faults if interval.start_ms >= dropped_until]
+    costs = _Costs(run, min(known) - _LOOK_BACK_MS if run.large else 0) if known else None
     rows = [
         {
             "fault": number,
@@ -48,7 +52,7 @@ def fault_cost_frame(run: RunResults, faults: Sequence[FaultInterval]) -> pl.Dat
             "targets": interval.targets(names, most=None),
             "from_ms": interval.start_ms,
             "until_ms": interval.stop_ms if interval.stop_ms <= run.end_ms else None,
-            **(costs.of(interval) if costs else {}),
+            **(costs.of(interval) if costs and interval.start_ms >= dropped_until else {}),
         }
         for number, interval in enumerate(faults, 1)
     ]
@@ -56,13 +60,18 @@ def fault_cost_frame(run: RunResults, faults: Sequence[FaultInterval]) -> pl.Dat
 
 
 class _Costs:
-    def __init__(self, run: RunResults) -> None:
+    def __init__(self, run: RunResults, since_ms: float) -> None:
         self._run = run
         self._loads = cache(self._read_loads)
-        requests = with_sites(run.requests).filter(~pl.col("reason").is_in(_PERMANENT).fill_null(False))
+        recent = collected(run.scan_requests().filter(pl.col("ended_ms").fill_null(np.inf) >= since_ms))
+        requests = with_sites(recent).filter(~pl.col("reason").is_in(_PERMANENT).fill_null(False))
         self._sites = requests.select("a", "b").unique().with_row_index("sites")
         pairs = (
-            with_sites(run.pairs, "a", "b")
+            with_sites(
+                collected(run.scan_pairs().filter(pl.col("expiry_ms").fill_null(np.inf) >= since_ms)),
+                "a",
+                "b",
+            )
             .join(self._sites, on=["a", "b"])
             .with_columns(begun_ms=pl.min_horizontal("loaded_a_ms", "loaded_b_ms"))
         )
@@ -93,9 +102,8 @@ class _Costs:
         event, start = interval.event, interval.start_ms
         traced = {a for a, _ in event.links} or set(event.nodes)
         summary = self._run.summary
-        dropped = start < (summary.audited_live_until_ms or 0)
         ledgers_lost = summary.pairs_delivered < summary.delivered
-        if dropped or ledgers_lost or not all(self._run.folder.trace(node).exists() for node in traced):
+        if ledgers_lost or not all(self._run.folder.trace(node).exists() for node in traced):
             return {}
         theirs = self._requests.filter(
             pl.col("ended_ms") >= start, pl.col("sites").is_in(self._exposed(interval).implode())

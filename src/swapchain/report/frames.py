@@ -1,80 +1,71 @@
 """The audit's tables as data frames: names for numbers, milliseconds, and null for what did not happen."""
 
 from collections.abc import Sequence
+from typing import Final
 
 import numpy as np
 import polars as pl
 
-from swapchain.audit.rows import NONE, OUTCOMES, Rows
+from swapchain.audit.rows import OUTCOMES, Rows
 from swapchain.formats.entries import BASES, GRADES, REASONS
 from swapchain.formats.scenario_model import Scenario
 
-_BASIS_NAMES = ["", *sorted(BASES, key=BASES.__getitem__)]
+OUTCOME_NAMES: Final = ("unsettled", *OUTCOMES[1:])
+DELIVERED: Final = pl.col("position").is_not_null()  # of a pair
+VOID: Final = ~DELIVERED & (pl.col("void") | pl.col("one_sided"))
+_BASIS_NAMES: Final = ["", *sorted(BASES, key=BASES.__getitem__)]
 
 
-def percentile(column: str | pl.Expr, percent: int) -> pl.Expr:
+def percentile(column: str, percent: int) -> pl.Expr:
     """By nearest rank, as in the summary."""
-    values = (pl.col(column) if isinstance(column, str) else column).drop_nulls().sort()
+    values = pl.col(column).drop_nulls().sort()
     return values.slice((values.len() * percent + 99) // 100 - 1, 1).first()
 
 
-def wait_figures(*percents: int) -> list[pl.Expr]:
-    """Of a group of accepted requests, as in the summary. The mean is a lower bound if any expired."""
-    timed = pl.col("accepted_ms").is_not_null() & pl.col("wait_ms").is_not_null()
-    waits, expired = pl.col("wait_ms").filter(timed), (pl.col("outcome") == "expired").filter(timed)
-    figures = [waits.mean().alias("wait_mean_ms"), expired.mean().alias("expired_share")]
-    for percent in percents:
-        wait = percentile(waits, percent)
-        at_least = (wait >= waits.filter(expired).min()).fill_null(False)
-        figures += [wait.alias(f"wait_p{percent}_ms"), at_least.alias(f"wait_p{percent}_at_least")]
-    return figures
-
-
-def request_frame(scenario: Scenario, rows: Rows) -> pl.DataFrame:
-    names = _names(scenario)
-    return pl.DataFrame(
-        {
-            "request": _column(rows["id"]),
-            "src": names.gather(_column(rows["src"])),
-            "dst": names.gather(_column(rows["dst"])),
-            "client": _column(rows["client"], absent=rows["client"] < 0),
-            "kind": _labels(("keep", "measure"), rows["measure"]),
-            "outcome": _labels(OUTCOMES, rows["outcome"]).replace("open", "unsettled"),
-            "reason": _labels(REASONS, rows["reason"]),
-            "pairs_asked": _column(rows["asked"], absent=rows["asked"] == 0),
-            "pairs_delivered": _column(rows["pairs"]),
-            "hops": _column(rows["hops"], absent=rows["hops"] == 0),
-            **{f"{time}_ms": _ms(rows[time]) for time in ("submitted", "accepted", "ended", "wait")},
-        }
+def request_frame(scenario: Scenario, rows: pl.LazyFrame) -> pl.LazyFrame:
+    return rows.select(
+        request="id",
+        src=node_name(scenario, "src"),
+        dst=node_name(scenario, "dst"),
+        client=_above("client", -1),
+        kind=label(("keep", "measure"), "measure"),
+        outcome=label(OUTCOME_NAMES, "outcome"),
+        reason=label(REASONS, "reason"),
+        pairs_asked=_above("asked"),
+        pairs_delivered="pairs",
+        hops=_above("hops"),
+        **{f"{time}_ms": pl.col(time) / 1000 for time in ("submitted", "accepted", "ended", "wait")},
     )
 
 
-def pair_frame(scenario: Scenario, rows: Rows) -> pl.DataFrame:
-    names, delivered = _names(scenario), rows["position"] != NONE
-    status = np.select([delivered, rows["void"] | rows["one_sided"]], [0, 1], 2)
+def pair_frame(scenario: Scenario, rows: pl.LazyFrame) -> pl.LazyFrame:
     columns = {
-        "pair": _column(rows["chain"]),
-        "request": _column(rows["request"]),
-        "a": names.gather(_column(rows["ends"][:, 0])),
-        "b": names.gather(_column(rows["ends"][:, 1])),
-        "status": _labels(("delivered", "void", "unsettled"), status),
-        "grade": _labels(GRADES, rows["grade"]),
-        "hops": _column(rows["hops"], absent=rows["hops"] == 0),
-        "position": _column(rows["position"], absent=~delivered),
-        "fidelity": pl.Series(rows["fidelity"].copy(), nan_to_null=True),
-        "claimed_fidelity": pl.Series(rows["claimed"].copy(), nan_to_null=True),
-        "one_sided": pl.Series(rows["one_sided"].copy()),
-        "expiry_ms": _ms(rows["expiry"]),
-        "delivered_ms": _ms(rows["delivered"]),
+        "pair": pl.col("chain"),
+        "request": pl.col("request"),
+        "a": node_name(scenario, "ends_a"),
+        "b": node_name(scenario, "ends_b"),
+        "status": pl.when(DELIVERED)
+        .then(pl.lit("delivered"))
+        .when(VOID)
+        .then(pl.lit("void"))
+        .otherwise(pl.lit("unsettled")),
+        "grade": label(GRADES, "grade"),
+        "hops": _above("hops"),
+        "position": pl.col("position"),
+        "fidelity": pl.col("fidelity").fill_nan(None),
+        "claimed_fidelity": pl.col("claimed").fill_nan(None),
+        "one_sided": pl.col("one_sided"),
+        "expiry_ms": pl.col("expiry") / 1000,
+        "delivered_ms": pl.col("delivered") / 1000,
     }
-    for side, end in enumerate("ab"):
+    for end in "ab":
         columns |= {
-            f"loaded_{end}_ms": _ms(rows["loaded"][:, side]),
-            f"opened_{end}_ms": _ms(rows["opened"][:, side]),
-            f"basis_{end}": _labels(_BASIS_NAMES, rows["bases"][:, side]),
-            f"bit_{end}": _column(rows["bits"][:, side], absent=rows["bases"][:, side] == 0),
+            f"loaded_{end}_ms": pl.col(f"loaded_{end}") / 1000,
+            f"opened_{end}_ms": pl.col(f"opened_{end}") / 1000,
+            f"basis_{end}": label(_BASIS_NAMES, f"bases_{end}"),
+            f"bit_{end}": pl.when(pl.col(f"bases_{end}") > 0).then(f"bits_{end}").cast(pl.Int64),
         }
-    return pl.DataFrame(columns)
+    return rows.select(**columns)
 
 
 def node_frame(scenario: Scenario, busy: Rows, end_ms: float) -> pl.DataFrame:
@@ -83,7 +74,7 @@ def node_frame(scenario: Scenario, busy: Rows, end_ms: float) -> pl.DataFrame:
     memories = np.array([node.memories for node in nodes])
     return pl.DataFrame(
         {
-            "name": _names(scenario),
+            "name": [node.name for node in nodes],
             "role": ["endpoint" if node.endpoint else "relay" for node in nodes],
             "x_km": pl.Series([node.x_km for node in nodes], dtype=pl.Float64),
             "y_km": pl.Series([node.y_km for node in nodes], dtype=pl.Float64),
@@ -93,18 +84,18 @@ def node_frame(scenario: Scenario, busy: Rows, end_ms: float) -> pl.DataFrame:
     )
 
 
-def _names(scenario: Scenario) -> pl.Series:
-    return pl.Series([node.name for node in scenario.nodes])
+def node_name(scenario: Scenario, column: str) -> pl.Expr:
+    return label([node.name for node in scenario.nodes], column)
 
 
-def _column(values: Rows, absent: Rows | None = None) -> pl.Series:
-    column = pl.Series(values.astype(np.int64))
-    return column if absent is None else column.scatter(np.flatnonzero(absent), None)
+def label(labels: Sequence[str], column: str) -> pl.Expr:
+    words = [word or None for word in labels]
+    return (
+        pl.col(column)
+        .cast(pl.Int64)
+        .replace_strict(range(len(words)), words, default=None, return_dtype=pl.String)
+    )
 
 
-def _ms(times: Rows) -> pl.Series:
-    return _column(times, absent=times == NONE) / 1000
-
-
-def _labels(labels: Sequence[str], numbers: Rows) -> pl.Series:
-    return pl.Series([word or None for word in labels]).gather(_column(numbers))
+def _above(column: str, none: int = 0) -> pl.Expr:
+    return pl.when(pl.col(column) > none).then(column).cast(pl.Int64)

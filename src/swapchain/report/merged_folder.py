@@ -14,6 +14,7 @@ class MergedFolder(RunFolder):
 
     def __init__(self, hosts: list[Path]) -> None:
         super().__init__(next((host for host in hosts if (host / "summary.json").exists()), hosts[0]))
+        self.homes = hosts
         self._homes = {trace.stem: host for host in hosts for trace in host.glob("traces/*.trace")}
 
     def trace(self, node: int) -> Path:

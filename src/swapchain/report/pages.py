@@ -8,19 +8,22 @@ from typing import Any, Final
 import polars as pl
 
 from swapchain.audit.context import RunContext
+from swapchain.audit.rows import REFUSED
 from swapchain.errors import BadInput
+from swapchain.formats.entries import DELIVERED, REASONS
 from swapchain.report import charts, netmap, pair_text, select_pairs
 from swapchain.report.chart_tables import hops_table, time_table
 from swapchain.report.differences import settings_used
 from swapchain.report.fault_costs import USUAL_PAIRS, fault_cost_frame
 from swapchain.report.fault_intervals import fault_intervals
 from swapchain.report.figures import FORMATS, save
-from swapchain.report.frames import wait_figures
+from swapchain.report.frames import OUTCOME_NAMES, label, node_name
 from swapchain.report.layout import positions
 from swapchain.report.page_writer import PageWriter, drawing
 from swapchain.report.pair_timeline import PairTimeline
 from swapchain.report.results import RunResults
 from swapchain.report.spacetime import spacetime, stroke_table
+from swapchain.report.tallies import collected, wait_figures, within
 from swapchain.report.void_reason import void_reasons
 
 _VOIDS_DRAWN: Final = 3
@@ -100,7 +103,7 @@ def _over_time(page: PageWriter, run: RunResults, context: RunContext) -> dict[s
 
 def _single_pairs(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
     pairs = select_pairs.drawable(run)
-    chosen = select_pairs.examples(pairs, _VOIDS_DRAWN).select("pair", "status").rows()
+    chosen = select_pairs.examples(pairs, _VOIDS_DRAWN).filter("on_file").select("pair", "status").rows()
     timelines = [PairTimeline.find(context, pair, status) for pair, status in chosen]
     voids = select_pairs.voids(pairs)
     listed = voids.head(_MOST_LISTED)
@@ -126,23 +129,33 @@ def _pair(page: PageWriter, timeline: PairTimeline) -> dict[str, Any]:
 
 def _waits(run: RunResults) -> dict[str, Any]:
     """The summary's waits are of the measurement window. These say what that leaves out."""
-    waited = pl.col("accepted_ms").is_not_null() & pl.col("wait_ms").is_not_null()
-    inside = pl.col("submitted_ms").is_between(*run.window_ms, closed="left").fill_null(False)
-    counts = run.requests.select(
-        counted=(waited & inside).sum(),
-        outside=(waited & ~inside).sum(),
-        refused=(~waited & (pl.col("outcome") == "refused")).sum(),
-        untimed=(~waited & (pl.col("outcome") != "refused")).sum(),
+    waited, refused, count = pl.col("wait_ms").is_not_null(), pl.col("outcome") == REFUSED, pl.col("count")
+    inside = run.rows("requests").filter(within("submitted", run.window_ms)).drop_nulls(["accepted", "wait"])
+    counted = collected(inside.select(pl.len())).item()
+    return (
+        run.tally.sort("wait_ms")
+        .select(
+            *wait_figures(50, 99, 100),
+            counted=counted,
+            outside=count.filter(waited).sum() - counted,
+            refused=count.filter(~waited & refused).sum(),
+            untimed=count.filter(~waited & ~refused).sum(),
+        )
+        .row(0, named=True)
     )
-    return counts.row(0, named=True) | run.requests.select(wait_figures(50, 99, 100)).row(0, named=True)
 
 
 def _reasons(run: RunResults) -> list[dict[str, Any]]:
     """Each way in which requests ended without their pairs, and the two sites that it hit most."""
     return (
-        run.requests.filter(pl.col("outcome") != "delivered")
-        .group_by("outcome", "reason", "src", "dst")
-        .len()
+        run.tally.filter(pl.col("outcome") != DELIVERED)
+        .group_by(
+            outcome=label(OUTCOME_NAMES, "outcome"),
+            reason=label(REASONS, "reason"),
+            src=node_name(run.scenario, "src"),
+            dst=node_name(run.scenario, "dst"),
+        )
+        .agg(len=pl.sum("count"))
         .sort("len", "src", "dst", descending=[True, False, False])
         .group_by("outcome", "reason")
         .agg(pl.first("src", "dst"), most=pl.first("len"), count=pl.sum("len"))

@@ -1,39 +1,57 @@
 """A finished run's summary and tables."""
 
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import cast
+from warnings import warn
 
+import numpy as np
 import polars as pl
 
-from swapchain.audit.check import Tables
+from swapchain.audit import columns, saved
+from swapchain.audit.check import last_round
+from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.audit.summary import Summary
-from swapchain.report.cache import tables_of
 from swapchain.report.frames import node_frame, pair_frame, request_frame
 from swapchain.report.merged_folder import open_run
 from swapchain.report.site_pairs import site_pair_frame
+from swapchain.report.tallies import collected, tally_requests, within
 
 
 class RunResults:
-    """A run folder. It is audited, from its files alone, when a result is first asked for."""
+    """A run folder. Unless its audit has saved the results, it is audited when one is first asked for."""
 
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path).absolute()
         self.temporary = False  # the folder goes when this object does
         self.folder = open_run(self.path)
         self.scenario = self.folder.scenario()
+        self._home = self.folder.path  # of the last round's tables
 
     def __repr__(self) -> str:
         return f"Run({str(self.path)!r})"
 
     @cached_property
-    def _tables(self) -> Tables:
-        return tables_of(self.folder)
+    def _saved(self) -> saved.Saved:
+        evidence = saved.fingerprint(self.folder)
+        # A live cluster writes its traces through memory maps, which may change neither size nor time.
+        finished = self.folder.facts() is not None
+        if finished and (found := saved.load(self.folder, evidence)):
+            return found
+        last = last_round(self.folder, None, keep_rows=True)
+        if finished:
+            with suppress(OSError):  # a folder that is read-only or full is audited each time
+                return saved.save(self._home, last, evidence)
+        self._elsewhere = TemporaryDirectory(prefix="swapchain-")
+        self._home = Path(self._elsewhere.name)
+        return saved.save(self._home, last, evidence)
 
     @property
     def summary(self) -> Summary:
         """The keys of summary.json, as attributes."""
-        return self._tables.summary
+        return self._saved.summary
 
     @property
     def held(self) -> bool:
@@ -45,36 +63,74 @@ class RunResults:
         """The measurement window. It is empty if the run ended during its warm-up."""
         return self.summary.window_ms or (0.0, 0.0)
 
+    @property
+    def large(self) -> bool:
+        """Whether percentiles are taken of rounded values, so that they need little memory."""
+        return max(self.summary.submitted, self.summary.pairs_delivered) > MOST_EXACT
+
+    def rows(self, table: columns.Table) -> pl.LazyFrame:
+        """With the auditor's own columns, in microseconds."""
+        return columns.scan(self._files[table], table)
+
+    @cached_property
+    def _files(self) -> dict[columns.Table, list[Path]]:
+        rounds, home = self._saved.earlier_rounds, self._home / "results"
+        files = {
+            table: [*columns.round_files(self.folder, table, rounds), columns.part_file(home, table, "last")]
+            for table in columns.KINDS
+        }
+        held = collected(columns.scan(files["requests"], "requests").select(pl.len())).item()
+        if missing := self.summary.submitted - held:
+            warn(
+                f"{self.path}: {missing:,} requests are missing from its tables, since results/ lacks a file",
+                stacklevel=1,
+            )
+        return files
+
+    def scan_requests(self) -> pl.LazyFrame:
+        """`requests`, in no order, for a run that is too large to hold in memory."""
+        return request_frame(self.scenario, self.rows("requests"))
+
+    def scan_pairs(self) -> pl.LazyFrame:
+        """The same for `pairs`."""
+        return pair_frame(self.scenario, self.rows("pairs"))
+
     @cached_property
     def requests(self) -> pl.DataFrame:
         """A row for each request that was submitted."""
-        return request_frame(self.scenario, self._tables.requests)
+        return self.scan_requests().sort("request").collect()
 
     @cached_property
     def pairs(self) -> pl.DataFrame:
         """A row for each pair that opened at some end, or that a ledger names."""
-        return pair_frame(self.scenario, self._tables.pairs)
+        return self.scan_pairs().sort("pair").collect()
 
     @cached_property
     def nodes(self) -> pl.DataFrame:
         """A row for each node, with its memory use."""
-        return node_frame(self.scenario, self._tables.busy, self.end_ms)
+        return node_frame(self.scenario, np.array(self._saved.busy), self.end_ms)
+
+    @cached_property
+    def tally(self) -> pl.DataFrame:
+        """All requests, counted by their sites, what became of them and their waits."""
+        keys = map(pl.col, ("src", "dst", "reason", "hops"))
+        return tally_requests(self.rows("requests"), self.large, *keys)
 
     @cached_property
     def site_pairs(self) -> pl.DataFrame:
         """A row for each two sites with a request between them. The worst served come first."""
-        return site_pair_frame(self.requests)
+        return site_pair_frame(self.tally, self.scenario)
 
-    @property
+    @cached_property
     def fidelity(self) -> float | None:
         """The mean true fidelity of the pairs that were delivered in the measurement window."""
-        inside = pl.col("delivered_ms").is_between(*self.window_ms, closed="left")
-        return cast(float | None, self.pairs.select(pl.col("fidelity").filter(inside).mean()).item())
+        inside = self.rows("pairs").filter(within("delivered", self.window_ms))
+        return cast(float | None, collected(inside.select(pl.col("fidelity").fill_nan(None).mean())).item())
 
     @cached_property
     def end_ms(self) -> float:
         """When the run stopped or, if it was cut off, the last time that a request tells of."""
         if facts := self.folder.facts():
             return facts.end / 1000
-        requests = self._tables.requests
-        return max(int(requests[time].max(initial=1)) for time in ("submitted", "ended")) / 1000
+        last = collected(self.rows("requests").select(pl.max("submitted", "ended"))).row(0)
+        return max(int(time or 1) for time in last) / 1000

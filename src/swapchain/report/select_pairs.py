@@ -4,10 +4,13 @@ from typing import Final
 
 import polars as pl
 
+from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.errors import BadInput
 from swapchain.formats.entries import GRADES
+from swapchain.report.frames import DELIVERED, VOID, pair_frame
 from swapchain.report.pair_timeline import PairTimeline
 from swapchain.report.results import RunResults
+from swapchain.report.tallies import collected
 from swapchain.scenario.rules import Choice, NodeName
 
 SORTS: Final = ("void", *GRADES)
@@ -17,16 +20,24 @@ LISTED: Final = ("Pair", "Status", "Grade", "Between", "Opened at", "Hops", "Loa
 def drawable(run: RunResults, between: tuple[str, str] | None = None) -> pl.DataFrame:
     """The pairs with a column `sort`, one of SORTS, and `at_ms`. Those most worth drawing come first.
 
-    These are the one-sided, the longest and, since a long run drops its earlier traces, the latest.
+    These are the one-sided, the longest and, since a long run drops its earlier traces, the latest. Of a large
+    run's delivered pairs, it has only the last.
     """
-    pairs = run.pairs.filter(pl.col("status") != "unsettled").with_columns(
+    rows, wanted = run.rows("pairs"), DELIVERED
+    if between:
+        a, b = sorted(
+            NodeName(node.name for node in run.scenario.nodes).at("--between", name) for name in between
+        )
+        rows = rows.filter(ends_a=a, ends_b=b)
+    elif run.large:
+        last = collected(rows.select(pl.max("delivered"))).item() or 0
+        wanted = (
+            pl.col("delivered") > last * (1 - MOST_EXACT / max(run.summary.pairs_delivered, 1))
+        ).fill_null(False)
+    pairs = collected(pair_frame(run.scenario, rows.filter(wanted | VOID))).with_columns(
         sort=pl.when(status="void").then("status").otherwise("grade"),
         at_ms=pl.min_horizontal("loaded_a_ms", "loaded_b_ms"),
     )
-    if between:
-        names = [node.name for node in run.scenario.nodes]
-        a, b = sorted(NodeName(names).at("--between", name) for name in between)
-        pairs = pairs.filter(a=names[a], b=names[b])
     on_file = pl.col("at_ms").fill_null(float("inf")) > (run.summary.audited_live_until_ms or 0)
     return pairs.with_columns(on_file=on_file).sort(
         "on_file", "one_sided", "hops", "pair", descending=True, nulls_last=True
@@ -48,7 +59,8 @@ def identity(run: RunResults, word: str, between: tuple[str, str] | None) -> int
 
 def timeline_of(run: RunResults, pair: int) -> PairTimeline:
     """With the status that the pair has in every list."""
-    listed: list[str] = run.pairs.filter(pair=pair)["status"].to_list() if 0 <= pair < 1 << 63 else []
+    rows = run.rows("pairs").filter(chain=pair if 0 <= pair < 1 << 63 else -1)
+    listed: list[str] = collected(pair_frame(run.scenario, rows))["status"].to_list()
     return PairTimeline.read(run.folder, pair, listed[0] if listed else None)
 
 

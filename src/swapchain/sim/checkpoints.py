@@ -52,6 +52,10 @@ class SimCheckpoints:
             for number, handler in before.items():
                 signal.signal(number, handler)
 
+    def behind(self, time: int) -> int:
+        """That time, or an earlier one to which the run may go back."""
+        return min(time, self.kept) if self._on or self.kept else time
+
     def due(self, time: int, at_once: bool) -> bool:
         self._reap(0 if at_once else os.WNOHANG)
         wanted = self._on and (at_once or monotonic() >= self._pace.due)

@@ -31,6 +31,7 @@ from swapchain.runtime.trace_files import BufferedTrace, seal
 from swapchain.runtime.workload import Workload, clients_by_site
 from swapchain.sim.checkpoints import SimCheckpoints
 from swapchain.sim.disk import SimDisk
+from swapchain.sim.live_audit import LiveAudit
 from swapchain.sim.scheduler import SimRuntime, SimScheduler
 
 _NODES_A_DEATH = (
@@ -41,18 +42,30 @@ Progress = Callable[[int, int], None]  # the time in microseconds, and requests 
 
 
 def simulate(
-    scenario: Scenario, out: Path, progress: Progress | None = None, checkpoint_s: float | None = 0
+    scenario: Scenario,
+    out: Path,
+    progress: Progress | None = None,
+    checkpoint_s: float | None = 0,
+    drop_traces: bool | None = None,
 ) -> RunFolder:
-    """Run a scenario until all is settled, into a new run folder. `checkpoint_s` is as `Pace` takes it."""
+    """Run a scenario until all is settled, into a new run folder. `checkpoint_s` is as `Pace` takes it.
+
+    By default, traces are dropped only once they are large.
+    """
     planner = Planner(Network(scenario))
     folder = RunFolder.create(out, scenario, "sim")
     with _engine(folder):
         checkpoints = None if checkpoint_s == 0 else SimCheckpoints(planner, folder, checkpoint_s)
-        Simulation(planner, folder, checkpoints).run(progress)
+        Simulation(planner, folder, checkpoints).run(progress, drop_traces)
     return folder
 
 
-def resume(folder: RunFolder, progress: Progress | None = None, checkpoint_s: float | None = None) -> None:
+def resume(
+    folder: RunFolder,
+    progress: Progress | None = None,
+    checkpoint_s: float | None = None,
+    drop_traces: bool | None = None,
+) -> None:
     """Go on from the folder's newest checkpoint or, if it has none, from the start."""
     planner = Planner(Network(folder.scenario()))
     with _engine(folder):
@@ -60,7 +73,7 @@ def resume(folder: RunFolder, progress: Progress | None = None, checkpoint_s: fl
         if is_finished(folder):
             checkpoints.close(True)
         else:
-            (checkpoints.load() or Simulation(planner, folder, checkpoints)).run(progress)
+            (checkpoints.load() or Simulation(planner, folder, checkpoints)).run(progress, drop_traces)
 
 
 @contextmanager
@@ -105,8 +118,9 @@ class Simulation:
         for node in range(len(scenario.nodes)):
             self._boot(node, 0)
 
-    def run(self, progress: Progress | None) -> None:
+    def run(self, progress: Progress | None, drop_traces: bool | None = False) -> None:
         scenario, facts, checkpoints = self._scenario, self._facts, self._checkpoints
+        progress = progress if drop_traces is False else self._with_live_audit(progress, drop_traces)
         if self._now:  # it has been loaded
             self._began = time.monotonic()
         facts.startup_wall_s = time.monotonic() - self._began
@@ -120,6 +134,23 @@ class Simulation:
         self._close()
         if checkpoints is not None:
             checkpoints.close(not facts.interrupted)
+
+    def _with_live_audit(self, progress: Progress | None, drop_traces: bool | None) -> Progress:
+        """No round passes the newest checkpoint, so going back to that cuts nothing that has been audited."""
+        audit = LiveAudit(self._folder, len(self._traces), drop_traces, self._write_out)
+
+        def step(now: int, delivered: int) -> None:
+            until = now - 2 * self._network.base_timeout
+            audit.step(self._checkpoints.behind(until) if self._checkpoints else until)
+            if progress:
+                progress(now, delivered)
+
+        return step
+
+    def _write_out(self) -> None:
+        self._flush()
+        self._folder.fault_log(0).unlink(missing_ok=True)
+        self._folder.log_faults(self._events)
 
     def _measure(self, end: int, progress: Progress | None) -> None:
         """Run to the window's end. The speed is kept up to date, for a checkpoint or a stop on the way."""
@@ -275,16 +306,13 @@ class Simulation:
     def _close(self) -> None:
         facts, usage = self._facts, resource.getrusage(resource.RUSAGE_SELF)
         facts.end = max([self._now, *(trace.now for trace in self._traces)])
-        for node, trace in enumerate(self._traces):
+        self._write_out()
+        for node in range(len(self._traces)):
             self._kill(node)
-            trace.rotate()
             seal(self._folder.trace(node), facts.end)
-        for disk in self._disks.values():
-            disk.save()
         facts.policy_errors = self._planner.mistakes.count
         facts.first_policy_error = self._planner.mistakes.first
         facts.wall_s = time.monotonic() - self._began
         facts.cpu_s = usage.ru_utime + usage.ru_stime
         facts.peak_memory_mb = usage.ru_maxrss / 1024
-        self._folder.log_faults(self._events)
         self._folder.write_facts(facts)

@@ -153,6 +153,9 @@ class Store:
 
     def time_of(self, count: int) -> int:
         """When the last of so many writes began, or -1 if the disk has fewer."""
+        last, times, _ = self._pack_after(count - 1)
+        if last - len(times) < count <= last:  # so the pack need not be opened
+            return times[count - 1 - last]
         return next((time for _, time, _ in self._rows(count - 1)), -1) if count else -1
 
     def writes(self, after: int, size: int) -> list[Write]:

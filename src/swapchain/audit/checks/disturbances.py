@@ -9,8 +9,9 @@ from msgspec import Struct
 
 from swapchain.audit.checks.min_delays import delays_from, delays_to
 from swapchain.audit.context import RunContext
-from swapchain.audit.findings import Findings, ms
-from swapchain.audit.rows import NEVER, Rows
+from swapchain.audit.findings import Findings, Provisional, ms
+from swapchain.audit.rows import NEVER, Rows, pick
+from swapchain.audit.traces import TraceState
 from swapchain.formats.scenario_model import Fault, micros
 
 # When a fault held a directed link. A node that it held is a link from that node to itself.
@@ -45,6 +46,26 @@ def drain_trouble(context: RunContext) -> str:
     if any(event.fault < 0 for event in context.faults):
         return "nodes really crashed or stopped"
     return "the channel loses messages" if context.scenario.channel.loss else machine_trouble(context)
+
+
+def last_resumed(trace_states: list[TraceState]) -> int:
+    """When a host last took up its folder."""
+    return max((seal for s in trace_states for seal in s.seals if seal < s.last_time), default=-NEVER)
+
+
+def settle(
+    context: RunContext, trace_states: list[TraceState], provisional: Provisional, findings: Findings
+) -> None:
+    """Adds those of the provisional findings that count, now that the run has ended."""
+    if trouble := drain_trouble(context):
+        count = sum(provisional.unfinished.counts.values())
+        findings.skip(f"what was still unfinished when the drain gave up, because {trouble}", count)
+    else:
+        findings.merge(provisional.unfinished)
+    if not (trouble or context.faults or context.scenario.faults):
+        findings.merge(provisional.undisturbed)
+    if context.drained and not machine_trouble(context):
+        findings.merge(provisional.punctual.get(last_resumed(trace_states), Findings()))
 
 
 def check_faults_fired_once(context: RunContext, findings: Findings) -> None:
@@ -94,8 +115,14 @@ class FaultMap:
 
     def _during(self, start: int, stop: int) -> Rows:
         holds, error = self._holds, self._log_error + self._context.clock_error
-        during: Rows = holds[(holds["start"] <= stop + error) & (holds["stop"] >= start - error)]
-        return during
+        starts, stopped_by = self._bounds
+        near = holds[stopped_by.searchsorted(start - error) : starts.searchsorted(stop + error, "right")]
+        return pick(near, near["stop"] >= start - error)
+
+    @cached_property
+    def _bounds(self) -> tuple[Rows, Rows]:
+        """For each hold, its start, and when it and all before it have stopped."""
+        return self._holds["start"].copy(), np.maximum.accumulate(self._holds["stop"])
 
     @cached_property
     def _holds(self) -> Rows:
@@ -111,7 +138,9 @@ class FaultMap:
             for tail, head in event.links or zip(event.nodes, event.nodes, strict=True):
                 starts.setdefault((event.fault, tail, head), event.time)
                 stops[event.fault, tail, head] = event.time if event.undone else NEVER
-        return np.array([(start, stops.get(key, NEVER), *key[1:]) for key, start in starts.items()], _HOLD)
+        return np.array(
+            sorted((start, stops.get(key, NEVER), *key[1:]) for key, start in starts.items()), _HOLD
+        )
 
     def _given(self) -> dict[int, Fault]:
         file = self._context.folder.path / "faults" / "live.json"

@@ -9,6 +9,7 @@ import numpy as np
 from swapchain.audit.checks.min_delays import MinDelays
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, ms
+from swapchain.audit.groups import most
 from swapchain.audit.rows import NEVER, RowIndex, Rows, distinct, find, firsts, one_of, pick, stable_order
 from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
@@ -236,15 +237,24 @@ class Chains:
 
     def stranded(self, committed: Rows) -> list[tuple[int, int, int]]:
         """(endpoint, from, until) for each half held for a chain that a killed relay left unfinished."""
-        halves, spans = self.halves, []
-        until = np.minimum(self._ended, halves["fades"])
-        for relay, died in self.context.deaths:
-            if self.context.endpoint[relay]:
-                continue
-            begun = self.rank[(halves["node"] == relay) & (halves["loaded"] <= died)]
-            waiting = np.flatnonzero((until > died) & self.context.endpoint[halves["node"]] & ~committed)
-            for i in waiting[np.isin(self.rank[waiting], begun)]:
-                spans.append((int(halves["node"][i]), max(died, int(halves["loaded"][i])), int(until[i])))
+        halves, (deaths, shift) = self.halves, self.context.relay_deaths
+        until, spans = np.minimum(self._ended, halves["fades"]), list[tuple[int, int, int]]()
+        if not len(deaths):
+            return spans
+        waiting = np.flatnonzero(self.context.endpoint.take(self.node) & ~committed)
+        ranks = self.rank.take(waiting)
+        held_until = most(ranks, until.take(waiting), len(self.ids) + 1).take(self.rank)
+        begun = np.flatnonzero(self._loaded < held_until)
+        relays = self.node.take(begun).astype(np.int64) << shift
+        first, stop = (
+            deaths.searchsorted(relays + times.take(begun)) for times in (self._loaded, held_until)
+        )
+        hits = np.column_stack([self.rank.take(begun), first, stop])[first < stop].tolist()
+        for rank, death in sorted({(rank, death) for rank, *among in hits for death in range(*among)}):
+            died = int(deaths[death]) % (1 << shift)
+            for i in waiting[slice(*ranks.searchsorted([rank, rank + 1]))]:
+                if until[i] > died:
+                    spans.append((int(self.node[i]), max(died, int(self._loaded[i])), int(until[i])))
         return spans
 
 

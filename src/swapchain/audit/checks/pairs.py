@@ -1,189 +1,219 @@
-"""Checks one ledger's pairs against what the hardware did, and lays out its requests and pairs as rows."""
+"""Checks ledgers' pairs against what the hardware did, and lays them out as rows."""
 
 from math import nan
 from typing import Final
 
-from swapchain.audit.checks.disturbances import drain_trouble
-from swapchain.audit.checks.ends import UNSEEN, End
+import numpy as np
+
+from swapchain.audit.checks.acts import Rule
+from swapchain.audit.checks.ledger_set import Message
 from swapchain.audit.checks.notifications import Notifications, corrected
-from swapchain.audit.checks.request_history import DeliveredEntry, RequestHistories, RequestHistory
-from swapchain.audit.checks.verdicts import Verdicts
-from swapchain.audit.findings import Heading, ms
-from swapchain.audit.rows import END, NEVER, NONE, PAIR, REFUSED, REQUEST, layout
+from swapchain.audit.checks.request_history import RequestHistories, or_none
+from swapchain.audit.entry_rows import describe
+from swapchain.audit.findings import ms
+from swapchain.audit.groups import Numbering, at, last_of
+from swapchain.audit.rows import END, JOINED, NEVER, NONE, PAIR, Rows, blank, join
 from swapchain.formats import entries as e
 
-_unpack_ends: Final = layout(END).iter_unpack
-_pack_pair: Final = layout(PAIR).pack
-_pack_request: Final = layout(REQUEST).pack
+_UNSEEN: Final = blank(END, loaded=NONE, opened=NEVER, expiry=NONE, ceiling=nan, fidelity=nan)
+_LETTERS: Final = np.array(
+    [1 << (ord(e.BASIS_NAMES[n]) & 31) if n in e.BASIS_NAMES else 0 for n in range(256)]
+)
 
 
-class PairCheck:
-    def __init__(self, histories: RequestHistories, notifications: Notifications, ends: bytes) -> None:
-        self._histories, self._notifications, self._ledger = histories, notifications, histories.ledger
-        context = histories.ledger.context
-        self._strict: bool = context.strict
-        self._least_fidelity: dict[int, float] = context.least_fidelity
+class Pairs:
+    """Columns for each pair that some end opened or that a ledger names, by ledger and identity.
+
+    Of two values, the first is the sequencer's.
+    """
+
+    def __init__(self, histories: RequestHistories, notifications: Notifications, ends: Rows) -> None:
+        self._histories, self._ledgers = histories, histories.ledgers
+        of_ends, sides = self._ledgers.of(ends, "far")
+        opened, named = ends["opened"] < NEVER, (histories.delivered, histories.voided)
+        ledger = np.concatenate([of_ends[opened], *(each.ledger for each in named)])
+        chains = np.concatenate([ends["chain"][opened], *(each.entries["chain"] for each in named)])
+        pairs = Numbering(ledger, chains)
+        first = np.flatnonzero(pairs.is_first())
+        first = first.take(np.lexsort((chains.take(first), ledger.take(first))))
+        self.ledger, self.chain = ledger.take(first), chains.take(first)
+        found, numbers = pairs.find(of_ends, ends["chain"]), pairs.numbers.take(first)
+        rows = [last_of(np.where(sides == side, found, -1), pairs.size).take(numbers) for side in (0, 1)]
+        ends = join([ends, _UNSEEN])
+        self.seen, self.ends = [each >= 0 for each in rows], [ends.take(each) for each in rows]
+        self.delivered, self._delivery = histories.delivered.find(self.ledger, self.chain)
+        self.void, self.void_entry = histories.voided.find(self.ledger, self.chain)
+        self.told_void = [notifications.told_void(self.ledger, side, self.chain) for side in (0, 1)]
+        self._request = histories.find(self.ledger, self._delivery["request"])
+
+    def check(self) -> None:
+        for side in (0, 1):
+            self._check_open(side)
+            self._check_delivered(side)
+
+    def _check(self, chosen: Rows, times: Rows, what: Message, rules: list[Rule]) -> Rows:
+        """Reports the first rule that each chosen pair breaks. Returns those that break none."""
+        for heading, broken, but in rules:
+            self._ledgers.flag(heading, chosen & broken, self.ledger, times, _joined(what, but))
+            chosen = chosen & ~broken
+        return chosen
+
+    def _check_open(self, side: int) -> None:
+        h, ledgers, end = self._histories, self._ledgers, self.ends[side]
+        request, when, lost_at = (
+            h.find(self.ledger, end["request"]),
+            end["opened"],
+            ledgers.lost_at.take(self.ledger),
+        )
+        opened = (when < NEVER) & (when > lost_at) & (h.submitted.take(request) > lost_at)
+        asked, told = h.entry.take(request), h.told[request, side]
+
+        def what(i: int) -> str:
+            who = ledgers.name(self.ledger[i], side)
+            return f"{who} opened pair {self.chain[i]} at {ms(when[i])} for request {end['request'][i]}, but"
+
+        sound = self._check(
+            opened,
+            when,
+            what,
+            [
+                (
+                    "outcome",
+                    ~h.entered.take(request) | (when < h.accepted.take(request)),
+                    lambda i: "that was not accepted yet",
+                ),
+                ("outcome", when > told, lambda i: f"had been told its outcome at {ms(told[i])}"),
+                (
+                    "outcome",
+                    end["expiry"] > asked["time"],
+                    lambda i: f"its lease ran past the deadline of {ms(asked['time'][i])}",
+                ),
+                (
+                    "use",
+                    asked["measure"] | ((end["grade"] != e.CONFIRMED) & asked["confirmed"]),
+                    lambda i: f"that does not take a {_grade(end['grade'][i])} pair",
+                ),
+            ],
+        )
         # A late commit may shorten the hold. Only where nothing at all was lost or late is all of it owed.
-        self._on_time = not (context.faults or context.scenario.faults or drain_trouble(context))
-        self._ends: list[dict[int, End]] = [{}, {}]
-        self._chains = histories.delivered.keys() | histories.voided.keys()
-        for row in _unpack_ends(ends):
-            end = End(row)
-            self._ends[0 if end.node == self._ledger.nodes[0] else 1][end.chain] = end
-            if end.opened < NEVER:
-                self._chains.add(end.chain)
+        ledgers.flag(
+            "use",
+            sound & (when + asked["hold"] > end["expiry"]),
+            self.ledger,
+            when,
+            lambda i: f"{what(i)} less than the hold of {ms(asked['hold'][i])} was left of its lease",
+            ledgers.provisional.undisturbed,
+        )
+        remembers = ~ledgers.gaps[self.ledger, side] & (ledgers.last_boot[self.ledger, side] <= when)
+        ledgers.flag_untold(
+            "outcome",
+            opened
+            & ledgers.drained.take(self.ledger)
+            & ~self.delivered
+            & (self.told_void[side] == NEVER)
+            & remembers,
+            self.ledger,
+            side,
+            self.void_entry["agreed"],
+            lambda i: f"{what(i)} was told neither that it was delivered nor that it was void",
+        )
 
-    def check(self, drained: bool, verdicts: Verdicts) -> bytes:
-        """Returns the `PAIR` rows."""
-        rows = []
-        for chain in sorted(self._chains):
-            first, second = self._ends[0].get(chain, UNSEEN), self._ends[1].get(chain, UNSEEN)
-            delivery = self._histories.delivered.get(chain)
-            for side in range(2):
-                end = second if side else first
-                if end.opened < NEVER and end.opened > self._ledger.lost_at:
-                    self._check_open(end, side, must_void=drained and delivery is None)
-                if delivery is not None:
-                    self._check_delivered(delivery, end, side, first if side else second)
-            if delivery is None and self._strict:
-                verdicts.check(chain, (first, second))
-            rows.append(self._row(chain, first, second, delivery))
-        return b"".join(rows)
-
-    def _check_open(self, end: End, side: int, must_void: bool) -> None:
-        history = self._histories.requests.get(end.request)
-        if history is not None and history.submitted <= self._ledger.lost_at:
-            return
-        if history is None or history.entry is None or end.opened < history.accepted:
-            self._wrong_open("outcome", end, "that was not accepted yet")
-        elif end.opened > history.told[side]:
-            self._wrong_open("outcome", end, f"had been told its outcome at {ms(history.told[side])}")
-        elif end.expiry > history.entry.deadline:
-            self._wrong_open(
-                "outcome", end, f"its lease ran past the deadline of {ms(history.entry.deadline)}"
-            )
-        elif self._on_time and end.opened + history.entry.hold > end.expiry:
-            self._wrong_open(
-                "use", end, f"less than the hold of {ms(history.entry.hold)} was left of its lease"
-            )
-        elif history.measure or (end.grade != e.CONFIRMED and history.entry.confirmed):
-            self._wrong_open("use", end, f"that does not take a {e.GRADES[end.grade]} pair")
-        if must_void and end.chain not in self._notifications.voided[side]:
-            trace_state = self._ledger.trace_states[side]
-            if not trace_state.gaps and trace_state.boots[-1] <= end.opened:
-                message = self._of_open(end, "was told neither that it was delivered nor that it was void")
-                self._notifications.report_untold(
-                    "outcome", side, self._histories.voided_at(end.chain), message
-                )
-
-    def _wrong_open(self, heading: Heading, end: End, but: str) -> None:
-        self._ledger.report(heading, end.opened, self._of_open(end, but))
-
-    def _of_open(self, end: End, but: str) -> str:
-        what = f"{self._ledger.context.name(end.node)} opened pair {end.chain} at {ms(end.opened)}"
-        return f"{what} for request {end.request}, but {but}"
-
-    def _check_delivered(self, delivery: DeliveredEntry, end: End, side: int, far: End) -> None:
-        if (wrong := self._fault_in(delivery, end, side, far)) is not None:
-            who = self._ledger.context.name(self._ledger.nodes[side])
-            message = f"pair {delivery.entry.chain} is delivered, but at {who} {wrong[1]}"
-            self._ledger.report(wrong[0], min(delivery.agreed, end.opened), message)
-
-    def _fault_in(
-        self, delivery: DeliveredEntry, end: End, side: int, far: End
-    ) -> tuple[Heading, str] | None:
-        entry, measured = delivery.entry, delivery.grade == e.MEASURED
-        history = self._histories.requests.get(delivery.request)
-        asked = None if history is None else history.entry
-        if end is UNSEEN:
-            but = "no half joined to the other end was measured" if measured else "it never opened"
-            return None if self._ledger.trace_states[side].gaps else ("use", but)
+    def _check_delivered(self, side: int) -> None:
+        h, ledgers, entry = self._histories, self._ledgers, self._delivery
+        end, far, seen = self.ends[side], self.ends[1 - side], self.seen[side]
+        measured, asked = entry["grade"] == e.MEASURED, h.entry.take(self._request)
         # A pair is `confirmed` only if it opened so at both ends.
-        far_fell_back = end.grade == e.CONFIRMED and (far is UNSEEN or far.grade == e.LEASED)
-        allowed = end.grade == delivery.grade or (far_fell_back and delivery.grade == e.LEASED)
-        if not allowed or (not measured and end.request != delivery.request):
-            return "outcome", f"it was a {e.GRADES[end.grade]} pair for request {end.request}"
-        if measured and (end.basis != entry.bases[side] or end.bit != entry.bits[side]):
-            return "physics", f"the hardware gave bit {end.bit} in basis {end.basis}, against {entry}"
-        if (
-            measured
-            and asked is not None
-            and not (asked.measure and e.BASIS_NAMES.get(end.basis, "?") in asked.bases)
+        far_fell_back = (end["grade"] == e.CONFIRMED) & (~self.seen[1 - side] | (far["grade"] == e.LEASED))
+        allowed = (end["grade"] == entry["grade"]) | (far_fell_back & (entry["grade"] == e.LEASED))
+        wanted = asked["measure"] & (asked["letters"] & _LETTERS.take(end["basis"]) > 0)
+        true = (end["flags"] & JOINED > 0) & (ledgers.context.strict or side == 0)
+        own = true & (side == 0)  # the correction and the claim are the sequencer's
+        least = np.maximum(asked["fidelity"], ledgers.context.least_fidelities(h.client.take(self._request)))
+        self._check(
+            self.delivered & (seen | ~ledgers.gaps[self.ledger, side]),
+            np.minimum(entry["agreed"], end["opened"]),
+            lambda i: f"pair {self.chain[i]} is delivered, but at {ledgers.name(self.ledger[i], side)}",
+            [
+                (
+                    "use",
+                    ~seen,
+                    lambda i: (
+                        "no half joined to the other end was measured" if measured[i] else "it never opened"
+                    ),
+                ),
+                (
+                    "outcome",
+                    ~allowed | (~measured & (end["request"] != entry["request"])),
+                    lambda i: f"it was a {_grade(end['grade'][i])} pair for request {end['request'][i]}",
+                ),
+                (
+                    "physics",
+                    measured
+                    & ((end["basis"] != entry["bases"][:, side]) | (end["bit"] != entry["bits"][:, side])),
+                    lambda i: (
+                        f"the hardware gave bit {end['bit'][i]} in basis {end['basis'][i]}, "
+                        f"against {describe(entry[i])} in basis {entry['bases'][i, side]}"
+                    ),
+                ),
+                (
+                    "outcome",
+                    measured & h.entered.take(self._request) & ~wanted,
+                    lambda i: (
+                        f"it was measured in basis {end['basis'][i]}, which its request did not ask for"
+                    ),
+                ),
+                (
+                    "physics",
+                    own & (entry["correction"] != end["correction"]),
+                    lambda i: (
+                        f"the swaps give correction {end['correction'][i]}, not {entry['correction'][i]}"
+                    ),
+                ),
+                (
+                    "physics",
+                    (true & (least > end["ceiling"])) | (own & (entry["fidelity"] > end["ceiling"])),
+                    lambda i: (
+                        f"its fidelity was at most {end['ceiling'][i]:.5f}, "
+                        f"where {entry['fidelity'][i]:.5f} was claimed and {least[i]:.5f} asked for"
+                    ),
+                ),
+            ],
+        )
+
+    def rows(self) -> Rows:
+        """`PAIR` rows. It also gives each request the hops of its last pair."""
+        (first, second), entry, rows = self.ends, self._delivery, np.zeros(len(self.chain), PAIR)
+        counts, gaps = entry["agreed"] < NEVER, self._ledgers.gaps[self.ledger]
+        for field in ("request", "hops", "grade", "expiry", "fidelity", "correction"):
+            rows[field] = np.where(self.seen[0], first[field], second[field])
+        rows["chain"], rows["ends"], rows["void"] = self.chain, self._ledgers.nodes[self.ledger], self.void
+        rows["request"][self.void] = self.void_entry["request"][self.void]
+        rows["grade"][(second["opened"] < NEVER) & (second["grade"] == e.LEASED)] = e.LEASED
+        for field in ("request", "grade", "correction"):
+            rows[field] = np.where(counts, entry[field], rows[field])
+        for field, source, none in (
+            ("position", "position", NONE),
+            ("delivered", "agreed", NONE),
+            ("claimed", "fidelity", nan),
         ):
-            return "outcome", f"it was measured in basis {end.basis}, which its request did not ask for"
-        if not end.joined or (side and not self._strict):
-            return None
-        if side == 0 and entry.correction != end.correction:
-            return "physics", f"the swaps give correction {end.correction}, not {entry.correction}"
-        least = 0.0 if asked is None else asked.min_fidelity
-        least = max(least, 0.0 if history is None else self._least_fidelity.get(history.client, 0.0))
-        if least > end.ceiling or (
-            side == 0 and entry.fidelity > end.ceiling
-        ):  # the claim is the sequencer's
-            message = f"{entry.fidelity:.5f} was claimed and {least:.5f} asked for"
-            return "physics", f"its fidelity was at most {end.ceiling:.5f}, where {message}"
-        return None
-
-    def _row(self, chain: int, first: End, second: End, delivery: DeliveredEntry | None) -> bytes:
-        seen, ledger, void = (
-            second if first is UNSEEN else first,
-            self._ledger,
-            self._histories.voided.get(chain),
+            rows[field] = np.where(counts, entry[source], none)
+        unknown = (~self.seen[0] & gaps[:, 0]) | (~self.seen[1] & gaps[:, 1])
+        rows["one_sided"] = ((first["opened"] == NEVER) != (second["opened"] == NEVER)) & ~unknown
+        measured = counts & (entry["grade"] == e.MEASURED)
+        for side, end in enumerate(self.ends):
+            rows["loaded"][:, side], rows["opened"][:, side] = end["loaded"], or_none(end["opened"])
+            rows["bases"][:, side] = np.where(measured, entry["bases"][:, side], end["basis"])
+            rows["bits"][:, side] = np.where(measured, entry["bits"][:, side], end["bit"])
+        rows["bits"][:, 1] = corrected(rows["bits"][:, 1], rows["bases"][:, 1], rows["correction"])
+        self._histories.hops = at(
+            rows["hops"], last_of(np.where(counts, self._request, -1), self._histories.size)
         )
-        one_sided = (first.opened == NEVER) != (second.opened == NEVER) and not (
-            (first is UNSEEN and ledger.trace_states[0].gaps)
-            or (second is UNSEEN and ledger.trace_states[1].gaps)
-        )
-        request, grade, correction = (
-            seen.request if void is None else void.request,
-            e.LEASED if second.opened < NEVER and second.grade == e.LEASED else seen.grade,
-            seen.correction,
-        )
-        bases, bits = (first.basis, second.basis), (first.bit, second.bit)
-        position, agreed, claimed = NONE, NONE, nan
-        if delivery is not None and delivery.agreed < NEVER:
-            entry, position, agreed = delivery.entry, delivery.position, delivery.agreed
-            request, grade, correction, claimed = (
-                delivery.request,
-                delivery.grade,
-                entry.correction,
-                entry.fidelity,
-            )
-            if grade == e.MEASURED:
-                bases, bits = entry.bases, entry.bits
-            if (history := self._histories.requests.get(request)) is not None:
-                history.hops = seen.hops
-        bits = corrected(bits, bases, correction)
-        return _pack_pair(
-            chain, request, ledger.nodes[0], ledger.nodes[1], seen.hops, grade, position, void is not None,
-            one_sided, first.loaded, second.loaded, _or_none(first.opened), _or_none(second.opened),
-            seen.expiry, agreed, seen.fidelity, claimed, correction, bases[0], bases[1], bits[0], bits[1],
-        )  # fmt: skip
+        return rows
 
 
-def request_rows(histories: RequestHistories) -> bytes:
-    return b"".join(
-        [_request_row(history, histories.ledger.nodes) for history in histories.requests.values()]
-    )
+def _joined(what: Message, but: Message) -> Message:
+    return lambda i: f"{what(i)} {but(i)}"
 
 
-def _request_row(history: RequestHistory, nodes: tuple[int, int]) -> bytes:
-    """A `REQUEST` row. An outcome that is on one disk only does not count yet."""
-    outcome, reason, ended = e.OPEN, 0, NEVER
-    if history.refused < NEVER:
-        outcome, reason, ended = REFUSED, history.reason, history.refused
-    elif history.settled < NEVER:
-        told = history.told[history.origin]
-        outcome, reason, ended = history.outcome, history.reason, told if told < NEVER else history.settled
-    wait = ended - history.submitted if max(ended, history.submitted) < NEVER else NONE
-    source, target = (nodes[1], nodes[0]) if history.origin else nodes
-    return _pack_request(
-        history.id, source, target, history.client, history.measure,
-        0 if history.entry is None else history.entry.pairs,
-        history.pairs, history.hops, _or_none(history.submitted), _or_none(history.accepted), _or_none(ended), wait,
-        outcome, reason,
-    )  # fmt: skip
-
-
-def _or_none(time: int) -> int:
-    return NONE if time == NEVER else time
+def _grade(number: int) -> str:
+    return e.GRADES[number] if number < len(e.GRADES) else f"grade {number}"

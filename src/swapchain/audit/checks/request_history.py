@@ -1,132 +1,172 @@
-"""Reads one ledger's entries into the history of each request, and checks that they make sense together."""
+"""Reads ledgers' entries into the history of each request, and checks that they make sense together."""
 
-from swapchain.audit.checks.ledgers import MergedLedger
-from swapchain.audit.findings import ms
-from swapchain.audit.rows import NEVER
+from typing import Final
+
+import numpy as np
+
+from swapchain.audit.checks.ledger_set import LedgerRows, Ledgers, Message
+from swapchain.audit.entry_rows import describe
+from swapchain.audit.findings import Heading, ms
+from swapchain.audit.groups import Numbering, at, count, first_of, least, most, running_count
+from swapchain.audit.rows import ENTRY, NEVER, NONE, REFUSED, REQUEST, Rows, blank, join, one_of, pick
 from swapchain.formats import entries as e
-from swapchain.formats.records import OUTSIDE
+from swapchain.formats import records as r
+
+_NAMES_A_REQUEST: Final = one_of(r.SUBMIT, r.REFUSE, r.ACCEPT, r.OUTCOME, r.CANCEL)
+_NO_ENTRY: Final = blank(ENTRY, agreed=NEVER)
 
 
-class RequestHistory:
-    """One request. Of two values, the first is the sequencer's."""
-
-    def __init__(
-        self, identity: int, origin: int, entry: e.Request | None = None, accepted: int = NEVER
-    ) -> None:
-        self.id = identity
-        self.origin = origin  # 0 or 1
-        self.entry = entry
-        self.accepted = accepted  # when it was on both disks
-        self.pairs = 0
-        self.hops = 0
-        self.outcome = e.OPEN
-        self.reason = 0
-        self.cancelled = NEVER  # when a `Cancel` of it was first on both disks
-        self.newest_pair = 0  # the highest identity among its delivered pairs
-        self.settled = NEVER  # when its outcome was on both disks
-        self.last_entry = NEVER  # the place in the sequencer's stream of the entry that ended it
-
-        # From the traces.
-        self.client = OUTSIDE
-        self.measure = entry is not None and entry.measure
-        self.submitted = NEVER
-        self.submit_incarnation = 0  # the origin's incarnation at the last SUBMIT
-        self.repeats = 0
-        self.refused = NEVER
-        self.accept_incarnation = [0, 0]  # the last in which each end was told
-        self.outcome_incarnation = [0, 0]
-        self.told = [NEVER, NEVER]  # its outcome, for the first time
+def requests_named(told: Rows) -> Rows:
+    """A PAIR record names none."""
+    return np.where(_NAMES_A_REQUEST.take(told["kind"]), told["id"], told["value"])
 
 
-class DeliveredEntry:
-    def __init__(self, entry: e.Delivered, position: int, agreed: int) -> None:
-        self.entry = entry
-        self.request: int = entry.request
-        self.grade: int = entry.grade
-        self.position = position
-        self.agreed = agreed
+class ByPair:
+    """Entries of one kind, and the first that names each pair."""
 
+    def __init__(self, ledgers: Ledgers, entries: Rows) -> None:
+        self.entries, self.ledger = entries, ledgers.of(entries, "peer")[0]
+        self.pairs = Numbering(self.ledger, entries["chain"])
+        self._first = first_of(self.pairs.numbers, self.pairs.size)
 
-class VoidEntry:
-    def __init__(self, request: int, agreed: int, place: int) -> None:
-        self.request = request
-        self.agreed = agreed
-        self.place = place  # in the sequencer's stream
+    def find(self, ledger: Rows, chains: Rows) -> tuple[Rows, Rows]:
+        """Whether each pair has an entry, and that entry."""
+        rows = self._first.take(self.pairs.find(ledger, chains))
+        return rows >= 0, join([self.entries, _NO_ENTRY]).take(rows)
 
 
 class RequestHistories:
-    def __init__(self, ledger: MergedLedger) -> None:
-        self.ledger = ledger
-        self.requests: dict[int, RequestHistory] = {}
-        self.delivered: dict[int, DeliveredEntry] = {}
-        self.voided: dict[int, VoidEntry] = {}
-        self._keys: dict[tuple[int, str, int], int] = {}
-        for origin in range(2):
-            times = ledger.agreed[origin]
-            for index, entry in enumerate(ledger.streams[origin]):
-                if type(entry) is e.Request:
-                    self._request(entry, origin, times[index])
-        for origin in range(2):
-            for entry, agreed in zip(ledger.streams[origin], ledger.agreed[origin], strict=True):
-                if type(entry) is e.Cancel and (history := self.requests.get(entry.request)):
-                    history.cancelled = min(history.cancelled, agreed)
-        position, times = 0, ledger.agreed[0]
-        for index, entry in enumerate(ledger.streams[0]):
-            if type(entry) is e.Delivered:
-                self._delivered(DeliveredEntry(entry, position, times[index]), index)
-                position += 1
-            elif type(entry) is e.Void:
-                self.voided.setdefault(entry.chain, VoidEntry(entry.request, times[index], index))
-            elif type(entry) is e.Ended:
-                self._ended(entry, times[index], index)
-        for chain in self.voided.keys() & self.delivered.keys():
-            ledger.report("outcome", self.voided[chain].agreed, f"pair {chain} is both delivered and void")
+    """Columns by the number of a request, and some also by end."""
 
-    def voided_at(self, chain: int) -> int:
-        """When the pair's `Void` was on both disks."""
-        return self.voided[chain].agreed if chain in self.voided else NEVER
+    def __init__(self, ledgers: Ledgers, rows: LedgerRows) -> None:
+        self.ledgers, entries, tags = ledgers, rows.entries, rows.entries["tag"].copy()
+        made, acts = (
+            pick(entries, tags == e.REQUEST_TAG),
+            pick(rows.told, _NAMES_A_REQUEST.take(rows.told["kind"])),
+        )
+        ledger = np.append(ledgers.of(made, "peer")[0], ledgers.of(acts, "b")[0])
+        requests = Numbering(ledger, ids := np.append(made["request"], acts["id"]))
+        self.find, self.size = requests.find, requests.size
+        self.id, self.ledger = np.zeros((2, self.size), np.int64)
+        self.id[requests.numbers], self.ledger[requests.numbers] = ids, ledger
+        numbers = requests.numbers[: len(made)]
+        first = first_of(numbers, self.size)
+        self.entered, self.entry = first >= 0, join([made, _NO_ENTRY]).take(first)
+        self.accepted = self.entry["agreed"].copy()  # when it was on both disks
+        by_identity = self.id % e.ID_NODES == ledgers.nodes[self.ledger, 1]
+        self.origin = np.where(self.entered, self.entry["stream"], by_identity).astype(np.int64)
+        self._check_requests(made, first.take(numbers) == np.arange(len(made)))
 
-    def _request(self, entry: e.Request, origin: int, agreed: int) -> None:
-        if entry.id in self.requests:
-            self.ledger.report("outcome", agreed, f"request {entry.id} is entered twice")
-            return
-        first = self._keys.setdefault((origin, entry.key, entry.serial), entry.id)
-        if entry.key and first != entry.id:
-            self.ledger.report(
-                "outcome", agreed, f"requests {first} and {entry.id} share the key {entry.key!r}"
-            )
-        self.requests[entry.id] = RequestHistory(entry.id, origin, entry, agreed)
+        cancels = pick(entries, tags == e.CANCEL_TAG)
+        self.cancelled = least(self._named_by(cancels), cancels["agreed"], self.size)
+        tags[entries["stream"] > 0] = e.OPENED_TAG  # only the sequencer's verdicts count
+        self.delivered = ByPair(ledgers, pick(entries, tags == e.DELIVERED_TAG))
+        self.voided = ByPair(ledgers, pick(entries, tags == e.VOID_TAG))
+        self._check_pairs()
+        self._follow(pick(entries, (tags == e.DELIVERED_TAG) | (tags == e.ENDED_TAG)))
 
-    def _open(self, request: int, agreed: int, what: str) -> RequestHistory | None:
-        history = self.requests.get(request)
-        if history is None:
-            # The request's own entry may be on a disk that is gone.
-            if agreed < NEVER and self.ledger.lost_at == -NEVER:
-                self.ledger.report(
-                    "outcome", agreed, f"{what} names request {request}, which it does not hold"
-                )
-        elif history.outcome != e.OPEN:
-            message = f"{what} follows request {request}'s end as {e.OUTCOMES[history.outcome]}"
-            self.ledger.report("outcome", agreed, f"{message} at {ms(history.settled)}")
-            return None
-        return history
+        # From the traces.
+        self.client, self.measure = np.full(self.size, r.OUTSIDE), self.entry["measure"].copy()
+        self.submitted, self.refused = np.full((2, self.size), NEVER)
+        self.repeats, self.hops = np.zeros((2, self.size), np.int64)
+        self.submit_incarnation = np.zeros(self.size, np.int64)  # the origin's, at the last SUBMIT
+        self.accept_incarnation = np.zeros((self.size, 2), np.int64)  # the last in which each end was told
+        self.told = np.full((self.size, 2), NEVER)  # its outcome, for the first time
 
-    def _delivered(self, delivery: DeliveredEntry, index: int) -> None:
-        chain = delivery.entry.chain
-        if self.delivered.setdefault(chain, delivery) is not delivery:
-            self.ledger.report("order", delivery.agreed, f"pair {chain} is delivered at two places")
-        history = self._open(delivery.request, delivery.agreed, "a delivered pair")
-        if history is not None and history.entry is not None:
-            history.pairs += 1
-            history.newest_pair = max(history.newest_pair, chain)
-            if history.pairs == history.entry.pairs:
-                history.outcome, history.settled, history.last_entry = e.DELIVERED, delivery.agreed, index
+    def _named_by(self, entries: Rows) -> Rows:
+        return self.find(self.ledgers.of(entries, "peer")[0], entries["request"])
 
-    def _ended(self, entry: e.Ended, agreed: int, index: int) -> None:
-        history = self._open(entry.request, agreed, "a second outcome")
-        if not (history and history.entry):
-            return
-        history.outcome, history.reason, history.settled = entry.outcome, entry.reason, agreed
-        history.last_entry = index
-        if entry.outcome != e.EXPIRED and not (entry.outcome == e.FAILED and entry.reason):
-            self.ledger.report("outcome", agreed, f"{entry} is neither an expiry nor a failure with a reason")
+    def _flag(self, heading: Heading, wrong: Rows, entries: Rows, message: Message) -> None:
+        if wrong.any():
+            self.ledgers.flag(heading, wrong, self.ledgers.of(entries, "peer")[0], entries["agreed"], message)
+
+    def _check_requests(self, made: Rows, first: Rows) -> None:
+        self._flag("outcome", ~first, made, lambda i: f"request {made['request'][i]} is entered twice")
+        keyed = pick(made, first & (made["chain"] != 0))
+        keys = Numbering(self.ledgers.of(keyed, "peer")[0], keyed["stream"], keyed["chain"], keyed["serial"])
+        ids, earliest = keyed["request"], first_of(keys.numbers, keys.size).take(keys.numbers)
+        self._flag(
+            "outcome",
+            ids.take(earliest) != ids,
+            keyed,
+            lambda i: f"requests {ids[earliest[i]]} and {ids[i]} share the key",
+        )
+
+    def _check_pairs(self) -> None:
+        delivered, voided = self.delivered.entries, self.voided.entries
+        again = ~self.delivered.pairs.is_first()
+        self._flag(
+            "order", again, delivered, lambda i: f"pair {delivered['chain'][i]} is delivered at two places"
+        )
+        both = self.voided.pairs.is_first() & (
+            self.delivered.pairs.find(self.voided.ledger, voided["chain"]) >= 0
+        )
+        self._flag("outcome", both, voided, lambda i: f"pair {voided['chain'][i]} is both delivered and void")
+
+    def _follow(self, verdicts: Rows) -> None:
+        """Through the `Delivered` and `Ended` entries. A request ends at the latter, or at its last pair."""
+        request, is_pair = self._named_by(verdicts), verdicts["tag"] == e.DELIVERED_TAG
+        known = self.entered.take(request)
+        ends = known & (~is_pair | (running_count(request, is_pair) == self.entry["pairs"].take(request)))
+        last = first_of(np.where(ends, request, -1), self.size)
+        after = (last.take(request) >= 0) & (np.arange(len(verdicts)) > last.take(request))
+        self.outcome = at(np.where(is_pair, e.DELIVERED, verdicts["outcome"]).astype(np.int64), last, e.OPEN)
+        self.reason = at(verdicts["reason"].astype(np.int64), last)
+        self.settled = at(verdicts["agreed"], last, NEVER)  # when its outcome was on both disks
+        self.last_entry = at(verdicts["place"], last, NEVER)  # the place of the entry that ended it
+        counted = np.where(known & is_pair & ~after, request, -1)
+        self.pairs, self.newest_pair = count(counted, self.size), most(counted, verdicts["chain"], self.size)
+
+        def what(i: int) -> str:
+            return "a delivered pair" if is_pair[i] else "a second outcome"
+
+        # The request's own entry may be on a disk that is gone.
+        whole = self.ledgers.lost_at.take(self.ledgers.of(verdicts, "peer")[0]) == -NEVER
+        self._flag(
+            "outcome",
+            ~known & whole & (verdicts["agreed"] < NEVER),
+            verdicts,
+            lambda i: f"{what(i)} names request {verdicts['request'][i]}, which it does not hold",
+        )
+        self._flag(
+            "outcome",
+            after,
+            verdicts,
+            lambda i: (
+                f"{what(i)} follows request {verdicts['request'][i]}'s end as "
+                f"{outcome_text(self.outcome[request[i]])} at {ms(self.settled[request[i]])}"
+            ),
+        )
+        outcome = verdicts["outcome"]
+        sound = (outcome == e.EXPIRED) | ((outcome == e.FAILED) & (verdicts["reason"] > 0))
+        self._flag(
+            "outcome",
+            ends & ~is_pair & ~after & ~sound,
+            verdicts,
+            lambda i: f"{describe(verdicts[i])} is neither an expiry nor a failure with a reason",
+        )
+
+    def rows(self) -> Rows:
+        """`REQUEST` rows, by ledger. An outcome that is on one disk only does not count yet."""
+        refused, settled = self.refused < NEVER, self.settled < NEVER
+        told = self.told[np.arange(self.size), self.origin]
+        ended = np.select([refused, settled & (told < NEVER)], [self.refused, told], self.settled)
+        rows, nodes = np.zeros(self.size, REQUEST), self.ledgers.nodes
+        rows["src"], rows["dst"] = nodes[self.ledger, self.origin], nodes[self.ledger, 1 - self.origin]
+        for field in ("id", "client", "measure", "pairs", "hops"):
+            rows[field] = getattr(self, field)
+        for field, times in (("submitted", self.submitted), ("accepted", self.accepted), ("ended", ended)):
+            rows[field] = or_none(times)
+        rows["wait"] = np.where(np.maximum(ended, self.submitted) < NEVER, ended - self.submitted, NONE)
+        rows["outcome"] = np.select([refused, settled], [REFUSED, self.outcome], e.OPEN)
+        rows["asked"], rows["reason"] = self.entry["pairs"], self.reason * (refused | settled)
+        return rows.take(np.lexsort((self.id[:-1], self.ledger[:-1])))
+
+
+def or_none(times: Rows) -> Rows:
+    return np.where(times == NEVER, NONE, times)
+
+
+def outcome_text(outcome: int, reason: int = 0) -> str:
+    message = e.OUTCOMES[outcome] if outcome < len(e.OUTCOMES) else f"outcome {outcome}"
+    return f"{message} ({e.REASONS[reason]})" if 0 < reason < len(e.REASONS) else message

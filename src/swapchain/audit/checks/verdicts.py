@@ -1,143 +1,161 @@
-"""Checks a ledger's undelivered pairs: the ends never differ by choice, and each pair gets a verdict."""
+"""Checks ledgers' undelivered pairs: the ends never differ by choice, and each pair gets a verdict."""
 
-from typing import NamedTuple
+from bisect import bisect_left
 
-from swapchain.audit.checks.disturbances import FaultMap, machine_trouble
-from swapchain.audit.checks.ends import End
-from swapchain.audit.checks.notifications import Notifications
-from swapchain.audit.checks.request_history import RequestHistories, RequestHistory, VoidEntry
-from swapchain.audit.findings import Heading, ms
-from swapchain.audit.rows import HEARD_ALL, HEARD_COMMIT, NEVER
+import numpy as np
+
+from swapchain.audit.checks.disturbances import FaultMap
+from swapchain.audit.checks.ledger_set import LedgerRows
+from swapchain.audit.checks.pairs import Pairs
+from swapchain.audit.checks.request_history import RequestHistories
+from swapchain.audit.findings import Findings, Heading, ms
+from swapchain.audit.groups import Numbering, at, last_of
+from swapchain.audit.rows import HEARD_ALL, HEARD_COMMIT, JOINED, NEVER, UNKNOWN_THERE, Rows, pick
 from swapchain.formats import entries as e
+from swapchain.formats import records as r
 
 
-class Miss(NamedTuple):
-    """A `MISS` row."""
+def check_verdicts(
+    histories: RequestHistories, pairs: Pairs, rows: LedgerRows, faults: FaultMap, resumed: int
+) -> None:
+    """`resumed` is when a host last took up its folder."""
+    chosen = np.flatnonzero(~pairs.delivered)
+    if not len(chosen):
+        return
+    ledgers, ledger, chains = histories.ledgers, pairs.ledger.take(chosen), pairs.chain.take(chosen)
 
-    chain: int
-    node: int
-    far: int
-    expiry: int
-    heard: int
-    faulted: bool
+    def last(table: Rows, peer: str, pair: str) -> Rows:
+        numbering = Numbering(ledgers.of(table, peer)[0], table[pair])
+        return last_of(numbering.numbers, numbering.size).take(numbering.find(ledger, chains))
+
+    # An end that has restarted since a circuit was planned has forgotten it, and all its later pairs.
+    names = pick(rows.told, rows.told["kind"] == r.PAIR)
+    named = last(names, "b", "value")
+    planned = ledgers.context.made_at(np.where(named >= 0, at(names["id"], named), chains))
+    first, second = (end.take(chosen) for end in pairs.ends)
+    requests = histories.find(ledger, np.where(first["opened"] < NEVER, first["request"], second["request"]))
+    requests[np.minimum(first["opened"], second["opened"]) == NEVER] = -1
+    columns = (chosen, planned, requests, last(rows.misses, "far", "chain"))
+    for i, made, request, miss in np.column_stack(columns)[planned > ledgers.lost_at.take(ledger)].tolist():
+        _Undelivered(histories, pairs, i, made, request, faults, resumed).check(
+            rows.misses[miss] if miss >= 0 else None
+        )
 
 
-class Verdicts:
-    """Of two values, the first is the sequencer's."""
+class _Undelivered:
+    """A pair that opened at some end or is void. Of two values, the first is the sequencer's."""
 
     def __init__(
         self,
-        notifications: Notifications,
         histories: RequestHistories,
-        misses: list[Miss],
-        circuits: dict[int, int],
+        pairs: Pairs,
+        i: int,
+        planned: int,
+        request: int,
         faults: FaultMap,
         resumed: int,
     ) -> None:
-        """`circuits` is by pair, for those that a circuit made. `resumed` is when a host last took up its folder."""
-        self._histories, self._notifications, self._ledger = histories, notifications, histories.ledger
-        self._context = context = histories.ledger.context
-        self._misses, self._faults = {miss.chain: miss for miss in misses}, faults
-        self._circuits = circuits
-        # A host that stops cuts chains short with no fault in its log, and may lose its count of late messages.
-        self._punctual_from = resumed if context.drained and not machine_trouble(context) else NEVER
+        self._histories, self._ledgers, self._context = (
+            histories,
+            histories.ledgers,
+            histories.ledgers.context,
+        )
+        self._ledger, self._chain, self._planned = int(pairs.ledger[i]), int(pairs.chain[i]), planned
+        self._request, self._faults, self._resumed = request, faults, resumed
+        self._trace_states = self._ledgers.trace_states[self._ledger]
+        self._ends = [end[i] for end in pairs.ends]
+        self._opened = [int(end["opened"]) for end in self._ends]
+        self._void = pairs.void_entry[i] if pairs.void[i] else None
+        self._told_void = [int(times[i]) for times in pairs.told_void]
 
-    def check(self, chain: int, both: tuple[End, End]) -> None:
-        """For a pair that is not delivered, and that opened at some end or is void."""
-        # An end that has restarted since a circuit was planned has forgotten it, and all its later pairs.
-        planned = self._context.made_at(self._circuits.get(chain, chain))
-        if planned <= self._ledger.lost_at:
-            return
-        void, miss = self._histories.voided.get(chain), self._misses.get(chain)
-        opened = [end for end in both if end.opened < NEVER]
-        history = self._histories.requests.get(opened[0].request) if opened else None
-        if miss and miss.heard == HEARD_COMMIT and self._falls_back(history):
-            faulted = self._faults.on_nodes([miss.node], self._context.made_at(chain), miss.expiry)
-            miss = miss._replace(heard=HEARD_ALL, faulted=faulted)
-        if miss:
-            self._check_miss(miss, planned, "opened" if opened else "is void, and had its commit")
-        elif void and len(opened) != 1:
-            self._check_void(chain, both, planned, void)
-        if history and history.last_entry < NEVER:
-            self._check_verdict(chain, both, planned, history, void)
+    def check(self, miss: np.void | None) -> None:
+        opened = sum(time < NEVER for time in self._opened)
+        if miss is not None:
+            self._check_miss(miss, "opened" if opened else "is void, and had its commit")
+        elif self._void is not None and opened != 1:
+            self._check_void(int(self._void["agreed"]))
+        if self._histories.last_entry[self._request] < NEVER:
+            self._check_verdict()
 
-    def _falls_back(self, history: RequestHistory | None) -> bool:
-        """Whether the commit is all that an end needs, since the request takes a `leased` pair too."""
-        if history is None or history.entry is None or not self._context.strict:
-            return False
-        return not history.entry.confirmed and self._context.scenario.protocol.commit != "confirmed"
+    def _report(self, heading: Heading, time: int, message: str, into: Findings | None = None) -> None:
+        text = self._ledgers.about(self._ledger, f"pair {self._chain} {message}")
+        (into or self._ledgers.findings).add(heading, int(time), text)
 
-    def _report(self, heading: Heading, chain: int, time: int, message: str) -> None:
-        self._ledger.report(heading, time, f"pair {chain} {message}")
+    def _report_if_punctual(self, heading: Heading, time: int, message: str) -> None:
+        """A host that stops cuts chains short with no fault in its log, and may lose its count of late messages."""
+        if self._planned > self._resumed:
+            self._report(
+                heading,
+                time,
+                message,
+                self._ledgers.provisional.punctual.setdefault(self._resumed, Findings()),
+            )
 
     def _restarted(self, side: int, after: int, by: int = NEVER) -> bool:
         """Whether this end may have lost what it had in memory in that time."""
-        trace_state = self._ledger.trace_states[side]
-        lost = any(start <= by and after <= stop for start, stop in trace_state.gaps)
-        return lost or any(after <= boot <= by for boot in trace_state.boots[1:])
+        gaps, boots = self._trace_states[side].gaps, self._trace_states[side].boots
+        following = bisect_left(boots, after, lo=1)
+        lost = any(start <= by and after <= stop for start, stop in gaps)
+        return lost or (following < len(boots) and boots[following] <= by)
 
-    def _check_miss(self, miss: Miss, planned: int, happened: str) -> None:
-        heard = miss.heard == HEARD_ALL
-        lossy = self._context.scenario.channel.loss > 0 and not heard
-        if miss.faulted or lossy or planned <= self._punctual_from:
+    def _falls_back(self) -> bool:
+        """Whether the commit is all that an end needs, since the request takes a `leased` pair too."""
+        h, strict = self._histories, self._context.scenario.protocol.commit == "confirmed"
+        return bool(h.entered[self._request]) and not (strict or h.entry["confirmed"][self._request])
+
+    def _check_miss(self, miss: np.void, happened: str) -> None:
+        _, node, far, expiry, heard, faulted = miss.tolist()
+        if heard == HEARD_COMMIT and self._falls_back():
+            heard, faulted = (
+                HEARD_ALL,
+                self._faults.on_nodes([node], self._context.made_at(self._chain), expiry),
+            )
+        if faulted or (self._context.scenario.channel.loss > 0 and heard != HEARD_ALL):
             return
-        here, there = self._context.name(miss.node), self._context.name(miss.far)
-        but = f"{here} had its commit in time" if heard else "no fault, loss or late message explains it"
-        self._report(
-            "use", miss.chain, miss.expiry, f"{happened} at {there} only, by {ms(miss.expiry)}, but {but}"
+        here, there = self._context.name(node), self._context.name(far)
+        but = (
+            f"{here} had its commit in time"
+            if heard == HEARD_ALL
+            else "no fault, loss or late message explains it"
         )
+        self._report_if_punctual("use", expiry, f"{happened} at {there} only, by {ms(expiry)}, but {but}")
 
-    def _check_void(self, chain: int, both: tuple[End, End], planned: int, void: VoidEntry) -> None:
+    def _check_void(self, agreed: int) -> None:
         """Both ends heard enough, or neither did."""
-        since = [planned if end.opened == NEVER else end.opened for end in both]
+        since = [self._planned if time == NEVER else time for time in self._opened]
         # After a gap in a trace, an entry may have been agreed later than is assumed.
-        by = NEVER if any(trace_state.gaps for trace_state in self._ledger.trace_states) else void.agreed
+        by = NEVER if any(trace_state.gaps for trace_state in self._trace_states) else agreed
         if any(self._restarted(side, since[side], by) for side in (0, 1)):
             return
-        if both[0].opened < NEVER:
+        message = "is void, but neither end missed it, or has crashed since"
+        measured = [end for end in self._ends if end["grade"] == e.MEASURED]
+        if self._opened[0] < NEVER:
             self._report(
-                "outcome",
-                chain,
-                void.agreed,
-                "opened at both ends and is void, but neither end has crashed since",
+                "outcome", agreed, "opened at both ends and is void, but neither end has crashed since"
             )
-            return
+        elif not measured:
+            self._report("outcome", agreed, message)
         # An end records nothing when it takes up a measured pair, so a pause or a stall may have come between.
-        measured = [end for end in both if end.grade == e.MEASURED]
-        if measured and (
-            planned <= self._punctual_from
-            or not all(end.joined for end in measured)
-            or self._faults.on_nodes(list(self._ledger.nodes), planned, measured[0].expiry)
+        elif all(end["flags"] & JOINED for end in measured) and not self._faults.on_nodes(
+            [state.node for state in self._trace_states], self._planned, int(measured[0]["expiry"])
         ):
-            return
-        self._report(
-            "outcome", chain, void.agreed, "is void, but neither end missed it, or has crashed since"
-        )
+            self._report_if_punctual("outcome", agreed, message)
 
-    def _check_verdict(
-        self, chain: int, both: tuple[End, End], planned: int, history: RequestHistory, void: VoidEntry | None
-    ) -> None:
-        if void is None or void.place > history.last_entry:
+    def _check_verdict(self) -> None:
+        h, request = self._histories, self._request
+        if self._void is None or self._void["place"] > h.last_entry[request]:
             forgotten = all(
-                self._restarted(side, end.opened) for side, end in enumerate(both) if end.opened < NEVER
+                self._restarted(side, time) for side, time in enumerate(self._opened) if time < NEVER
             )
-            if self._context.strict and both[1].opened == NEVER and not both[0].unknown_there:
-                forgotten = forgotten and self._restarted(1, planned)
+            if self._opened[1] == NEVER and not self._ends[0]["flags"] & UNKNOWN_THERE:
+                forgotten = forgotten and self._restarted(1, self._planned)
             if not forgotten:
-                self._report(
-                    "outcome",
-                    chain,
-                    history.settled,
-                    f"opened, but request {history.id} ended before it had a verdict",
-                )
+                message = f"opened, but request {h.id[request]} ended before it had a verdict"
+                self._report("outcome", h.settled[request], message)
             return
-        for side, node in enumerate(self._ledger.nodes):
-            told = self._notifications.voided[side].get(chain, NEVER)
-            if self._ledger.lost_at < history.told[side] < told and not self._restarted(side, planned):
-                who = self._context.name(node)
-                self._report(
-                    "outcome",
-                    chain,
-                    history.settled,
-                    f"is void, but {who} was told that request {history.id} had ended first",
-                )
+        for side in (0, 1):
+            too_late = self._ledgers.lost_at[self._ledger] < h.told[request, side] < self._told_void[side]
+            if too_late and not self._restarted(side, self._planned):
+                who = self._ledgers.name(self._ledger, side)
+                message = f"is void, but {who} was told that request {h.id[request]} had ended first"
+                self._report("outcome", h.settled[request], message)

@@ -1,19 +1,19 @@
 """What the audit of a live run leaves in `DIR/audit/`, and how a later round goes on from it.
 
-A round runs the first two phases on the records since the round before. Chains that may still be under way
-wait for the next round, and so does the whole of a circuit until it is over. A ledger can tell of a pair any time
-later, so the third phase waits for the last.
+A round runs the three phases on the records and writes since the round before. Chains that may still be under way
+wait for the next round, and so do the whole of a circuit and the rows of a request until they are over. The rows of
+a ledger whose requests are never known to be over are *shelved* for the last round.
 
-    audit/checkpoint   where each trace has been read to, and what was found so far
-    audit/N/           round N's `told`, `ends` and `misses`, packed, and, for the latest round, its waiting chains
+    audit/checkpoint   where each trace and disk has been read to, each ledger's state, and what was found so far
+    audit/N/           what round N has shelved, packed, and, for the latest round, its waiting rows
 
 On many machines the checkpoint is *shared*. Each machine has the same one, and the rows of its own nodes. Their
-trace states are in the latest round's `trace_states-RANK`, so the machines' folders can be copied into one.
+trace states are in the latest round's `surveys-RANK`, so the machines' folders can be copied into one.
 """
 
 import fcntl
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
@@ -22,22 +22,24 @@ import msgspec
 import numpy as np
 from msgspec import Struct, field
 
+from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline.exchange import FileExchange
+from swapchain.audit.pipeline.ledger_bucket import TABLES, LedgerBucket
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.phases import Auditor, Buckets
-from swapchain.audit.rows import ACT, END, IDENTITY, MISS, NEVER, Rows, find, pick
+from swapchain.audit.rows import ACT, IDENTITY, NEVER, Rows, find, pick
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.errors import BadInput
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
-from swapchain.formats.records import CIRCUIT, IN_CIRCUIT
+from swapchain.formats.records import CIRCUIT, IN_CIRCUIT, PAIR
 from swapchain.formats.scenario_model import micros
 
-FORMAT: Final = 2  # format 1 has no `misses`, and needs none
-SHARED_FORMAT: Final = 3
-KEPT: Final = {"told": ACT.itemsize, "ends": END.itemsize, "misses": MISS.itemsize}
-WAITING: Final = {"halves": "halves-waiting", "acts": "acts-waiting"}
+# Up to format 3, which was the shared one, every ledger was shelved. Format 1 has no `misses`, and needs none.
+FORMAT: Final = 4
+_PATIENCE: Final = 100
+WAITING: Final = ("halves", "acts", *TABLES)
 
 
 class Checkpoint(Struct):
@@ -47,14 +49,48 @@ class Checkpoint(Struct):
     buckets: Buckets
     trace_states: list[TraceState] = field(name="surveys")
     totals: PartialResult = field(name="tally")
+    shared: bool = False
+    settled: int | None = None  # the chains that were planned before then have been checked
+    shelves: list[int] = []  # the rounds that have shelved something
+    shelves_all: bool = False
+    traces_from: int | None = None  # if they have been dropped only until then, and not `until`
+
+    def __post_init__(self) -> None:
+        if self.format < FORMAT:
+            self.shared, self.shelves, self.shelves_all = self.format == 3, list(range(self.rounds)), True
+            self.format = FORMAT
 
     @classmethod
     def first(cls, context: RunContext, shared: bool = False) -> "Checkpoint":
         # The run's length is not known yet, so the network's size decides the buckets.
         nodes, endpoints = len(context.names), int(context.endpoint.sum())
-        buckets = Buckets(chains=1 + nodes // 16, ledgers=2 * endpoints)
+        buckets = Buckets(chains=8 + nodes // 16, ledgers=1 + endpoints // 2)
         trace_states = [] if shared else [TraceState(node) for node in range(nodes)]
-        return cls(SHARED_FORMAT if shared else FORMAT, 0, -NEVER, buckets, trace_states, PartialResult())
+        return cls(FORMAT, 0, -NEVER, buckets, trace_states, PartialResult(), shared)
+
+    @property
+    def dropped_until_ms(self) -> float | None:
+        return (self.until if self.traces_from is None else self.traces_from) / 1000 if self.rounds else None
+
+    def end_round(self, context: RunContext, until: int, stopped: bool = False) -> None:
+        """Once the round's results are in `totals`."""
+        states = self.totals.ledgers.values()
+        if any(state.shelved for state in states):
+            self.shelves.append(self.rounds)
+        self.settled = _settled(context, self, until, stopped)[1]
+        self.rounds, self.until = self.rounds + 1, until
+        self.totals.condense(min([self.settled, *(state.until for state in states if not state.shelved)]))
+
+
+def _settled(context: RunContext, checkpoint: Checkpoint, until: int, stopped: bool) -> tuple[int, int]:
+    """Up to when chains were planned that are over: after the last round, and after one that reads on to `until`.
+
+    A chain is over within `_PATIENCE` of each thing that it can wait for. One that is not becomes unchecked.
+    """
+    disk_and_jitter = micros(context.scenario.hardware.disk_ms + context.scenario.channel.jitter_ms)
+    horizon = _PATIENCE * (context.fade + int(context.delay_in.max(initial=0)) + disk_and_jitter)
+    before = checkpoint.until - horizon if checkpoint.settled is None else checkpoint.settled
+    return before, max(before, context.made_at(until * ID_NODES) if stopped else until - horizon)
 
 
 def audit_folder(context: RunContext) -> Path:
@@ -69,11 +105,11 @@ def checkpoint_of(context: RunContext, exclusive: bool = False) -> Iterator[Chec
         fcntl.flock(lock, fcntl.LOCK_EX if exclusive else fcntl.LOCK_SH)
         if file.exists():
             checkpoint = msgspec.msgpack.decode(file.read_bytes(), type=Checkpoint)
-            if checkpoint.format > SHARED_FORMAT:
+            if checkpoint.format > FORMAT:
                 raise BadInput(
                     f"{file}: has format {checkpoint.format}, newer than this swapchain's; upgrade"
                 )
-            if checkpoint.format == SHARED_FORMAT:
+            if checkpoint.shared:
                 kept = kept_trace_states(context.folder, checkpoint)
                 nodes = range(len(context.names))
                 checkpoint.trace_states = [
@@ -91,7 +127,7 @@ def save_trace_states(path: Path, rank: int, until: int, trace_states: list[Trac
 
 def kept_trace_states(folder: RunFolder, checkpoint: Checkpoint) -> dict[int, TraceState]:
     """By node, those that this folder has of a shared checkpoint."""
-    files = folder.path.glob(f"audit/{checkpoint.rounds - 1}/surveys-*")
+    files = folder.glob(f"audit/{checkpoint.rounds - 1}/surveys-*")
     parts = [msgspec.msgpack.decode(file.read_bytes(), type=tuple[int, list[TraceState]]) for file in files]
     return {
         trace_state.node: trace_state
@@ -115,10 +151,9 @@ def _lost_trace_state(context: RunContext, node: int, until: int) -> TraceState:
 
 def pack(exchange: FileExchange, table: str, bucket: int, source: str) -> None:
     """Byte by byte down the columns, rows are much alike and compress well."""
-    if rows := exchange.read(table, bucket):
-        exchange.write(
-            f"{table}-packed", bucket, source, zlib.compress(_transposed(rows, (-1, KEPT[table])), 1)
-        )
+    if rows := exchange.read(f"{table}-shelved", bucket):
+        data = zlib.compress(_transposed(rows, (-1, TABLES[table][0].itemsize)), 1)
+        exchange.write(f"{table}-packed", bucket, source, data)
 
 
 def _transposed(data: bytes, shape: tuple[int, int]) -> bytes:
@@ -126,20 +161,21 @@ def _transposed(data: bytes, shape: tuple[int, int]) -> bytes:
 
 
 class RoundExchange(FileExchange):
-    """Writes under `path`, and also reads what so many earlier rounds have left."""
+    """Writes under `path`, and also reads what earlier rounds have left. Only the `last` takes up their shelves."""
 
-    def __init__(self, folder: RunFolder, path: Path, rounds: int) -> None:
+    def __init__(self, folder: RunFolder, path: Path, earlier: Checkpoint, last: bool) -> None:
         super().__init__(path)
         self._folder = folder
-        self._rounds = rounds
+        self._latest = [earlier.rounds - 1] * (earlier.rounds > 0)
+        self._shelves = earlier.shelves.copy() if last else []
 
     def read(self, table: str, bucket: int) -> bytes:
-        parts, rounds = [], list(range(self._rounds))
-        if rounds and table in KEPT:
-            packed = self._files(f"{table}-packed", bucket, rounds)
-            parts = [_transposed(zlib.decompress(data), (KEPT[table], -1)) for data in packed]
-        elif rounds and table in WAITING:
-            parts = self._files(WAITING[table], bucket, rounds[-1:])
+        parts = []
+        if self._shelves and table in TABLES:
+            packed = self._files(f"{table}-packed", bucket, self._shelves)
+            parts = [_transposed(zlib.decompress(data), (TABLES[table][0].itemsize, -1)) for data in packed]
+        if self._latest and table in WAITING:
+            parts += self._files(f"{table}-waiting", bucket, self._latest)
         return b"".join([*parts, *self._files(table, bucket, [])])
 
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
@@ -147,21 +183,44 @@ class RoundExchange(FileExchange):
 
 
 class Round(Auditor):
-    """Goes on from a checkpoint. Without `until` it is the last round."""
+    """Goes on from a checkpoint. Without `until` it is the last round.
+
+    If the nodes have `stopped` by then, no chain is under way, although the run may be taken up again.
+    """
 
     def __init__(
-        self, context: RunContext, checkpoint: Checkpoint, exchange: RoundExchange, until: int = NEVER
+        self,
+        context: RunContext,
+        checkpoint: Checkpoint,
+        exchange: RoundExchange,
+        until: int = NEVER,
+        stopped: bool = False,
     ) -> None:
         super().__init__(context, exchange, checkpoint.buckets)
-        self.until = until
-        # A chain is over within 100 of each thing that it can wait for. One that is not becomes unchecked.
-        disk_and_jitter = micros(context.scenario.hardware.disk_ms + context.scenario.channel.jitter_ms)
-        horizon = 100 * (context.fade + int(context.delay_in.max(initial=0)) + disk_and_jitter)
-        self._settled_before, self._settled_now = checkpoint.until - horizon, until - horizon
+        self.until, self.number, self.keep_rows = until, checkpoint.rounds, until < NEVER
+        self.faded_by = NEVER if stopped else until - context.fade
+        self._settled_before, self._settled_now = _settled(context, checkpoint, until, stopped)
         self._read_before = checkpoint.until - context.fade  # every half loaded by then has been seen
+        self._shelves_all, states = checkpoint.shelves_all, checkpoint.totals.ledgers
+        self._states: list[dict[int, LedgerState]] = [{} for _ in range(self.buckets.ledgers)]
+        for key, bucket in zip(states, self.buckets.of_keys(np.array(list(states), np.int64)), strict=True):
+            self._states[bucket][key] = states[key]
 
-    def reducers(self) -> list[tuple[Callable[[int, list[TraceState]], PartialResult], int]]:
-        return super().reducers()[: None if self.until == NEVER else 1]
+    def ledger_states(self, bucket: int) -> dict[int, LedgerState]:
+        return self._states[bucket]
+
+    def check_ledgers(self, ledgers: LedgerBucket, bucket: int) -> None:
+        if self.until == NEVER:
+            return ledgers.check_all()
+        settled, circuits = (
+            self.context.made_at(self._settled_now * ID_NODES),
+            self.exchange.rows("circuits", bucket, ACT),
+        )
+        left = ledgers.check_what_is_over(settled, circuits, self._shelves_all)
+        for tables, suffix in zip(left, ("waiting", "shelved"), strict=True):
+            for table, rows in tables.items():
+                if len(rows):
+                    self.exchange.write(f"{table}-{suffix}", bucket, "rows", rows.tobytes())
 
     def chain_rows(self, bucket: int, totals: PartialResult) -> tuple[Rows, Rows]:
         halves, acts = super().chain_rows(bucket, totals)
@@ -172,6 +231,9 @@ class Round(Auditor):
             "chains that loaded a memory after they had been audited",
             len(np.union1d(halves["chain"][of_halves < self._settled_before], acts["id"][made_late])),
         )
+        # Either end's records of a waiting circuit hold up its ledger, since the other's machine may be lost.
+        of_ends = (acts["kind"] == CIRCUIT) | (acts["kind"] == PAIR)
+        self._to_ledgers("circuits", pick(acts, of_ends & (of_acts >= self._settled_now)), "b")
         return self._settled(halves, "halves", of_halves, bucket), self._settled(
             acts, "acts", of_acts, bucket
         )
@@ -198,7 +260,7 @@ class Round(Auditor):
     def _settled(self, rows: Rows, table: str, last: Rows, bucket: int) -> Rows:
         waiting = last >= self._settled_now
         if waiting.any():
-            self.exchange.write(WAITING[table], bucket, "rows", pick(rows, waiting).tobytes())
+            self.exchange.write(f"{table}-waiting", bucket, "rows", pick(rows, waiting).tobytes())
         return pick(rows, ~waiting & (last >= self._settled_before))
 
 

@@ -1,27 +1,30 @@
 """What a bucket adds to the audit's result. Partial results merge in any order, and encode with msgspec."""
 
-from collections import Counter
-from typing import Final
+from collections import Counter, defaultdict
 
 import numpy as np
 from msgspec import Struct, field
 
-from swapchain.audit.findings import Findings
-from swapchain.audit.rows import NONE, OUTCOMES, REFUSED, Rows, pick
+from swapchain.audit.checks.ledger_set import ledger_keys
+from swapchain.audit.checks.ledger_state import LedgerState
+from swapchain.audit.findings import Findings, Provisional
+from swapchain.audit.pipeline.waits import WAITS, condensed
+from swapchain.audit.rows import NONE, OUTCOMES, REFUSED, Rows, distinct, pick
 from swapchain.formats import entries as e
-
-# One for each accepted request that was submitted in the measurement window. Exact percentiles need them all.
-WAIT: Final = np.dtype([("ms", "<f4"), ("hops", "<u2"), ("measure", "?"), ("expired", "?")])
 
 
 class PartialResult(Struct):
     findings: Findings = field(default_factory=Findings)
+    provisional: Provisional = field(default_factory=Provisional)
+    ledgers: dict[int, LedgerState] = {}  # by key, after a round that is not the last
     # Keyed by a name in `Summary`, or by "what/which", such as "reason/too_far" or "delivered/keep/3".
     sums: dict[str, float] = {}
     clients: dict[int, int] = {}  # each closed-loop client's deliveries in the measurement window
     turned_away: set[int] = set()  # closed-loop clients that were refused for good
-    waits: list[bytes] = []
-    stranded: list[tuple[int, int, int]] = []
+    waits: list[bytes] = []  # `WAITS` rows, of the accepted requests that were submitted in that window
+    shortest: dict[int, int] = {}  # by ledger, the fewest hops of a request's last pair
+    stranded: list[tuple[int, int, int]] = []  # a site, and from when until when it held a stranded half
+    peak_stranded: int = 0  # sites, among the spans that have been let go
     requests: list[bytes] = []  # `REQUEST` and `PAIR` rows, if they were asked for
     pairs: list[bytes] = []
 
@@ -30,6 +33,10 @@ class PartialResult(Struct):
 
     def merge(self, other: "PartialResult") -> None:
         self.findings.merge(other.findings)
+        self.provisional.merge(other.provisional)
+        self.ledgers |= other.ledgers
+        for ledger, hops in other.shortest.items():
+            self.shortest[ledger] = min(hops, self.shortest.get(ledger, hops))
         for name, amount in other.sums.items():
             self.add(name, amount)
         for client, count in other.clients.items():
@@ -40,12 +47,32 @@ class PartialResult(Struct):
         self.requests += other.requests
         self.pairs += other.pairs
 
+    def condense(self, past: int) -> None:
+        """After a round. No half that was loaded before `past` is still to be checked."""
+        self.waits, self.peak_stranded = [condensed(self.waits).tobytes()], self.most_stranded()
+        self.stranded = [span for span in self.stranded if span[2] > past]
+
+    def most_stranded(self) -> int:
+        """The most sites that are within one of their spans at one time."""
+        held: dict[int, int] = defaultdict(int)
+        peak, now = self.peak_stranded, 0
+        steps = [
+            (at, step, node)
+            for node, *times in self.stranded
+            for at, step in zip(times, (1, -1), strict=True)
+        ]
+        for _, step, node in sorted(steps):
+            now += (held[node] + step > 0) - (held[node] > 0)
+            held[node] += step
+            peak = max(peak, now)
+        return peak
+
     def count_requests(self, requests: Rows, window: tuple[int, int]) -> None:
         outcome, reason, client = requests["outcome"], requests["reason"], requests["client"]
         accepted = requests["accepted"] != NONE
         self.add("submitted", len(requests))
         self.add("accepted", int(accepted.sum()))
-        for number, count in Counter(outcome.tolist()).items():
+        for number, count in enumerate(np.bincount(outcome)[: len(OUTCOMES)].tolist()):
             self.add("unsettled" if number == e.OPEN else OUTCOMES[number], count)
         for number, count in Counter(reason[(outcome == REFUSED) | (outcome == e.FAILED)].tolist()).items():
             self.add(f"reason/{e.REASONS[number]}", count)
@@ -54,10 +81,14 @@ class PartialResult(Struct):
         served = pick(requests, (outcome == e.DELIVERED) & _within(requests["ended"], window))
         self.clients = dict(Counter(served["client"][served["client"] >= 0].tolist()))
         self._add_by_route("delivered", served["measure"], served["hops"], np.ones(len(served)))
+        keys, routed = ledger_keys(requests["src"], requests["dst"]), requests["hops"] > 0
+        for route in distinct(keys[routed] << 16 | requests["hops"][routed]).tolist():
+            self.shortest.setdefault(route >> 16, route & 0xFFFF)
         counted = accepted & (requests["wait"] != NONE) & _within(requests["submitted"], window)
-        waited = pick(requests, counted)
-        waits = np.zeros(len(waited), WAIT)
-        waits["ms"], waits["hops"] = waited["wait"] / 1000, _usual_hops(requests)[counted]
+        waited, waits = pick(requests, counted), np.zeros(np.count_nonzero(counted), WAITS)
+        for name in ("wait", "total", "longest"):
+            waits[name] = waited["wait"]
+        waits["count"], waits["hops"], waits["ledger"] = 1, waited["hops"], (keys * ~routed)[counted]
         waits["measure"], waits["expired"] = waited["measure"], waited["outcome"] == e.EXPIRED
         self.waits.append(waits.tobytes())
 
@@ -77,20 +108,6 @@ class PartialResult(Struct):
         totals = np.bincount(2 * hops.astype(np.int64) + measure, amounts)
         for key in np.flatnonzero(totals):
             self.add(f"{what}/{'measure' if key % 2 else 'keep'}/{key // 2}", float(totals[key]))
-
-
-def _usual_hops(requests: Rows) -> Rows:
-    """A request that got no pair counts under the shortest route that served its two sites.
-
-    Without it, a route's waits would be those of its lucky requests alone.
-    """
-    hops, ends = requests["hops"], (requests["src"], requests["dst"])
-    sites, places = np.unique(
-        np.minimum(*ends).astype(np.int64) << 16 | np.maximum(*ends), return_inverse=True
-    )
-    shortest = np.full(len(sites), 1 << 16)
-    np.minimum.at(shortest, places[hops > 0], hops[hops > 0])
-    return np.where(hops > 0, hops, shortest[places] % (1 << 16))
 
 
 def _within(times: Rows, window: tuple[int, int]) -> Rows:

@@ -11,57 +11,46 @@ Both reducers also need every node's `TraceState`, which the first phase returns
 """
 
 import os
-from collections import defaultdict
-from collections.abc import Callable
 from functools import cached_property
 from typing import Final
 
 import numpy as np
 from msgspec import Struct
 
+from swapchain.audit.checks.copies import check_one_ledger_each
 from swapchain.audit.checks.disturbances import FaultMap
 from swapchain.audit.checks.entanglement import Chains
 from swapchain.audit.checks.leases import Ends
-from swapchain.audit.checks.ledgers import MergedLedger, check_one_ledger_each
+from swapchain.audit.checks.ledger_set import ledger_keys
+from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.checks.memories import TraceChunk, names_no_memory
 from swapchain.audit.checks.min_delays import MIN_DELAY, MinDelays, delays_near
-from swapchain.audit.checks.notifications import Notifications
-from swapchain.audit.checks.pairs import PairCheck, request_rows
-from swapchain.audit.checks.request_history import RequestHistories
 from swapchain.audit.checks.segments import check_pair_identities, pair_identities, split
-from swapchain.audit.checks.verdicts import Miss, Verdicts
 from swapchain.audit.context import RunContext
-from swapchain.audit.disks import Copies, encode_frame, read_disk
+from swapchain.audit.disks import read_disk
 from swapchain.audit.findings import Findings
 from swapchain.audit.pipeline.exchange import Exchange, Scatter
+from swapchain.audit.pipeline.ledger_bucket import TABLES, LedgerBucket
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.rows import (
     ACT,
-    END,
     HALF,
     IDENTITY,
-    MISS,
     NEVER,
-    PAIR,
     RECORD,
-    REQUEST,
     Rows,
     as_acts,
     distinct,
-    firsts,
     join,
-    layout,
     one_of,
     pick,
-    stable_order,
 )
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.formats import records as r
-from swapchain.formats.entries import ID_NODES, Delivered
+from swapchain.formats.entries import DELIVERED_TAG
 
 _TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR, r.CANCEL)
 _OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
-_unpack_acts: Final = layout(ACT).iter_unpack
 _RECORDS_A_CHAIN_BUCKET: Final = 500_000
 _RECORDS_A_LEDGER_BUCKET: Final = 250_000
 
@@ -83,7 +72,10 @@ class Buckets(Struct, frozen=True):
         return _hash(chains, self.chains)
 
     def of_ledgers(self, nodes: Rows, peers: Rows) -> Rows:
-        return _hash(_ledger_keys(nodes, peers), self.ledgers)
+        return self.of_keys(ledger_keys(nodes, peers))
+
+    def of_keys(self, ledgers: Rows) -> Rows:
+        return _hash(ledgers, self.ledgers)
 
 
 def _hash(keys: Rows, buckets: int) -> Rows:
@@ -91,29 +83,25 @@ def _hash(keys: Rows, buckets: int) -> Rows:
     return hashed % np.uint32(buckets)
 
 
-def _ledger_keys(nodes: Rows, peers: Rows) -> Rows:
-    keys: Rows = np.minimum(nodes, peers).astype(np.int64) * ID_NODES + np.maximum(nodes, peers)
-    return keys
-
-
 class Auditor:
     def __init__(self, context: RunContext, exchange: Exchange, buckets: Buckets) -> None:
         self.context, self.exchange, self.buckets = context, exchange, buckets
         self._faults = FaultMap(context)
         self.until = NEVER  # no later record is read; only the audit of a live run sets it
+        self.faded_by = NEVER  # a half that nothing has ended is over if it fades before then
+        self.number = 0  # of its round
         self.keep_rows = False  # whether partial results carry the tables of requests and pairs
 
     def map_nodes(self, trace_states: list[TraceState]) -> tuple[list[TraceState], PartialResult]:
         """Read on from where each trace state stands; `TraceState(node)` starts at the beginning."""
         totals, source = PartialResult(), str(trace_states[0].node)
-        out = {table: Scatter(self.exchange, table, source) for table in ("halves", "acts", "told")}
+        out = {table: Scatter(self.exchange, table, source) for table in ("halves", "acts", "told", "disks")}
         for trace_state in trace_states:
             peers = self._map_trace(trace_state, out, totals.findings)
             if self.context.endpoint[trace_state.node]:
                 min_delays = delays_near(self.context, trace_state.node, peers)
                 self.exchange.write("min-delays", 0, source, min_delays.tobytes())
-                if self.until == NEVER:
-                    self._map_disk(trace_state, source, totals.findings)
+                self._map_disk(trace_state, out["disks"], totals.findings)
         for scatter in out.values():
             scatter.flush()
         return trace_states, totals
@@ -143,7 +131,7 @@ class Auditor:
                 last = self._map_endpoint_records(trace_state, chunk, out, peers)
             trace_state.note(chunk)
             trace_state.read = first + len(chunk)
-        follow(last, self.until - self.context.fade)
+        follow(last, self.faded_by)
         if self.until == NEVER and not trace_state.sealed:
             trace_state.gaps.append((trace_state.last_time, NEVER))
         return peers
@@ -167,34 +155,24 @@ class Auditor:
         peers.update(chunk["b"][detached].tolist())
         return pick(chunk, ~detached)
 
-    def _map_disk(self, trace_state: TraceState, source: str, findings: Findings) -> None:
-        if self.context.facts is None and self.context.header.engine == "sim":
+    def _map_disk(self, trace_state: TraceState, out: Scatter, findings: Findings) -> None:
+        if self.until == NEVER and self.context.facts is None and self.context.header.engine == "sim":
             # A simulated disk is saved in batches, so a killed `sim` leaves it behind.
             trace_state.disk = False
             return
-        # One write for each bucket, since a file is opened for each.
-        pairs = [np.zeros((0, 2), np.int64)]
-        for frames in read_disk(self.context.folder.disk(trace_state.node), trace_state):
-            named = [(x.chain, f.peer) for f in frames for x in f.entries if type(x) is Delivered]
-            pairs.append(np.array(named, np.int64).reshape(-1, 2))
-            buckets = self.buckets.of_ledgers(
-                np.array(trace_state.node), np.array([f.peer for f in frames], int)
-            )
-            for bucket in np.unique(buckets).tolist():
-                data = b"".join(
-                    encode_frame(trace_state.node, frames[i]) for i in np.flatnonzero(buckets == bucket)
-                )
-                self.exchange.write("disks", bucket, source, data)
-        chains, peers = np.concatenate(pairs).T
+        pairs = [np.zeros((2, 0), np.int64)]
+        for rows in read_disk(
+            self.context.folder.disk(trace_state.node), trace_state, self.number, self.until
+        ):
+            out.add(rows, self.buckets.of_ledgers(rows["node"], rows["peer"]))
+            delivered = rows["tag"] == DELIVERED_TAG
+            pairs.append(np.array([rows["chain"][delivered], rows["peer"][delivered]]))
+        chains, peers = np.concatenate(pairs, axis=1)
         check_one_ledger_each(self.context, trace_state.node, chains, peers, findings)
 
     @cached_property
     def _min_delays(self) -> MinDelays:
         return MinDelays(self.context, self.exchange.rows("min-delays", 0, MIN_DELAY))
-
-    def reducers(self) -> list[tuple[Callable[[int, list[TraceState]], PartialResult], int]]:
-        """The phases that follow `map_nodes`, in order, each with its number of buckets."""
-        return [(self.reduce_chains, self.buckets.chains), (self.reduce_ledgers, self.buckets.ledgers)]
 
     def chain_rows(self, bucket: int, totals: PartialResult) -> tuple[Rows, Rows]:
         return self.exchange.rows("halves", bucket, HALF), self.exchange.rows("acts", bucket, ACT)
@@ -233,59 +211,23 @@ class Auditor:
         if self.context.strict:
             self._to_ledgers("misses", ends.misses(self._faults))
 
-    def _to_ledgers(self, table: str, rows: Rows) -> None:
+    def _to_ledgers(self, table: str, rows: Rows, peer: str = "far") -> None:
         out = Scatter(self.exchange, table, str(os.getpid()))  # making a file costs more than adding to one
-        out.add(rows, self.buckets.of_ledgers(rows["node"], rows["far"]))
+        out.add(rows, self.buckets.of_ledgers(rows["node"], rows[peer]))
         out.flush()
 
+    def ledger_states(self, bucket: int) -> dict[int, LedgerState]:
+        return {}
+
+    def check_ledgers(self, ledgers: LedgerBucket, bucket: int) -> None:
+        ledgers.check_all()
+
     def reduce_ledgers(self, bucket: int, trace_states: list[TraceState]) -> PartialResult:
-        totals, requests, pairs, context = PartialResult(), [], [], self.context
-        told = self.exchange.rows("told", bucket, ACT)
-        synced, submitted = told["kind"] == r.SYNC, told["kind"] == r.SUBMIT
-        naming = told["kind"] == r.PAIR
-        named = _by_ledger(pick(told, naming), "b")
-        syncs = _by_ledger(pick(told, synced), "b")
-        acts = _by_ledger(join([pick(told, submitted), pick(told, ~(synced | submitted | naming))]), "b")
-        ends = _by_ledger(self.exchange.rows("ends", bucket, END), "far")
-        misses = _by_ledger(self.exchange.rows("misses", bucket, MISS), "far")
-        copies = Copies(self.exchange.read("disks", bucket))
-        resumed = max((seal for s in trace_states for seal in s.seals if seal < s.last_time), default=-NEVER)
-        vanished = frozenset(trace_state.node for trace_state in trace_states if not trace_state.sealed)
-        for key in sorted(copies.keys().union(syncs, acts, ends)):
-            low, high = divmod(key, ID_NODES)
-            both, drained = (
-                (trace_states[low], trace_states[high]),
-                context.drained and not context.separated(low, high, vanished),
-            )
-            ledger = MergedLedger(context, both, copies.streams(both), syncs[key], totals.findings)
-            ledger.check_disks(drained)
-            histories = RequestHistories(ledger)
-            notifications = Notifications(histories, _unpack_acts(acts[key].tobytes()))
-            if drained:
-                notifications.check_complete()
-            circuits = (
-                dict(zip(named[key]["value"].tolist(), named[key]["id"].tolist(), strict=True))
-                if key in named
-                else {}
-            )
-            missed = list(map(Miss._make, misses[key].tolist()))
-            verdicts = Verdicts(notifications, histories, missed, circuits, self._faults, resumed)
-            pairs.append(PairCheck(histories, notifications, ends[key].tobytes()).check(drained, verdicts))
-            requests.append(request_rows(histories))
-            ledger.skip("requests and pairs that were lost with both ends' disks", len(notifications.gone))
-        all_requests, all_pairs, window = b"".join(requests), b"".join(pairs), context.window(trace_states)
-        totals.count_requests(np.frombuffer(all_requests, REQUEST), window)
-        totals.count_pairs(np.frombuffer(all_pairs, PAIR), window)
-        if self.keep_rows:
-            totals.requests, totals.pairs = [all_requests], [all_pairs]
-        return totals
-
-
-def _by_ledger(rows: Rows, peer: str) -> dict[int, Rows]:
-    """Each ledger's rows, in the order that they had. A ledger that is not among them has none."""
-    keys = _ledger_keys(rows["node"], rows[peer])
-    order = stable_order(keys)
-    starts = np.flatnonzero(firsts(keys := keys.take(order)))
-    return defaultdict(
-        lambda: rows[:0], zip(keys[starts].tolist(), np.split(rows.take(order), starts)[1:], strict=True)
-    )
+        tables = {name: self.exchange.rows(name, bucket, kind) for name, (kind, _) in TABLES.items()}
+        ledgers = LedgerBucket(
+            self.context, trace_states, self._faults, tables, self.ledger_states(bucket), self.until
+        )
+        self.check_ledgers(ledgers, bucket)
+        if not self.keep_rows:
+            ledgers.totals.requests, ledgers.totals.pairs = [], []
+        return ledgers.totals

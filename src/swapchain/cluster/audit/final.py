@@ -14,7 +14,6 @@ from msgspec import json, msgpack
 from msgspec.structs import replace
 
 from swapchain.audit import live
-from swapchain.audit.check import audit, default_workers, map_phase, reduce_phase, unread
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline.checkpoint import (
     Checkpoint,
@@ -25,6 +24,8 @@ from swapchain.audit.pipeline.checkpoint import (
 )
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.phases import Auditor, Buckets
+from swapchain.audit.pipeline.workers import Workers, default_workers, unread
+from swapchain.audit.saved import conclude
 from swapchain.audit.summary import Summary, summarise
 from swapchain.audit.traces import TraceState
 from swapchain.cluster.control.api import AuditInput, GetAuditInput, GetRows, PhaseRequest, PhaseResult
@@ -41,7 +42,7 @@ Result = tuple[list[TraceState], PartialResult]
 def run_command(context: HostContext, command: RunFinalAudit | RunAuditPhase) -> bytes:
     if isinstance(command, RunAuditPhase):
         return msgpack.encode(_do_phase(context, command.request))
-    summary = audit(context.folder) if len(context.hosts) == 1 else _lead(context, command.ranks)
+    summary = conclude(context.folder) if len(context.hosts) == 1 else _lead(context, command.ranks)
     summary.wall_s = round(monotonic() - command.started, 3)
     return json.format(json.encode(summary)) + b"\n"
 
@@ -63,7 +64,7 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
     for phase in ("chains", "ledgers"):
         run_phase(context, replace(request, phase=phase), totals)
     summary = summarise(RunContext(context.folder), trace_states, totals, monotonic() - started)
-    summary.audited_live_until_ms = earlier.until / 1000 if earlier and earlier.rounds else None
+    summary.audited_live_until_ms = earlier.dropped_until_ms if earlier else None
     summary.unchecked[:0] = [
         f"all that machine {rank}, {machine}, recorded: it took no part in the audit"
         for rank, machine in enumerate(context.config.machines)
@@ -128,7 +129,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
         store_shared_inputs(context, request)
     run_context = RunContext(folder)
     with checkpoint_of(run_context) as earlier:
-        exchange = RemoteExchange(context, request, earlier.rounds)
+        exchange = RemoteExchange(context, request, earlier)
     auditor = (
         Round(run_context, earlier, exchange)
         if earlier.rounds
@@ -141,14 +142,23 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
             earlier.trace_states[node] for node, rank in enumerate(context.placement) if rank in ranks
         ]
         workers = default_workers(sum(unread(folder, trace_state) for trace_state in trace_states))
-        return map_phase(auditor, trace_states, totals, workers) if trace_states else [], totals
-    trace_states = msgpack.decode(request.trace_states, type=list[TraceState])
-    phase, count = auditor.reducers()[request.phase == "ledgers"]
+        with Workers(auditor, totals, workers) as pool:
+            return pool.map(trace_states), totals
+    reduce(auditor, exchange, request, place, totals)
+    return [], totals
+
+
+def reduce(
+    auditor: Auditor, exchange: "RemoteExchange", request: PhaseRequest, place: int, totals: PartialResult
+) -> None:
+    """This host's part of the second or third phase. `place` is its place among the ranks."""
+    trace_states, parts = msgpack.decode(request.trace_states, type=list[TraceState]), len(request.ranks)
     if request.phase == "chains":
         exchange.prefetch("min-delays")
-    workers = default_workers(sum(trace_state.read for trace_state in trace_states) // len(request.ranks))
-    reduce_phase(phase, range(place, count, len(request.ranks)), trace_states, totals, workers)
-    return [], totals
+    with Workers(
+        auditor, totals, default_workers(sum(state.read for state in trace_states) // parts)
+    ) as pool:
+        pool.reduce("chains" if request.phase == "chains" else "ledgers", trace_states, place, parts)
 
 
 def store_shared_inputs(context: HostContext, request: PhaseRequest) -> None:
@@ -171,8 +181,10 @@ def store_shared_inputs(context: HostContext, request: PhaseRequest) -> None:
 class RemoteExchange(RoundExchange):
     """Writes to this machine, and reads from all."""
 
-    def __init__(self, context: HostContext, request: PhaseRequest, rounds: int) -> None:
-        super().__init__(context.folder, scratch_of(context.folder, request.attempt), rounds)
+    def __init__(self, context: HostContext, request: PhaseRequest, earlier: Checkpoint) -> None:
+        super().__init__(
+            context.folder, scratch_of(context.folder, request.attempt), earlier, last=not request.until
+        )
         self._context = context
         self._request = request
         self._fetched: dict[str, bytes] = {}

@@ -1,4 +1,4 @@
-"""The live audit of a run on many machines, for `--drop-traces`. A round needs all of them, and the first leads it.
+"""The live audit of a run on many machines. A round needs all of them, and the first leads it.
 
 Every host keeps the same checkpoint, and the rows and trace states of its own nodes. So a lost machine takes with it
 only what its traces would have told. No host saves a checkpoint before all have that round's rows on their disks.
@@ -15,18 +15,19 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from swapchain.audit import live
-from swapchain.audit.check import default_workers, map_phase, reduce_phase, unread
 from swapchain.audit.context import RunContext
-from swapchain.audit.pipeline.checkpoint import WAITING, Checkpoint, Round, checkpoint_of, save_trace_states
+from swapchain.audit.pipeline.checkpoint import Checkpoint, Round, checkpoint_of, save_trace_states
 from swapchain.audit.pipeline.exchange import FileExchange, Scatter
+from swapchain.audit.pipeline.ledger_bucket import TABLES
 from swapchain.audit.pipeline.partial_result import PartialResult
-from swapchain.audit.rows import ACT, END, HALF, MISS
-from swapchain.audit.traces import TraceState
+from swapchain.audit.pipeline.workers import Workers, default_workers, unread
+from swapchain.audit.rows import ACT, HALF
 from swapchain.cluster.audit.final import (
     RemoteExchange,
     Result,
     ask_all,
     latest_checkpoint,
+    reduce,
     run_phase,
     store_shared_inputs,
 )
@@ -35,8 +36,10 @@ from swapchain.cluster.control.child_messages import RunAuditPhase, RunLiveAudit
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.run_dir import scratch_of
 
-# What a round's second phase leaves for later, which goes to the machine of each row's node.
-_LEFT: Final = {"ends": END, "misses": MISS, WAITING["halves"]: HALF, WAITING["acts"]: ACT}
+# What a round leaves for later goes to the machine of each row's node. With the field that decides a row's bucket.
+_LEFT: Final = {"halves-waiting": (HALF, "chain"), "acts-waiting": (ACT, "id")} | {
+    f"{table}-{fate}": layout for table, layout in TABLES.items() for fate in ("waiting", "shelved")
+}
 
 
 def run_command(context: HostContext, command: RunLiveAuditRound | RunAuditPhase) -> bytes:
@@ -64,13 +67,14 @@ def _lead(context: HostContext) -> None:
     )
     trace_states = run_phase(context, request, checkpoint.totals)
     request = replace(request, faults={}, checkpoint=b"")
-    run_phase(
-        context,
-        replace(request, phase="chains", trace_states=msgpack.encode(trace_states)),
-        checkpoint.totals,
-    )
+    for phase in ("chains", "ledgers"):
+        run_phase(
+            context,
+            replace(request, phase=phase, trace_states=msgpack.encode(trace_states)),
+            checkpoint.totals,
+        )
     run_phase(context, replace(request, phase="keep"), checkpoint.totals)
-    checkpoint.rounds, checkpoint.until = checkpoint.rounds + 1, until
+    checkpoint.end_round(RunContext(context.folder), until)
     run_phase(
         context, replace(request, phase="commit", checkpoint=msgpack.encode(checkpoint)), PartialResult()
     )
@@ -84,53 +88,50 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     run_context = RunContext(folder)
     with checkpoint_of(run_context, exclusive=True) as checkpoint:
         mine = [checkpoint.trace_states[node] for node in context.places]
-        exchange = _RankExchange(context, request, checkpoint.rounds)
+        exchange = _RankExchange(context, request, checkpoint)
         this_round = Round(run_context, checkpoint, exchange, request.until)
         if request.phase == "map":
             workers = default_workers(sum(unread(folder, trace_state) for trace_state in mine))
-            mine = map_phase(this_round, mine, totals, workers) if mine else []
+            with Workers(this_round, totals, workers) as pool:
+                mine = pool.map(mine)
             save_trace_states(scratch, rank, request.until, mine)
             return mine, totals
-        if request.phase == "chains":
-            exchange.prefetch("min-delays")
-            buckets = range(request.ranks.index(rank), checkpoint.buckets.chains, len(request.ranks))
-            trace_states = msgpack.decode(request.trace_states, type=list[TraceState])
-            workers = default_workers(exchange.size() // HALF.itemsize)
-            reduce_phase(this_round.reduce_chains, buckets, trace_states, totals, workers)
+        if request.phase in ("chains", "ledgers"):
+            reduce(this_round, exchange, request, request.ranks.index(rank), totals)
+            if request.phase == "ledgers":
+                live.write_results(folder, totals, checkpoint.rounds, rank)
         elif request.phase == "keep":
             with live.next_round(run_context, checkpoint, str(rank), list(context.places)) as path:
                 _keep(exchange, checkpoint, path, rank)
         else:
             rmtree(scratch)
-            live.drop_traces(folder, mine)
+            live.let_go(folder, checkpoint, mine)
     return [], totals
 
 
 def _keep(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, rank: int) -> None:
-    for table, kind in _LEFT.items():
+    for table, (kind, field) in _LEFT.items():
         rows, out = (
             exchange.rows(f"{table}-by-rank", rank, kind),
             Scatter(FileExchange(path), table, str(rank)),
         )
-        if table in WAITING.values():
-            out.add(rows, checkpoint.buckets.of_chains(rows["chain" if kind == HALF else "id"]))
-        else:
-            out.add(rows, checkpoint.buckets.of_ledgers(rows["node"], rows["far"]))
+        of_chains, buckets = field in ("chain", "id"), checkpoint.buckets
+        out.add(
+            rows,
+            buckets.of_chains(rows[field]) if of_chains else buckets.of_ledgers(rows["node"], rows[field]),
+        )
         out.flush()
-    for made in (*exchange.path.glob("told"), *exchange.path.glob("surveys-*")):
+    for made in exchange.path.glob("surveys-*"):
         made.rename(path / made.name)
 
 
 class _RankExchange(RemoteExchange):
     """Sorts what is left for later by machine."""
 
-    def size(self) -> int:
-        return sum(file.stat().st_size for file in self.path.glob("halves/*/*"))
-
     def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
         if table not in _LEFT:
             return super().write(table, bucket, source, data)
-        rows = np.frombuffer(data, _LEFT[table])
+        rows = np.frombuffer(data, _LEFT[table][0])
         out = Scatter(FileExchange(self.path), f"{table}-by-rank", str(os.getpid()))
         out.add(rows, np.array(self._context.placement).take(rows["node"]))
         out.flush()

@@ -13,6 +13,8 @@ from typing import Final
 
 from msgspec import json
 
+from swapchain.audit.schedule import RoundSchedule
+from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.config import Failed
 from swapchain.cluster.control.api import (
     AuditDone,
@@ -43,7 +45,6 @@ from swapchain.formats.records import SIZE
 _GONE: Final = 15.0  # of silence, after which a machine is left out of the audit
 _RETRY_AFTER: Final = (1.0, _GONE + 1)  # the second is for a machine that has failed to count as gone
 _POLL_EVERY: Final = 0.01
-_ROUND_EVERY: Final = 10.0
 
 
 class AuditCoordinator:
@@ -60,39 +61,48 @@ class AuditCoordinator:
         self._summary = b""
         self._finished = Event()
         self._round: Child | None = None
-        self._complete_until = 0
+        self._reached = 0
         self._mapped = ""  # the attempt whose rows this incarnation has made, and still has
         self._phase_lock = Lock()
         self._phase_child: Child | None = None
         self._round_failure = ""
-        self._next_round = monotonic() + _ROUND_EVERY
+        traces = [self._folder.trace(node) for node in context.places]
+        drop = context.config.options.drop_traces
+        if context.config.generation:  # a machine that is lost would take its share of the audit with it
+            drop = bool(drop)
+        self._schedule = RoundSchedule(self._folder.path, traces, drop, len(context.ranks))
 
     def advance_live_audit(self, reached: int) -> None:
-        """With `drop_traces`: start another round of the live audit, if the last is done.
+        """Start another round of the live audit, if one is due.
 
-        A round that fails, as on a full disk, loses nothing, and the next one takes in its records.
+        None passes the time at which `down` ends the measurement window, or the checkpoint to which the run may go
+        back. A round that fails, as on a full disk, loses nothing, and the next one takes in its records.
         """
-        self._complete_until = reached - 2 * self._context.planner.network.base_timeout
+        if not self._membership.state.closing:
+            self._reached = reached - 2 * self._context.planner.network.base_timeout
         try:
             self._advance_round()
         except (RunFailed, OSError) as error:
-            self._next_round = monotonic() + _ROUND_EVERY
+            self._schedule.round_ended()
             if (message := describe(error)) != self._round_failure:
                 self._round_failure = message
                 log(f"Traces are kept until the live audit succeeds again: {message}")
+
+    @property
+    def _complete_until(self) -> int:
+        config, kept = self._context.config, Checkpoints(self._folder).kept()
+        saves = not (config.options.stay_up or config.options.checkpoint_s == 0)
+        may_go_back = (saves or kept) and (config.generation or len(self._context.hosts) == 1)
+        return min(self._reached, kept) if may_go_back else self._reached
 
     def _advance_round(self) -> None:
         if self._round is not None and self._round.pipe.has_message():
             ended, self._round = self._round, None
             self._finish(ended)
-            self._next_round, self._round_failure = monotonic() + _ROUND_EVERY, ""
-        config = self._context.config
-        if (
-            config.options.drop_traces
-            and config.rank == self._context.ranks[0]
-            and self._round is None
-            and monotonic() > self._next_round
-        ):
+            self._schedule.round_ended()
+            self._round_failure = ""
+        leads = self._context.config.rank == self._context.ranks[0]
+        if leads and self._round is None and self._schedule.due(lambda: self._complete_until):
             self._round = self._fork_server.spawn(RunLiveAuditRound(self._complete_until))
 
     def publish_input(self, facts: EngineFacts) -> None:

@@ -1,0 +1,93 @@
+"""The tables of requests and pairs as Parquet files, in parts, under `DIR/results/`.
+
+A part is `requests-NAME.parquet` and `pairs-NAME.parquet`. The name of a live round's is its number and its
+machine's rank, and the rest of the rows are in the part `last`. The columns are the fields of `rows.REQUEST` and
+`rows.PAIR`, with `_a` and `_b` for the two ends', and null for what did not happen. To take half the room, times are
+stored as differences, which `scan` undoes.
+"""
+
+import os
+from collections.abc import Sequence
+from io import BytesIO
+from pathlib import Path
+from typing import Final, Literal
+
+import numpy as np
+import polars as pl
+
+from swapchain.audit.rows import NONE, PAIR, REQUEST, Rows
+from swapchain.formats.entries import ID_NODES
+from swapchain.formats.folder import RunFolder
+
+Table = Literal["requests", "pairs"]
+KINDS: Final[dict[Table, np.dtype[np.void]]] = {"requests": REQUEST, "pairs": PAIR}
+
+_PLANNED: Final = pl.col("chain") // ID_NODES
+_LOADED: Final = pl.col("loaded_a").fill_null(_PLANNED)
+# The columns that count from another, which may only be one of an earlier step.
+_STEPS: Final[dict[Table, list[dict[str, pl.Expr]]]] = {
+    "requests": [dict.fromkeys(("submitted", "accepted", "ended"), pl.col("id") // ID_NODES)],
+    "pairs": [
+        {"loaded_a": _PLANNED, "request": pl.col("chain")},
+        dict.fromkeys(("loaded_b", "opened_a", "opened_b", "expiry", "delivered"), _LOADED),
+    ],
+}
+_MAY_LACK: Final = ("submitted", "accepted", "ended", "loaded", "opened", "expiry", "delivered", "position")
+
+
+def part_file(folder: Path, table: Table, name: str) -> Path:
+    return folder / f"{table}-{name}.parquet"
+
+
+def round_files(folder: RunFolder, table: Table, rounds: int) -> list[Path]:
+    """Those of the first so many rounds, in order. A later one's are left from an attempt that was cut short."""
+    files = {file.name: file for file in folder.glob(f"results/{table}-*-*.parquet")}
+    numbered = sorted((int(name.split("-")[1]), name) for name in files)
+    return [files[name] for number, name in numbered if number < rounds]
+
+
+def write_part(folder: Path, name: str, requests: list[bytes], pairs: list[bytes]) -> list[Path]:
+    folder.mkdir(exist_ok=True)
+    for (table, kind), parts in zip(KINDS.items(), (requests, pairs), strict=True):
+        columns = _columns(np.frombuffer(b"".join(parts), kind))
+        frame = pl.LazyFrame(
+            {key: np.ascontiguousarray(values) for key, values in columns.items() if key != "wait"}
+        )
+        frame = frame.with_columns(
+            pl.when(pl.col(key) != NONE).then(key) for key in columns if key.startswith(_MAY_LACK)
+        )
+        for step in reversed(_STEPS[table]):
+            frame = frame.with_columns(pl.col(key) - base for key, base in step.items())
+        frame.collect().write_parquet(buffer := BytesIO(), compression_level=1, row_group_size=1 << 16)
+        draft = folder / f".{table}.{os.getpid()}"  # another process may be reading or writing the same part
+        try:
+            draft.write_bytes(buffer.getbuffer())  # so that a full disk is an OSError like any other
+            draft.replace(part_file(folder, table, name))
+        finally:
+            draft.unlink(missing_ok=True)
+    return [part_file(folder, table, name) for table in KINDS]
+
+
+def scan(files: Sequence[Path], table: Table) -> pl.LazyFrame:
+    frame = pl.scan_parquet(list(files), glob=False, hive_partitioning=False)
+    for step in _STEPS[table]:
+        frame = frame.with_columns(pl.col(key) + base for key, base in step.items())
+    return frame.with_columns(wait=pl.col("ended") - pl.col("submitted")) if table == "requests" else frame
+
+
+def read_rows(file: Path, table: Table) -> Rows:
+    frame = scan([file], table).with_columns(pl.col(pl.Int64).fill_null(NONE)).collect()
+    rows = np.zeros(frame.height, KINDS[table])
+    for key, values in _columns(rows).items():
+        values[:] = frame[key].to_numpy()
+    return rows
+
+
+def _columns(rows: Rows) -> dict[str, Rows]:
+    columns: dict[str, Rows] = {}
+    for name in rows.dtype.names or ():
+        values = rows[name]
+        columns |= (
+            {f"{name}_a": values[:, 0], f"{name}_b": values[:, 1]} if values.ndim > 1 else {name: values}
+        )
+    return columns

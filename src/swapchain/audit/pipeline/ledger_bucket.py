@@ -1,0 +1,237 @@
+"""The third phase, for one bucket of ledgers: in the last round all that is left, and before that what is over."""
+
+from copy import deepcopy
+from typing import Final
+
+import numpy as np
+
+from swapchain.audit.checks.copies import NO_ROWS, Copies
+from swapchain.audit.checks.disturbances import FaultMap, last_resumed
+from swapchain.audit.checks.ledger_set import LedgerRows, Ledgers, ledger_keys
+from swapchain.audit.checks.ledger_state import LedgerState
+from swapchain.audit.checks.ledgers import MergedLedger
+from swapchain.audit.checks.notifications import Notifications
+from swapchain.audit.checks.order import check_order
+from swapchain.audit.checks.pairs import Pairs
+from swapchain.audit.checks.request_history import RequestHistories, requests_named
+from swapchain.audit.checks.verdicts import check_verdicts
+from swapchain.audit.context import RunContext
+from swapchain.audit.groups import Numbering
+from swapchain.audit.pipeline.open_requests import OpenRequests
+from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.rows import (
+    ACT,
+    COPY,
+    END,
+    ENTRY,
+    MISS,
+    NEVER,
+    Rows,
+    distinct,
+    join,
+    one_of,
+    pick,
+    stable_order,
+    widened,
+)
+from swapchain.audit.traces import TraceState
+from swapchain.formats import entries as e
+from swapchain.formats import records as r
+
+# The tables that it reads, each with its rows' type and the field that names the other end.
+TABLES: Final = {"told": (ACT, "b"), "disks": (COPY, "peer"), "ends": (END, "far"), "misses": (MISS, "far")}
+_CHECKED: Final = one_of(e.REQUEST_TAG, e.CANCEL_TAG, e.DELIVERED_TAG, e.VOID_TAG, e.ENDED_TAG)
+
+Tables = dict[str, Rows]
+
+
+class LedgerBucket:
+    """`earlier` has the states of the bucket's ledgers after the last round. Records have been read up to `until`."""
+
+    def __init__(
+        self,
+        context: RunContext,
+        trace_states: list[TraceState],
+        faults: FaultMap,
+        tables: Tables,
+        earlier: dict[int, LedgerState],
+        until: int,
+    ) -> None:
+        self._context, self._trace_states, self._faults = context, trace_states, faults
+        self.totals = totals = PartialResult()
+        self._tables = tables = {
+            name: self._between_sites(rows, TABLES[name][1]) for name, rows in tables.items()
+        }
+        named = [ledger_keys(rows["node"], rows[TABLES[name][1]]) for name, rows in tables.items()]
+        keys = distinct(np.concatenate([np.array(list(earlier), np.int64), *named]))
+        self._ledgers = ledgers = Ledgers(context, trace_states, keys, totals.findings, totals.provisional)
+        totals.ledgers = {
+            key: deepcopy(earlier[key]) if key in earlier else LedgerState() for key in keys.tolist()
+        }
+        self._states = list(totals.ledgers.values())
+        self._since = np.array([state.until for state in self._states], np.int64)
+        self._copies = Copies(tables["disks"], trace_states)
+
+        synced = tables["told"]["kind"] == r.SYNC
+        syncs, self._told = pick(tables["told"], synced), pick(tables["told"], ~synced)
+        ledger, end = ledgers.of(syncs, "b")
+        stops = np.bincount(2 * ledger + end, minlength=2 * len(ledgers)).cumsum()
+        parts = np.split(syncs.take(stable_order(2 * ledger + end)), stops)
+        self._merged = [
+            MergedLedger(ledgers, number, state, self._copies, parts[2 * number : 2 * number + 2], until)
+            for number, state in enumerate(self._states)
+        ]
+        for number, state in enumerate(self._states):
+            ledgers.lost_at[number], ledgers.heard[number] = state.lost_at, state.heard
+
+    def _between_sites(self, rows: Rows, peer: str) -> Rows:
+        beyond = rows[peer] >= len(self._trace_states)
+        self.totals.findings.flag(
+            "outcome",
+            beyond,
+            np.zeros(len(rows), np.int64),
+            lambda i: (
+                f"{self._context.name(rows['node'][i])} has a ledger with node {rows[peer][i]}, which does not exist"
+            ),
+        )
+        return pick(rows, ~beyond) if beyond.any() else rows
+
+    def check_all(self) -> None:
+        context, ledgers, taken = self._context, self._ledgers, []
+        if not len(ledgers):
+            return
+        vanished = frozenset(state.node for state in self._trace_states if not state.sealed)
+        for number, ledger in enumerate(self._merged):
+            low, high = ledgers.nodes[number].tolist()
+            ledger.read_streams()
+            ledgers.drained[number] = context.drained and not context.separated(low, high, vanished)
+            if ledgers.drained[number]:
+                ledger.check_disks()
+            taken += [stream.take(len(stream.rows)) for stream in ledger.streams]
+            ledger.state.until = NEVER
+        rows = LedgerRows(self._entries(taken), self._told, self._tables["ends"], self._tables["misses"])
+        self._check(self._without_revived(rows))
+        self.totals.ledgers = {}
+
+    def check_what_is_over(self, settled: int, circuits: Rows, shelve_all: bool) -> tuple[Tables, Tables]:
+        """Returns the rows that wait for the next round, and those that are shelved for the last.
+
+        Every pair has its `END` rows that was planned before `settled`, and before these `circuits` of its ledger.
+        """
+        ledgers, states = self._ledgers, self._states
+        if not len(ledgers):
+            return {}, {}
+        shelved = self._shelve(shelve_all)
+        limits, of_circuits = np.full(len(ledgers) + 1, settled), ledgers.of(circuits, "b")[0]
+        np.minimum.at(limits, of_circuits, self._context.made_at(circuits["id"]))
+        taken, later, syncs = [], [NO_ROWS], []
+        for ledger, limit in zip(self._merged, limits.tolist(), strict=False):
+            if not ledger.state.shelved:
+                ledger.read_streams()
+                counts, stalled = zip(
+                    *(stream.agreed_before(limit) for stream in ledger.streams), strict=True
+                )
+                taken += [stream.take(count) for stream, count in zip(ledger.streams, counts, strict=True)]
+                later += [rows for stream in ledger.streams for rows in stream.held]
+                ledger.state.until = max(ledger.state.until, min(stalled))
+                syncs += ledger.syncs_still_needed()
+        copies, until = (
+            self._copies.rows.take(np.concatenate(later)),
+            np.array([state.until for state in states]),
+        )
+        rows = LedgerRows(self._entries(taken), self._told, self._tables["ends"], self._tables["misses"])
+        over, waiting = OpenRequests(
+            ledgers, rows, copies, np.where([s.shelved for s in states], -NEVER, until)
+        ).split()
+        ledgers.patient = True
+        self._check(over)
+        of_entries = ledgers.of(waiting.entries, "peer")[0]
+        for number, state in enumerate(states):
+            state.entries = pick(waiting.entries, of_entries == number).tobytes()
+            state.heard = int(ledgers.heard[number, 0]), int(ledgers.heard[number, 1])
+        told = join([waiting.told, *syncs])
+        return {"told": told, "disks": copies, "ends": waiting.ends, "misses": waiting.misses}, shelved
+
+    def _shelve(self, everything: bool) -> Tables:
+        """An outside client may ask for any of its requests again, and a ledger that has lost both disks begins anew.
+
+        So the rows of such ledgers are taken out of this round.
+        """
+        told, ledgers = self._told, self._ledgers
+        outside = pick(told, (told["kind"] == r.SUBMIT) & (told["value"] == r.OUTSIDE))
+        chosen = (ledgers.lost_at > -NEVER) | [state.shelved or everything for state in self._states]
+        chosen[ledgers.of(outside, "b")[0]] = True
+        shelved: Tables = {}
+        if chosen.any():
+            for number in np.flatnonzero(chosen).tolist():
+                self._states[number].shelved = True
+            for name, rows in self._tables.items():
+                theirs = chosen.take(ledgers.of(rows, TABLES[name][1])[0])
+                shelved[name], self._tables[name] = pick(rows, theirs), pick(rows, ~theirs)
+            self._told = pick(told, ~chosen.take(ledgers.of(told, "b")[0]))
+        return shelved
+
+    def _entries(self, taken: list[tuple[Rows, Rows, Rows]]) -> Rows:
+        """Those that earlier rounds have left, and then the new ones."""
+        rows, agreed, positions = map(np.concatenate, zip((NO_ROWS,) * 3, *taken, strict=True))
+        checked = _CHECKED.take(self._copies.tags.take(rows))
+        new = widened(self._copies.rows.take(rows[checked]), ENTRY)
+        new["agreed"], new["position"] = agreed[checked], positions[checked]
+        earlier = np.frombuffer(b"".join(state.entries for state in self._states), ENTRY)
+        # An entry for a request that an earlier round has let go, unless its SUBMIT or the ledger has been lost.
+        ledgers, ledger = self._ledgers, self._ledgers.of(new, "peer")[0]
+        whole = (ledgers.lost_at.take(ledger) == -NEVER) & ~ledgers.gaps[ledger, new["stream"]]
+        ledgers.flag(
+            "outcome",
+            whole & (new["tag"] == e.REQUEST_TAG) & self._checked_before(ledger, new["request"]),
+            ledger,
+            new["agreed"],
+            lambda i: f"request {new['request'][i]} is entered twice, or was never submitted",
+        )
+        return join([earlier, new])
+
+    def _checked_before(self, ledger: Rows, requests: Rows) -> Rows:
+        """Whether each is older than an earlier round's limit, and not among those that it left open."""
+        old: Rows = self._context.made_at(requests) < self._since.take(ledger)
+        if old.any():
+            asked = pick(self._told, self._told["kind"] == r.SUBMIT)
+            old &= Numbering(self._ledgers.of(asked, "b")[0], asked["id"]).find(ledger, requests) < 0
+        return old
+
+    def _without_revived(self, rows: LedgerRows) -> LedgerRows:
+        """Where both disks were set back, a request that had ended and was checked may be served again."""
+        ledgers = self._ledgers
+        if ledgers.lost_at.max() == -NEVER:
+            return rows
+
+        def without(table: Rows, peer: str, requests: Rows, names_one: Rows | bool = True) -> Rows:
+            ledger = ledgers.of(table, peer)[0]
+            revived = (
+                (ledgers.lost_at.take(ledger) > -NEVER) & self._checked_before(ledger, requests) & names_one
+            )
+            ledgers.note_gone(ledger[revived], requests[revived])
+            return pick(table, ~revived)
+
+        entries, told, ends, misses = rows
+        return LedgerRows(
+            without(entries, "peer", entries["request"]),
+            without(told, "b", requests_named(told), told["kind"] != r.PAIR),
+            without(ends, "far", ends["request"], ends["opened"] < NEVER),
+            misses,
+        )
+
+    def _check(self, rows: LedgerRows) -> None:
+        ledgers, totals = self._ledgers, self.totals
+        histories = RequestHistories(ledgers, rows)
+        notifications = Notifications(histories, rows.told)
+        check_order(ledgers, self._told, self._since, self._states, histories)
+        notifications.check_complete()
+        pairs = Pairs(histories, notifications, rows.ends)
+        pairs.check()
+        if self._context.strict:
+            check_verdicts(histories, pairs, rows, self._faults, last_resumed(self._trace_states))
+        ledgers.skip_gone()
+        pair_rows, window = pairs.rows(), self._context.window(self._trace_states)
+        totals.count_pairs(pair_rows, window)
+        totals.count_requests(request_rows := histories.rows(), window)
+        totals.requests, totals.pairs = [request_rows.tobytes()], [pair_rows.tobytes()]

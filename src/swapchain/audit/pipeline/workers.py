@@ -1,0 +1,129 @@
+"""Makes the calls of the audit's phases, in this process or in many."""
+
+import gc
+import os
+import signal
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import lru_cache
+from multiprocessing import get_context, parent_process
+from threading import Thread
+from typing import Any, Final, Literal, Self
+
+import numpy as np
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from swapchain.audit.pipeline.partial_result import PartialResult
+from swapchain.audit.pipeline.phases import Auditor
+from swapchain.audit.traces import TraceState
+from swapchain.cores import usable_cores
+from swapchain.formats.folder import RunFolder
+from swapchain.formats.records import SIZE
+
+_RECORDS_A_WORKER: Final = 150_000  # with fewer, starting a process costs more than it saves
+_LARGE_BLOCK: Final = 31 << 20  # bytes
+
+Reduction = Literal["chains", "ledgers"]
+
+
+def unread(folder: RunFolder, trace_state: TraceState) -> int:
+    trace = folder.trace(trace_state.node)
+    return max(trace.stat().st_size // SIZE - trace_state.read, 0) if trace.exists() else 0
+
+
+def default_workers(records: int) -> int:
+    return max(min(usable_cores(), records // _RECORDS_A_WORKER), 1)
+
+
+class Workers:
+    """They are forked at the first call, and so inherit the auditor. What they find is added to `totals`.
+
+    `meanwhile` is called once they are busy.
+    """
+
+    def __init__(
+        self,
+        auditor: Auditor,
+        totals: PartialResult,
+        count: int,
+        meanwhile: Callable[[], object] = lambda: None,
+    ) -> None:
+        self._auditor, self._totals, self._count, self._meanwhile = auditor, totals, count, meanwhile
+        self._pool = (
+            ProcessPoolExecutor(count, get_context("fork"), _adopt, (auditor,)) if count > 1 else None
+        )
+
+    def __enter__(self) -> Self:
+        self._collecting = gc.isenabled()
+        gc.disable()  # the checks make no cycles, and in a worker a collection would copy the parent's pages
+        np.empty(_LARGE_BLOCK, np.uint8)  # once glibc has freed one so large, it keeps smaller ones for reuse
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._pool:
+            self._pool.shutdown(cancel_futures=True)
+        if self._collecting:
+            gc.enable()
+
+    def run_phases(self, trace_states: list[TraceState]) -> list[TraceState]:
+        """Returns the trace states as they then stand."""
+        trace_states = self.map(trace_states)
+        self.reduce("chains", trace_states)
+        self.reduce("ledgers", trace_states)
+        return trace_states
+
+    def map(self, trace_states: list[TraceState]) -> list[TraceState]:
+        folder, shares = self._auditor.context.folder, min(self._count, len(trace_states))
+        largest_first = sorted(trace_states, key=lambda trace_state: -unread(folder, trace_state))
+        trace_states = []
+        for share, found in self._call(
+            Auditor.map_nodes, [(largest_first[i::shares],) for i in range(shares)]
+        ):
+            trace_states += share
+            self._totals.merge(found)
+        return sorted(trace_states, key=lambda trace_state: trace_state.node)
+
+    def reduce(self, phase: Reduction, trace_states: list[TraceState], part: int = 0, parts: int = 1) -> None:
+        """Of the phase's buckets, every so many from this one on."""
+        states = msgpack.encode([replace(trace_state, memories=b"") for trace_state in trace_states])
+        buckets = range(part, getattr(self._auditor.buckets, phase), parts)
+        for found in self._call(_reduce, [(phase, bucket, states) for bucket in buckets]):
+            self._totals.merge(found)
+
+    def _call(self, function: Callable[..., Any], calls: Sequence[tuple[Any, ...]]) -> Iterator[Any]:
+        if self._pool is None:
+            return (function(self._auditor, *arguments) for arguments in calls)
+        results = self._pool.map(_make_call, [function] * len(calls), calls)
+        self._meanwhile()
+        return results
+
+
+def _reduce(auditor: Auditor, phase: Reduction, bucket: int, states: bytes) -> PartialResult:
+    return (auditor.reduce_chains if phase == "chains" else auditor.reduce_ledgers)(bucket, _decoded(states))
+
+
+@lru_cache(1)
+def _decoded(states: bytes) -> list[TraceState]:
+    return msgpack.decode(states, type=list[TraceState])
+
+
+_auditor: Auditor
+
+
+def _adopt(auditor: Auditor) -> None:
+    global _auditor
+    _auditor = auditor
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent to answer
+    Thread(target=_end_with_parent, daemon=True).start()
+
+
+def _end_with_parent() -> None:
+    parent = parent_process()
+    assert parent is not None
+    parent.join()
+    os._exit(1)
+
+
+def _make_call(function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+    return function(_auditor, *arguments)

@@ -1,0 +1,88 @@
+"""The audit's result and tables, kept in the run folder, so that looking at a run does not audit it each time.
+
+They are used only while every file that the audit read still has its size and time of change.
+"""
+
+import hashlib
+from contextlib import suppress
+from pathlib import Path
+from time import monotonic
+from typing import Final
+
+import msgspec
+from msgspec import Struct
+
+from swapchain import __version__
+from swapchain.audit import live
+from swapchain.audit.check import LastRound, last_round
+from swapchain.audit.rows import PAIR, REQUEST
+from swapchain.audit.summary import Summary
+from swapchain.formats.folder import RunFolder
+from swapchain.storage.write_log import lap_file
+
+FILE: Final = "results/last.json"
+_EVIDENCE: Final = ("run.json", "scenario.json", "engine.json", "faults/*", "audit/**/*", "results/*-*-*")
+_WORTH_SAVING: Final = 32_000_000  # bytes of traces. Fewer are audited sooner than Polars is loaded.
+
+
+class Saved(Struct):
+    """The last round's rows are in the part `last` beside it."""
+
+    evidence: str
+    summary: Summary
+    busy: list[int]
+    earlier_rounds: int
+    sizes: list[int]  # of that part's files
+
+
+def conclude(folder: RunFolder) -> Summary:
+    """The audit with which a run ends. It saves a large run's tables, if there is room."""
+    started = monotonic()
+    with suppress(OSError):
+        live.finish(folder)
+    large = sum(trace.stat().st_size for trace in folder.path.glob("traces/*.trace")) >= _WORTH_SAVING
+    evidence = fingerprint(folder) if large else ""
+    last = last_round(folder, None, large, live.load_columns if large else lambda: None)
+    if large:
+        with suppress(OSError):
+            save(folder.path, last, evidence)
+    last.summary.audit_wall_s = round(monotonic() - started, 3)
+    return last.summary
+
+
+def save(path: Path, last: LastRound, evidence: str) -> Saved:
+    """Into this folder's `results`."""
+    from swapchain.audit.columns import write_part
+
+    files = write_part((path / FILE).parent, "last", last.requests, last.pairs)
+    saved = Saved(
+        evidence, last.summary, last.busy, last.earlier_rounds, [file.stat().st_size for file in files]
+    )
+    (path / FILE).write_bytes(msgspec.json.encode(saved))
+    return saved
+
+
+def load(folder: RunFolder, evidence: str) -> Saved | None:
+    from swapchain.audit.columns import KINDS, part_file
+
+    with suppress(OSError, msgspec.DecodeError):
+        saved = msgspec.json.decode((file := folder.path / FILE).read_bytes(), type=Saved)
+        sizes = [part_file(file.parent, table, "last").stat().st_size for table in KINDS]
+        if (saved.evidence, saved.sizes) == (evidence, sizes):
+            return saved
+    return None
+
+
+def fingerprint(folder: RunFolder) -> str:
+    digest = hashlib.sha256(f"{__version__} {REQUEST} {PAIR}".encode())
+    files = [file for pattern in _EVIDENCE for file in folder.glob(pattern)]
+    for number, node in enumerate(folder.scenario().nodes):
+        files.append(folder.trace(number))
+        if node.endpoint:  # SQLite may keep a log beside a disk
+            files += [disk := folder.disk(number), disk.with_name(f"{disk.name}-wal")]
+            files += [lap_file(disk.parent, 0), lap_file(disk.parent, 1)]
+    for file in files:
+        with suppress(FileNotFoundError):
+            status = file.stat()
+            digest.update(f"{file.name} {status.st_size} {status.st_mtime_ns}\n".encode())
+    return digest.hexdigest()

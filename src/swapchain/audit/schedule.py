@@ -1,0 +1,52 @@
+"""When a run audits its traces as it goes, so as to drop them. It loads nothing heavy, since a host asks it."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from shutil import disk_usage
+from time import monotonic
+from typing import Final
+
+MOST_BYTES: Final = 2_000_000_000  # of traces that a run keeps unasked
+LEAST_BYTES: Final = 50_000_000  # that are worth dropping, however full the disk
+_SHARE: Final = 0.2  # of the room that the traces could have. A round needs as much again.
+_ROUND_EVERY: Final = 10.0  # wall seconds, from the end of one to the start of the next
+_LOOK_EVERY: Final = 1.0
+
+
+class RoundSchedule:
+    """`drop` is the user's wish, if there is one. `traces` are those of this one of so many machines."""
+
+    def __init__(self, folder: Path, traces: list[Path], drop: bool | None, machines: int = 1) -> None:
+        self._folder, self._traces, self._machines, self._keep = folder, traces, machines, drop is False
+        self._dropping = bool(drop) or (folder / "audit" / "checkpoint").exists()
+        self._audited = self._size() if self._dropping else 0  # the traces' size as the last round began
+        self._until, self._next_look, self._next_round = 0, 0.0, 0.0
+        self.round_ended()
+
+    def due(self, limit: Callable[[], int]) -> bool:
+        """Whether to start a round up to that time: after a while, or sooner if the traces have grown large."""
+        if self._keep or (now := monotonic()) < self._next_look:
+            return False
+        self._next_look = now + _LOOK_EVERY
+        if (until := limit()) <= self._until:
+            return False
+        size = self._size()
+        new = size - self._audited
+        most = min(
+            MOST_BYTES / self._machines, max(_SHARE * (disk_usage(self._folder).free + new), LEAST_BYTES)
+        )
+        if new < most and not (self._dropping and now >= self._next_round):
+            return False
+        self._dropping, self._audited, self._until = True, size, until
+        return True
+
+    def round_ended(self) -> None:
+        self._next_look, self._next_round = monotonic() + _LOOK_EVERY, monotonic() + _ROUND_EVERY
+
+    def _size(self) -> int:
+        size = 0
+        for trace in self._traces:
+            with suppress(FileNotFoundError):
+                size += trace.stat().st_size
+        return size

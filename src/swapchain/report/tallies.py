@@ -1,0 +1,56 @@
+"""Counts rows by group and value in one pass over a run's files, so that no chart needs all the rows in memory.
+
+A tally has a row for each different value in each group, and its `count`.
+"""
+
+from typing import Final
+
+import polars as pl
+
+from swapchain.formats.entries import EXPIRED
+
+_BITS: Final = 8  # that a large run's waits keep, which is to within 0.4%
+
+
+def collected(rows: pl.LazyFrame) -> pl.DataFrame:
+    return rows.collect(engine="streaming")
+
+
+def within(column: str, window_ms: tuple[float, float]) -> pl.Expr:
+    start, stop = (round(1000 * ms) for ms in window_ms)
+    return pl.col(column).is_between(start, stop, closed="left")
+
+
+def tally_requests(rows: pl.LazyFrame, rounded: bool, *keys: pl.Expr) -> pl.DataFrame:
+    """Also by `outcome` and by `wait_ms`, which is null unless the request was accepted and its wait is known."""
+    exact = pl.when(pl.col("accepted").is_not_null()).then("wait")
+    wait, rows = pl.col("wait"), rows.with_columns(wait=exact)
+    if rounded:
+        unit = pl.lit(2, pl.Int64) ** (64 - _BITS - wait.bitwise_leading_zeros().clip(0, 64 - _BITS))
+        wait = (wait + unit // 2) // unit * unit
+    counted = (
+        rows.select(*keys, "outcome", "pairs", total="wait", wait=wait)
+        .group_by(pl.exclude("pairs", "total"))
+        .agg(pl.sum("pairs", "total"), count=pl.len())
+    )
+    return collected(counted).with_columns(pl.col("count").cast(pl.Int64), wait_ms=pl.col("wait") / 1000)
+
+
+def counted_percentile(column: str, percent: int) -> pl.Expr:
+    """By nearest rank, as in the summary. The tally must be sorted by the column."""
+    counts = pl.col("count") * pl.col(column).is_not_null()
+    return pl.col(column).filter((counts > 0) & (100 * counts.cum_sum() >= percent * counts.sum())).first()
+
+
+def wait_figures(*percents: int) -> list[pl.Expr]:
+    """Of a tally of requests that is sorted by wait, as in the summary. The mean is a lower bound if any expired."""
+    counts, expired = pl.col("count") * pl.col("wait_ms").is_not_null(), pl.col("outcome") == EXPIRED
+    figures = [
+        (pl.sum("total") / 1000 / counts.sum()).fill_nan(None).alias("wait_mean_ms"),
+        ((counts * expired).sum() / counts.sum()).fill_nan(None).alias("expired_share"),
+    ]
+    for percent in percents:
+        wait = counted_percentile("wait_ms", percent)
+        at_least = (wait >= pl.col("wait_ms").filter(expired).min()).fill_null(False)
+        figures += [wait.alias(f"wait_p{percent}_ms"), at_least.alias(f"wait_p{percent}_at_least")]
+    return figures

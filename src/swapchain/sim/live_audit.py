@@ -1,0 +1,28 @@
+"""Audits a long simulation between its steps, and drops the traces behind."""
+
+from collections.abc import Callable
+
+from swapchain.audit.schedule import RoundSchedule
+from swapchain.failures import describe
+from swapchain.formats.folder import RunFolder
+from swapchain.scenario.notes import note
+
+
+class LiveAudit:
+    """`flush` puts all records, writes and faults so far into their files."""
+
+    def __init__(self, folder: RunFolder, nodes: int, drop: bool | None, flush: Callable[[], None]) -> None:
+        self._folder, self._flush = folder, flush
+        self._schedule = RoundSchedule(folder.path, [folder.trace(node) for node in range(nodes)], drop)
+
+    def step(self, until: int) -> None:
+        """If a round is due, it reads the records before this time."""
+        if self._schedule.due(lambda: until):
+            from swapchain.audit.live import advance  # with NumPy
+
+            self._flush()
+            try:
+                advance(self._folder, until)
+            except OSError as error:
+                note(f"traces are kept until the live audit succeeds again: {describe(error)}")
+            self._schedule.round_ended()

@@ -1,0 +1,57 @@
+"""A run whose traces were dropped is reported from its Parquet files, without holding its rows in memory."""
+
+import shutil
+
+import polars as pl
+import pytest
+
+import swapchain
+from swapchain.audit import live, saved
+from swapchain.report import results, select_pairs
+from swapchain.report.chart_tables import hops_table, time_table, waits_table
+
+
+@pytest.fixture
+def dropped(copy, monkeypatch):
+    monkeypatch.setattr("swapchain.audit.pipeline.checkpoint._PATIENCE", 8)
+    monkeypatch.setattr(saved, "_WORTH_SAVING", 0)
+    run = swapchain.Run(copy)
+    for until in (700_000, 1_400_000):
+        live.advance(run.folder, until)
+    saved.conclude(run.folder)
+    monkeypatch.delattr(results, "last_round")
+    return run
+
+
+def test_the_tables_are_the_same_and_need_no_second_audit(rough, dropped):
+    assert len(list(dropped.path.glob("results/pairs-*.parquet"))) == 4
+    assert dropped.requests.equals(rough.requests) and dropped.pairs.equals(rough.pairs)
+    assert dropped.site_pairs.equals(rough.site_pairs)
+    assert (
+        dropped.scan_pairs().filter(status="void").collect().height
+        == rough.pairs.filter(status="void").height
+    )
+
+
+def test_a_large_runs_report_takes_rounded_tallies_and_can_still_draw_its_last_pairs(
+    rough, dropped, monkeypatch
+):
+    exact = [table(rough) for table in (time_table, hops_table, waits_table)]
+    monkeypatch.setattr(results, "MOST_EXACT", 100)
+    monkeypatch.setattr(select_pairs, "MOST_EXACT", 100)
+    for name in ("requests", "pairs"):
+        monkeypatch.delattr(results.RunResults, name)
+    assert dropped.large and "lease sent" in dropped.report().read_text()
+    for table, expected in zip((time_table, hops_table, waits_table), exact, strict=True):
+        found, expected = (
+            each.select(pl.col(pl.Float64)).fill_null(0).to_numpy() for each in (table(dropped), expected)
+        )
+        assert found == pytest.approx(expected, rel=0.004)
+
+
+def test_a_report_says_when_rows_are_missing(dropped, monkeypatch):
+    monkeypatch.setattr(results, "last_round", saved.last_round, raising=False)
+    shutil.rmtree(dropped.path / "results")
+    run = swapchain.Run(dropped.path)
+    with pytest.warns(UserWarning, match="requests are missing from its tables"):
+        assert run.held and run.requests.height < run.summary.submitted
