@@ -73,5 +73,6 @@ saver, whose time is otherwise spread over 436,000 objects.
 
 - `continental` under `run`, killed and resumed: all 920 traces were those of an unbroken run.
 - 28 of the explorer's cases under `run`, each killed at a drawn time: 27 were the same. The other does not repeat even unbroken,
-  and has a site that is wiped at a bad moment and restarts 9 ms later.
+  and nor did two of 20 more. In each, a node dies at a bad moment and is to restart within a link's delay. Its neighbours, and its own
+  last turn, may be past that time by then. That is `run`'s own limit, and checkpoints neither cause nor mend it.
 - A checkpoint of three hosts, resumed on one machine, gives the unbroken traces.
