@@ -63,16 +63,37 @@ def stop_at(time):
     return lambda now, _: now < time or signal.raise_signal(signal.SIGTERM)
 
 
+# The command, which kills all its processes at a simulated time, once it has saved one more checkpoint.
+KILLED_AT = """
+import os, signal, time
+from pathlib import Path
+from swapchain.checkpoints.folder import Checkpoints
+from swapchain.cli import main, progress
+from swapchain.formats.folder import RunFolder
+
+kept = Checkpoints(RunFolder(Path({out!r}))).kept
+before = kept()
+
+def show(line, now, text):
+    while now > {time}:
+        if kept() > before:
+            os.killpg(0, signal.SIGKILL)
+        time.sleep(0.01)
+
+progress.ProgressLine.show = show
+main.main()
+"""
+
+
 def test_killed_at_random_moments_with_circuits_loss_and_faults(tmp_path):
     unbroken, out, rng = start("sim", *ROUGH, "--out", tmp_path / "unbroken"), tmp_path / "out", Random(1)
     checkpoints = Checkpoints(RunFolder(out))
-    for attempt, time in enumerate(sorted(rng.sample(range(500_000, 7_000_000), 3))):
-        run = start(
-            "sim", *(("--resume", out) if attempt else (*ROUGH, "--out", out)), "--checkpoint-s", 0.05
-        )
-        until(lambda time=time, run=run: checkpoints.kept() > time or run.poll() is not None, "it gets there")
-        os.killpg(run.pid, signal.SIGKILL)
-        assert "No checkpoint" not in run.communicate()[0]
+    for attempt in range(4):
+        code = KILLED_AT.format(out=str(out), time=2_000_000 * attempt + rng.randrange(1_000_000, 2_000_000))
+        where = ("--resume", out) if attempt else (*ROUGH, "--out", out)
+        command = [sys.executable, "-c", code, "sim", *where, "--checkpoint-s", "0.001"]
+        killed = subprocess.run(command, capture_output=True, start_new_session=True, timeout=600)
+        assert killed.returncode == -signal.SIGKILL and b"No checkpoint" not in killed.stderr, killed.stderr
     assert "Going on from the checkpoint at" in swapchain("sim", "--resume", out)
     assert "all five promises held" in unbroken.communicate()[0]
     assert_same(out, tmp_path / "unbroken")
@@ -146,6 +167,14 @@ def test_a_checkpoint_that_does_not_fit_is_refused_and_nothing_is_cut(stopped, p
     assert why in swapchain("sim", "--resume", stopped.path, status=2)
     assert contents(stopped.path) == before
     assert "Traceback" not in swapchain("check", stopped.path, status=None)  # which loads none
+
+
+def test_a_damaged_ledger_is_named_and_the_run_can_start_again(stopped, tmp_path):
+    next(stopped.disks.glob("*.db")).write_bytes(b"rubbish" * 1000)
+    assert "is damaged" in swapchain("sim", "--resume", stopped.path, status=2)
+    Checkpoints(stopped).remove()
+    swapchain("sim", "--resume", stopped.path)
+    assert_same(stopped.path, simulate(load_scenario(None), tmp_path / "unbroken").path)
 
 
 def test_wrong_uses_of_resume_are_named(stopped, tmp_path):

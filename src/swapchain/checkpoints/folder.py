@@ -5,6 +5,7 @@ saved nodes, and a manifest for each host, which is written last. `checkpoints/k
 """
 
 import os
+import sqlite3
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
@@ -140,14 +141,19 @@ class Checkpoints:
         if not time:  # no live audit passes a checkpoint, but one may have begun without any
             for name in ("audit", "results"):
                 rmtree(folder.path / name, ignore_errors=True)
-            for mark in folder.path.glob("traces/*.free"):
-                mark.unlink()
+            for file in [*folder.path.glob("traces/*"), *folder.disks.glob("*")]:
+                file.unlink()
         sync(folder.path)
         for later in [other for other in self._times() if other > time]:
             self.discard(later)
         write_log.remove(folder.disks, folder.disk)
         for node, its in files.items():
-            self._cut(time, node, its)
+            try:
+                self._cut(time, node, its)
+            except sqlite3.DatabaseError as error:
+                if isinstance(error, sqlite3.OperationalError):  # such as a full disk
+                    raise
+                raise self._unusable(f"needs {folder.disk(node)}, which is damaged") from error
 
     def _cut(self, time: int, node: int, files: NodeFiles) -> None:
         folder = self._folder
