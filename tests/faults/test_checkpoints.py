@@ -7,6 +7,7 @@ import subprocess
 import sys
 from contextlib import closing
 from random import Random
+from time import sleep
 
 import pytest
 from cluster.rig import SWAPCHAIN, until
@@ -211,6 +212,8 @@ def test_a_run_that_drops_its_traces_is_resumed_to_the_same_result(tmp_path, mon
     def stop(now, _):
         if now > 3_000_000 and (out / "audit" / "checkpoint").exists():
             raise KeyboardInterrupt
+        if now > 3_000_000:  # the run must not end before a checkpoint and a round have had time
+            sleep(0.5)
 
     folder = simulate(scenario, out, stop, checkpoint_s, drop_traces=True)
     assert conclude(folder).interrupted
