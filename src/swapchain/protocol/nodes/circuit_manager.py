@@ -22,7 +22,7 @@ from swapchain.protocol.scheduling.job import Booking
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking, PairQueue
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-_MOST_PLANS: Final = 4096
+_PLANS_KEPT: Final = 256  # base timeouts. Detours and prices keep making new ones
 
 
 class CircuitManager(EndOwner):
@@ -39,6 +39,7 @@ class CircuitManager(EndOwner):
         self._peer_states: Final = peer_states
         self._chain_manager: Final = chain_manager
         self._plans: Final[dict[CircuitPlan, tuple[int, CircuitNodePlan]]] = {}  # with the table's identity
+        self._plans_until = 0
 
     def want(self, now: int, bookings: list[Booking]) -> None:
         """Queue pairs that circuits are to make."""
@@ -71,7 +72,8 @@ class CircuitManager(EndOwner):
         context, plan = self._context, booking.plan
         assert plan is not None
         circuit = booking.chain = self._identities.take(now)
-        if len(self._plans) >= _MOST_PLANS:
+        if now >= self._plans_until:
+            self._plans_until = now + _PLANS_KEPT * context.network.base_timeout
             self._plans.clear()
         if plan not in self._plans:
             self._plans[plan] = circuit, CircuitNodePlan(context, plan.table)
