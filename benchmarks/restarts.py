@@ -68,9 +68,11 @@ def kill_the_busiest(folder):
 
 
 def measure(folder, scenario, marks):
+    began = time.monotonic()
     swapchain(
         "up", scenario, "--out", folder.path, "--speed", "auto", "--set", "duration_ms=1e8", "--drop-traces"
     )
+    print(f"up in {time.monotonic() - began:.1f} s")
     try:
         for mark in marks:
             while status(folder)["time_ms"] < 1000 * mark:
@@ -81,9 +83,10 @@ def measure(folder, scenario, marks):
         print(f"the disks hold {disk_bytes(folder, '*') / delivered:.0f} bytes a request")
         began = time.monotonic()
         swapchain("up", "--out", folder.path)
+        up_s = time.monotonic() - began
         with connect(folder.path, name) as site:
             ask_about_every_peer(site)
-        print(f"resumed in {time.monotonic() - began:.1f} s")
+        print(f"up again in {up_s:.1f} s, and {name} served after {time.monotonic() - began:.1f} s")
     finally:
         swapchain("down", folder.path)
 

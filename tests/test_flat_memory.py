@@ -19,7 +19,7 @@ from swapchain.sim.simulation import Simulation
 out, seconds, clients, *settings = sys.argv[1:]
 kills = [setting for setting in settings if setting.startswith("at_ms")]
 scenario = network(
-    line(1, 1), "duration_ms=1e6", "protocol.scheduler=calendar", *[setting for setting in settings if setting not in kills],
+    line(1, 1), "duration_ms=1e6", "protocol.scheduler=calendar", *[each for each in settings if each not in kills],
     clients=[(Ask(A, B), int(clients)), (Ask(B, A, "measure"), int(clients))], faults=kills,
 )
 simulation = Simulation(Planner(Network(scenario)), RunFolder.create(pathlib.Path(out), scenario, "sim"))
