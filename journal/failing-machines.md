@@ -1,5 +1,7 @@
 # What a failing machine costs
 
+For `run`, [recovery](recovery.md) replaces this.
+
 **Question.** Pauses, partitions and lost machines had passed with several hosts on one machine. Only real machines drop
 unsynced writes, go silent without closing their connections, and come back empty. All runs here are
 `swapchain host continental`, compiled, on four virtual machines of 4 AMD EPYC cores, with a round trip of about 2 ms. Their speed

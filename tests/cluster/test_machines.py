@@ -203,7 +203,7 @@ def test_a_host_that_dies_while_it_waits_for_the_others_can_be_started_again(rig
     rig.kill_all()
     for _ in range(2):  # also after it has given up by itself
         assert "machine 1, " in rig.finish(fleet.start(0, *scenario, "--wait", "1"), 3)
-    assert "never overwritten" in rig.finish(fleet.start(0, "demo"), 2)
+    assert "was used for another scenario" in rig.finish(fleet.start(0, "demo"), 2)
 
 
 def test_a_host_with_another_scenario_is_turned_away(rig, fleet):
@@ -337,7 +337,8 @@ def rounds(folder):
 def test_hosts_that_drop_their_traces_find_what_sim_does(rig, fleet, scheduler):
     scenario = ["demo", "--set", "duration_ms=4000", "--set", "hardware.fade_ms=20"]
     scenario += ["--set", f"protocol.scheduler={scheduler}"]
-    for host in [fleet.start(rank, *scenario, "--speed", "0.15", "--drop-traces") for rank in range(3)]:
+    options = ("--speed", "0.15", "--drop-traces", "--checkpoint-s", "2")  # a round never passes a checkpoint
+    for host in [fleet.start(rank, *scenario, *options) for rank in range(3)]:
         rig.finish(host)
     summary, merged = rig.summary(fleet.folder(1)), rig.path / "merged"
     assert_clean(summary)

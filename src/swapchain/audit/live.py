@@ -65,7 +65,7 @@ def finish(folder: RunFolder) -> None:
         states = [
             TraceState(state.node, _read_before(folder, state, earlier)) for state in checkpoint.trace_states
         ]
-        let_go(folder, checkpoint, states)
+        let_go(folder, checkpoint.rounds, states)
 
 
 def _read_before(folder: RunFolder, trace_state: TraceState, time: int) -> int:
@@ -82,7 +82,7 @@ def _catch_up(
     for step in range(1, steps + 1):
         if (time := start + (until - start) * step // steps) > checkpoint.until:
             _round(context, checkpoint, time, workers or default_workers(records // steps))
-        let_go(folder, checkpoint, checkpoint.trace_states if drop else [])
+        let_go(folder, checkpoint.rounds, checkpoint.trace_states if drop else [])
 
 
 def _round(
@@ -154,22 +154,25 @@ def save(folder: RunFolder, checkpoint: Checkpoint) -> None:
     write_durably(folder.path / "audit" / "checkpoint", msgspec.msgpack.encode(checkpoint))
 
 
-def let_go(folder: RunFolder, checkpoint: Checkpoint, trace_states: list[TraceState]) -> None:
-    """Once the checkpoint is saved: of earlier rounds' waiting rows, and of these traces as far as they are read.
+def let_go(folder: RunFolder, rounds: int, trace_states: list[TraceState]) -> dict[int, int]:
+    """Once so many rounds are saved: of earlier ones' waiting rows, and of these traces as far as they are read.
 
     No offset moves. A trace's last record stays, since a restarted node writes on from it.
+    Returns how many bytes each trace has lost.
     """
     for home in (folder.path / "audit").glob("*/"):
-        if home.name.isdecimal() and int(home.name) < checkpoint.rounds - 1:
+        if home.name.isdecimal() and int(home.name) < rounds - 1:
             for part in home.iterdir():
                 if not part.name.endswith("-packed"):
                     rmtree(part) if part.is_dir() else part.unlink()
             if not any(home.iterdir()):
                 home.rmdir()
-    running = in_use(folder)
+    running, lost = in_use(folder), {}
     for trace_state in trace_states:
         trace = folder.trace(trace_state.node)
         if (length := (trace_state.read - 1) * SIZE // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
+            lost[trace_state.node] = length
             free_start(trace, length)
             if not running:
                 shed(trace)
+    return lost

@@ -104,6 +104,7 @@ class Summary(Struct, kw_only=True):
     faults_fired: int
     real_faults: int = 0  # crashes, stops and silent machines that nobody injected
     node_crashes: int = 0
+    recoveries: int = 0
     node_errors: list[str] | None = None
     policy_errors: int = 0
     first_policy_error: str | None = None
@@ -205,6 +206,7 @@ def summarise(
         interrupted=not context.drained,
         faults_fired=len({event.fault for event in context.faults if event.fault >= 0 and not event.undone}),
         node_crashes=facts.node_crashes,
+        recoveries=facts.recoveries,
         node_errors=facts.node_errors or None,
         policy_errors=facts.policy_errors,
         first_policy_error=facts.first_policy_error,

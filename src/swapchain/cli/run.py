@@ -29,6 +29,7 @@ from swapchain.errors import BadInput, RunFailed
 
 if TYPE_CHECKING:
     from swapchain.cluster.config import Machine, RunOptions
+    from swapchain.formats.scenario_model import Scenario
 
 UpSpeedOption = Annotated[
     str | None,
@@ -73,9 +74,10 @@ def run(
             raise BadInput(f"{path}: holds another run, and is never overwritten; choose another --out")
     else:
         only_resume(source, out, overrides)
-        if machines or (is_used(resume) and not read_cluster_info(resume).alone):
-            raise BadInput(f"{resume}: only a run on one machine can be resumed")
-        path, resume_at, scenario = resume, _where_to_resume(resume), RunFolder(resume).scenario()
+        if not machines and is_used(resume) and (before := read_cluster_info(resume)).rank is None:
+            machines = before.machines
+        path, scenario = resume, _scenario_to_resume(resume)
+        resume_at = 0 if machines else _where_to_resume(resume)  # keepers find theirs
     config = HostConfig(
         str(path), scenario, options, new_key(), machines, join_timeout=wait, resume_at=resume_at
     )
@@ -148,10 +150,19 @@ def host(
     key: Annotated[
         Path, typer.Option("--key", metavar="FILE", help="The run's key, as `openssl rand -hex 32` makes it.")
     ],
-    out: Annotated[
-        Path, typer.Option("--out", metavar="DIR", help="This host keeps its files in DIR/host-RANK.")
-    ],
     source: ScenarioArgument = None,
+    resumed: Annotated[Path | None, typer.Argument(hidden=True)] = None,
+    out: Annotated[
+        Path | None, typer.Option("--out", metavar="DIR", help="This host keeps its files in DIR/host-RANK.")
+    ] = None,
+    resume: Annotated[
+        bool,
+        typer.Option(
+            "--resume",
+            help="Go on with the run in --out, or in a folder named after this, from its newest checkpoint. "
+            "The machines may be others. Only for a folder that you trust.",
+        ),
+    ] = False,
     rank: Annotated[
         int | None,
         typer.Option(metavar="N", help="This machine's line, from 0. Default: MPI's or else Slurm's rank."),
@@ -166,29 +177,40 @@ def host(
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
     from swapchain.cluster.config import Finished, HostConfig, HostEvent, Running
-    from swapchain.cluster.host.main import Host
     from swapchain.cluster.hosts_file import find_rank
+    from swapchain.cluster.recovery.keeper import host_for
     from swapchain.cluster.run_dir import read_key
     from swapchain.scenario.load import load_scenario
 
     machines = _machines(hosts)
     rank, options = find_rank(rank, machines), _options(speed, stay_up, drop_traces, checkpoint_s)
-    path, scenario = out / f"host-{rank}", load_scenario(source, overrides or ())
-    if not stay_up and (path / "summary.json").exists():
+    if resume and out is None:  # as in `run --resume DIR`
+        source, out = (source, resumed) if resumed else (None, Path(source) if source else None)
+    elif resumed is not None:
+        raise BadInput(f"{resumed}: there is one SCENARIO at most")
+    if out is None or (resume and stay_up):
+        raise BadInput("give --out DIR; with --up, a used folder is taken up again without --resume")
+    path = out / f"host-{rank}"
+    if resume and source is None and not overrides:
+        scenario = _scenario_to_resume(path, out, *sorted(out.glob("host-*")))
+    else:
+        scenario = load_scenario(source, overrides or ())
+    if not stay_up and not resume and (path / "summary.json").exists():
         raise BadInput(f"{path}: holds a finished run, and is never overwritten; choose another --out")
-    summaries = []
+    endings: list[Finished] = []
 
     def announce(event: HostEvent) -> None:
         if isinstance(event, Running):
             typer.echo(f"Machine {rank} of {len(machines)} is running, in {path}", err=True)
         elif isinstance(event, Finished):
-            summaries.append(bytes(event.summary))
+            endings.append(event)
 
     config = HostConfig(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
-    Host(config, announce).run()
-    conclude(path, summaries[0], None, quietly=rank > 0)
+    config.resume_at = 0 if resume else None
+    host_for(config, announce).run()
+    conclude(path, bytes(endings[0].summary), None, quietly=rank != endings[0].shown_by)
 
 
 def conclude(path: Path, text: bytes, started: float | None, quietly: bool = False) -> NoReturn:
@@ -219,6 +241,13 @@ def conclude(path: Path, text: bytes, started: float | None, quietly: bool = Fal
     if unsaved is not None:
         raise unsaved
     raise typer.Exit(summary.exit_status)
+
+
+def _scenario_to_resume(*paths: Path) -> "Scenario":
+    """That of the first of these that is a run folder."""
+    from swapchain.checkpoints.folder import open_to_resume
+
+    return open_to_resume(next((p for p in paths if (p / "run.json").exists()), paths[0]), "run").scenario()
 
 
 def _where_to_resume(path: Path) -> int:

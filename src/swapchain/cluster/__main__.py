@@ -15,7 +15,7 @@ from msgspec import json
 
 from swapchain import __version__
 from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
-from swapchain.cluster.host.main import Host
+from swapchain.cluster.recovery.keeper import host_for
 from swapchain.errors import BadInput
 from swapchain.failures import describe
 from swapchain.files.space import log
@@ -30,7 +30,7 @@ class _LaunchedHost:
             if sys.argv[1:] != [__version__]:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
             self._config = json.decode(sys.stdin.buffer.readline(), type=HostConfig)
-            self._host = Host(self._config, self._announce, self._interrupted)
+            self._host = host_for(self._config, self._announce, self._interrupted)
             Thread(target=self._await_interrupt, daemon=True).start()
             self._host.run()
         except Exception as error:

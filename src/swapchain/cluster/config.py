@@ -31,6 +31,11 @@ class RunOptions(Struct, frozen=True):
     checkpoint_s: float | None = None  # as `Pace` takes it. A cluster that stays up saves none
 
     @property
+    def recovers(self) -> bool:
+        """Whether several machines go back to a checkpoint when they lose one."""
+        return not self.stay_up and self.checkpoint_s != 0
+
+    @property
     def stall_timeout(self) -> float:
         """Wall seconds that time stands still for another machine. Going on changes figures, but serves clients."""
         return 1.0 if self.stay_up else 15.0
@@ -91,6 +96,7 @@ class Running(Struct, tag=True):
 
 class Finished(Struct, tag=True):
     summary: Raw
+    shown_by: int = 0  # the rank whose command prints it
 
 
 class Failed(Struct, tag=True):

@@ -56,7 +56,7 @@ class Launcher:
     def start(self, ranks: Sequence[int]) -> None:
         config = self._config
         if config.machines:
-            open_folder(self._path, config.scenario, config.machines, None)
+            open_folder(self._path, config.scenario, config.machines, None, config.resume_at is not None)
             write_cluster_info(self._path, ClusterInfo(config.machines, config.options, None), config.key)
             (self._path / "summary.json").unlink(missing_ok=True)
         for rank in ranks:
@@ -143,6 +143,8 @@ class Launcher:
             self._running.add(rank)
         elif isinstance(event, Finished):
             self._summary = bytes(event.summary)
+        elif isinstance(event, Failed) and rank in self._running and self._config.options.recovers:
+            self._handle_event(rank, event.message)
         elif isinstance(event, Failed):
             self._fail(rank, event.message, event.bad_input)
         else:  # a machine that is lost in mid-run costs time, and the others go on

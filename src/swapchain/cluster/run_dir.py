@@ -58,8 +58,10 @@ def new_key() -> bytes:
     return secrets.token_bytes(32)
 
 
-def open_folder(path: Path, scenario: Scenario, machines: tuple[Machine, ...], rank: int | None) -> RunFolder:
-    """A new folder, or one that this very host has used before."""
+def open_folder(
+    path: Path, scenario: Scenario, machines: tuple[Machine, ...], rank: int | None, resuming: bool = False
+) -> RunFolder:
+    """A new folder, or one that this very host has used before. A `run` may be resumed on other machines."""
     if not is_used(path):
         if _never_started(path, scenario):
             return RunFolder(path)
@@ -75,7 +77,10 @@ def open_folder(path: Path, scenario: Scenario, machines: tuple[Machine, ...], r
     if fingerprint(folder.scenario()) != fingerprint(scenario):
         raise BadInput(f"{path}: was used for another scenario; leave SCENARIO and --set out to resume it")
     shares = [1.0] if before.alone else [machine.cores for machine in before.machines]
-    if before.rank != rank or shares != ([machine.cores for machine in machines] or [1.0]):
+    if resuming and before.options.stay_up:
+        raise BadInput(f"{path}: has served outside clients, so it cannot go back; use `swapchain up --out`")
+    same = shares == ([machine.cores for machine in machines] or [1.0])
+    if not (before.rank == rank and (same or resuming)) and not (resuming and before.alone and rank is None):
         raise BadInput(f"{path}: was used with another hosts file or rank, and holds other nodes' files")
     return folder
 
@@ -91,13 +96,19 @@ def _never_started(path: Path, scenario: Scenario) -> bool:
 
 
 def occupy(config: HostConfig) -> RunFolder:
-    """Open the folder, and keep every other host out of it for as long as this process or a child lives."""
     folder = open_folder(Path(config.folder), config.scenario, config.machines, config.rank)
+    lock_folder(folder)
+    return folder
+
+
+def lock_folder(folder: RunFolder) -> int:
+    """Keep every other host out of it for as long as some process has the descriptor that this returns."""
+    lock = os.open(folder.path / "scenario.json", os.O_RDWR)
     try:
-        fcntl.flock(os.open(folder.path / "scenario.json", os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         raise BadInput(f"{folder.path}: is in use by a cluster that is up") from None
-    return folder
+    return lock
 
 
 def fingerprint(scenario: Scenario) -> bytes:

@@ -59,6 +59,7 @@ class EngineFacts(Struct):
     policy_errors: int = 0  # of the scenario's own policy, routing rule and order
     first_policy_error: str | None = None
     machines: int = 1
+    recoveries: int = 0  # times that the run went back to a checkpoint
     disk_full: bool = False  # when the nodes were stopped
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
 

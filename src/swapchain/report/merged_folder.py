@@ -2,8 +2,28 @@
 
 from pathlib import Path
 
+from msgspec import Struct, json
+
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
+
+
+class _Plan(Struct):
+    audited_by: list[int] = []
+
+
+class _Votes(Struct):
+    plan: _Plan | None = None
+
+
+def _in_the_end(hosts: list[Path]) -> list[Path]:
+    """Without the machines that a run has left behind, whose files are outdated."""
+    for file in (host / "generation.json" for host in hosts if (host / "summary.json").exists()):
+        if file.exists() and (plan := json.decode(file.read_bytes(), type=_Votes).plan) and plan.audited_by:
+            return [
+                host for host in hosts if host.name in {f"host-{rank}" for rank in plan.audited_by}
+            ] or hosts
+    return hosts
 
 
 class MergedFolder(RunFolder):
@@ -13,6 +33,7 @@ class MergedFolder(RunFolder):
     """
 
     def __init__(self, hosts: list[Path]) -> None:
+        hosts = _in_the_end(hosts)
         super().__init__(next((host for host in hosts if (host / "summary.json").exists()), hosts[0]))
         self.homes = hosts
         self._homes = {trace.stem: host for host in hosts for trace in host.glob("traces/*.trace")}

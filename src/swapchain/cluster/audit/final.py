@@ -42,7 +42,8 @@ Result = tuple[list[TraceState], PartialResult]
 def run_command(context: HostContext, command: RunFinalAudit | RunAuditPhase) -> bytes:
     if isinstance(command, RunAuditPhase):
         return msgpack.encode(_do_phase(context, command.request))
-    summary = conclude(context.folder) if len(context.hosts) == 1 else _lead(context, command.ranks)
+    alone = len(context.hosts) == 1 and context.config.generation is None
+    summary = conclude(context.folder) if alone else _lead(context, command.ranks)
     summary.wall_s = round(monotonic() - command.started, 3)
     return json.format(json.encode(summary)) + b"\n"
 

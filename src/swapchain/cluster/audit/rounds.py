@@ -46,7 +46,7 @@ def run_command(context: HostContext, command: RunLiveAuditRound | RunAuditPhase
     """At the nodes' own priority: at a lower one, a run that keeps every core busy would never finish a round."""
     if isinstance(command, RunAuditPhase):
         return msgpack.encode(_do_phase(context, command.request))
-    if len(context.hosts) == 1:
+    if len(context.hosts) == 1 and context.config.generation is None:
         live.advance(context.folder, command.until)
     else:
         _lead(context)
@@ -105,7 +105,8 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
                 _keep(exchange, checkpoint, path, rank)
         else:
             rmtree(scratch)
-            live.let_go(folder, checkpoint, mine)
+            if context.config.generation is None:  # or its keeper does, once other machines have the round
+                live.let_go(folder, checkpoint.rounds, mine)
     return [], totals
 
 

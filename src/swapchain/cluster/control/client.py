@@ -69,7 +69,19 @@ class ControlClient:
     def fetch_statuses(self, in_detail: bool = False) -> dict[int, HostStatus]:
         """By rank, each host that answers."""
 
-        return self._from_all(lambda rank: self.ask(rank, GetStatus(in_detail), HostStatus))
+        def fetch(rank: int) -> HostStatus:
+            machine, status = self.info.machines[rank], GetStatus(in_detail)
+            try:
+                answer: HostStatus = self.ask(rank, status, HostStatus)
+            except ConnectionRefusedError:
+                if self.info.alone or not self.info.options.recovers:
+                    raise
+                answer = ask(
+                    (machine.address, machine.port + 1), self.key, status, HostStatus, _TIMEOUT
+                )  # its keeper
+            return answer
+
+        return self._from_all(fetch)
 
     def _refresh_status(self, rank: int) -> HostStatus:
         machine = self.info.machines[rank]

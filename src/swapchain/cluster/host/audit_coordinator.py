@@ -68,8 +68,6 @@ class AuditCoordinator:
         self._round_failure = ""
         traces = [self._folder.trace(node) for node in context.places]
         drop = context.config.options.drop_traces
-        if context.config.generation:  # a machine that is lost would take its share of the audit with it
-            drop = bool(drop)
         self._schedule = RoundSchedule(self._folder.path, traces, drop, len(context.ranks))
 
     def advance_live_audit(self, reached: int) -> None:

@@ -133,6 +133,10 @@ class Host:
         """Stop without draining. For any thread, and for signal handlers."""
         self._checkpointer.interrupt()
 
+    def keep(self, time: int) -> None:
+        """The checkpoint of this time has been copied to other machines."""
+        self._checkpointer.kept = time
+
     def run(self) -> None:
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, lambda *_: self.interrupt())
@@ -200,12 +204,13 @@ class Host:
         self._announce(Listening())
 
     def _join(self) -> bool:
-        """Returns whether this is the run's very first start."""
+        """Returns whether the nodes start afresh, or from a checkpoint, and not as after a crash."""
         context, membership, time, log = self._context, self._membership, self._time, self._write_log
         joining = self._joining
         joining.await_peers()
         log.recover()
-        outdated, fresh, last_end = time.origin == 0, joining.first_unused() == 0, time.origin - 1
+        outdated, last_end = time.origin == 0, time.origin - 1
+        fresh = self._config.generation is not None or joining.first_unused() == 0
         if membership.peers:
             keep_placement(context.folder.path, context.placement)
         if context.mirrored:
@@ -328,6 +333,7 @@ class Host:
             counter_layout.POLICY_ERRORS
         )
         facts.first_policy_error = troubles.first_policy_error
+        facts.recoveries = self._config.generation.recoveries if self._config.generation else 0
         facts.load_stopped = self._controller.load_stopped
         facts.messages, facts.late_messages = (
             processes.total(counter_layout.MESSAGES),

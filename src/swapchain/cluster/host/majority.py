@@ -19,7 +19,7 @@ _LOOK_EVERY: Final = 0.02  # wall seconds
 
 class Majority:
     def __init__(self, folder: Path, rank: int, membership: Membership, mirror: MirrorState) -> None:
-        self.stored = Reservations(folder, len(membership.peers) + 1)
+        self.stored = Reservations(folder, max([rank, *membership.peers]) + 1)
         self._rank = rank
         self._membership = membership
         self._mirror = mirror

@@ -1,0 +1,50 @@
+"""A host's share of the live audit, as it goes into a parcel. Traces are dropped only behind shares that have copies.
+
+The hosts' parcels may be from different rounds. A checkpoint has the audit of the earliest of those, so each parcel
+has all the rounds since the last checkpoint's.
+"""
+
+from pathlib import Path
+from typing import Final
+
+from msgspec import Struct, msgpack
+
+from swapchain.formats.folder import RunFolder
+
+CHECKPOINT: Final = "audit/checkpoint"
+
+
+class _Rounds(Struct):
+    rounds: int
+
+
+def read_checkpoint(folder: RunFolder) -> tuple[int, bytes]:
+    """The audit's own, with how many rounds it has."""
+    file = folder.path / CHECKPOINT
+    content = file.read_bytes() if file.exists() else b""
+    return msgpack.decode(content, type=_Rounds).rounds if content else 0, content
+
+
+def files(folder: RunFolder, rounds: int) -> list[Path]:
+    """What so many rounds have left. None of it changes."""
+    found = [*folder.path.glob("audit/[0-9]*/**/*"), *folder.path.glob("results/*-*-*.parquet")]
+    return [file for file in found if round_of(file.relative_to(folder.path)) < rounds and file.is_file()]
+
+
+def round_of(name: Path) -> int:
+    return int(name.parts[1] if name.parts[0] == "audit" else name.stem.split("-")[-2])
+
+
+def is_for_all(name: Path) -> bool:
+    """Any host may need the state of any trace. Of every other file, just one host must have a copy."""
+    return name.name.startswith("surveys-")
+
+
+def let_go(folder: RunFolder, rounds: int) -> dict[int, int]:
+    """Of all that so many rounds have made needless. Returns how many bytes each trace has lost at its start."""
+    from swapchain.audit import live  # with NumPy
+    from swapchain.audit.traces import TraceState
+
+    files = folder.path.glob(f"audit/{rounds - 1}/surveys-*")
+    parts = [msgpack.decode(file.read_bytes(), type=tuple[int, list[TraceState]])[1] for file in files]
+    return live.let_go(folder, rounds, [s for part in parts for s in part if folder.trace(s.node).exists()])

@@ -1,0 +1,124 @@
+"""Moves a keeper's files: it puts a generation's checkpoint in place, and then copies each new one."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from typing import Final, NamedTuple
+
+from swapchain.checkpoints.folder import Checkpoints
+from swapchain.cluster.recovery.copies import Copies
+from swapchain.cluster.recovery.messages import GetParcel, Parcel, Plan, Read, Report, Saved, Spans
+from swapchain.cluster.recovery.parcels import Packer, audit_of
+from swapchain.cluster.recovery.peers import Peers, Unavailable
+from swapchain.cluster.recovery.voter import Voter
+from swapchain.formats.folder import RunFolder
+
+COPIES: Final = 3  # of each parcel, on as many machines
+
+
+class Progress(NamedTuple):
+    """A generation whose files are in place. The rest is as in a `Report`."""
+
+    generation: int = 0
+    saved: int = 0
+    copied: int = 0
+    rounds: int = 0
+
+
+class Copier:
+    """Its steps take a while, and are for one thread. They raise `Unavailable` if another machine fails them."""
+
+    def __init__(self, folder: RunFolder, rank: int, copies: Copies, voter: Voter, peers: Peers) -> None:
+        self.progress = Progress()
+        self._folder = folder
+        self._rank = rank
+        self._copies = copies
+        self._voter = voter
+        self._peers = peers
+        self._packer = Packer(folder, copies.path)
+        self._pruned: Saved | None = None
+        self._rounds = 0  # of the live audit, that the kept checkpoint is known to have
+
+    def install(self, plan: Plan) -> None:
+        """Once all its members have accepted it, and no earlier host is left."""
+        generation, copies, start = plan.generation, self._copies, plan.start
+        mine = frozenset(node for node, rank in enumerate(generation.placement) if rank == self._rank)
+        kept = self._packer.clear(start, mine)
+        copies.keep_only(lambda saved: saved == start)
+
+        # A share of the audit stays on its machine, or else goes to one that has a copy.
+        shares = {o for o, ranks in plan.holders.items() if self._rank == (o if o in ranks else ranks[0])}
+
+        def get(origin: int) -> Parcel:
+            assert start is not None
+            return copies.held.get((start, origin)) or self._from_any(
+                plan, origin, start, mine, origin in shares
+            )
+
+        with ThreadPoolExecutor(8) as pool:
+            self._packer.unpack(generation.number, list(pool.map(get, plan.holders)), mine, kept, shares)
+        self._pruned, self._rounds = None, 0
+        self.progress = Progress(generation.number, generation.time, generation.time)
+
+    def is_behind(self) -> bool:
+        """Whether the host has made a checkpoint that does not count yet."""
+        return self._packer.newest(self._rank) > self._voter.votes.age()[2]
+
+    def step(self, plan: Plan, reports: dict[int, Report]) -> None:
+        """`reports` are those of the members that have accepted the plan."""
+        number, saved, copied, _ = self.progress
+        ranks, copies = plan.generation.ranks, self._copies
+        if (time := self._packer.newest(self._rank)) > saved:
+            with suppress(FileNotFoundError):  # the host has finished, and deleted it
+                parcel = self._packer.pack(Saved(number, time, tuple(ranks)), self._rank)
+                copies.sync(list(copies.lacking(parcel.spans())))
+                copies.add(parcel)
+                self.progress = Progress(number, time, copied, parcel.rounds)
+            return
+        if len(reports) < len(ranks):
+            return
+        name, place = Saved(number, saved, tuple(ranks)), ranks.index(self._rank)
+        if copied < saved:
+            origins = [ranks[place - step] for step in range(1, min(COPIES, len(ranks)))]
+            for origin in origins:
+                if (name, origin) not in copies.held and reports[origin].saved == saved:
+                    parcel = self._peers.ask(origin, GetParcel(name, origin), Parcel)
+                    copies.fetch(parcel, parcel.spans(), partial(self._read, number, origin))
+                    copies.add(parcel)
+            if all((name, origin) in copies.held for origin in origins):
+                self.progress = self.progress._replace(copied=saved)
+        kept = self._voter.votes.kept
+        if saved > (kept.time if kept else 0) and all(r.saved == r.copied == saved for r in reports.values()):
+            self._voter.keep(name)
+            self._rounds = min(report.rounds for report in reports.values())
+            return
+        if kept and kept != self._pruned and all(r.kept >= kept.time for r in reports.values()):
+            copies.keep_only(lambda other: other >= kept)
+            copies.free_starts()
+            self._packer.let_go(self._rounds)
+            with suppress(FileNotFoundError):
+                Checkpoints(self._folder).keep(kept.time)
+            self._pruned = kept
+
+    def _from_any(self, plan: Plan, origin: int, start: Saved, nodes: frozenset[int], share: bool) -> Parcel:
+        """Fetch what these nodes need of a parcel."""
+        holders = plan.holders[origin]
+        for holder in sorted(holders, key=lambda rank: (rank + self._rank) % len(holders)):
+            with suppress(Unavailable):
+                parcel: Parcel = self._peers.ask(holder, GetParcel(start, origin), Parcel)
+                spans = parcel.common | audit_of(parcel, share)
+                spans |= {n: s for node in nodes for n, s in parcel.nodes.get(node, {}).items()}
+                self._copies.fetch(parcel, spans, partial(self._read, plan.generation.number, holder))
+                return parcel
+        raise Unavailable
+
+    def _read(self, number: int, holder: int, parcel: Parcel, spans: Spans) -> Iterator[bytes]:
+        left = sum(end - start for start, end in spans.values())
+        with self._peers.call(holder) as line:
+            line.send(Read(parcel.saved, parcel.rank, spans))
+            while left:
+                if self._voter.votes.promised != number:
+                    raise Unavailable
+                left -= len(piece := line.receive(bytes))
+                yield piece

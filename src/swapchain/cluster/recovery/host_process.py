@@ -1,0 +1,91 @@
+"""A generation's host, in a process of its own, as its keeper starts and ends it.
+
+The first line of its standard input is its config, and each later one the time of a checkpoint that is kept.
+"""
+
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from threading import Thread
+from typing import Final
+
+from msgspec import json
+
+from swapchain.cluster.config import Failed, HostConfig, HostEvent
+from swapchain.errors import BadInput
+from swapchain.failures import describe
+
+_PR_SET_PDEATHSIG: Final = 1
+
+
+class HostProcess:
+    """Make it in the main thread. It loads its modules, and waits for `begin`.
+
+    It and its children inherit the folder's `lock`. `notify` gets its events, and None once they have all ended.
+    """
+
+    def __init__(self, lock: int, notify: Callable[["HostProcess", HostEvent | None], None]) -> None:
+        self._notify = notify
+        reading, writing = os.pipe()
+        command = [sys.executable, "-P", "-m", __name__, str(writing)]
+        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=(lock, writing))
+        os.close(writing)
+        self._reader = Thread(target=self._read, args=(reading,), daemon=True)
+        self._reader.start()
+
+    def begin(self, config: HostConfig) -> None:
+        Thread(target=self.tell, args=(config,), daemon=True).start()
+
+    def tell(self, message: HostConfig | int) -> None:
+        assert self._process.stdin is not None
+        with suppress(OSError, ValueError):
+            self._process.stdin.write(json.encode(message) + b"\n")
+            self._process.stdin.flush()
+
+    def signal(self, number: int) -> None:
+        self._process.send_signal(number)
+
+    def end(self) -> None:
+        """When this returns, no process of it can touch a file any more."""
+        self._process.kill()
+        self._reader.join()
+
+    def _read(self, file: int) -> None:
+        with open(file, "rb") as events, self._process:
+            for line in events:
+                if line.endswith(b"\n"):
+                    self._notify(self, json.decode(line, type=HostEvent))
+        self._notify(self, None)
+
+
+def main(events: int) -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # until it runs, they are the keeper's
+        signal.signal(number, signal.SIG_IGN)
+    from swapchain.cluster.host.main import Host
+
+    def announce(event: HostEvent) -> None:
+        with suppress(OSError), open(events, "wb", closefd=False) as out:
+            out.write(json.format(json.encode(event), indent=-1) + b"\n")
+
+    def pass_on_checkpoints() -> None:
+        for line in sys.stdin.buffer:
+            host.keep(int(line))
+
+    if not (config := sys.stdin.buffer.readline()).endswith(b"\n"):
+        return
+    try:
+        host = Host(json.decode(config, type=HostConfig), announce)
+        Thread(target=pass_on_checkpoints, daemon=True).start()
+        host.run()
+    except Exception as error:
+        announce(Failed(describe(error), isinstance(error, BadInput)))
+
+
+if __name__ == "__main__":
+    main(int(sys.argv[1]))
+    os._exit(0)  # an orderly exit would trip over the thread that is reading standard input

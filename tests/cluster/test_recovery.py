@@ -1,0 +1,205 @@
+"""A `run` on several machines loses some of them, and is still the same run."""
+
+import json
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from cluster.rig import SWAPCHAIN, assert_clean, until
+from cluster.test_machines import Fleet
+from cluster.test_resuming import traces
+
+from swapchain import Run as Results
+from swapchain.cluster.recovery.audit_share import read_checkpoint
+from swapchain.cluster.recovery.voter import read_votes
+from swapchain.formats.folder import RunFolder
+
+FAULTS = (
+    '{at_ms=300, do="rollback", nodes=["aspen"], to_ms=100, for_ms=50}',
+    '{at_ms=500, do="kill", nodes=["n3"], for_ms=900}',
+    '{at_ms=1100, do="wipe", nodes=["clover"], for_ms=100}',
+    '{at_ms=1600, do="rollback", nodes=["aspen"], to_ms=250, for_ms=50}',
+)
+SCENARIO = ("demo", "--set", "duration_ms=3000", "--set", f"fault=[{', '.join(FAULTS)}]")
+FIGURES = ("submitted", "delivered", "pairs_delivered", "by_hops", "wait_ms", "faults_fired", "real_faults")
+
+
+@pytest.fixture(scope="module")
+def sim(tmp_path_factory):
+    path = tmp_path_factory.mktemp("sim") / "out"
+    subprocess.run([*SWAPCHAIN, "sim", *SCENARIO, "--out", path], check=True, capture_output=True)
+    return path
+
+
+class Run(Fleet):
+    def __init__(self, rig, count, *options):
+        super().__init__(rig, count)
+        self.said = {}
+        self.options = *SCENARIO, "--checkpoint-s", "0.3", "--wait", "240", "--speed", "0.4", *options
+
+    def begin(self, *ranks, options=()):
+        for rank in ranks or range(len(self.addresses)):
+            self.start(rank, *self.options, *options)
+
+    def votes(self, rank):
+        return read_votes(self.folder(rank))
+
+    def passes(self, rank, time_ms=0, ranks=None):
+        """Wait until that machine knows of a later checkpoint, by these machines if they are given."""
+
+        def has_passed():
+            assert self.hosts[rank].poll() is None, self.hosts[rank].stdout.read()
+            kept = self.votes(rank).kept
+            return kept and kept.time > 1000 * time_ms and ranks in (None, list(kept.ranks))
+
+        until(has_passed, f"a checkpoint after {time_ms} ms")
+
+    def destroy(self, rank):
+        self.rig.kill_all(SLURM_PROCID=str(rank))
+        shutil.rmtree(self.folder(rank))
+
+    def finishes_as(self, sim, *ranks):
+        """Returns the summary, which all these hosts give."""
+        rig, merged = self.rig, {}
+        for rank in ranks:
+            self.said[rank] = rig.finish(self.hosts[rank])
+            its = traces(self.folder(rank))
+            assert not merged.keys() & its.keys()
+            assert not (self.folder(rank) / "copies").exists()
+            merged |= its
+        expected, unbroken = rig.summary(sim), traces(sim)
+        for summary in (rig.summary(self.folder(rank)) for rank in ranks):
+            assert_clean(summary)
+            assert summary["rates_trusted"] and [summary[key] for key in FIGURES] == [
+                expected[key] for key in FIGURES
+            ]
+        assert (
+            merged.keys() == unbroken.keys()
+            and [name for name in merged if merged[name] != unbroken[name]] == []
+        )
+        return summary
+
+
+@pytest.mark.parametrize("lost", [0, 2])
+def test_the_others_finish_when_a_machine_is_destroyed(rig, sim, lost):
+    run, left = Run(rig, 3), [rank for rank in range(3) if rank != lost]
+    run.begin()
+    run.passes(1, 700)
+    rig.kill_all(SLURM_PROCID=str(lost))
+    summary = run.finishes_as(sim, *left)
+    assert summary["recoveries"] >= 1
+    assert "Recoveries" in run.said[left[0]] and "Recoveries" not in run.said[left[1]]
+    assert len(Results(rig.out).requests) == summary["submitted"]  # without the lost machine's outdated files
+
+
+def test_a_machine_is_lost_before_the_first_checkpoint(rig, sim):
+    run = Run(rig, 3, "--checkpoint-s", "1000")
+    run.begin()
+    rig.deliver(1, run.folder(0))
+    run.destroy(0)
+    assert run.finishes_as(sim, 1, 2)["recoveries"] >= 1
+
+
+def test_a_second_machine_is_lost_during_the_recovery(rig, sim):
+    run = Run(rig, 5)
+    run.begin()
+    run.passes(0, 400)
+    run.destroy(1)
+    until(lambda: len(run.votes(0).plan.generation.ranks) == 4, "the others have agreed")
+    run.destroy(2)
+    run.finishes_as(sim, 0, 3, 4)
+
+
+def test_a_machine_is_lost_during_the_audit(rig, sim):
+    rig.run_first(
+        "import os, swapchain.cluster.host.audit_coordinator as audit\n"
+        "if os.environ.get('SLURM_PROCID') == '0':\n"
+        "    audit.AuditCoordinator.summary = lambda _: open('auditing', 'w') and os.read(os.pipe()[0], 1)\n"
+    )
+    run = Run(rig, 3)
+    run.begin()
+    until((rig.path / "auditing").exists, "the audit begins")
+    run.destroy(0)
+    assert run.finishes_as(sim, 1, 2)["recoveries"] >= 1
+
+
+@pytest.mark.parametrize("how", ["paused", "replaced"])
+def test_a_machine_that_returns_is_fenced_and_then_given_work(rig, sim, how):
+    run = Run(rig, 3, "--speed", "0.07")
+    run.begin()
+    run.passes(1)
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID="0") if how == "paused" else run.destroy(0)
+    run.passes(1, ranks=[1, 2])
+    rig.signal_all(signal.SIGCONT, SLURM_PROCID="0") if how == "paused" else run.begin(0)
+    run.passes(1, ranks=[0, 1, 2])
+    assert run.finishes_as(sim, 0, 1, 2)["recoveries"] >= 2
+
+
+def test_without_a_majority_a_host_waits_then_stops_and_can_be_resumed(rig, sim):
+    run = Run(rig, 2)
+    run.begin(0, options=("--wait", "20"))
+    run.begin(1)
+    run.passes(0, 400)
+    run.destroy(1)
+    awaited = f"machine 1, {run.addresses[1]}:7400"
+    rig.wait_for(lambda status: status["waiting_for"] == awaited, "it says for whom it waits", run.folder(0))
+    assert f"{awaited}, did not show up; `--resume`" in rig.finish(run.hosts[0], 3)
+    assert not (run.folder(0) / "summary.json").exists()
+    run.begin(options=("--resume",))
+    run.finishes_as(sim, 0, 1)
+
+
+@pytest.mark.parametrize(("before", "after"), [(2, 4), (5, 2), (3, 1)])
+def test_every_process_is_killed_and_the_run_goes_on_with_another_number_of_machines(rig, sim, before, after):
+    run = Run(rig, before)
+    run.begin()
+    run.passes(0, 1000)
+    time.sleep(0.2)
+    rig.kill_all()
+    kept, run = run.votes(0).kept, Run(rig, after)
+    run.begin(options=("--resume",))
+    run.finishes_as(sim, *range(after))
+    assert run.votes(0).plan.generation.time >= kept.time
+
+
+def test_sigterm_to_all_processes_keeps_a_last_checkpoint(rig, sim):
+    run = Run(rig, 3, "--checkpoint-s", "1000")
+    run.begin(options=("--speed", "0.2"))
+    rig.deliver(5, run.folder(0))
+    rig.signal_all(signal.SIGTERM)
+    for host in run.hosts.values():
+        rig.finish(host, None)
+    summary = json.loads((run.folder(0) / "summary.json").read_text())
+    assert summary["interrupted"] and not summary["node_crashes"] and not summary["real_faults"]
+    rig.expect_no_processes()
+    run.begin(options=("--resume",))
+    run.finishes_as(sim, 0, 1, 2)
+    assert run.votes(0).plan.generation.time > 0
+
+
+def test_the_live_audit_goes_on_without_the_traces_or_a_lost_machine(rig, sim):
+    rig.run_first("import swapchain.audit.schedule as schedule; schedule._ROUND_EVERY = 0.1")
+    run = Run(rig, 4, "--drop-traces", "--checkpoint-s", "1")
+    run.begin(options=("--speed", "0.015"))
+    folder = RunFolder(run.folder(1))
+    until(
+        lambda: any(t.read_bytes()[:4096] == bytes(4096) for t in folder.glob("traces/*.trace")),
+        "some are dropped",
+    )
+    run.destroy(0)
+    run.passes(1, ranks=[1, 2, 3])
+    rounds = read_checkpoint(folder)[0]
+    until(lambda: read_checkpoint(folder)[0] > rounds > 0, "the rounds go on")
+    for _ in range(2):
+        run.passes(1, run.votes(1).kept.time / 1000)
+    rig.kill_all()
+    run = Run(rig, 2, "--drop-traces", "--speed", "auto", "--resume")
+    run.begin()
+    for host in run.hosts.values():
+        rig.finish(host)
+    summary, expected = rig.summary(run.folder(1)), rig.summary(sim)
+    assert_clean(summary)
+    assert [summary[key] for key in FIGURES] == [expected[key] for key in FIGURES]
+    assert len(Results(rig.out).requests) == summary["submitted"]
