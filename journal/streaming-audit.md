@@ -61,6 +61,9 @@ lost machines, found four false violations:
 Rounds start by themselves at 2 GB of traces, or a fifth of the room. They are not held in shorter runs. The horizon is 7 s for
 `continental`, so a round in a 12 s run could check a third of it at most, on cores that the nodes need.
 
+At first, rounds then followed every ten wall seconds. But each carries all the waiting rows, 430 MB for `continental`. On four cores, ten
+seconds are 1.5 simulated ones, and most of a round was that carrying. So the next round waits for another 2 GB.
+
 No round passes the newest checkpoint. Going back to one then cuts nothing that was audited, and the audit's state needs no way back. The price is
 that traces are kept for one interval more.
 
@@ -70,3 +73,18 @@ After a drained run, one more round with no horizon frees the rest. It leaves th
 
 Stranded halves were found by going through all halves for each death: 94 CPU seconds for 12,000 kills. Each relay's half now searches
 the sorted deaths for those in its own chain's time, and the faults that held a node are searched for in the same way.
+
+## CPU time
+
+The audit of default `continental` in one process, on a loaded machine. Only the last line was timed side by side, on two cores at once.
+
+| Step | CPU s |
+|---|---|
+| Before | 24.3 |
+| Checks on columns, and entries parsed in C, from one row of SQLite for each write | 15.8 |
+| Entries read from the disks' packs, as joined runs | 14.4 |
+| The time of the last write read from a pack's header, not by opening the pack | 10.7, against 25.9 for 08233b4 |
+
+With 32 workers, a file for each table, bucket and worker made about 9,000. One file for each worker, with a shared index, cut the workers'
+system time from 13.8 and 14.0 s to 9.1 and 8.5 s (on four cores, so all figures are high). The workers are also forked once, and not for each phase.
+What is left is mostly the first two phases, in which no line takes over 4%.

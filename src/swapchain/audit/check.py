@@ -13,7 +13,7 @@ import numpy as np
 
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline.checkpoint import Round, RoundExchange, checkpoint_of
-from swapchain.audit.pipeline.exchange import Exchange, FileExchange
+from swapchain.audit.pipeline.exchange import Exchange, Spool
 from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.rows import PAIR, REQUEST, Rows, join
@@ -82,13 +82,13 @@ def last_round(
         buckets = Buckets.for_records(records, workers)
         if workers == 1 and records <= _IN_MEMORY and not earlier.rounds:
             auditor = Auditor(context, Exchange(), buckets)
-        else:
+        elif earlier.rounds:
             path = Path(stack.enter_context(_scratch(context)))
-            auditor = (
-                Round(context, earlier, RoundExchange(folder, path, earlier, last=True))
-                if earlier.rounds
-                else Auditor(context, FileExchange(path), buckets)
-            )
+            auditor = Round(context, earlier, RoundExchange(folder, path, earlier, last=True))
+        else:
+            spool = Spool(Path(stack.enter_context(_scratch(context))))
+            stack.callback(spool.remove)
+            auditor = Auditor(context, spool, buckets)
         auditor.keep_rows = keep_rows
         trace_states = stack.enter_context(Workers(auditor, totals, workers, meanwhile)).run_phases(
             trace_states

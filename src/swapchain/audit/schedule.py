@@ -11,6 +11,7 @@ MOST_BYTES: Final = 2_000_000_000  # of traces that a run keeps unasked
 LEAST_BYTES: Final = 50_000_000  # that are worth dropping, however full the disk
 _SHARE: Final = 0.2  # of the room that the traces could have. A round needs as much again.
 _ROUND_EVERY: Final = 10.0  # wall seconds, from the end of one to the start of the next
+_REST: Final = 4  # or so many times as long as the last took: each round carries all the waiting rows
 _LOOK_EVERY: Final = 1.0
 
 
@@ -19,13 +20,15 @@ class RoundSchedule:
 
     def __init__(self, folder: Path, traces: list[Path], drop: bool | None, machines: int = 1) -> None:
         self._folder, self._traces, self._machines, self._keep = folder, traces, machines, drop is False
-        self._dropping = bool(drop) or (folder / "audit" / "checkpoint").exists()
-        self._audited = self._size() if self._dropping else 0  # the traces' size as the last round began
+        self._asked, self._began = bool(drop), monotonic()
+        self._audited = (
+            self._size() if (folder / "audit").exists() else 0
+        )  # the traces' size as the last round began
         self._until, self._next_look, self._next_round = 0, 0.0, 0.0
         self.round_ended()
 
     def due(self, limit: Callable[[], int]) -> bool:
-        """Whether to start a round up to that time: after a while, or sooner if the traces have grown large."""
+        """Whether to start a round up to that time: when the traces have grown large or, if asked to, after a while."""
         if self._keep or (now := monotonic()) < self._next_look:
             return False
         self._next_look = now + _LOOK_EVERY
@@ -36,13 +39,17 @@ class RoundSchedule:
         most = min(
             MOST_BYTES / self._machines, max(_SHARE * (disk_usage(self._folder).free + new), LEAST_BYTES)
         )
-        if new < most and not (self._dropping and now >= self._next_round):
+        if new < most and not (self._asked and now >= self._next_round):
             return False
-        self._dropping, self._audited, self._until = True, size, until
+        self._began, self._audited, self._until = now, size, until
         return True
 
     def round_ended(self) -> None:
-        self._next_look, self._next_round = monotonic() + _LOOK_EVERY, monotonic() + _ROUND_EVERY
+        now = monotonic()
+        self._next_look, self._next_round = (
+            now + _LOOK_EVERY,
+            now + max(_ROUND_EVERY, _REST * (now - self._began)),
+        )
 
     def _size(self) -> int:
         size = 0

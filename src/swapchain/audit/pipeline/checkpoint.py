@@ -24,7 +24,7 @@ from msgspec import Struct, field
 
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.context import RunContext
-from swapchain.audit.pipeline.exchange import FileExchange
+from swapchain.audit.pipeline.exchange import FileExchange, Spool
 from swapchain.audit.pipeline.ledger_bucket import TABLES, LedgerBucket
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.phases import Auditor, Buckets
@@ -64,7 +64,7 @@ class Checkpoint(Struct):
     def first(cls, context: RunContext, shared: bool = False) -> "Checkpoint":
         # The run's length is not known yet, so the network's size decides the buckets.
         nodes, endpoints = len(context.names), int(context.endpoint.sum())
-        buckets = Buckets(chains=8 + nodes // 16, ledgers=1 + endpoints // 2)
+        buckets = Buckets(chains=8 + nodes // 8, ledgers=max(endpoints, 1))
         trace_states = [] if shared else [TraceState(node) for node in range(nodes)]
         return cls(FORMAT, 0, -NEVER, buckets, trace_states, PartialResult(), shared)
 
@@ -168,6 +168,14 @@ class RoundExchange(FileExchange):
         self._folder = folder
         self._latest = [earlier.rounds - 1] * (earlier.rounds > 0)
         self._shelves = earlier.shelves.copy() if last else []
+        # Machines fetch each other's files by bucket. Before any round, no checkpoint says if there are several.
+        alone = not earlier.shared and (earlier.rounds > 0 or not last)
+        self._spool = Spool(path / "spool") if alone else None
+
+    def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
+        if self._spool and not table.endswith(("-waiting", "-shelved")):
+            return self._spool.write(table, bucket, source, data)
+        super().write(table, bucket, source, data)
 
     def read(self, table: str, bucket: int) -> bytes:
         parts = []
@@ -179,6 +187,8 @@ class RoundExchange(FileExchange):
         return b"".join([*parts, *self._files(table, bucket, [])])
 
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
+        if self._spool and not rounds:
+            return [self._spool.read(table, bucket)]
         return self._folder.audit_rows(self.path, table, bucket, rounds)
 
 

@@ -1,7 +1,9 @@
 """Where one phase of the audit leaves rows for the next, sorted into buckets."""
 
 import os
+import struct
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final
 
@@ -10,6 +12,7 @@ import numpy as np
 from swapchain.audit.rows import Rows
 
 _BUFFER: Final = 8 << 20  # bytes of one table
+_PIECE: Final = struct.Struct("<16sIIQQ")  # its table, bucket, writer, offset and length
 
 
 class Exchange:
@@ -44,6 +47,46 @@ class FileExchange(Exchange):
 
     def read(self, table: str, bucket: int) -> bytes:
         return b"".join(file.read_bytes() for file in sorted((self.path / table / str(bucket)).glob("*")))
+
+
+class Spool(Exchange):
+    """Keeps the rows of one machine's processes in one file for each, with an index that they all add to.
+
+    With a file for each bucket too, 32 processes spend longer making and removing files than filling them.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._indexed = 0  # bytes that this process has read of the index
+        self._pieces: dict[tuple[bytes, int], list[tuple[int, int, int]]] = defaultdict(list)
+        path.mkdir(exist_ok=True)
+        (path / "index").touch()
+
+    def write(self, table: str, bucket: int, source: str, data: bytes) -> None:
+        with open(f"{self._path}/{os.getpid()}", "ab") as file:
+            piece = _PIECE.pack(table.encode(), bucket, os.getpid(), file.tell(), len(data))
+            file.write(data)
+        with open(f"{self._path}/index", "ab") as index:
+            index.write(piece)
+
+    def read(self, table: str, bucket: int) -> bytes:
+        with open(f"{self._path}/index", "rb") as index:
+            index.seek(self._indexed)
+            new = index.read()
+        new = new[: len(new) - len(new) % _PIECE.size]
+        self._indexed += len(new)
+        for name, number, *piece in _PIECE.iter_unpack(new):
+            self._pieces[name.rstrip(b"\0"), number].append(tuple(piece))
+        parts = []
+        for writer, offset, length in self._pieces[table.encode(), bucket]:
+            with open(f"{self._path}/{writer}", "rb", buffering=0) as file:
+                parts.append(os.pread(file.fileno(), length, offset))
+        return b"".join(parts)
+
+    def remove(self) -> None:
+        """Most of the time goes on freeing their pages, which several threads can do at once."""
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(Path.unlink, list(self._path.iterdir())))
 
 
 class Scatter:

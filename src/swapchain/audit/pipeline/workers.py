@@ -28,8 +28,10 @@ Reduction = Literal["chains", "ledgers"]
 
 
 def unread(folder: RunFolder, trace_state: TraceState) -> int:
-    trace = folder.trace(trace_state.node)
-    return max(trace.stat().st_size // SIZE - trace_state.read, 0) if trace.exists() else 0
+    try:
+        return max(folder.trace(trace_state.node).stat().st_size // SIZE - trace_state.read, 0)
+    except FileNotFoundError:
+        return 0
 
 
 def default_workers(records: int) -> int:
