@@ -34,7 +34,7 @@ _REQUEST: Final = struct.Struct("qq")  # one of those, and a process or the numb
 _ANSWER: Final = struct.Struct("qd")  # a new process or an exit code, and CPU seconds
 _MOST_CHANGES: Final = 1024  # in one answer
 _MOST_FILES: Final = 250  # in one message
-_FORKS_A_SERVER: Final = 1000  # about a second's work
+_FORKS_A_SERVER: Final = 100  # one or two tenths of a second's work
 _prctl = ctypes.CDLL(None).prctl
 _fork = ctypes.PyDLL(None, use_errno=True).fork
 
@@ -117,7 +117,7 @@ class ForkServer:
         return _send_first_command(pid, sock, command)
 
     def spawn_all(self, starts: Sequence[Start]) -> list[Child]:
-        """Thousands are forked by several more servers at once, which then leave their children to the host."""
+        """Hundreds are forked by several more servers at once, which then leave their children to the host."""
         children: dict[int, Child] = {}
         if (count := min(len(starts) // _FORKS_A_SERVER, usable_cores())) > 1:
             with self._lock:
