@@ -5,12 +5,16 @@ from typing import Final
 SLOT: Final = 8  # 64-bit cells; a whole cache line, so that nodes do not slow each other
 
 COMMANDS: Final = 0  # written by the host: how many commands it has sent to this incarnation
-ASK_SETTLED: Final = 1  # written by the host: the run is draining, so SETTLED is wanted
-SETTLED: Final = 2  # it had nothing left to do at the end of its last turn
+ASK_SETTLED: Final = 1  # written by the host: 0, or what SETTLED is to be about
+SETTLED: Final = 2  # that, if there was nothing left to do at the end of its last turn, and otherwise 0
 MESSAGES: Final = 3
 LATE: Final = 4
 DELIVERED: Final = 5
 MEMORIES: Final = 6  # a running mean of the memories in use, in thousandths
 POLICY_ERRORS: Final = 7
+
+# For ASK_SETTLED. Only the first is cheap enough to answer at each turn of a busy node.
+OF_CLIENTS: Final = 1  # a site's built-in ones
+OF_NODE: Final = 2
 
 COUNTS: Final = (MESSAGES, LATE, DELIVERED, POLICY_ERRORS)  # the cells that add up over a run

@@ -33,7 +33,7 @@ from swapchain.cluster.control.fork_server import Child, ForkServer
 from swapchain.cluster.host_context import HostContext
 from swapchain.formats.scenario_model import Fault
 
-_MOST_SAMPLED: Final = 1000
+_MOST_SAMPLED: Final = 40
 
 
 class Crash(NamedTuple):
@@ -64,7 +64,7 @@ class NodeProcesses:
         self._selector.register(self._bounds.alert, selectors.EVENT_READ)
         self._past: Counter[int] = Counter()  # the counts of incarnations that have ended
         self._asking = True
-        self._draining = False
+        self._ask_settled = 0
 
     @property
     def paused(self) -> set[int]:
@@ -78,7 +78,7 @@ class NodeProcesses:
             for node, its in faults.items()
         ]
         for node in faults:
-            context.slot(node)[counter_layout.ASK_SETTLED] = self._draining
+            context.slot(node)[counter_layout.ASK_SETTLED] = self._ask_settled
         children = self._fork_server.spawn_all(
             [(command, context.inboxes_for(command.node)) for command in commands]
         )
@@ -153,14 +153,28 @@ class NodeProcesses:
             self._bounds.join(self._context.places[node], time)
 
     def drain(self, stop_asking: bool) -> None:
-        """From now on, `unsettled` is kept up to date."""
-        self._draining, self._asking = True, not stop_asking
-        for node in self.alive:
-            self._context.slot(node)[counter_layout.ASK_SETTLED] = 1
-            if stop_asking and node in self._context.clients:
-                self.tell(node, StopAsking())
-            elif node in self.present:
+        """From now on, `unsettled` is kept up to date. At first it has only the sites whose clients are."""
+        self._asking = not stop_asking
+        self._ask(counter_layout.OF_CLIENTS)
+        for site in self._context.clients.keys() & self.alive if stop_asking else ():
+            self.tell(site, StopAsking())
+
+    def ask_all_if_due(self) -> bool:
+        """If the clients have just settled: from its next turn on, each node answers for all that it holds."""
+        if due := self._ask_settled == counter_layout.OF_CLIENTS and not self.unsettled():
+            self._ask(counter_layout.OF_NODE)
+        return due
+
+    def _ask(self, about: int) -> None:
+        self._ask_settled = about
+        for node in self._asked().intersection(self.alive):
+            self._context.slot(node)[counter_layout.ASK_SETTLED] = about
+            if node in self.present:
                 self._bounds.wake(self._context.places[node])
+
+    def _asked(self) -> set[int]:
+        context = self._context
+        return set(context.places if self._ask_settled == counter_layout.OF_NODE else context.clients)
 
     def wait(self, seconds: float) -> None:
         """Until there is something to `listen` to, or the nodes have reached their limit. It needs no lock."""
@@ -207,7 +221,7 @@ class NodeProcesses:
 
     def unsettled(self) -> list[int]:
         settled, places = self.column(counter_layout.SETTLED), self._context.places
-        return sorted(node for node in self.present.copy() if not settled[places[node]])
+        return sorted(n for n in self._asked() & self.present if settled[places[n]] != self._ask_settled)
 
     def awake(self) -> list[int]:
         nodes = list(self._context.places)
@@ -216,15 +230,21 @@ class NodeProcesses:
     def memory_mb(self) -> float:
         """The proportional set sizes of the host and its children, which count a shared page once.
 
-        Reading one takes milliseconds, so of thousands of nodes only every so many are read.
+        Reading one takes milliseconds, so a sample stands for many relays, and another for many sites.
+        Each is spread evenly from the quietest to the busiest.
         """
-        sites = self._context.clients
-        nodes = [child.pid for _, child in sorted(self.alive.copy().items(), key=lambda e: e[0] in sites)]
-        sample = nodes[:: 1 + len(nodes) // _MOST_SAMPLED]
-        others = {os.getpid(), *self._fork_server.pids()}.difference(nodes)
+        context, alive, messages = self._context, self.alive.copy(), self.column(counter_layout.MESSAGES)
+        nodes = sorted(alive, key=lambda node: messages[context.places[node]])
+        sites = [alive[node].pid for node in nodes if node in context.clients]
+        relays = [alive[node].pid for node in nodes if node not in context.clients]
+        others = list({os.getpid(), *self._fork_server.pids()}.difference(sites, relays))
         with ThreadPoolExecutor(8) as pool:
-            of_nodes = sum(pool.map(_pss_kb, sample)) * len(nodes) / max(len(sample), 1)
-            return (of_nodes + sum(pool.map(_pss_kb, others))) / 1024
+            total = float(sum(pool.map(_pss_kb, others)))
+            for pids in filter(None, (sites, relays)):
+                count = min(len(pids), _MOST_SAMPLED)
+                sample = [pids[(2 * number + 1) * len(pids) // (2 * count)] for number in range(count)]
+                total += sum(pool.map(_pss_kb, sample)) * len(pids) / count
+        return total / 1024
 
     def _became_present(self, node: int, time: int) -> None:
         """It has been started or continued. After an outside SIGCONT it has already run for a moment."""

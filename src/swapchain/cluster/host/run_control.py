@@ -144,10 +144,11 @@ class RunController:
     def _check_drain(self) -> None:
         """No node here is at work, so what they say of themselves is true of one and the same time."""
         own, now, base_timeout = self._membership.state, self._time.reached(), self._network.base_timeout
+        widened = self._processes.ask_all_if_due()
         if self._drain is None:
             own.phase, self._drain = "draining", Drain(self._network, now)
             self._processes.drain(stop_asking=own.closing)
-        else:
+        elif not widened:
             own.settled_since = NEVER if self._processes.unsettled() else min(own.settled_since, now)
         own.reported, own.healing = now, self._injector.healing()
         present = self._membership.present()
@@ -162,7 +163,7 @@ class RunController:
         # Machines that share no link are at different times, so each uses up its own allowance.
         self.over = own.done and (settled or all(s.done for s in states))
         upcoming = min(self._context.bounds.earliest(), self._injector.schedule.next_time())
-        idle = own.settled_since == NEVER or own.healing
+        idle = (own.settled_since == NEVER and not widened) or own.healing
         self._next_check = max(now + base_timeout, min(upcoming, self._drain.deadline()) if idle else 0)
 
     def _count_deliveries(self) -> None:

@@ -60,5 +60,7 @@ class HostLink:
             if len(site.refusal_notes) > self._reasons:
                 self._reasons = len(site.refusal_notes)
                 self._pipe.send(Refusals(site.refusal_notes))
-        if counters[slot + counter_layout.ASK_SETTLED]:
-            counters[slot + counter_layout.SETTLED] = int(runtime.settled())
+        if asked := counters[slot + counter_layout.ASK_SETTLED]:
+            of_clients = asked == counter_layout.OF_CLIENTS
+            settled = (site is None or site.settled()) and (of_clients or runtime.settled())
+            counters[slot + counter_layout.SETTLED] = asked if settled else 0
