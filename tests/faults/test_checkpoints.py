@@ -98,7 +98,7 @@ def test_killed_at_random_moments_with_circuits_loss_and_faults(tmp_path):
     assert "Going on from the checkpoint at" in swapchain("sim", "--resume", out)
     assert "all five promises held" in unbroken.communicate()[0]
     assert_same(out, tmp_path / "unbroken")
-    assert not checkpoints.path.exists()
+    assert not checkpoints.path.exists() and RunFolder(out).facts().recoveries == 4
 
 
 @pytest.mark.parametrize("seed", range(40))

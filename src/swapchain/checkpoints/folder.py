@@ -71,6 +71,15 @@ class Checkpoints:
         except FileNotFoundError:
             return 0
 
+    def resumes(self) -> int:
+        """How often `--resume` has gone back, on one machine."""
+        file = self.path / "resumes"
+        return int(file.read_bytes()) if file.exists() else 0
+
+    def count_resume(self) -> None:
+        self.path.mkdir(exist_ok=True)
+        write_durably(self.path / "resumes", b"%d" % (self.resumes() + 1))
+
     def saved(self, time: int, name: str) -> Path:
         return self.path / str(time) / name
 

@@ -73,7 +73,9 @@ def resume(
         if is_finished(folder):
             checkpoints.close(True)
         else:
-            (checkpoints.load() or Simulation(planner, folder, checkpoints)).run(progress, drop_traces)
+            simulation = checkpoints.load() or Simulation(planner, folder, checkpoints)
+            checkpoints.files.count_resume()
+            simulation.run(progress, drop_traces)
 
 
 @contextmanager
@@ -123,6 +125,7 @@ class Simulation:
         progress = progress if drop_traces is False else self._with_live_audit(progress, drop_traces)
         if self._now:  # it has been loaded
             self._began = time.monotonic()
+        facts.recoveries = checkpoints.files.resumes() if checkpoints else 0
         facts.startup_wall_s = time.monotonic() - self._began
         try:
             with checkpoints.taking_signals() if checkpoints else nullcontext():

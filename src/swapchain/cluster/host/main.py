@@ -14,6 +14,7 @@ from typing import Final
 
 from msgspec import Raw
 
+from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Machine, Running, Starting
@@ -73,6 +74,8 @@ class Host:
         folder = RunFolder(Path(config.folder)) if config.generation else occupy(config)
         self._context = context = HostContext(folder, config, stopped)
         self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
+        if self._resumed and not config.generation:
+            Checkpoints(folder).count_resume()
         self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
         scenario = config.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
@@ -333,7 +336,8 @@ class Host:
             counter_layout.POLICY_ERRORS
         )
         facts.first_policy_error = troubles.first_policy_error
-        facts.recoveries = self._config.generation.recoveries if self._config.generation else 0
+        generation = self._config.generation
+        facts.recoveries = generation.recoveries if generation else self._checkpointer.files.resumes()
         facts.load_stopped = self._controller.load_stopped
         facts.messages, facts.late_messages = (
             processes.total(counter_layout.MESSAGES),
