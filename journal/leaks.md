@@ -10,6 +10,7 @@ an overloaded crowd. Compiled runs then showed the resident size, and a real `ru
 | Decoded timetables | Each restart and detour makes new ones, up to 4,096 a node. On `continental` with a fault a second: 24,600 at 4 s, 38,800 at 40 s | Two generations, by time of last use |
 | The numbers that a lossy link has missed | Up to 2,048 for each end of a link, however old | Only those within the window |
 | Dead nodes under `sim` | All of them. The demo with a fault a second: 38 MB at 20 s, 55 MB at 200 s | 41 and 46 MB |
+| The live audit's rounds under `sim`, whose arrays are in cycles | 302 MB after the first round, 915 MB after 14. Collecting alone: 200 to 350 MB | 110 to 115 MB, with `malloc_trim` |
 | The write log, in a restarted site | It decoded both laps of all sites' writes | It keeps its own, of the unmoved laps |
 | A disk's cache of decoded entries | 4,000 entries, kept for good after a restart | Dropped as they are read |
 | Keys of ended requests | Up to 200,000 a ledger | None: see [long ledgers](long-ledgers.md) |
@@ -21,8 +22,11 @@ what it left. New roles and passing time both count towards it.
 keeps the size at what is in use.
 
 **Calling the collector was not enough** for dead nodes. It does not see into mypyc's `acyclic` objects, so a `Job` that refers to its routes, and through them to the node, looks like an outside holder of all of it.
-`NodeRuntime.dismantle` cuts the two ways back. The next collection frees the node and its jobs, and the one after that frees the rest. We first took that delay for a leak.
+`NodeRuntime.dismantle` cuts the ways back. Circuits added a third within the hour, which the test caught. The next collection frees the node and its jobs, and the one after that frees the rest. We first took that delay for a leak.
 
-Nothing grew without faults or loss, other than the roles.
+Nothing in a node grew without faults or loss, other than the roles.
+
+In a `run` of `continental` for 60 s, with a fault a second and 1.5 million requests, the sites' private memory was 1,373 MB at 6 s and 1,401 MB at 44 s, and the relays' 4,193 and
+4,192 MB. The host stayed at 18 MB and the mover at 35. The only steps came with checkpoints: 3 MB a node at the first, and 0.2 MB at 48 s, which we take to be the second.
 
 `tests/test_flat_memory.py` counts Python's allocated blocks, because `gc.get_objects` misses just those `acyclic` objects. It leaves the nodes' own allocator off, whose blocks are not counted.

@@ -1,12 +1,16 @@
 """Nodes run without the garbage collector, for hours. So the number of live objects must stop growing."""
 
+import gc
 import subprocess
 import sys
 
 import pytest
+from audit.test_streaming import with_rounds
 from planted import bug, plant
 
 from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.scenario.load import load_scenario
+from swapchain.sim.simulation import simulate
 
 _COUNT = """
 import gc, pathlib, sys
@@ -64,3 +68,17 @@ def test_it_grows_if_a_busy_node_can_fall_behind_with_pruning(tmp_path):
         "", "", RelayNode.prune, "self._prune_size = 2 * len(self.roles)", "self._prune_size = 1 << 40"
     )
     assert growth(tmp_path, "a busy line", plant(leak, tmp_path)) > 3 * SLACK
+
+
+def test_the_audit_of_a_running_simulation_leaves_no_garbage(tmp_path, monkeypatch):
+    with_rounds(monkeypatch, 200_000)
+    found = []
+
+    def look(now, delivered):
+        found.append(gc.collect())
+
+    folder = simulate(
+        load_scenario(None, ["duration_ms=1000", "fault=[]"]), tmp_path / "run", look, drop_traces=True
+    )
+    assert (folder.path / "audit" / "checkpoint").exists()
+    assert sum(found[1:]) < 20
