@@ -11,7 +11,7 @@ The figures are Cachegrind's counts for `line8` under `greedy` with `swap_succes
 |---|---|
 | Before | 4.01 million |
 | A half is one object, from its herald to the end of its segment. Sides count in machine words, and keep no lists or dicts. A built-in policy is not asked while a side is empty | 2.49 million |
-| A built-in policy is shown only the segments that it could swap, and is asked only if both sides have one | Not counted yet |
+| A built-in policy is shown only the segments that it could swap, and is asked only if both sides have one | 1.68 million |
 
 Neither step changes behaviour. The first left the traces of three runs the same to the byte, with loss, wiped disks, clock error and three orders.
 

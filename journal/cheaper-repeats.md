@@ -47,3 +47,7 @@ Without jitter, a repeat that follows its own first sending is certain to be dro
 | Needless repeats are dropped as they arrive | About 80 fewer entries in the event queue |
 
 Together they took a request from 492 to 360 µs of CPU, in runs side by side on a busy machine.
+
+Second commits also went from three copies to two, so we tried loss and crashes together: 1% loss while 200 relays die. Three seeds had 291 one-sided pairs before and
+283 after, at 23,414 and 23,402 requests a second. The p99 wait was 936 and 958 ms, but admission also changed between those builds. Circuits on `line8` with swaps of 0.5
+went from 646 hops a request to 480, at 230 a second and with no one-sided pair either way.
