@@ -4,6 +4,7 @@ A command's module imports what is heavy inside the command, so that `--help` st
 """
 
 import errno
+import gc
 import os
 import sys
 import traceback
@@ -79,3 +80,5 @@ def main() -> None:
         # Python's own status for a crash, 1, would read as a broken promise.
         too_long = isinstance(error, OSError) and error.errno == errno.ENAMETOOLONG
         sys.exit(2 if too_long or isinstance(error, BadInput) else 3)
+    finally:
+        gc.freeze()  # or Python would search every module for garbage on its way out

@@ -1,6 +1,7 @@
 """`swapchain run`, `up` and `host`: the commands that start real processes."""
 
 from contextlib import suppress
+from importlib import import_module
 from pathlib import Path
 from time import monotonic
 from typing import TYPE_CHECKING, Annotated, NoReturn
@@ -25,6 +26,7 @@ from swapchain.cli.options import (
     only_resume,
     out_folder,
 )
+from swapchain.cluster.host_command import early_host
 from swapchain.errors import BadInput, RunFailed
 
 if TYPE_CHECKING:
@@ -57,34 +59,40 @@ def run(
 ) -> None:
     """Run a scenario with one real process for each node, and audit it."""
     started = monotonic()
-    from swapchain.cli.progress import ProgressLine
-    from swapchain.cli.summary import say_how_to_resume
-    from swapchain.cluster.config import HostConfig
-    from swapchain.cluster.launcher import Launcher
-    from swapchain.cluster.run_dir import is_used, new_key, read_cluster_info
-    from swapchain.formats.folder import RunFolder
-    from swapchain.scenario.load import load_scenario
+    with early_host(hosts is None and resume is None) as early:
+        from concurrent.futures import ThreadPoolExecutor
 
-    machines = _machines(hosts)
-    options = _options(speed, False, drop_traces, checkpoint_s)
-    if resume is None:
-        scenario, resume_at = load_scenario(source, overrides or ()), None
-        path = out_folder(out, scenario.name)
-        if is_used(path):
-            raise BadInput(f"{path}: holds another run, and is never overwritten; choose another --out")
-    else:
-        only_resume(source, out, overrides)
-        if not machines and is_used(resume) and (before := read_cluster_info(resume)).rank is None:
-            machines = before.machines
-        path, scenario = resume, _scenario_to_resume(resume)
-        resume_at = 0 if machines else _where_to_resume(resume)  # keepers find theirs
-    config = HostConfig(
-        str(path), scenario, options, new_key(), machines, join_timeout=wait, resume_at=resume_at
-    )
+        from swapchain.cli.progress import ProgressLine
+        from swapchain.cluster.config import HostConfig
+        from swapchain.cluster.launcher import Launcher
+        from swapchain.cluster.run_dir import is_used, new_key, read_cluster_info
+        from swapchain.formats.folder import RunFolder
+        from swapchain.scenario.load import load_scenario
+
+        machines = _machines(hosts)
+        options = _options(speed, False, drop_traces, checkpoint_s)
+        if resume is None:
+            scenario, resume_at = load_scenario(source, overrides or ()), None
+            path = out_folder(out, scenario.name)
+            if is_used(path):
+                raise BadInput(f"{path}: holds another run, and is never overwritten; choose another --out")
+        else:
+            only_resume(source, out, overrides)
+            if not machines and is_used(resume) and (before := read_cluster_info(resume)).rank is None:
+                machines = before.machines
+            path, scenario = resume, _scenario_to_resume(resume)
+            resume_at = 0 if machines else _where_to_resume(resume)  # keepers find theirs
+        config = HostConfig(
+            str(path), scenario, options, new_key(), machines, join_timeout=wait, resume_at=resume_at
+        )
     launcher = Launcher(config, ssh, started)
-    launcher.start(range(len(machines) or 1))
-    with ProgressLine(scenario.duration_ms, path) as line:
+    launcher.start(range(len(machines) or 1), early)
+    with ThreadPoolExecutor(1) as pool, ProgressLine(scenario.duration_ms, path) as line:
+        loaded = pool.submit(import_module, "swapchain.cli.summary")  # with NumPy, while the nodes start
         summary = launcher.until_finished(line.show_hosts)
+    loaded.result()
+    from swapchain.cli.summary import say_how_to_resume
+
     try:
         conclude(path, summary, started)
     finally:

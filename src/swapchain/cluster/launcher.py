@@ -18,14 +18,13 @@ from typing import Final, NoReturn
 from msgspec import DecodeError, json
 from msgspec.structs import replace
 
-from swapchain import __version__
 from swapchain.cluster.config import Failed, Finished, HostConfig, HostEvent, Listening, Running, Starting
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.host_command import HOST_ARGUMENTS, start_host
 from swapchain.cluster.run_dir import ClusterInfo, open_folder, write_cluster_info
 from swapchain.errors import BadInput, RunFailed
 
-_HOST: Final = ("-P", "-m", "swapchain.cluster", __version__)
 _POLL_EVERY: Final = 0.25  # wall seconds
 
 
@@ -53,14 +52,15 @@ class Launcher:
         self._interrupted = Event()
         self._summary: bytes | None = None
 
-    def start(self, ranks: Sequence[int]) -> None:
+    def start(self, ranks: Sequence[int], early: subprocess.Popen[bytes] | None = None) -> None:
+        """A run on this machine alone may have its host started `early`."""
         config = self._config
         if config.machines:
             open_folder(self._path, config.scenario, config.machines, None, config.resume_at is not None)
             write_cluster_info(self._path, ClusterInfo(config.machines, config.options, None), config.key)
             (self._path / "summary.json").unlink(missing_ok=True)
         for rank in ranks:
-            self._start_host(rank)
+            self._start_host(rank, early)
 
     def until_running(self, progress: Callable[[list[HostStatus]], None]) -> None:
         try:
@@ -89,19 +89,16 @@ class Launcher:
         for process in self._processes.values() if self._config.machines else ():
             process.terminate()  # only ssh: the host has no terminal to lose
 
-    def _start_host(self, rank: int) -> None:
+    def _start_host(self, rank: int, early: subprocess.Popen[bytes] | None) -> None:
         config = replace(self._config, rank=rank, folder=str(self._path.absolute()))
-        command = [sys.executable, *_HOST]
         if config.machines:
             machine = config.machines[rank]
             config.folder += f"/host-{rank}"
-            remote_command = f"{_quote_path(machine.python or sys.executable)} {shlex.join(_HOST)}"
-            command = [*self._ssh, "--", machine.ssh or machine.address, f"exec {remote_command}"]
-        # In its own session, so that Ctrl-C and a closed terminal reach only the launcher.
-        process = self._processes[rank] = subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-            start_new_session=True,
-        )  # fmt: skip
+            remote_command = f"{_quote_path(machine.python or sys.executable)} {shlex.join(HOST_ARGUMENTS)}"
+            process = start_host([*self._ssh, "--", machine.ssh or machine.address, f"exec {remote_command}"])
+        else:
+            process = early or start_host()
+        self._processes[rank] = process
         config.elapsed = monotonic() - self._started
         Thread(target=self._write_to_host, args=(process, config), daemon=True).start()
         Thread(target=self._read_from_host, args=(process, rank), daemon=True).start()

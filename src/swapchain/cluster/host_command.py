@@ -1,0 +1,32 @@
+"""The command that starts a host. This module is quick to load, so that a host can load its own in the meantime."""
+
+import subprocess
+import sys
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Final
+
+from swapchain import __version__
+
+HOST_ARGUMENTS: Final = ("-P", "-m", "swapchain.cluster", __version__)  # for Python
+
+
+def start_host(command: Sequence[str] = (sys.executable, *HOST_ARGUMENTS)) -> subprocess.Popen[bytes]:
+    """It does nothing until it has its config. It has its own session, so Ctrl-C and a closed terminal miss it."""
+    return subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+        start_new_session=True,
+    )  # fmt: skip
+
+
+@contextmanager
+def early_host(wanted: bool) -> Iterator[subprocess.Popen[bytes] | None]:
+    """A host on this machine, for a launcher that is yet to be made. It is ended if the block fails."""
+    process = start_host() if wanted else None
+    try:
+        yield process
+    except BaseException:
+        if process is not None:
+            with process:
+                process.kill()
+        raise
