@@ -27,7 +27,7 @@ from msgspec import json, msgpack
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync, write_durably
-from swapchain.files.space import with_reserve
+from swapchain.files.space import extend, with_reserve
 from swapchain.storage.store import NumberedWrite, Store
 
 FORMAT: Final = 1
@@ -53,9 +53,22 @@ def cuts_file(disks: Path) -> Path:
 
 
 def create(disks: Path, size: int) -> None:
-    """Make an empty log. Its blocks are written now, so that a later sync has no metadata to write."""
+    """Make an empty log."""
+    allocate(disks, size)
+    fill(disks, size)
+
+
+def allocate(disks: Path, size: int) -> None:
+    """The quick half of `create`. The log has its room, and can be read, but must not be written before `fill`."""
     for lap in (0, 1):
-        with lap_file(disks, lap).open("xb", buffering=BLOCK) as file:
+        with lap_file(disks, lap).open("x+b") as file:
+            extend(file.fileno(), size)
+
+
+def fill(disks: Path, size: int) -> None:
+    """Write the blocks now, so that a later sync has no metadata to write."""
+    for lap in (0, 1):
+        with lap_file(disks, lap).open("r+b", buffering=BLOCK) as file:
             for _ in range(size // BLOCK):  # larger writes would make larger pages in the kernel's cache
                 file.write(_ZEROS)
         sync(lap_file(disks, lap))
@@ -170,10 +183,12 @@ def move(disk: Path, writes: list[NumberedWrite], pack: bool = True) -> int:
 
 
 def move_all(
-    logged: dict[int, list[NumberedWrite]], move_one: Callable[[int, list[NumberedWrite]], object]
+    logged: dict[int, list[NumberedWrite]],
+    move_one: Callable[[int, list[NumberedWrite]], object],
+    sites_a_thread: int = _SITES_A_THREAD,
 ) -> None:
     """Call `move_one` for each site. A move waits for three syncs, so with many sites several are under way at once."""
-    with ThreadPoolExecutor(min(1 + len(logged) // _SITES_A_THREAD, _MOST_THREADS)) as pool:
+    with ThreadPoolExecutor(min(1 + len(logged) // sites_a_thread, _MOST_THREADS)) as pool:
         list(pool.map(move_one, logged, logged.values()))
 
 
@@ -190,7 +205,7 @@ def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> Non
 def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> None:
     """Move the rest of a log that nobody is writing, if there is one, and delete it. Somebody waits for that."""
     logged = LogReader(disks, unmoved).read()
-    move_all(logged, lambda site, writes: with_reserve(partial(move, disk_of(site), writes, False)))
+    move_all(logged, lambda site, writes: with_reserve(partial(move, disk_of(site), writes, False)), 1)
     for file in (lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)):  # the cuts must outlast the laps
         with suppress(FileNotFoundError):
             file.unlink()

@@ -239,10 +239,9 @@ class Host:
 
     def _start(self, fresh: bool) -> None:
         processes, membership = self._processes, self._membership
-        self._write_log.start()
         for manifest in self._resumed.earlier if self._resumed else ():
             processes.carry_on(manifest.counters)
-        with self._lock:
+        with self._write_log.starting(), self._lock:
             self._injector.start_nodes(fresh, self._resumed)
         starting = set(processes.booting)
         while starting and not membership.state.interrupted:

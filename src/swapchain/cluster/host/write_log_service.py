@@ -2,6 +2,9 @@
 
 import os
 import sqlite3
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from time import monotonic
 
@@ -38,9 +41,15 @@ class WriteLogService:
         """Before anything else touches the disks: take in the log that a killed host has left."""
         self._remove()
 
-    def start(self) -> None:
+    @contextmanager
+    def starting(self) -> Iterator[None]:
+        """Sites may be started inside this. Their writes wait until its end."""
         self._folder.raise_format()  # an older swapchain would overlook the log
-        write_log.create(self._folder.disks, self._lap_size)
+        write_log.allocate(self._folder.disks, self._lap_size)
+        with ThreadPoolExecutor(1) as pool:
+            filled = pool.submit(write_log.fill, self._folder.disks, self._lap_size)
+            yield
+        filled.result()
         self._appender.start()
         self._mover.start()
 
