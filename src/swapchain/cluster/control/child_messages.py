@@ -34,8 +34,12 @@ class Save(Struct, tag=True):
     time: int
 
 
+class LoadAudit(Struct, tag=True):
+    """The first command to a process that loads the audit's modules, and then waits for `RunFinalAudit`."""
+
+
 class RunFinalAudit(Struct, tag=True):
-    """The first command to a process that audits the run, or leads these ranks in that."""
+    """Audit the run, or lead these ranks in that."""
 
     ranks: list[int]
     started: float  # on the monotonic clock
@@ -109,6 +113,7 @@ Command = (
     | Faults
     | StopAsking
     | Save
+    | LoadAudit
     | RunFinalAudit
     | RunAuditPhase
     | RunLiveAuditRound

@@ -26,7 +26,12 @@ from swapchain.cluster.control.api import (
     PhaseRequest,
     PhaseResult,
 )
-from swapchain.cluster.control.child_messages import RunAuditPhase, RunFinalAudit, RunLiveAuditRound
+from swapchain.cluster.control.child_messages import (
+    LoadAudit,
+    RunAuditPhase,
+    RunFinalAudit,
+    RunLiveAuditRound,
+)
 from swapchain.cluster.control.fork_server import Child, ForkServer
 from swapchain.cluster.control.heartbeat import STARTING, Membership
 from swapchain.cluster.host_context import HostContext
@@ -61,6 +66,7 @@ class AuditCoordinator:
         self._summary = b""
         self._finished = Event()
         self._round: Child | None = None
+        self._loaded: Child | None = None
         self._reached = 0
         self._mapped = ""  # the attempt whose rows this incarnation has made, and still has
         self._phase_lock = Lock()
@@ -102,6 +108,12 @@ class AuditCoordinator:
         leads = self._context.config.rank == self._context.ranks[0]
         if leads and self._round is None and self._schedule.due(lambda: self._complete_until):
             self._round = self._fork_server.spawn(RunLiveAuditRound(self._complete_until))
+
+    def prepare(self) -> None:
+        """Let the process that will lead the audit load its modules, while the nodes are ended."""
+        if self._ranks()[0] == self._context.config.rank:
+            with suppress(RunFailed):  # there is room for more processes once the nodes are gone
+                self._loaded = self._fork_server.spawn(LoadAudit())
 
     def publish_input(self, facts: EngineFacts) -> None:
         """The nodes have stopped. The counts of the folder's earlier uses are added to this one's."""
@@ -184,7 +196,7 @@ class AuditCoordinator:
         """Until there is a summary, or the ranks change. An attempt also fails if a former leader's interferes."""
         for delay in (*(_RETRY_AFTER if len(ranks) > 1 else ()), None):
             try:
-                child = self._fork_server.spawn(RunFinalAudit(ranks, self._started))
+                child = self._start_audit(RunFinalAudit(ranks, self._started))
                 while not child.pipe.has_message():
                     if self._outdated(ranks, _POLL_EVERY):
                         return self._kill(child)
@@ -197,6 +209,15 @@ class AuditCoordinator:
                     return
                 if delay is None:
                     self.give_up(error)
+
+    def _start_audit(self, command: RunFinalAudit) -> Child:
+        child, self._loaded = self._loaded, None
+        if child is not None:
+            with suppress(ConnectionError):
+                child.pipe.send(command)
+                return child
+            self._fork_server.reap(child)  # it has died while it waited
+        return self._fork_server.spawn(command)
 
     def _outdated(self, ranks: list[int], seconds: float) -> bool:
         """Whether the audit by these ranks has become needless within that time."""

@@ -12,6 +12,7 @@ from swapchain.cluster.control.child_messages import (
     ChildPipe,
     Done,
     KeepMirrors,
+    LoadAudit,
     MoveWrites,
     RunAuditPhase,
     RunFinalAudit,
@@ -44,14 +45,16 @@ def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None
     elif isinstance(command, MoveWrites):
         pipe.send(Done())
         move_laps(context.folder, context.slots)
-    elif isinstance(command, RunFinalAudit | RunAuditPhase | RunLiveAuditRound):
+    elif isinstance(command, LoadAudit | RunFinalAudit | RunAuditPhase | RunLiveAuditRound):
         from swapchain.cluster.audit import final, rounds  # with NumPy, which no node needs
 
+        if isinstance(command, LoadAudit):
+            command = pipe.receive()
         if isinstance(command, RunLiveAuditRound) or (
             isinstance(command, RunAuditPhase) and command.request.until
         ):
             pipe.send(Done(rounds.run_command(context, command)))
-        else:
+        elif isinstance(command, RunFinalAudit | RunAuditPhase):
             pipe.send(Done(final.run_command(context, command)))
 
 

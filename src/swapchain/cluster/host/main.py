@@ -308,24 +308,32 @@ class Host:
         facts.refusal_notes |= processes.refusal_notes
         return facts
 
+    def _close_disks(self) -> None:
+        """Closing a ledger moves SQLite's log into its file. That takes room, and can be done without."""
+        self._write_log.stop()
+        disks = () if announced_full() else self._context.disks().values()
+        unclosed = [disk for disk in disks if Path(f"{disk}-wal").exists() or not disk.exists()]
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda disk: with_reserve(partial(Store, disk)).close(), unclosed))
+
     def _close(self) -> None:
         processes, facts, folder = self._processes, self._facts, self._context.folder
         facts.interrupted = self._membership.state.interrupted
         self._membership.state.phase = "auditing"
         self._membership.send_now()
         self._checkpointer.close()
-        with self._lock:
-            self._injector.active = False
-            processes.pause(list(processes.alive))  # sampling their memory takes a while
-            facts.end = self._time.stop()
-            facts.peak_memory_mb = max(facts.peak_memory_mb, processes.memory_mb())
-            processes.kill(list(processes.alive))
-        self._write_log.stop()
         with ThreadPoolExecutor(8) as pool:
+            with self._lock:
+                self._injector.active = False
+                processes.pause(list(processes.alive))  # sampling their memory takes a while
+                facts.end = self._time.stop()
+                facts.peak_memory_mb = max(facts.peak_memory_mb, processes.memory_mb())
+                self._audit_coordinator.prepare()
+                processes.kill([node for node in processes.alive if node in self._context.clients])
+                disks_closed = pool.submit(self._close_disks)  # which mostly waits for syncs
+                processes.kill(list(processes.alive))
             list(pool.map(lambda node: seal(folder.trace(node), facts.end), self._context.places))
-            # Closing a ledger moves its log into its file. That takes room, and can be done without.
-            disks = map(folder.disk, () if announced_full() else self._context.clients)
-            list(pool.map(lambda disk: with_reserve(partial(Store, disk)).close(), disks))
+            disks_closed.result()
         usage = resource.getrusage(resource.RUSAGE_SELF)
         troubles = self._troubles()
         facts.speed, facts.node_crashes = self._time.measured_speed(), self._injector.real.crashes
