@@ -42,13 +42,17 @@ class MemoryDemand:
 
 
 class Calendar:
-    """A relay with eight or more keeps about a sixteenth of its memories unbooked, for extra tries and late rounds."""
+    """A relay with eight or more keeps about a sixteenth of its memories unbooked, for extra tries and late rounds.
 
-    def __init__(self, memories: int, slot: int, relay: bool) -> None:
+    A site overbooks by as much. Its bookings are rounded outwards, and what aborts give back comes too late to be used.
+    """
+
+    def __init__(self, memories: int, slot: int, relay: bool, site: bool = False) -> None:
         self.reach: i64 = _MOST_SLOTS * slot  # how far ahead it can go
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
         self._unbooked: i64 = memories // 8 * _WHOLE // 2 if relay else 0
+        self._overbooked: i64 = memories // 16 * _WHOLE if site else 0
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
         self._tolerance: i64 = memories // 8 * _WHOLE
@@ -64,7 +68,7 @@ class Calendar:
         self._advance_to(now // self._slot)
         segments, start = demand.segments, (soonest + self._slot - 1) // self._slot
         # Wide bookings leave gaps enough by themselves.
-        unbooked = max(self._unbooked - demand.surplus, 0)
+        unbooked = max(self._unbooked - demand.surplus, 0) - (0 if demand.surplus else self._overbooked)
         spare = unbooked - self._leeway if urgent else unbooked
         at: i64 = 0
         while at < len(segments):

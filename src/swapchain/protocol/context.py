@@ -28,7 +28,8 @@ class NodeContext:
         self.pool: Final = MemoryPool(device, network.memories[me])
         # A slot that is finer than the clocks would only cost time.
         self.slot = network.on_tick(max(network.slot, network.clock_error // 2))
-        self.calendar: Final = Calendar(network.memories[me], self.slot, not network.is_endpoint[me])
+        site = network.is_endpoint[me]
+        self.calendar: Final = Calendar(network.memories[me], self.slot, not site, site)
         self.circuit_calendar: Final = CircuitCalendar(
             self.calendar, network.memories[me], self.slot, network.base_timeout
         )

@@ -13,6 +13,8 @@ from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.packed_entry import write_array_head, write_frame_head
 
+_LARGE_GROUP: Final = 3  # ledgers. So many are worth a write, which then starts one write's time sooner
+
 
 class WriteBatcher(Timer):
     def __init__(self, context: NodeContext) -> None:
@@ -36,8 +38,9 @@ class WriteBatcher(Timer):
     def flush(self, now: int) -> None:
         if not len(self._waiting) or len(self._in_flight):
             return
-        if now < self._next_write:
-            self._context.runtime.set_timer_by(self, self._next_write)
+        due = self._next_write - (self._context.network.disk if len(self._waiting) >= _LARGE_GROUP else 0)
+        if now < due:
+            self._context.runtime.set_timer_by(self, due)
             return
         self._in_flight, self._waiting = self._waiting, self._in_flight
         frames, count = BytesWriter(), 0

@@ -44,6 +44,10 @@ _CAUTION_UP: Final = 0.06
 _CAUTION_DOWN: Final = 0.002
 _LONGEST_PAUSE: Final = 8.0  # deadlines
 _MOST_CAUTION: Final = 3.0
+_MISS: Final = (
+    16  # deadlines for which a pressing request that expired is remembered. 32 in time make up for it
+)
+_MOST_MISSES: Final = 3
 _OVERDUE: Final = 4  # base timeouts after its deadline; a request ends later only if the sites were cut off
 
 
@@ -56,6 +60,7 @@ class Admission:
         self._mine = 0  # open requests that were submitted here
         self._my_pairs = 0
         self._my_pressing_pairs = 0  # of requests that had far less time than those that they found
+        self._misses_until = 0  # when the pressing requests that expired will be forgotten
         self._pressing: Final[set[int]] = set()
         self._allowed = 0  # summed over all open requests, as is the next
         self._priorities = 0.0
@@ -95,6 +100,8 @@ class Admission:
         if self._my_pressing_pairs and job.id in self._pressing:
             self._pressing.remove(job.id)
             self._my_pressing_pairs -= job.pairs
+            owed = _MISS * allowed if job.outcome == EXPIRED else -allowed // 2
+            self._misses_until = max(self._misses_until, now) + owed
         queued = backlog > allowed // 2
         outage = stamp_of(job.id) < self._reset_at or now - job.deadline > _OVERDUE * self._base_timeout
         crowded_out = job.outcome == EXPIRED and not outage and (queued or silence < allowed // 2)
@@ -222,7 +229,7 @@ class Admission:
             # The other end's pairs show what a trial would. Its load must not keep this end out altogether.
             limit = max(limit, _NEWCOMER * allowed)
         if self._forecast(now, applicant) * self._caution <= min(
-            limit * max(weight, 1.0), _MOST_OF_REST * left * min(weight, 1.0)
+            limit * max(weight / 2, 1.0), _MOST_OF_REST * left * min(weight, 1.0)
         ):
             return True
         if applicant.pairs * applicant.route.least_gap > allowed:
@@ -254,9 +261,10 @@ class Admission:
         return 4 * allowed * self.forecast.requests < self._allowed
 
     def _pairs_before(self, applicant: Applicant) -> int:
-        """A small request with far less time than the open ones will pass them in the queue."""
-        small = applicant.pairs <= FREE_PAIRS
-        return self._my_pressing_pairs if small and self._presses(applicant.allowed) else self._my_pairs
+        """A small request with far less time than the open ones will pass them, unless such requests lately expired."""
+        failing = self._misses_until - applicant.came > _MOST_MISSES * _MISS * applicant.allowed
+        passes = applicant.pairs <= FREE_PAIRS and self._presses(applicant.allowed) and not failing
+        return self._my_pressing_pairs if passes else self._my_pairs
 
     def _paused(self, applicant: Applicant) -> bool:
         """Whether nothing but the pause keeps it from being a trial."""

@@ -82,7 +82,9 @@ class Lane(Bookings):
 
 class FairQueue:
     def __init__(self) -> None:
-        self.urgent: Final = Bookings()  # these go before all lanes
+        self.urgent: Final = (
+            Bookings()
+        )  # before all lanes: urgent chains, circuits, and retries, which are paid for
         self._lanes: Final = IdentityMap[Lane]()
         self._ready: Final = Heap()  # peers, by their lanes' turns
         self._held: Final = Heap()  # peers, by when their lanes are released
@@ -129,7 +131,7 @@ class FairQueue:
             lane.moved = now
 
     def push(self, booking: Booking) -> None:
-        if booking.job.urgent or booking.route_set.by_circuit:
+        if booking.job.urgent or booking.first_booked != NEVER or booking.route_set.by_circuit:
             self.urgent.push(booking)
             return
         lane = self.lane(booking.job.peer)

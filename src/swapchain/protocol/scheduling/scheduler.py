@@ -26,8 +26,9 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 
 _MOST_ROUTE_SETS: Final = 20_000
 _AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
-_HORIZON: Final = 0.5  # base timeouts for which an end fills its own calendar
+_HORIZON: Final = 0.75  # base timeouts for which an end fills its own calendar
 _PRESSED: Final = 8  # a request is pressed for time if it has less than so many pairs take in a quiet network
+_STARVING: Final = 0.75  # a pair has waited long once less than this share of its request's time is left
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 _OLDEST: Final = 60  # base timeouts; a request's age counts up to this
 _DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
@@ -233,7 +234,7 @@ class ChainScheduler(Timer):
             )
             if route is None:
                 booking.route_state = None
-            elif lane is not None and (until := self._held_until(now, lane, route, new)) > now:
+            elif lane is not None and (until := self._held_until(now, lane, route)) > now:
                 queue.hold(lane, until)
                 continue
             elif not self._place(now, booking, route):
@@ -241,8 +242,8 @@ class ChainScheduler(Timer):
                 return None
             if lane is None:
                 queue.urgent.pop()
-            elif new and route is not None:
-                queue.take(lane, float(route.demand.length + self._context.slot))
+            elif route is not None:
+                queue.take(lane, self._charge(now, booking, route))
                 lane.on_booked(now, booking)
             else:
                 queue.take(lane, 0.0)
@@ -253,11 +254,19 @@ class ChainScheduler(Timer):
         self._head_since = NEVER
         return None
 
-    def _held_until(self, now: int, lane: Lane, route: Route, new: bool) -> int:
+    def _charge(self, now: int, booking: Booking, route: Route) -> float:
+        """This site's memory time for a pair. It falls steeply for one that has waited long, so that none starves."""
+        job = booking.job
+        since = booking.queued if job.delivered or job.pairs > job.window else stamp_of(job.id)
+        left = min(max((1 - (now - since) / (job.deadline - stamp_of(job.id) + 1)) / _STARVING, 0.1), 1.0)
+        chains = route.pair_time / (route.lead + route.takes + 1)
+        return float(route.demand.length + self._context.slot) * chains * left * left * left
+
+    def _held_until(self, now: int, lane: Lane, route: Route) -> int:
         """A lane waits while its own chains fill the route, or others' do. The latter may soon be over."""
         chain_time = route.lead + route.takes
         ahead = int(_AHEAD * chain_time)
-        crowding = route.backoff(now) - ahead if new else 0
+        crowding = route.backoff(now) - ahead
         paced = min(lane.next_booking(crowding), now + chain_time) if crowding > 0 else 0
         return max(int(route.busy_until) - ahead, paced)
 
