@@ -26,3 +26,6 @@ waits are rounded to eight bits. Sampling was the other way, but a p99 of one pa
 On 93 million made-up rows, one such pass took 13 CPU seconds and 0.4 GB with 4 threads, and 1.2 GB with 32. So the commands use at most eight.
 
 The summary's own percentiles come from counts in the audit's checkpoint, with four digits. The mean and the longest wait stay exact.
+
+With `continental`'s tables repeated 300 times, to 93 million requests in 2.7 GB, the whole report took 84 CPU seconds and 1.1 GB with eight
+threads. That was 71 wall seconds on four shared cores.

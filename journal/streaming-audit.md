@@ -64,6 +64,9 @@ Rounds start by themselves at 2 GB of traces, or a fifth of the room. They are n
 At first, rounds then followed every ten wall seconds. But each carries all the waiting rows, 430 MB for `continental`. On four cores, ten
 seconds are 1.5 simulated ones, and most of a round was that carrying. So the next round waits for another 2 GB.
 
+Total size alone missed small networks: a busy line has one ledger, and 243,000 requests of it took 890 MB to check at once. At 2 GB of
+traces that would be over 4 GB. So one trace of 200 MB also starts a round.
+
 No round passes the newest checkpoint. Going back to one then cuts nothing that was audited, and the audit's state needs no way back. The price is
 that traces are kept for one interval more.
 
@@ -72,7 +75,8 @@ After a drained run, one more round with no horizon frees the rest. It leaves th
 ## Relay kills
 
 Stranded halves were found by going through all halves for each death: 94 CPU seconds for 12,000 kills. Each relay's half now searches
-the sorted deaths for those in its own chain's time, and the faults that held a node are searched for in the same way.
+the sorted deaths for those in its own chain's time, and the faults that held a node are searched for in the same way. Ten minutes of `line8`
+with 12,000 kills and 243,000 requests now take 13 CPU seconds in all, and that search is not among the sixteen costliest functions.
 
 ## CPU time
 

@@ -224,10 +224,13 @@ def test_large_traces_are_dropped_unless_the_user_wants_them(tmp_path, monkeypat
     assert summary.held and (summary.audited_live_until_ms is not None) == dropped
 
 
-def test_traces_are_dropped_sooner_on_a_small_disk(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("size", "free", "due"), [(10**8, 10**10, False), (10**8, 3 * 10**8, True), (11 * 10**7, 10**10, True)]
+)
+def test_traces_are_dropped_sooner_on_a_small_disk_or_if_one_is_huge(tmp_path, monkeypatch, size, free, due):
     monkeypatch.setattr(schedule, "_LOOK_EVERY", 0)
+    monkeypatch.setattr(schedule, "_MOST_OF_ONE", 105 * 10**6)
+    monkeypatch.setattr(schedule, "disk_usage", lambda _: shutil._ntuple_diskusage(0, 0, free))
     with (trace := tmp_path / "trace").open("wb") as file:
-        file.truncate(100_000_000)
-    for free, due in ((10**10, False), (3 * 10**8, True)):
-        monkeypatch.setattr(schedule, "disk_usage", lambda _, free=free: shutil._ntuple_diskusage(0, 0, free))
-        assert schedule.RoundSchedule(tmp_path, [trace], None).due(lambda: 1) == due
+        file.truncate(size)
+    assert schedule.RoundSchedule(tmp_path, [trace], None).due(lambda: 1) == due

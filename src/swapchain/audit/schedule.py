@@ -2,12 +2,14 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from operator import sub
 from pathlib import Path
 from shutil import disk_usage
 from time import monotonic
 from typing import Final
 
 MOST_BYTES: Final = 2_000_000_000  # of traces that a run keeps unasked
+_MOST_OF_ONE: Final = 200_000_000  # in one trace: a ledger may take ten times that to check at once
 LEAST_BYTES: Final = 50_000_000  # that are worth dropping, however full the disk
 _SHARE: Final = 0.2  # of the room that the traces could have. A round needs as much again.
 _ROUND_EVERY: Final = 10.0  # wall seconds, from the end of one to the start of the next
@@ -21,9 +23,8 @@ class RoundSchedule:
     def __init__(self, folder: Path, traces: list[Path], drop: bool | None, machines: int = 1) -> None:
         self._folder, self._traces, self._machines, self._keep = folder, traces, machines, drop is False
         self._asked, self._began = bool(drop), monotonic()
-        self._audited = (
-            self._size() if (folder / "audit").exists() else 0
-        )  # the traces' size as the last round began
+        # The traces' sizes as the last round began.
+        self._audited = self._sizes() if (folder / "audit").exists() else [0] * len(traces)
         self._until, self._next_look, self._next_round = 0, 0.0, 0.0
         self.round_ended()
 
@@ -34,26 +35,23 @@ class RoundSchedule:
         self._next_look = now + _LOOK_EVERY
         if (until := limit()) <= self._until:
             return False
-        size = self._size()
-        new = size - self._audited
-        most = min(
-            MOST_BYTES / self._machines, max(_SHARE * (disk_usage(self._folder).free + new), LEAST_BYTES)
-        )
-        if new < most and not (self._asked and now >= self._next_round):
+        sizes = self._sizes()
+        new = list(map(sub, sizes, self._audited))
+        room = max(_SHARE * (disk_usage(self._folder).free + sum(new)), LEAST_BYTES)
+        large = sum(new) >= min(MOST_BYTES / self._machines, room) or max(new, default=0) >= _MOST_OF_ONE
+        if not large and not (self._asked and now >= self._next_round):
             return False
-        self._began, self._audited, self._until = now, size, until
+        self._began, self._audited, self._until = now, sizes, until
         return True
 
     def round_ended(self) -> None:
         now = monotonic()
-        self._next_look, self._next_round = (
-            now + _LOOK_EVERY,
-            now + max(_ROUND_EVERY, _REST * (now - self._began)),
-        )
+        self._next_look = now + _LOOK_EVERY
+        self._next_round = now + max(_ROUND_EVERY, _REST * (now - self._began))
 
-    def _size(self) -> int:
-        size = 0
-        for trace in self._traces:
+    def _sizes(self) -> list[int]:
+        sizes = [0] * len(self._traces)
+        for number, trace in enumerate(self._traces):
             with suppress(FileNotFoundError):
-                size += trace.stat().st_size
-        return size
+                sizes[number] = trace.stat().st_size
+        return sizes
