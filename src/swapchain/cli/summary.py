@@ -52,7 +52,7 @@ def show(summary: Summary, console: Console) -> None:
     _verdict(summary, console)
     console.print()
     for label, figures in _figures(summary):
-        console.print(Text.assemble((f"{label:<10}", "bold"), figures), soft_wrap=True)
+        console.print(Text.assemble((f"{label:<9} ", "bold"), figures), soft_wrap=True)
     if summary.by_hops:
         console.print()
         console.print(_lengths(summary))
