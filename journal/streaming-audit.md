@@ -46,7 +46,7 @@ it comes too late.
 
 ## What went wrong on the way
 
-We ran 330 schedules with faults every few hundred milliseconds, in rounds with a horizon a twelfth of the real one, against a whole audit.
+We ran 330 schedules with faults every few hundred milliseconds, in rounds with a twelfth to a quarter of the real horizon, against a whole audit.
 The 285 that did not lose both disks of a ledger gave the same summary and the same bytes in both tables. Those that did, and the tests with
 lost machines, found four false violations:
 
