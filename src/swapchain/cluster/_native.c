@@ -6,8 +6,7 @@
 #include <semaphore.h>
 #include <sys/socket.h>
 
-/* Nearly every datagram is short, so the starts of all lie close together, in few pages. */
-enum { AT_ONCE = 16, START = 512, LONGEST = 1 << 17 };
+enum { LONGEST = 1 << 17 }; /* bytes of one datagram */
 
 static PyObject *fence(PyObject *self, PyObject *none) {
     __atomic_thread_fence(__ATOMIC_SEQ_CST);
@@ -43,39 +42,24 @@ static PyObject *await_readable(PyObject *self, PyObject *args) {
     return PyBool_FromLong(ready > 0);
 }
 
+/* A turn has about three, for which this is quicker than `recvmmsg` and its headers. */
 static PyObject *receive(PyObject *self, PyObject *file) {
-    static struct mmsghdr headers[AT_ONCE];
-    static struct iovec rooms[AT_ONCE][2];
-    static char starts[AT_ONCE][START], rests[AT_ONCE][LONGEST - START];
-    int inbox = (int)PyLong_AsLong(file), count;
-    if (PyErr_Occurred()) return NULL;
-    if (!headers[0].msg_hdr.msg_iov)
-        for (int i = 0; i < AT_ONCE; i++) {
-            rooms[i][0] = (struct iovec){starts[i], START};
-            rooms[i][1] = (struct iovec){rests[i], LONGEST - START};
-            headers[i].msg_hdr = (struct msghdr){.msg_iov = rooms[i], .msg_iovlen = 2};
-        }
+    static char room[LONGEST];
+    int inbox = (int)PyLong_AsLong(file);
+    if (inbox == -1 && PyErr_Occurred()) return NULL;
     PyObject *datagrams = PyList_New(0);
-    do {
-        count = recvmmsg(inbox, headers, AT_ONCE, MSG_DONTWAIT, NULL);
-        for (int i = 0; datagrams && i < count; i++) {
-            size_t size = headers[i].msg_len;
-            PyObject *datagram = PyBytes_FromStringAndSize(NULL, size);
-            if (datagram) {
-                memcpy(PyBytes_AS_STRING(datagram), starts[i], size < START ? size : START);
-                if (size > START) memcpy(PyBytes_AS_STRING(datagram) + START, rests[i], size - START);
-            }
-            if (!datagram || PyList_Append(datagrams, datagram)) Py_CLEAR(datagrams);
-            Py_XDECREF(datagram);
-        }
-    } while (datagrams && count == AT_ONCE);
+    for (ssize_t size; datagrams && (size = recv(inbox, room, sizeof room, MSG_DONTWAIT)) >= 0;) {
+        PyObject *datagram = PyBytes_FromStringAndSize(room, size);
+        if (!datagram || PyList_Append(datagrams, datagram)) Py_CLEAR(datagrams);
+        Py_XDECREF(datagram);
+    }
     return datagrams;
 }
 
 static PyObject *send_one(PyObject *self, PyObject *const *args, Py_ssize_t count) {
     if (count != 2 || !PyBytes_Check(args[1])) return PyErr_Format(PyExc_TypeError, "takes a file and bytes");
     int inbox = (int)PyLong_AsLong(args[0]);
-    if (PyErr_Occurred()) return NULL;
+    if (inbox == -1 && PyErr_Occurred()) return NULL;
     if (send(inbox, PyBytes_AS_STRING(args[1]), PyBytes_GET_SIZE(args[1]), MSG_DONTWAIT) >= 0) Py_RETURN_TRUE;
     if (errno == EAGAIN) Py_RETURN_FALSE;
     return PyErr_SetFromErrno(PyExc_OSError);

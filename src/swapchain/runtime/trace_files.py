@@ -10,13 +10,14 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.files.holes import shed
-from swapchain.files.space import allocate, extend, when_there_is_room, with_reserve
+from swapchain.files.space import allocate, extend, succeeds, when_there_is_room, with_reserve
 from swapchain.formats.records import RECORD, SEAL, SIZE
 from swapchain.hardware.trace import Trace
 from swapchain.storage.mapped_cells import MappedCells
 
 _BUFFER: Final = 1 << 14
 _WINDOW: Final = 1 << 16
+_ZEROS: Final = bytes(_WINDOW)
 _SPARE: Final = 1 << 18
 
 
@@ -53,7 +54,7 @@ class MappedTrace(Trace):
         self._file: int = self._open()
         length = _length(self._file)
         self._offset = length - length % _WINDOW - _WINDOW
-        self.rotate()
+        self._map_next()
         self.used += length % _WINDOW // 8
 
     def length(self) -> int:
@@ -64,6 +65,11 @@ class MappedTrace(Trace):
         return when_there_is_room(partial(os.open, self._path, os.O_RDWR | os.O_CREAT, 0o644))
 
     def rotate(self) -> None:
+        self._map_next()
+        # One write fills the kernel's cache for a third of what a fault for each page would cost.
+        succeeds(partial(_write_zeros, self._file, self._offset))
+
+    def _map_next(self) -> None:
         if shed(self._path):
             os.close(self._file)
             self._file = self._open()
@@ -75,6 +81,10 @@ class MappedTrace(Trace):
         when_there_is_room(partial(extend, self._file, self._offset + _WINDOW + SIZE), self.while_waiting)
         self._window.map(self._file, self._offset)
         self.used, self.end = self._window.first, self._window.first + _WINDOW // 8
+
+
+def _write_zeros(file: int, offset: int) -> None:
+    os.pwrite(file, _ZEROS, offset)
 
 
 def seal(path: Path, time: int, lost: bool = False) -> None:
