@@ -75,8 +75,8 @@ def failing_boot(rig, nodes):
     """The environment of a run in which these nodes raise an exception whenever they boot."""
     (rig.path / "sitecustomize.py").write_text(
         "from swapchain.cluster.node import main\n"
-        "runtime = main._runtime\n"
-        f"main._runtime = lambda c, start, files: 1 / 0 if start.node in {nodes} else runtime(c, start, files)\n"
+        "neighbours = main._neighbours\n"
+        f"main._neighbours = lambda c, me, files: 1 / 0 if me in {nodes} else neighbours(c, me, files)\n"
     )
     return {"PYTHONPATH": str(rig.path)}
 
