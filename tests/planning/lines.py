@@ -28,8 +28,8 @@ def line(
     )
 
 
-def offer(scenario, need=KEEP):
-    return Planner(Network(scenario)).offer(0, len(scenario.nodes) - 1, need)
+def offer(scenario, need=KEEP, pairs=1):
+    return Planner(Network(scenario)).offer(0, len(scenario.nodes) - 1, need, pairs)
 
 
 def run(scenario, folder):

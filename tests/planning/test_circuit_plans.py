@@ -26,7 +26,7 @@ def test_each_relay_joins_the_two_parts_beside_it():
 
 
 def test_it_nests_only_where_swaps_often_fail():
-    assert offer(line8(0.1, 0.98)).circuits[0].timing.nest.describe() == "8"
+    assert offer(line8(0.1, 0.98), pairs=64).circuits[0].timing.nest.describe() == "8"
     assert offer(line8(0.1, 0.5)).circuits[0].timing.nest.describe() == "((2 2) (2 2))"
 
 
@@ -67,7 +67,7 @@ def test_it_beats_textbook_doubling_and_the_estimate_is_near(success, swap_succe
     scenario = line8(success, swap_success, clients=64, duration_ms=1500)
     rate = run(scenario, tmp_path).summary.delivered_per_sim_s
     assert rate > doubling
-    assert rate == pytest.approx(offer(scenario).circuits[0].plan(64).rate * 1e6, rel=0.25)
+    assert rate == pytest.approx(offer(scenario, pairs=64).circuits[0].estimate().rate * 1e6, rel=0.25)
 
 
 def test_a_circuit_serves_its_requests_in_turn(tmp_path):

@@ -12,20 +12,20 @@ from swapchain.planning.planner import PlanSet
 _BUSY = 1024  # pairs wanted
 
 
-def show_circuit(network: Network, offer: PlanSet, console: Console) -> None:
-    console.print(_why(network, offer))
+def show_circuit(network: Network, offer: PlanSet, pairs: int, console: Console) -> None:
+    console.print(_why(network, offer, pairs))
     for part in (_facts(network, offer), _links(network, offer.circuits[0].plan(_BUSY))):
         console.print()
         console.print(part)
 
 
-def _why(network: Network, offer: PlanSet) -> str:
+def _why(network: Network, offer: PlanSet, pairs: int) -> str:
     if network.greedy:
         return "Under the greedy scheduler every route has a circuit."
     if is_prescribed(network):
         return "A policy or a cut-off is set, so the route has a circuit."
-    dearer = offer.plans[0].cost_per_utility / offer.circuits[0].cost_per_utility()
-    return f"A timetable would take {dearer:,.1f} times the memory time for pairs as good."
+    wanted = "one pair is" if pairs == 1 else f"{pairs:,} pairs are"
+    return f"Where {wanted} wanted at once, a timetable would cost more."
 
 
 def _facts(network: Network, offer: PlanSet) -> Table:

@@ -8,7 +8,8 @@ from swapchain.cli.plan_circuit import show_circuit
 from swapchain.cli.plan_text import columns, expected, ms, route_facts
 from swapchain.errors import BadInput
 from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS, TOO_FAR
-from swapchain.formats.scenario_model import micros
+from swapchain.formats.scenario_model import Scenario, micros
+from swapchain.planning.circuits.choice import MANY
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.refusals import decimals_to_tell_apart
@@ -23,16 +24,20 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     src, dst = _site(network, a), _site(network, b)
     if src == dst:
         raise BadInput(f"A and B are the same site, {network.names[src]}")
-    offer = planner.offer(src, dst, need)
+    pairs = _wanted(network.scenario, src, dst)
+    offer = planner.offer(src, dst, need, pairs)
     plan = offer.plans[0] if offer.plans else offer.nearest
     verdict = (GRADES[offer.grade()], "bold green") if offer.plans else ("refused", "bold red")
     console.print(Text.assemble((f"{network.names[src]} to {network.names[dst]}: ", "bold"), verdict))
     if offer.circuits:
-        show_circuit(network, offer, console)
+        show_circuit(network, offer, pairs, console)
         return
     console.print(_why(planner, src, dst, need, offer))
     if plan is None:
         return
+    more = next((more for more in range(pairs, MANY + 1) if planner.offer(src, dst, need, more).circuits), 0)
+    if more:
+        console.print(f"Where {more} pairs or more are wanted at once, a circuit serves them.")
     timing = planner.search_for(plan.table.nodes, plan.requirements).best()
     for part in (_facts(network, offer, plan), _timetable(network, plan, timing)):
         console.print()
@@ -40,6 +45,17 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     if plan.table.grade != MEASURED:
         console.print()
         console.print(_budget(network, plan, timing))
+
+
+def _wanted(scenario: Scenario, src: int, dst: int) -> int:
+    """As a site counts them: a request's own pairs, and one for each other client between the two sites."""
+    rows = [row for row in scenario.demand if {row.ask.src, row.ask.dst} == {src, dst}]
+    asks = [row.ask for row in rows] + [
+        row.ask for row in scenario.arrivals if {row.ask.src, row.ask.dst} == {src, dst}
+    ]
+    return max((ask.pairs for ask in asks), default=scenario.load.pairs) + max(
+        sum(row.clients for row in rows) - 1, 0
+    )
 
 
 def _site(network: Network, name: str) -> int:

@@ -1,12 +1,13 @@
 """The planner, which finds the routes and timetables that can serve a request, or says why there are none."""
 
-from math import fsum
+from math import fsum, inf
 from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
 from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
 from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
-from swapchain.planning.circuits.plan import CircuitRoute, is_prescribed
+from swapchain.planning.circuits.plan import is_prescribed
+from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
@@ -52,6 +53,7 @@ class PlanSet:
         self.plans = plans
         self.circuits: list[CircuitRoute] = []  # if there are any, they serve in place of the timetables
         self.circuits_from = NO_CIRCUITS  # for fewer pairs than this, the planner offers no circuits
+        self.advantage = inf  # of its circuits over timetables, if the planner had the choice
         self.choice: Choice | None = None
         self.by_circuit: PlanSet | None = None  # the offer for more
         self.reason = reason
@@ -94,10 +96,12 @@ class Planner:
         if pairs < offer.circuits_from:
             return offer
         if offer.choice is not None:
-            circuits = self._chosen_circuits(offer, offer.choice, need, pairs)
+            circuits, advantage = self._chosen_circuits(offer, offer.choice, need, pairs)
             if not circuits:
                 return offer
-            offer.by_circuit = offer.by_circuit or self._with_circuits(offer, circuits)
+            if offer.by_circuit is None:
+                offer.by_circuit = self._with_circuits(offer, circuits)
+                offer.by_circuit.advantage = advantage
         return offer.by_circuit or offer
 
     def detour(self, src: int, dst: int, need: Need, avoid: Avoid, by_circuit: bool = False) -> PlanSet:
@@ -132,15 +136,15 @@ class Planner:
         must = network.greedy or not keeps_to_cutoff(network, offer.plans[0])
         return circuits if circuits.reason and must else offer
 
-    def _chosen_circuits(self, offer: PlanSet, choice: Choice, need: Need, pairs: int) -> list[CircuitRoute]:
+    def _chosen_circuits(
+        self, offer: PlanSet, choice: Choice, need: Need, pairs: int
+    ) -> tuple[list[CircuitRoute], float]:
         src, dst = offer.plans[0].table.nodes[0], offer.plans[0].table.nodes[-1]
         if src > dst:
-            return self.offer(dst, src, need, pairs).circuits
-        return (
-            choice.routes
-            if choice.circuit_wins(pairs, lambda: self._circuits(offer, need, frozenset()))
-            else []
-        )
+            theirs = self.offer(dst, src, need, pairs)
+            return theirs.circuits, theirs.advantage
+        wins = choice.circuit_wins(pairs, lambda: self._circuits(offer, need, frozenset()))
+        return choice.routes if wins else [], choice.advantage
 
     def _circuits(self, offer: PlanSet, need: Need, avoid: Avoid) -> list[CircuitRoute]:
         """Cheapest first, on the timetables' routes and on the quickest, which leaves segments most time to wait."""
@@ -159,8 +163,13 @@ class Planner:
         return routes
 
     def _with_circuits(self, offer: PlanSet, routes: list[CircuitRoute]) -> PlanSet:
+        rehearsed: CircuitRoute | None = None  # the first that works
         for route in routes:
-            route.rehearse()
+            if rehearsed is None:
+                route.rehearse()
+                rehearsed = route if route.works else None
+            else:
+                route.trust(rehearsed)
         routes = sorted(routes, key=lambda route: route.cost_per_utility())
         if not routes[0].works:
             return PlanSet([], *no_circuit(self.network, routes[0]))
@@ -179,8 +188,7 @@ class Planner:
         if not path or path in known:
             return None
         route = CircuitRoute(self.network, path, best.timing.requirements)
-        if route.cost_at(prices) < cost:
-            route.rehearse()
+        route.trust(best)
         return route if route.cost_at(prices) < cost else None
 
     def _cheapest_path(self, path: Path, scale: float, prices: Prices, avoid: Avoid) -> Path:

@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable
 
 from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR
-from swapchain.planning.circuits.plan import CircuitRoute
+from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.plan import Plan
 

@@ -11,7 +11,7 @@ from typing import Final
 
 from swapchain.formats.entries import MEASURED
 from swapchain.formats.scenario_model import micros
-from swapchain.planning.circuits.plan import CircuitRoute
+from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.network import UTILITY_EXPONENT, Network
 from swapchain.planning.timetables.expected import mean_fidelity, memory_times, timetable_rate
 from swapchain.planning.timetables.plan import Plan
@@ -22,7 +22,9 @@ _ANY_NODE: Final = 0.3  # the price of memory time, where that at the fullest no
 _WAITING: Final = 0.5  # and that of the client's time
 _GAPS: Final = 1.5  # chains seldom leave a node's memories idle for more than so many times what they book
 _DOUBT: Final = 1.15  # a rehearsal seldom finds a circuit so many times cheaper than the formula does
-_GAIN: Final = 1.1  # a circuit must be so many times cheaper, since its relays take three times the CPU time
+_PER_NODE: Final = (
+    0.035  # of a circuit's cost, if it has relays: each must find room, and takes more CPU time
+)
 _CHAINS: Final = 16  # that are drawn for a timetable's mean fidelity
 
 
@@ -40,6 +42,7 @@ class Choice:
         ]
         self._least_shares: Final = _least_shares(network, plan)
         self._wins = False
+        self.advantage = 0.0  # how many times cheaper a circuit is for the fewest pairs for which it wins
         self.fewest = 1  # pairs, for which a circuit may win
         while self.fewest <= MANY and not self._may_win((1 + _GAPS) * max(self._shares), self.fewest):
             self.fewest *= 2
@@ -69,7 +72,8 @@ class Choice:
                 break
             route.rehearse()
             if route.works:
-                return self._cost_of(route, pairs) < limit
+                self.advantage = limit / self._cost_of(route, pairs)
+                return self.advantage > 1
         return False
 
     def _timetable_cost(self, gap: float, pairs: int) -> float:
@@ -89,8 +93,9 @@ class Choice:
 
     def _circuit_cost(self, gap: float, memory_time: float, opens: int, pairs: int) -> float:
         """A circuit leases nothing until the request is on both disks."""
+        nodes = len(self._shares)
         agreed = 1.5 * self._plan.round_trip + 2 * self._network.disk
-        return (_GAIN if len(self._shares) > 2 else 1.0) * self._cost(
+        return (1 + _PER_NODE * nodes * (nodes > 2)) * self._cost(
             gap, memory_time, max(opens + gap, agreed), pairs
         )
 

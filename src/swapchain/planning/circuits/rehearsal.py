@@ -16,7 +16,12 @@ from swapchain.planning.draws import Draws
 from swapchain.planning.heap import Heap
 from swapchain.planning.network import Network
 
-_TICK, _HERALD, _RESULT, _LOST, _DUE, _UNLOAD = range(6)
+_TICK: Final = 0
+_HERALD: Final = 1
+_RESULT: Final = 2
+_LOST: Final = 3
+_DUE: Final = 4
+_UNLOAD: Final = 5
 _NO_LEASE: Final = 1 << 60
 
 
@@ -34,12 +39,14 @@ class _Segment:
 
 
 class _Half:
-    def __init__(self, side: int, loaded: int, far: int) -> None:
+    """Halves name each other by number, so that they make no cycle. A link's two differ only in the lowest bit."""
+
+    def __init__(self, number: int, side: int, loaded: int, far: int) -> None:
+        self.number: Final = number
         self.side: Final = side
         self.loaded: Final = loaded
         self.known = _Segment(far, loaded)
-        self.partner: _Half | None = None  # on its link
-        self.joined: _Half | None = None  # what it was swapped with
+        self.joined = -1  # what it was swapped with
         self.swapped = 0  # when
         self.lease: _Segment | None = None  # at an end
         self.held = False
@@ -83,6 +90,7 @@ class Rehearsal:
         self._borrowed: Final = [0 for _ in sides]
         self._busy: Final = [0 for _ in sides]  # memories that are loaded
         self._held: Final[list[list[_Half]]] = [[] for _ in sides]
+        self._halves: Final[list[_Half]] = []
         self._ticking: Final = [False] * self._hops
         self._delays: Final[list[int]] = []  # of a message from each side, by the two nodes' clocks
         clocks = [int((2 * self._draws.next() - 1) * network.clock_error) for _ in table.nodes]
@@ -91,15 +99,14 @@ class Rehearsal:
             self._delays.append(span.out + network.jitter // 2 + ahead)
             self._delays.append(span.back + network.jitter // 2 - ahead)
         self._order: Final = Heap()
-        self._coming: Final[dict[int, _Event]] = {}
-        self._count = 0
+        self._coming: Final[list[_Event]] = []
         for link in range(self._hops):
             self._wake(link, -1)
 
     def play(self, pairs: int, most_events: int) -> None:
         """Go on until there are so many pairs, or so many events."""
         while self.pairs < pairs and self.events < most_events and self._order.size:
-            event = self._coming.pop(self._order.pop())
+            event = self._coming[self._order.pop()]
             self.now, half = event.time, event.half
             self.events += 1
             if event.kind == _TICK:
@@ -117,12 +124,13 @@ class Rehearsal:
 
     def _at(self, time: int, kind: int, side: int, half: _Half | None, segment: _Segment | None) -> None:
         """A memory that comes free at a tick is too late for it."""
-        self._count += 1
-        self._coming[self._count] = _Event(time, kind, side, half, segment)
-        self._order.push(time + (0.0 if kind == _TICK else 0.5), self._count)
+        self._order.push(time + (0.0 if kind == _TICK else 0.5), len(self._coming))
+        self._coming.append(_Event(time, kind, side, half, segment))
 
     def _send(self, half: _Half, kind: int, segment: _Segment | None) -> None:
-        self._at(self.now + self._delays[half.side], kind, half.side ^ 1, half.partner, segment)
+        self._at(
+            self.now + self._delays[half.side], kind, half.side ^ 1, self._halves[half.number ^ 1], segment
+        )
 
     def _slots(self, side: int) -> int:
         """On how many the side can try."""
@@ -148,9 +156,9 @@ class Rehearsal:
         slot = int(-log(1 - self._draws.next() * (1 - exp(-gain * self._widths[link]))) / gain)
         while slot < max(left, right):
             if slot < min(left, right):
-                near, far = _Half(2 * link, self.now, link + 1), _Half(2 * link + 1, self.now, link)
-                near.partner, far.partner = far, near
-                for half in (near, far):
+                for side in range(2 * link, 2 * link + 2):
+                    self._halves.append(_Half(len(self._halves), side, self.now, link + 1 - side % 2))
+                for half in self._halves[-2:]:
                     self._busy[half.side] += 1
                     self._send(half, _HERALD, None)
             else:  # it waits in vain for a herald
@@ -193,8 +201,8 @@ class Rehearsal:
 
     def _on_result(self, half: _Half, segment: _Segment) -> None:
         half.known = segment
-        if half.joined is not None:
-            self._pass_on(half, half.joined)
+        if half.joined >= 0:
+            self._pass_on(half, self._halves[half.joined])
         elif half.held and half.lease is None:
             self._set_due(half)
             self._act((half.side + 1) // 2)
@@ -202,9 +210,9 @@ class Rehearsal:
             self._commit(half, half.lease, segment)
 
     def _on_lost(self, half: _Half) -> None:
-        other = half.joined
-        if other is not None:
-            half.joined = other.joined = None
+        if half.joined >= 0:
+            other = self._halves[half.joined]
+            half.joined = other.joined = -1
             self._send(other, _LOST, None)
         elif half.held:
             self._free(half)
@@ -263,7 +271,7 @@ class Rehearsal:
         for half, other in ((left, right), (right, left)):
             self._free(half)
             if worked:
-                half.joined, half.swapped = other, self.now
+                half.joined, half.swapped = other.number, self.now
                 self._pass_on(half, other)
             else:
                 self._send(half, _LOST, None)

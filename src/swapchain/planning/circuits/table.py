@@ -34,6 +34,7 @@ class CircuitTable(Struct, array_like=True, frozen=True):
     booked: tuple[
         int, ...
     ] = ()  # at each node. The circuit gets its other memories while nobody has booked them
+    weight: float = 1.0  # circuits divide a node's memories in proportion to this
 
     def memories(self, place: int) -> int:
         """The most that the circuit takes at a node."""

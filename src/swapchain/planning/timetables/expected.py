@@ -13,7 +13,7 @@ from swapchain.planning.timetables.table import Timetable, Tries
 from swapchain.planning.tries import link_chance
 
 _STEP: Final = 1.03  # of the search for the gap between chains
-_PACKED_SITE: Final = 0.9  # of that even packing, which a run reaches
+_PACKED_SITE: Final = 0.8  # of that even packing, which a run reaches
 _PACKED_RELAY: Final = 0.7  # a site learns of a full relay only by being declined
 _ROUNDING: Final = 0.05  # a calendar counts in sixteenths of a memory
 _CHAINS: Final = 256  # that are drawn for the mean fidelity

@@ -52,6 +52,7 @@ class CircuitNodePlan(RoutePlace):
         self.first_load = min([side.start for side in self.sides]) - 1
         self.memories: int = table.memories(place)
         self.booked: int = 0 if network.greedy else table.booked[place]
+        self.weight: float = table.weight
         self.reach: tuple[int, int] = table.reaches[place]
         self.cutoff: i64 = table.cutoff
         self.grade: int = table.grade

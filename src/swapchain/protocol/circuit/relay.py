@@ -205,7 +205,8 @@ class CircuitRelay(CircuitRole):
         fuller, other = self.sides[RIGHT], self.sides[LEFT]
         if other.held > fuller.held:
             fuller, other = other, fuller
-        other.borrowed = min(self.plan.lending, 2 * (fuller.held - other.held), fuller.quota - fuller.held)
+        most = self.plan.lending * (fuller.quota + other.quota) // self.plan.memories
+        other.borrowed = min(most, 2 * (fuller.held - other.held), fuller.quota - fuller.held)
         fuller.borrowed = -other.borrowed
         fuller.refill(now)
 

@@ -1,7 +1,7 @@
 """How a node shares its memories among the circuits that are trying.
 
-Each has what it has booked. What nobody has booked is dealt out among them, a memory for each link at a time, and is
-taken back when a chain books it. Under `greedy` nothing is booked, and there may be too few to go round. Then those
+They have what they have booked, and what nobody has booked until a chain books it. Each gets a memory for each link,
+and the rest goes by their weights. Under `greedy` nothing is booked, and there may be too few to go round. Then those
 that serve the oldest requests come first. All nodes agree on that order, so the oldest request's circuit has memories
 all along its route.
 """
@@ -46,20 +46,24 @@ class NodeSharing(MemorySharing):
 
     def _share(self, now: int, spare: int) -> None:
         roles = sorted(self._shares, key=lambda role: (role.seniority, role.circuit))
-        shares = {role: role.plan.booked for role in roles}
-        self._spare, hungry = spare, roles
+        self._spare, free = spare, spare + sum([role.plan.booked for role in roles])
+        shares, hungry = dict.fromkeys(roles, 0), roles.copy()
         while hungry:
-            fed: list[CircuitRole] = []
-            for role in hungry:
-                more = min(len(role.sides), role.plan.memories - shares[role])
-                if 0 < more <= spare:
-                    shares[role] += more
-                    spare -= more
-                    fed.append(role)
-            hungry = fed
+            role = min(hungry, key=lambda role: _claim(role, shares[role]))
+            more = min(len(role.sides), role.plan.memories - shares[role])
+            if 0 < more <= free or (role.plan.booked and not shares[role]):
+                shares[role] += more
+                free -= more
+            else:
+                hungry.remove(role)
         changed = [role for role in shares if shares[role] != self._shares[role]]
         changed.sort(key=lambda role: shares[role] > self._shares[role])  # those that give memories go first
         self._shares.update(shares)
         for role in changed:
             if role in self._shares:  # an end may have closed its circuit meanwhile
                 role.set_share(now, self._shares[role])
+
+
+def _claim(role: CircuitRole, share: int) -> float:
+    """The least is next. This is Sainte-Laguë's method, after a first round for all."""
+    return (share + len(role.sides) / 2) / role.plan.weight if share else 0.0

@@ -2,13 +2,14 @@
 
 A circuit is sized for the pairs that wait, times the set's *boldness*. That grows while circuits start on time and end
 with pairs still wanted, and falls when one has to wait for others. So two sites get all of an idle route in long
-circuits, and keep to short and narrow ones in a crowd.
+circuits, and keep to short ones in a crowd. journal/sharing-circuits.md has the measurements.
 """
 
-from math import sqrt
+from math import inf, sqrt
 from typing import Final
 
-from swapchain.planning.circuits.plan import CircuitPlan, CircuitRoute, circuit_stays, is_prescribed
+from swapchain.planning.circuits.plan import CircuitPlan, circuit_stays, is_prescribed
+from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.planner import Planner, PlanSet
 from swapchain.planning.prices import Prices
 from swapchain.planning.routes.router import Avoid, touches
@@ -20,15 +21,15 @@ from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
 _MANY: Final = 1024  # pairs, for which a route's largest circuit is planned
-_BOLDER: Final = 4  # the factor by which boldness moves
-_ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
-_TURNS: Final = 2  # good yields in a row that may be no more than its turn among others
+_BOLDER: Final = 4  # the factor by which boldness grows
 _STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
+_ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
+_PACING: Final = 10.0  # the pause after a pair, over what the crowded nodes charge for it
+_WORTH_A_QUEUE: Final = 3.0  # a circuit that is so many times cheaper than chains
+_LONG_QUEUE: Final = 3  # times the length of the circuit that waits
 _BARREN: Final = 12.0  # pairs that were due, of which none came. Chance explains that once in 160,000 times
-_REST: Final = 8  # times as long as it took to find that out
-_FIRST_REPLAN: Final = (
-    2  # circuits that had to wait, before a cheaper route is looked for; then twice as many
-)
+_REST: Final = 8  # circuits that fail a site are given up for so many times as long as they cost it
+_FIRST_REPLAN: Final = 2  # circuits before another route is looked for; then twice as many
 _SLOWNESS: Final = 0.25  # so much of the time that a route needs for a circuit's pairs counts as waiting
 _FULL: Final = 16.0  # the surcharge that a set puts on the relays that it fills itself
 
@@ -47,9 +48,9 @@ class CircuitRouteState(Route):
         self._context: Final = context
         self._plan: CircuitPlan | None = None
 
-    def size_for(self, pairs: int, alone: bool) -> CircuitPlan:
+    def size_for(self, pairs: int, alone: bool, weight: float) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
-        plan, context = self.circuits.plan(pairs, alone), self._context
+        plan, context = self.circuits.plan(pairs, alone, weight), self._context
         if plan is not self._plan and not context.network.greedy:
             self.demand = MemoryDemand(context.slot, circuit_stays(plan.table, 0))
         self._plan, self.lead = plan, plan.table.lead
@@ -75,6 +76,9 @@ class CircuitRouteSet(RouteSet):
         self.by_circuit = True
         self.alone = alone  # the site has no other peer, and no circuit has been held up
         self.boldness = _STUDY_BOLDNESS if is_prescribed(context.network) else 1
+        self.owes = 0.0  # a pause for the pairs since its last booking, if it has a weight of 1
+        self.paid_from = 0  # when it last booked
+        self._surcharge = 0.0  # that a pair costs on the cheapest route
         self._chains: Final = chains
         self._known: Final = self._states(offer.circuits)
         self._circuits = self._known
@@ -84,7 +88,6 @@ class CircuitRouteSet(RouteSet):
         self._last_pairs = 1.0  # that the last circuit was good for
         self._held_up = 0  # circuits since the last look for a cheaper route
         self._filled = 0  # and those that had their routes to themselves
-        self._on_time = 0  # circuits in a row
         self._came = 0  # pairs since the last circuit ended
         self._look_after = _FIRST_REPLAN
 
@@ -97,23 +100,29 @@ class CircuitRouteSet(RouteSet):
     def on_delivered(self, now: int, first_booked: int) -> None:
         self._missing, self._missing_time = 0.0, 0
         self._came += 1
+        if self.boldness == 1 and self._context.circuit_calendar.serves_chains(now):
+            self.owes += _PACING * self._surcharge
 
     def on_ended(self, plan: CircuitPlan, on_time: bool) -> None:
         """A circuit has run for its whole length. Under `greedy` none is held up, so its yield must show a crowd."""
-        due = plan.rate * plan.table.length
-        if self._context.network.greedy and self._came < _ALONE * due - sqrt(due):
+        due, greedy = plan.rate * plan.table.length, self._context.network.greedy
+        if greedy and self._came < _ALONE * due - sqrt(due):
             self.on_held_up()
-        elif on_time:
+        elif on_time and (not greedy or not self._came or is_prescribed(self._context.network)):
             self._filled += int(self.boldness > _BOLDER)
-            self._on_time += 1
-            if self._on_time > (_TURNS if self._context.network.greedy else 0):
-                self.boldness = min(self.boldness * _BOLDER, _MANY)
+            self.boldness = min(self.boldness * _BOLDER, _MANY)
         self._came = 0
 
     def on_held_up(self) -> None:
         """A circuit has had to wait for other bookings."""
-        self.boldness, self._on_time, self.alone = 1, 0, False
+        self.boldness, self.alone = 1, False
         self._held_up += 1
+
+    def on_postponed(self, now: int, delay: int, plan: CircuitPlan) -> None:
+        """A few chains fit into gaps, and need not queue behind circuits. They take over unless much dearer."""
+        if self.offer.advantage < _WORTH_A_QUEUE and delay > _LONG_QUEUE * plan.booked_for:
+            for route in self._known:
+                route.rests_until = max(route.rests_until, now + _REST * delay)
 
     def on_ran(self, now: int, route: Route, plan: CircuitPlan) -> None:
         """A circuit has run for its whole length, and pairs are still wanted."""
@@ -186,8 +195,11 @@ class CircuitRouteSet(RouteSet):
         if self._held_up + self._filled >= self._look_after:
             self._add_cheapest(self._own_prices() if self._filled > self._held_up else self._prices, avoid)
             self._held_up, self._filled, self._look_after = 0, 0, 2 * self._look_after
+        idle, self._surcharge = Prices(self._context.network.is_endpoint), inf
         for route in self._circuits:
-            route.price = PRICE * route.circuits.cost_at(self._prices) / self.boldness
+            cost = route.circuits.cost_at(self._prices)
+            self._surcharge = min(self._surcharge, cost - route.circuits.cost_at(idle))
+            route.price = PRICE * cost / self.boldness
             route.price += _SLOWNESS * self._last_pairs * route.least_gap
 
     def _own_prices(self) -> Prices:

@@ -20,6 +20,8 @@ from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
+_PATIENCE: Final = 0.4  # of the time that a request has left for each pair
+_FEW: Final = 8  # pairs
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
@@ -31,6 +33,8 @@ class CircuitBooking(Booking):
         assert isinstance(first.route_set, CircuitRouteSet)
         self.circuit_set: Final = first.route_set
         self.queue: Final = queue
+        self.requests = 1  # that waited
+        self.weight = 1.0  # their priorities
         self.due = 0  # when it would start if no other booking were in its way
         self.on_time = True
         self.turn = first.turn
@@ -46,7 +50,16 @@ class CircuitBooking(Booking):
     def fit(self, route: Route) -> None:
         assert isinstance(route, CircuitRouteState)
         self.pairs = self.queue.peak
-        self.plan = route.size_for(self.pairs * self.circuit_set.boldness, self.circuit_set.alone)
+        # Circuits that run side by side share memories by weight. Those that take turns get turns as long as that.
+        boldness, alone = self.circuit_set.boldness, self.circuit_set.alone
+        if self.queue.greedy:  # every circuit runs at once, and one for few clients must not be crowded out
+            self.plan = route.size_for(self.pairs * boldness, alone, self.weight / self.requests)
+        elif boldness > 1:
+            self.plan = route.size_for(self.pairs * boldness, alone, self.weight)
+        else:
+            self.plan = route.size_for(
+                round(self.pairs * self.weight / self.requests), alone, float(self.requests)
+            )
         if not self.chain:  # it has not been declined
             self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
 
@@ -59,6 +72,7 @@ class CircuitBooking(Booking):
 class PairQueue(Timer):
     def __init__(self, context: NodeContext, scheduler: ChainScheduler) -> None:
         super().__init__()
+        self.greedy: Final = context.network.greedy
         self.peak = 0  # the most pairs that have lately waited at once
         self._recent_peak = 0  # since the last circuit was booked
         self._context: Final = context
@@ -139,6 +153,8 @@ class PairQueue(Timer):
         if circuit.on_time and circuit.start > circuit.due + allowed:
             circuit.on_time = False
             circuit.circuit_set.on_held_up()
+        if not circuit.on_time and circuit.pairs <= _FEW and circuit.plan is not None:
+            circuit.circuit_set.on_postponed(now, circuit.start - circuit.due, circuit.plan)
         self._book_next(now)
 
     def on_closed(self, now: int, circuit: CircuitBooking, abort: Abort | None) -> None:
@@ -154,7 +170,7 @@ class PairQueue(Timer):
             route.usable_from = max(route.usable_from, abort.hint)
         if abort is None and circuit.plan is not None:
             circuit.circuit_set.on_ended(circuit.plan, circuit.on_time)
-        if abort is None and self._ready:
+        if abort is None and self._ready and not self.greedy:  # there it may have had no memory
             assert route is not None and circuit.plan is not None
             circuit.circuit_set.on_ran(now, route, circuit.plan)
             self._hand_over(now, circuit.circuit_set.serving(now))
@@ -166,7 +182,7 @@ class PairQueue(Timer):
         """Chains make the waiting pairs, if the circuits have been given up."""
         if not route_set.by_circuit:
             for booking in self._waiting():
-                self._scheduler.schedule(Booking(booking.job, route_set, booking.queued))
+                self._scheduler.schedule(Booking(booking.job, route_set, booking.queued, booking.turn))
             self._unagreed = []
             while self._ready:
                 self.take()
@@ -179,14 +195,38 @@ class PairQueue(Timer):
         if self._queued is None:
             successor_due = self._successor_due() if self._open else now
             if now >= successor_due:
+                successor_due = self._paused_until()
+            if now >= successor_due:
                 first = min(self._waiting(), key=lambda booking: booking.turn)
                 self._queued = CircuitBooking(self, first, now)
+                priorities = self._priorities()
+                self._queued.requests, self._queued.weight = len(priorities), fsum(priorities)
+                self._queued.circuit_set.owes, self._queued.circuit_set.paid_from = 0.0, now
                 self._queued.not_before = 0 if self._ready else self._agreed_by(now, first)
                 self._queued.seniority = min([booking.since() for booking in self._waiting()])
                 self._scheduler.schedule(self._queued)
             else:
                 due = min(due, successor_due)
         self._context.runtime.set_timer_by(self, max(due, now + 1))
+
+    def _priorities(self) -> list[float]:
+        return list({booking.job.id: booking.job.priority for booking in self._waiting()}.values())
+
+    def _paused_until(self) -> int:
+        """Crowded nodes are shared by memory time, so dear pairs come more seldom. No pause puts a deadline at risk."""
+        waiting = self._waiting()
+        route_set = waiting[0].route_set
+        if not isinstance(route_set, CircuitRouteSet) or not route_set.owes:
+            return 0
+        until = route_set.paid_from + route_set.owes / fsum(self._priorities())
+        for booking in waiting:
+            job = booking.job
+            until = min(
+                until,
+                booking.queued
+                + _PATIENCE * (job.deadline - booking.queued) / max(job.pairs - job.delivered, 1),
+            )
+        return int(until)
 
     def _agreed_by(self, now: int, booking: Booking) -> int:
         """When to start for a request that the follower does not have yet, if its halves could not wait for that."""

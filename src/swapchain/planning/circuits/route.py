@@ -1,0 +1,170 @@
+"""The circuits that one route can carry: a small one for a single pair, and larger ones as more are wanted."""
+
+from math import fsum, inf, log2
+from typing import Final
+
+from swapchain.planning.circuits import nesting
+from swapchain.planning.circuits.memories import all_memories, share_memories
+from swapchain.planning.circuits.plan import FAIR_SHARE, STUDY_PAIRS, CircuitPlan, CircuitSize, is_prescribed
+from swapchain.planning.circuits.rehearsal import Rehearsal
+from swapchain.planning.circuits.timing import CircuitTiming
+from swapchain.planning.estimate import Estimate
+from swapchain.planning.network import Network, Path
+from swapchain.planning.prices import Prices
+from swapchain.planning.timetables.timing import Requirements
+from swapchain.planning.tries import Hop, circuit_hop
+
+_MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
+# Of its fullest node. Above 1 that node has no more to give, but more memories at the others spare it waits.
+_SHARES: Final = [0.125, 0.25, 0.5, 1.0, 1.5, 3.0]
+_THRIFT: Final = 1.3  # a smaller circuit may cost so many times more a pair than a full one
+_FAIR_THRIFT: Final = 4.0  # and one that keeps to its fair share so many times
+_WORTH_MORE: Final = 1.02  # more memories must raise the rate by this factor
+_WEIGHTS: Final = 4  # that are told apart, from one to twice as much
+_TREES: Final = 3  # that are rehearsed, if none of them gives a pair
+_PAIRS: Final = 32  # after which a planner's rehearsal ends
+_ROUNDS: Final = 4  # and so many more for each memory of an end, since they may all give one at once
+_EVENTS: Final = 5000  # or after so many events, if there has been a pair
+_MOST_EVENTS: Final = 200_000
+_TRUST: Final = 2.0  # the formula counts as so many rehearsed pairs
+_SURE: Final = 20.0  # a rehearsal that has none of so many expected pairs shows that there will be none
+_TAKES: Final = 8  # for `estimate`, each with its own clocks
+
+
+class CircuitRoute:
+    def __init__(self, network: Network, path: Path, requirements: Requirements) -> None:
+        self.nodes: Final = path
+        hops = [circuit_hop(network, span) for span in network.along(path)]
+        in_turn = network.scenario.protocol.order == "sequential" and not network.scenario.protocol.policy
+        timings = [
+            CircuitTiming(network, requirements, hops, nest, in_turn) for nest in _nests(network, hops)
+        ]
+        fitting = [timing for timing in timings if timing.fits] or [
+            max(timings, key=lambda timing: timing.slack)
+        ]
+        sizes = [
+            CircuitSize(
+                timing, all_memories(timing) if is_prescribed(network) else share_memories(timing, 1.0)
+            )
+            for timing in fitting
+        ]
+        # A lone circuit should be quick, and one of many should be cheap.
+        self._trees: Final = sorted(sizes, key=lambda size: size.cost_per_utility / size.rate)[:_TREES]
+        self.usual = self._trees[0]
+        self.timing = self.usual.timing
+        self.fidelity = self.usual.fidelity  # the mean
+        self.works = self.timing.fits  # as far as is known
+        self.correction = 1.0
+        self._sizes: Final[dict[float, CircuitSize]] = {}
+        self._rehearsed = bool(network.scenario.protocol.policy)  # only the built-in ones can be
+        self._plans: Final[dict[tuple[int, bool, float], CircuitPlan]] = {}
+
+    def cost_per_utility(self) -> float:
+        return self.usual.cost_per_utility if self.works else inf
+
+    def cost_at(self, prices: Prices) -> float:
+        """What the least circuit books for one pair, at these prices and for the utility that the pair gives."""
+        if not self.works:
+            return inf
+        memories, plan = self.timing.network.memories, self.plan(1)
+        booked = [
+            plan.table.booked[at] * prices.of(node) / memories[node] for at, node in enumerate(self.nodes)
+        ]
+        return fsum(booked) / plan.least.rate * plan.least.cost_per_utility / plan.least.cost_per_pair
+
+    def rehearse(self) -> None:
+        """Correct the formula's rate, or find that the circuit gives no pair."""
+        if self._rehearsed or not self.works:
+            return
+        self._rehearsed, self.works = True, False
+        for size in self._trees:
+            rehearsal = self._rehearsal(CircuitPlan(self.nodes, size, size, 1), 0)
+            rehearsal.play(_PAIRS + _ROUNDS * size.memories[0], _EVENTS)
+            rehearsal.play(1, _MOST_EVENTS)
+            filling = size.timing.opens - max([hop.period for hop in size.timing.hops])
+            expected = size.rate * max(rehearsal.now - filling, 0)
+            if rehearsal.pairs or expected < _SURE:
+                self._settle(size, (rehearsal.pairs + _TRUST) / (expected + _TRUST))
+                self.works = True
+                self.fidelity = _mean_fidelity(size, rehearsal.pairs, rehearsal.werners)
+                return
+
+    def trust(self, other: "CircuitRoute") -> None:
+        """Take over the correction of a route between the same sites, in place of a rehearsal."""
+        if not self._rehearsed and self.works:
+            self._rehearsed = True
+            self._settle(self.usual, other.correction)
+
+    def _settle(self, tree: CircuitSize, correction: float) -> None:
+        self.correction = correction
+        self.usual, self.timing = CircuitSize(tree.timing, tree.memories, correction), tree.timing
+        self._sizes.clear()
+        self._plans.clear()
+
+    def estimate(self) -> Estimate:
+        """From a long rehearsal of the largest circuit."""
+        plan = self.plan(_MOST_PAIRS)
+        pairs, werners, time = 0, 0.0, 0
+        for take in range(_TAKES):
+            rehearsal = self._rehearsal(plan, take)
+            rehearsal.play(_PAIRS // 2, _MOST_EVENTS // 8)
+            pairs, werners, time = pairs - rehearsal.pairs, werners - rehearsal.werners, time - rehearsal.now
+            rehearsal.play(8 * _PAIRS, 2 * _MOST_EVENTS)
+            pairs, werners, time = pairs + rehearsal.pairs, werners + rehearsal.werners, time + rehearsal.now
+        return Estimate((pairs + 1) / (time + 1 / plan.rate), _mean_fidelity(plan.size, pairs, werners))
+
+    def _rehearsal(self, plan: CircuitPlan, take: int) -> Rehearsal:
+        return Rehearsal(self.timing.network, plan.table, self.timing.in_turn, take)
+
+    def plan(self, pairs: int, alone: bool = False, weight: float = 1.0) -> CircuitPlan:
+        """The circuit to book when so many pairs are wanted. It is `alone` if nobody else seems to want the route.
+
+        Like demands get the very same object.
+        """
+        pairs = 1 << (min(max(pairs, 1), _MOST_PAIRS) - 1).bit_length()
+        key = pairs, alone, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS)
+        if key not in self._plans:
+            studied = is_prescribed(self.timing.network) and pairs >= STUDY_PAIRS
+            size = self.usual if studied else self._size_for(pairs, inf)
+            self._plans[key] = CircuitPlan(self.nodes, size, self._size_for(pairs, FAIR_SHARE), *key)
+        return self._plans[key]
+
+    def _size_for(self, pairs: int, fair: float) -> CircuitSize:
+        """The smallest that is not wasteful, and either makes the pairs in a crossing's time or has a `fair` share."""
+        best: CircuitSize | None = None
+        # A smaller share than one memory a link would only starve the other nodes.
+        smallest = 1 / min([self.timing.network.widest(node) for node in self.nodes])
+        for share in [share for share in _SHARES if 2 * share > smallest]:
+            size = self._size(share)
+            if best is None or size.rate > _WORTH_MORE * best.rate:
+                best = size
+            waste = best.cost_per_pair / self.usual.cost_per_pair
+            if (waste < _THRIFT and pairs / best.rate < self.timing.opens) or (
+                waste < _FAIR_THRIFT and share >= fair
+            ):
+                return best
+        # The formula thinks too little of spare memories, and too well of a side that has only one.
+        even = CircuitSize(self.timing, all_memories(self.timing), self.correction)
+        return even if best is None or even.rate * _WORTH_MORE > best.rate else best
+
+    def _size(self, share: float) -> CircuitSize:
+        if share not in self._sizes:
+            self._sizes[share] = CircuitSize(self.timing, share_memories(self.timing, share), self.correction)
+        return self._sizes[share]
+
+
+def _mean_fidelity(size: CircuitSize, pairs: int, werners: float) -> float:
+    return (1 + 3 * werners / pairs) / 4 if pairs else size.fidelity
+
+
+def _nests(network: Network, hops: list[Hop]) -> list[nesting.Nest]:
+    protocol, places = network.scenario.protocol, [0]
+    for hop in hops:
+        places.append(places[-1] + hop.forward + hop.backward)
+    if protocol.order == "parallel":
+        return [nesting.flat(0, len(hops))]
+    if protocol.order == "sequential":
+        return [nesting.one_by_one(len(hops))]
+    if protocol.order == "nested" or protocol.policy:
+        return nesting.doubling(places)
+    return nesting.candidates(places)
