@@ -85,3 +85,11 @@ def test_by_default_nested_beats_sequential_where_swaps_often_fail(tmp_path):
         return run(load_scenario("line8", settings), tmp_path / order).summary.delivered_per_sim_s
 
     assert rate("nested") > max(5 * rate("sequential"), 180)
+
+
+def test_a_lone_pair_is_leased_early_where_the_far_lease_would_come_too_late(tmp_path):
+    """In a sequential circuit the follower's link starts last."""
+    scenario = load_scenario("crowd300", ["protocol.scheduler=greedy", "protocol.order=sequential"])
+    ask = next(row.ask for row in scenario.demand if {row.ask.src, row.ask.dst} == {6, 11})
+    lone = replace(scenario, demand=(Demand(ask, 1),), duration_ms=1500, warmup_ms=0)
+    assert run(lone, tmp_path).summary.delivered > 3

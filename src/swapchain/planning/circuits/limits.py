@@ -27,7 +27,10 @@ class Limits:
         lasts = min(self.longest_lease, self.most_stored // 4)
         spent = self.round_trip + self.hold
         swapping: int = table.drain + 6 * network.clock_error  # from the first load until the last swap
-        self.has_time: Final[bool] = measured or spent + max(spent, swapping) <= lasts
+        # The follower's link may start long after the sequencer's, and its lease then has to come back.
+        last = table.links[-1]
+        far_lease: int = last.start - table.links[0].start + last.period + network.crossing(nodes[::-1])
+        self.has_time: Final[bool] = measured or spent + max(max(spent, swapping), far_lease) <= lasts
         # How long before a lease expires this node must swap or lease, for a pair that is worth its partners.
         out, back = table.confirms if table.grade == CONFIRMED and (table.strict or self.has_time) else (0, 0)
         self.notice: Final[int] = (

@@ -154,6 +154,8 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
         if alone:  # its end loses every segment, and it closes anyway once no pair is wanted
             wanted = max(wanted, float(_PAIR_TIMES * min(size.first_pair, network.lifetime)))
         filling = min(float(network.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
+        if size.timing.in_turn:  # each link's wait delays all that follow
+            filling += min(size.timing.slack, size.timing.opens)
         length = min(
             wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
         )
