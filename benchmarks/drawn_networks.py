@@ -22,7 +22,7 @@ from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, 
 from swapchain.sim.simulation import simulate
 
 SCHEDULERS = ("auto", "calendar", "greedy")
-LINK_PAIRS = 150_000  # that the relays' memories could make in one run
+LINK_PAIRS = 60_000  # that the relays' memories could make in one run
 
 
 def relays(rng):
