@@ -57,7 +57,9 @@ def test_a_cluster_waits_out_a_full_disk_and_loses_nothing(small):
     os.kill(pid := small.status()["nodes"]["aspen"]["pid"], signal.SIGKILL)
     small.wait_for(lambda status: status["nodes"]["aspen"]["pid"] not in (pid, None), "the site is restarted")
     small.fill()
-    small.do("fault", small.out, "kill", "beech", "n3", "--for-ms", "20")
+    fault = small.start("fault", small.out, "kill", "beech", "n3", "--for-ms", "20")
+    text = small.finish(fault, None)
+    assert fault.returncode == (3 if "is scheduled, but has not taken hold yet" in text else 0), text
 
     small.make_room()
     until(lambda: not small.status()["disk_full"], "the host sees the room")

@@ -9,7 +9,7 @@ import time
 import pytest
 from cluster.rig import SWAPCHAIN, assert_clean, until
 from cluster.test_machines import Fleet
-from cluster.test_resuming import traces
+from cluster.test_resuming_runs import traces
 
 from swapchain import Run as Results
 from swapchain.cluster.recovery.audit_share import read_checkpoint
