@@ -1,5 +1,7 @@
 # A circuit or a timetable
 
+[choosing-by-cost.md](choosing-by-cost.md) and [sharing-circuits.md](sharing-circuits.md) replace this.
+
 ## The problem
 
 With swaps of 0.5, timetables starve most of `continental`'s long routes, since a chain of 12 hops works once in 2,000 times. On paper a circuit is 2 to 3 times cheaper

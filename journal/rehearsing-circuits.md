@@ -23,6 +23,9 @@ We did not run `sim` itself inside `plan`. The sites need the same answer, and a
 A rehearsal knows nothing of loss, of other sites, or of a lone client's small circuit. So a site also counts the pairs that its circuits should have
 given since the last one came, and rests the route at 12. One circuit counts for 4 at most, since a single outage can explain it.
 
+The rehearsal takes every pair to be wanted, and so missed a third fault. In a sequential circuit the follower's link starts last. With one pair wanted, the sequencer kept its only
+booking back for the follower's lease, by when its own half was too old, so the request was never served. It now leases early there.
+
 ## A timetable's rate
 
 `plan` gave none. These are 230 drawn routes under `calendar`, as the estimate over `sim`'s rate.
@@ -33,7 +36,7 @@ given since the last one came, and rests the route at 12. One circuit counts for
 | The least even gap that fits every node, and no less than the tries themselves take | 0.85 | 1.21 | 2.33 | 78% |
 
 Booked memory time alone, as the ceiling has it, was up to 7.8 times too high, and on one link twice what physics allows: late rounds are hardly booked.
-We kept the even gap, scaled by 0.8. What is left is the scheduler's own loss. A site sees only its own calendar, so it learns of a full relay by being declined.
+We kept the even gap, scaled by 0.8 at a site and 0.7 at a relay. What is left is the scheduler's own loss. A site sees only its own calendar, so it learns of a full relay by being declined.
 
 The first fidelities were up to 0.05 too low. We had counted the hold, but a built-in client measures its half as soon as the pair opens.
 
