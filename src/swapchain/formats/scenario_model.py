@@ -35,6 +35,8 @@ class Hardware(Struct, frozen=True, forbid_unknown_fields=True):
     clock_error_ms: float = 0.1
     disk_ms: float = 2
     attempt_ms: float = 0  # above 0, tries start only at its whole multiples
+    attenuation_db_per_km: float = 0
+    modes: int = 1
 
 
 class Channel(Struct, frozen=True, forbid_unknown_fields=True):
@@ -73,14 +75,24 @@ class Node(Struct, frozen=True):
     y_km: float | None = None
 
 
+class Optics(Struct, frozen=True):
+    """The values that a link's success was worked out from, and the success that they gave."""
+
+    link_success: float
+    attenuation_db_per_km: float
+    modes: int
+    success: float
+
+
 class Link(Struct, frozen=True):
     a: int
     b: int
     delay_ab_ms: float
     delay_ba_ms: float
-    success: float
+    success: float  # of a whole try, with attenuation and modes taken in
     fidelity: float
     km: float | None = None
+    optics: Optics | None = None  # None if neither the link nor `[hardware]` has attenuation or several modes
 
 
 class Ask(Struct, frozen=True):

@@ -30,6 +30,9 @@ _SUCCESS = Quantity(
     SHARE,
 )
 _FIDELITY = Quantity(["link_fidelity", "fidelity"], _COLUMNS["link_fidelity"], SHARE)
+# A bare `attenuation` may be in dB, in dB/km or in dB/m, so it is not read.
+_ATTENUATION = Quantity(["attenuation_db_per_km", "attenuation_db_km"], _COLUMNS["attenuation_db_per_km"])
+_MODES = Quantity(["modes"], _COLUMNS["modes"])
 
 
 @dataclass
@@ -41,6 +44,8 @@ class EdgeValues:
     back_ms: float | None = None
     success: float | None = None
     fidelity: float | None = None
+    attenuation: float | None = None
+    modes: float | None = None
 
     @property
     def timed(self) -> bool:
@@ -49,7 +54,15 @@ class EdgeValues:
     def merged(self, other: "EdgeValues") -> "EdgeValues":
         """Of two edges between the same nodes, the shorter is kept, with each way's least delay."""
         first, second = sorted(
-            (self, other), key=lambda s: (s.km is None, s.km, s.success or 0, s.fidelity or 0)
+            (self, other),
+            key=lambda s: (
+                s.km is None,
+                s.km,
+                s.success or 0,
+                s.fidelity or 0,
+                s.attenuation or 0,
+                s.modes or 0,
+            ),
         )
         return EdgeValues(
             first.km,
@@ -57,6 +70,8 @@ class EdgeValues:
             _least(first.back_ms, second.back_ms),
             first.success or second.success,
             first.fidelity or second.fidelity,
+            second.attenuation if first.attenuation is None else first.attenuation,
+            first.modes or second.modes,
         )
 
 
@@ -85,7 +100,7 @@ class EdgeReader:
                 "which end is a; use a DiGraph"
             )
         there, back = (ab, ba) if forward else (ba, ab)
-        return EdgeValues(km, there, back, edge.number(_SUCCESS), edge.number(_FIDELITY))
+        return EdgeValues(km, there, back, *map(edge.number, (_SUCCESS, _FIDELITY, _ATTENUATION, _MODES)))
 
     def _km(self, edge: Attributes, direct_km: float | None) -> float | None:
         stated = edge.value("lengthunit", "distanceunit")

@@ -18,6 +18,7 @@ from swapchain.networks.edges import FIBRE_MS_PER_KM, EdgeValues
 from swapchain.networks.provenance import counted
 from swapchain.networks.topology import Topology, is_junction
 from swapchain.scenario.load import with_overrides
+from swapchain.scenario.optics import optics_of
 from swapchain.scenario.rules import NodeName, Number, shown
 from swapchain.scenario.schema import LAYOUTS, MEMORIES, SEED, SPAN
 
@@ -153,9 +154,15 @@ class _Builder:
             "links.link_fidelity": [values.fidelity for values in topology.link_values.values()],
             "nodes.memories": memories,
         }
+        optics = {
+            "links.attenuation_db_per_km": [values.attenuation for values in topology.link_values.values()],
+            "links.modes": [values.modes for values in topology.link_values.values()],
+        }
+        columns |= {name: cells for name, cells in optics.items() if set(cells) != {None}}
         # The rows with a value of the graph's own, which stays put when its default is overridden.
         self.given = {
-            name: [row for row, value in enumerate(cells) if value] for name, cells in columns.items()
+            name: [row for row, value in enumerate(cells) if value is not None]
+            for name, cells in columns.items()
         }
 
     def attach_site(self, name: str) -> None:
@@ -179,7 +186,9 @@ class _Builder:
     def _link(self, a: int, b: int, values: EdgeValues) -> Link:
         success = values.success or self.hardware.link_success
         fidelity = values.fidelity or self.hardware.link_fidelity
-        return Link(a, b, *self._delays(values), success, fidelity, values.km and float(f"{values.km:.5g}"))
+        km = values.km and float(f"{values.km:.5g}")
+        optics = optics_of(success, values.attenuation or 0, int(values.modes or 1), km or 0)
+        return Link(a, b, *self._delays(values), optics.success, fidelity, km, optics)
 
     def _delays(self, values: EdgeValues) -> tuple[float, float]:
         if given := [delay for delay in (values.there_ms, values.back_ms) if delay is not None]:

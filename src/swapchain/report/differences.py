@@ -5,8 +5,9 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
-from swapchain.formats.scenario_model import Fault, Scenario
+from swapchain.formats.scenario_model import Fault, Link, Scenario
 from swapchain.report.results import RunResults
+from swapchain.scenario.optics import COLUMNS, cells_of
 
 SECTIONS: Final = ("hardware", "channel", "protocol", "load")
 _MOST_LISTED: Final = 4  # of a column's values
@@ -56,8 +57,10 @@ def _cells(scenario: Scenario, section: str, key: str) -> list[Any]:
         return [getattr(ask, key) for ask in asks]
     if key in ("relay_memories", "endpoint_memories"):
         return [node.memories for node in scenario.nodes if node.endpoint == (key == "endpoint_memories")]
-    if key in ("link_success", "link_fidelity"):
-        return [getattr(link, key.removeprefix("link_")) for link in scenario.links]
+    if key in COLUMNS:
+        return [cells_of(link, scenario.hardware)[key] for link in scenario.links]
+    if key == "link_fidelity":
+        return [link.fidelity for link in scenario.links]
     return []
 
 
@@ -124,6 +127,10 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, Any]]]:
             row = msgspec.structs.asdict(struct)
             if "ask" in row:
                 row = msgspec.structs.asdict(row.pop("ask")) | row
+            if isinstance(struct, Link):
+                del row["optics"]
+                row |= cells_of(struct, hardware)
+                row["success"] = row.pop("link_success")
             row |= {key: names[row[key]] for key in ("a", "b", "src", "dst") if key in row}
             table.append(
                 row | {key: _Default() for key, value in defaults(struct).items() if row[key] == value}
@@ -132,6 +139,7 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, Any]]]:
 
     memories = (hardware.relay_memories, hardware.endpoint_memories)
     link = {"success": hardware.link_success, "fidelity": hardware.link_fidelity}
+    link |= {"attenuation_db_per_km": hardware.attenuation_db_per_km, "modes": hardware.modes}
     return {
         "nodes": rows(scenario.nodes, lambda node: {"memories": memories[node.endpoint]}),
         "links": rows(scenario.links, lambda _: link),

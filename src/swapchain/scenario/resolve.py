@@ -24,6 +24,7 @@ from swapchain.formats.scenario_model import (
     Scenario,
 )
 from swapchain.scenario.faults import FaultReader
+from swapchain.scenario.optics import optics_of
 from swapchain.scenario.rules import NodeName
 from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, MAX_MS, TOP
 from swapchain.scenario.source import Source
@@ -146,11 +147,23 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware) -> tuple[Link, ...]:
         rows.filled_with("link_success", hardware.link_success),
         rows.filled_with("link_fidelity", hardware.link_fidelity),
         rows.values("km"),
+        rows.filled_with("attenuation_db_per_km", hardware.attenuation_db_per_km),
+        rows.filled_with("modes", hardware.modes),
     )
     links = []
-    for row, (a, b, there, back, *rest) in enumerate(zip(*columns, strict=True)):
+    for row, (a, b, there, back, success, fidelity, km, attenuation, modes) in enumerate(
+        zip(*columns, strict=True)
+    ):
         if a == b:
             raise rows.error(row, f"links {rows.table.columns['a'][row]!r} to itself")
+        if attenuation and km is None:
+            link = "the link from {!r} to {!r}".format(*(rows.table.columns[end][row] for end in "ab"))
+            raise rows.error(
+                row, f"{link} has attenuation but no length; give it km, or attenuation_db_per_km 0"
+            )
+        plain = not (attenuation or hardware.attenuation_db_per_km) and modes == hardware.modes == 1
+        optics = None if plain else optics_of(success, attenuation, modes, km or 0)
+        rest = optics.success if optics else success, fidelity, km, optics
         links.append(Link(a, b, there, back, *rest) if a < b else Link(b, a, back, there, *rest))
     ends = [(link.a, link.b) for link in links]
     if repeat := rows.first_repeat(ends):

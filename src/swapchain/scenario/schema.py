@@ -20,6 +20,8 @@ SPAN = Number(0, MAX_MS, above=True)
 MEMORIES = Number(1, 1024, whole=True)
 SUCCESS = Number(0, 1, above=True)
 FIDELITY = Number(0.25, 1)  # 0.25 is the fully mixed state
+ATTENUATION = Number(0, 1000)
+MODES = Number(1, 10**9, whole=True)
 PLACE = Number(-(10**9), 10**9)
 SEED = Number(0, 2**63 - 1, whole=True)
 
@@ -46,6 +48,8 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "clock_error_ms": TIME,
         "disk_ms": TIME,
         "attempt_ms": Number(0, 10**6),
+        "attenuation_db_per_km": ATTENUATION,
+        "modes": MODES,
     },
     "channel": {"loss": Number(0, 1, below=True), "duplicate": Number(0, 1), "jitter_ms": TIME},
     "protocol": {
@@ -88,7 +92,13 @@ LAYOUTS = {
         "network",
         "links.csv",
         {"a": Text(), "b": Text(), "delay_ab_ms": TIME, "delay_ba_ms": TIME},
-        {"km": Number(0, 10**9), "link_success": SUCCESS, "link_fidelity": FIDELITY},
+        {
+            "km": Number(0, 10**9),
+            "link_success": SUCCESS,
+            "link_fidelity": FIDELITY,
+            "attenuation_db_per_km": ATTENUATION,
+            "modes": MODES,
+        },
         MAX_LINKS,
     ),
     "demand": Layout(

@@ -11,6 +11,7 @@ from msgspec.structs import asdict
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.scenario.faults import fault_table
+from swapchain.scenario.optics import COLUMNS, cells_of
 from swapchain.scenario.resolve import resolve, with_default_duration
 from swapchain.scenario.schema import ASK, LAYOUTS, TOP, flatten
 from swapchain.scenario.source import Source
@@ -103,13 +104,19 @@ class _Cells:
 
     def _links(self) -> dict[str, list[Any]]:
         links, usual = self.scenario.links, self.scenario.hardware
+        optics = [cells_of(link, usual) for link in links]
         return {
             "a": [self.names[link.a] for link in links],
             "b": [self.names[link.b] for link in links],
             "delay_ab_ms": [link.delay_ab_ms for link in links],
             "delay_ba_ms": [link.delay_ba_ms for link in links],
             "km": [link.km for link in links],
-            "link_success": self._own("links.link_success", ((k.success, usual.link_success) for k in links)),
+            **{
+                column: self._own(
+                    f"links.{column}", ((cells[column], getattr(usual, column)) for cells in optics)
+                )
+                for column in COLUMNS
+            },
             "link_fidelity": self._own(
                 "links.link_fidelity", ((k.fidelity, usual.link_fidelity) for k in links)
             ),
