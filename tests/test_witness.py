@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import pytest
 
 from witness import episodes, progress, record, session, times
-from witness.judge import CHECKS, judge
+from witness.judge import CHECKS, EVERY_CHECK, judge
 from witness.network import ALL_SITES, RELAYS
 from witness.record import Line
 from witness.verdict import Verdict
@@ -234,6 +234,21 @@ TIMELINES = [
 ]
 
 
+OLD_TOKEN = {"about": "old token", "kept": [], "answer": {"reason": "bad_token"}}
+SHARES = {"about": "shares", "priorities": [1, 3], "pairs": [250, 750]}
+RUN = {"about": "run", "rank": 0, "status": 0, "result": {"delivered": 5}}
+# A story, its check, a note that keeps the promise, and a change that breaks it.
+STORY_NOTES = [
+    ("long-ledger", "tokens", OLD_TOKEN, {"kept": ["proof"]}),
+    ("cancel-flood", "tokens", OLD_TOKEN, {"answer": {"type": "welcome"}}),
+    ("priorities", "shares", SHARES, {"pairs": [300, 700]}),
+    ("priorities", "shares", SHARES, {"pairs": [200, 800]}),
+    ("lost-run", "same_as_sim", RUN, {"result": {"delivered": 4}}),
+    ("lost-run", "same_as_sim", RUN, {"result": {}}),
+    ("lost-run", "same_as_sim", RUN, {"status": 3}),
+]
+
+
 def witness(*arguments):
     command = [sys.executable, "-m", "witness", *map(str, arguments)]
     return subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
@@ -258,6 +273,21 @@ def test_a_doctored_timeline_fails(check, words, story, honest_value, forged_val
         verdict = Verdict()
         getattr(times, check)(record.History(timeline(*story(value))), verdict)
         assert [words in breach for breach in verdict.breaches] == expected
+
+
+@pytest.mark.parametrize(("story", "check", "facts", "change"), STORY_NOTES)
+def test_a_doctored_story_fails(story, check, facts, change):
+    start = [note(about="story", name=story), note(about="sim", result=RUN["result"])]
+    records = [start, [*start, note(**facts)], [*start, note(**facts | change)]]
+    assert [judge(numbered(lines))[check].status for lines in records] == ["UNTESTED", "held", "BROKEN"]
+
+
+@pytest.mark.parametrize(("before", "breaches"), [("a.opened", 0), ("recall", 1)])
+def test_down_explains_only_the_cancels_of_its_own_time(before, breaches):
+    lines = doctored("*.ended0", {"reason": "cancelled"})
+    at = list(honest()).index(before)
+    lines[at:at] = [note(about="down"), note(about="up")]
+    assert len(judge(numbered(lines))["outcome"].breaches) == breaches
 
 
 @pytest.mark.parametrize("hosts", [2, 3, 4, 5])
@@ -316,6 +346,7 @@ def test_only_the_checks_of_a_missing_phase_are_excused():
 
 def test_every_check_has_a_forgery():
     assert {check for check, *_ in FORGERIES + TIMELINES} == {check.__name__ for check in CHECKS}
+    assert {check for _, check, *_ in STORY_NOTES} == set(EVERY_CHECK) - {check.__name__ for check in CHECKS}
 
 
 @pytest.mark.parametrize(

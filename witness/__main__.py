@@ -12,7 +12,8 @@ from pathlib import Path
 from witness import record
 from witness.cluster import RunFailed
 from witness.episodes import STORIES
-from witness.judge import judge, show
+from witness.judge import OF_A_STORY, judge, show
+from witness.lost_run import observe_run
 from witness.network import SWAP_SUCCESS
 from witness.session import LOSSES, Settings, observe
 
@@ -22,7 +23,9 @@ def _arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--seed", type=int, default=random.randrange(10**6), help="draws network, load and faults (random)")
     add("--episodes", type=int, default=0, metavar="N", help="random sequences of machine faults (0)")
-    add("--story", action="append", default=[], choices=STORIES, help="a fixed sequence; may be repeated")
+    add("--story", action="append", default=[], choices=[*STORIES, *OF_A_STORY], help="may be repeated")
+    add("--upgrade-from", metavar="COMMAND", help="an earlier `swapchain`, which uses the folder first")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="changes the scenario")
     add("--seconds", type=float, help="wall seconds of node faults (60, or 0 after machine faults)")
     hosts = "hosts on this machine (1, or 3 for a story, or drawn from 2 to 5 for episodes)"
     add("--hosts", type=int, choices=range(1, 9), metavar="N", help=hosts)
@@ -40,7 +43,9 @@ def _arguments() -> argparse.Namespace:
         parser.error(f"{arguments.judge} is not a file")
     if arguments.seconds == 0 and not (arguments.episodes or arguments.story):
         parser.error("with --seconds 0 and no machine faults, there is nothing to check")
-    if arguments.hosts == 1 and (arguments.episodes or arguments.story):
+    if "lost-run" in arguments.story and (arguments.story[1:] or arguments.episodes or arguments.seconds):
+        parser.error("lost-run goes with no other story, episodes or seconds")
+    if arguments.hosts == 1 and (arguments.episodes or {*arguments.story} & {*STORIES, "lost-run"}):
         parser.error("machine faults need at least two hosts")
     return arguments
 
@@ -61,6 +66,8 @@ def _settings(arguments: argparse.Namespace) -> Settings:
         episodes=episodes,
         stories=stories,
         cuts=episodes > 0 and (cuts if arguments.cuts is None else arguments.cuts),
+        settings=arguments.set,
+        earlier=arguments.upgrade_from,
     )
 
 
@@ -86,7 +93,7 @@ def main() -> int:
     print(f"Seed {settings.seed}, on {settings.hosts} host(s), in {folder}")
     print(f"Scheduler {settings.scheduler}, loss {settings.loss}", flush=True)
     try:
-        summary = asyncio.run(observe(folder, settings))
+        summary = asyncio.run((observe_run if "lost-run" in settings.stories else observe)(folder, settings))
     except RunFailed as error:
         print(f"witness: {error}", file=sys.stderr)
         return 3 if _unbroken(folder / "record.jsonl") else 1

@@ -29,7 +29,13 @@ class RunFailed(Exception):
 
 
 class Cluster:
-    def __init__(self, folder: Path, hosts: int, speed: str, cuts: bool = False) -> None:
+    def __init__(
+        self, folder: Path, hosts: int, speed: str, cuts: bool = False, settings: Iterable[str] = ()
+    ) -> None:
+        self.command = COMMAND
+        self.scenario = [folder / "scenario", *(f"--set={setting}" for setting in settings)]
+        self.mode = ["--up"]  # of `swapchain host`
+        self.resumes = False
         self.folder, self.count, self.speed = folder, hosts, speed
         self.out = folder / "run"
         self.host_folders = [self.out] if hosts == 1 else [self.out / f"host-{rank}" for rank in range(hosts)]
@@ -61,7 +67,7 @@ class Cluster:
     async def _run(
         self, *words: object, rank: int = 0, allowed: tuple[int, ...] = (0,), timeout_s: float = 600
     ) -> str:
-        argv = [COMMAND, *map(str, words)]
+        argv = [self.command, *map(str, words)]
 
         def run() -> subprocess.CompletedProcess[str]:
             with self._on(rank):
@@ -78,7 +84,7 @@ class Cluster:
     async def up(self) -> None:
         """Starts every host that is not running, and waits until all of them are."""
         if self.count == 1:
-            scenario = [] if self.out.exists() else [self.folder / "scenario"]
+            scenario = [] if self.out.exists() else self.scenario
             await self._run("up", *scenario, "--out", self.out, "--speed", self.speed)
             return
         for rank in set(range(self.count)) - set(self.hosts):
@@ -86,11 +92,12 @@ class Cluster:
         await self.running()
 
     def start(self, rank: int) -> None:
-        words = ["host", self.folder / "scenario", "--up", "--rank", rank, "--out", self.out]
+        words = ["host", *self.scenario, *self.mode, "--rank", rank]
+        words += ["--resume" if self.resumes else "--out", self.out]
         words += ["--hosts", self.folder / "hosts.txt", "--key", self.folder / "run.key"]
         words += ["--speed", self.speed, "--wait", 10 * TIMEOUT_S]
         with (self.folder / f"host-{rank}.log").open("a") as log, self._on(rank):
-            argv = [COMMAND, *map(str, words)]
+            argv = [self.command, *map(str, words)]
             self.hosts[rank] = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     async def running(self) -> None:
@@ -118,6 +125,9 @@ class Cluster:
             except RunFailed as error:
                 said = f"{error}\nThe host's exit status: {host.poll()}"
             (self.folder / f"status-{rank}.txt").write_text(said + "\n")
+
+    async def simulate(self, out: Path) -> None:
+        await self._run("sim", *self.scenario, "--out", out)
 
     async def fault(self, *words: object) -> None:
         await self._run("fault", self.host_folders[0], *words)

@@ -1,6 +1,8 @@
 """Checks a record, and nothing else, against every promise."""
 
-from witness import pairs, requests, rules, streams, times
+from itertools import chain
+
+from witness import pairs, requests, rules, story_checks, streams, times
 from witness.record import History, Line
 from witness.verdict import Verdict
 
@@ -31,6 +33,13 @@ CHECKS = [
     rules.progress,
     rules.idle,
 ]
+OF_A_STORY = {
+    "long-ledger": [story_checks.tokens],
+    "cancel-flood": [story_checks.tokens],
+    "priorities": [story_checks.tokens, story_checks.shares],
+    "lost-run": [story_checks.same_as_sim],
+}
+EVERY_CHECK = {check.__name__: check for check in chain(CHECKS, *OF_A_STORY.values())}
 NEED_THE_END = [requests.outcome, requests.durable, requests.answered, requests.recovery]
 NEED_NODE_FAULTS = [rules.calm, rules.restored, rules.survived]
 SHOWN = 3
@@ -38,9 +47,12 @@ SHOWN = 3
 
 def judge(lines: list[Line], whole: bool = True) -> dict[str, Verdict]:
     history = History(lines)
-    verdicts = {check.__name__: Verdict() for check in CHECKS}
+    stories = [line.message["name"] for line in history.notes("story")]
+    usual = [] if "lost-run" in stories else CHECKS  # a `run` has no outside clients
+    checks = dict.fromkeys(chain(usual, *(OF_A_STORY[story] for story in stories)))
+    verdicts = {check.__name__: Verdict() for check in checks}
     machines_only = history.notes("machine faults only")
-    for check in CHECKS:
+    for check in checks:
         if check in NEED_THE_END and not whole:
             verdicts[check.__name__].excuse = "the run was cut short"
         elif check in NEED_NODE_FAULTS and machines_only:
@@ -51,9 +63,8 @@ def judge(lines: list[Line], whole: bool = True) -> dict[str, Verdict]:
 
 
 def show(verdicts: dict[str, Verdict]) -> None:
-    for check in CHECKS:
-        verdict = verdicts[check.__name__]
-        print(f"{verdict.status:9}{check.__name__:12}{check.__doc__}")
+    for name, verdict in verdicts.items():
+        print(f"{verdict.status:9}{name:12}{EVERY_CHECK[name].__doc__}")
         cases = ", ".join(f"{count:,} {case}" for case, count in verdict.counts.most_common())
         print(" " * 21 + (verdict.excuse or cases))
         for breach in verdict.breaches[:SHOWN]:

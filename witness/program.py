@@ -44,6 +44,8 @@ class Program:
         self.neighbour = self  # another application at this site, which tries to use our pairs
         self.writer: asyncio.StreamWriter | None = None
         self.connection = 0
+        self.joined: Message = {}  # the address of the latest connection
+        self.priorities: list[float] = []  # to draw from, for new requests
         self.cursors = dict.fromkeys(self.peers, 0)
         self.furthest = dict(self.cursors)
         self.unanswered: dict[int, Message] = {}
@@ -97,7 +99,7 @@ class Program:
             self.hang_up()
             await asyncio.sleep(self.rng.uniform(0.01, 0.15))
 
-    async def _run_connection(self) -> None:
+    async def dial(self) -> tuple[Message, asyncio.StreamReader, asyncio.StreamWriter]:
         address, near = self.address(self.site)
         near.setblocking(False)
         try:
@@ -107,10 +109,14 @@ class Program:
             raise
         near.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         reader, writer = await asyncio.open_connection(sock=near)
+        return address, reader, writer
+
+    async def _run_connection(self) -> None:
+        self.joined, reader, writer = await self.dial()
         self.writer, self.connection = writer, next(self.recorder.serials)
         hello = {"type": "hello", "app": self.app, "after": dict(self.cursors)}
         self._note("sent", hello)
-        writer.write(json.dumps(hello | {"token": address["token"]}).encode() + b"\n")
+        writer.write(json.dumps(hello | {"token": self.joined["token"]}).encode() + b"\n")
         commands, self.unanswered = self.unanswered.values(), {}
         for command in commands:
             if "pair" not in command:
@@ -136,7 +142,7 @@ class Program:
         if type_ in ("accepted", "status") and request not in self.requests:
             self.requests[request] = self.unfinished[request] = message
             if not self.working and message["pairs"] == STANDING_PAIRS:
-                self._name("cancel", message)
+                self.name("cancel", message)
         if type_ in ("opened", "delivered") and request in self.unfinished:
             self._maybe_cancel(self.unfinished[request])
         if type_ == "status" and command.get("type") == "submit":
@@ -155,7 +161,7 @@ class Program:
     def _maybe_cancel(self, request: Message) -> None:
         """A pair has just come, so others are under way. Either site may be the one that cancels."""
         if self.working and request["pairs"] == MANY_PAIRS and self.rng.random() < 0.03:
-            self._name("cancel", request)
+            self.name("cancel", request)
 
     def _retry(self, command: Message) -> None:
         ref = next(self.recorder.serials)
@@ -199,13 +205,13 @@ class Program:
                 command = self.rng.choice(list(self.submitted.values())[-self.rng.choice([3, 1000]) :])
                 self.send(command if draw < 0.1 else command | {"pairs": command["pairs"] % 7 + 1})
             elif draw < 0.2 and self.requests:
-                self._name("ask", self.rng.choice(list(self.requests.values())))
+                self.name("ask", self.rng.choice(list(self.requests.values())))
             elif draw < 0.25 and self.unfinished:
-                self._name("cancel", self.rng.choice(list(self.unfinished.values())))
+                self.name("cancel", self.rng.choice(list(self.unfinished.values())))
             elif self.submits and sum(not each["incoming"] for each in self.unfinished.values()) < MOST_OPEN:
                 self._submit()
 
-    def _name(self, type_: str, request: Message) -> None:
+    def name(self, type_: str, request: Message) -> None:
         spared = request["request"] in self.recorder.cancelled or request["key"].startswith(PROGRESS_KEY)
         if type_ == "cancel" and spared:
             return
@@ -224,6 +230,8 @@ class Program:
         }
         if command["pairs"] == STANDING_PAIRS:
             command["deadline_ms"] = DAY_MS  # only a cancel can end it
+        if self.priorities:
+            command["priority"] = rng.choice(self.priorities)
         if command["kind"] == "measure":
             command["bases"] = rng.choice(["XYZ", "XZ", "X", "Y", "Z"])
         else:
@@ -238,7 +246,7 @@ class Program:
         self.working = False
         for request in self.unfinished.values():
             if request["pairs"] == STANDING_PAIRS:
-                self._name("cancel", request)
+                self.name("cancel", request)
         for command in list(self.unanswered.values()):
             if command.get("pairs") == STANDING_PAIRS and command not in self.submitted.values():
                 # It may wait for admission for most of its day.
@@ -250,26 +258,26 @@ class Program:
             terms = {"kind": kind, "pairs": 1, "deadline_ms": 10_000}
             self.send({"type": "submit", "peer": peer, "key": PROBE_KEY} | terms)
 
-    def _fresh(self, peer: str, prefix: str, **terms: object) -> Message:
+    def fresh(self, peer: str, prefix: str, **terms: object) -> Message:
         return {"type": "submit", "peer": peer, "key": f"{prefix}{next(self.keys)}"} | terms
 
-    async def _accepted(self, command: Message) -> Message:
+    async def accepted(self, command: Message) -> Message:
         """Sends a key until it is accepted, or refused for good."""
         while (answer := await self.call(command)).get("retry_ms") is not None:
             await asyncio.sleep(0.2)
         return answer
 
-    async def _finished(self, answer: Message) -> None:
+    async def finished(self, answer: Message) -> None:
         while answer.get("request") in self.unfinished:
             await asyncio.sleep(0.02)
 
     async def get_a_pair(self, peer: str) -> None:
         """Returns once a new request has been delivered."""
         while True:
-            command = self._fresh(
+            command = self.fresh(
                 peer, PROGRESS_KEY, kind="measure", pairs=1, deadline_ms=5000, min_fidelity=0
             )
-            await self._finished(await self._accepted(command))
+            await self.finished(await self.accepted(command))
             if (await self.call(dict(command))).get("outcome") == "delivered":
                 return
             await asyncio.sleep(0.2)
@@ -277,18 +285,16 @@ class Program:
     async def ask_and_cancel(self, peer: str) -> None:
         """Returns as the cancel of an endless request is answered."""
         terms = {"kind": "keep", "pairs": STANDING_PAIRS, "deadline_ms": DAY_MS, "min_fidelity": 0}
-        command = self._fresh(peer, "long", hold_ms=2, **terms)
-        if (await self._accepted(command))["type"] == "status":
+        command = self.fresh(peer, "long", hold_ms=2, **terms)
+        if (await self.accepted(command))["type"] == "status":
             await asyncio.sleep(0.2)
             await self.call({"type": "cancel", "peer": peer, "key": command["key"]})
 
     async def try_an_idle_route(self, peer: str) -> None:
         """Asks for far too much again and again, and then for little. Each request waits for the last to end."""
         for pairs in [2000] * 8 + [20] * 4:
-            command = self._fresh(
-                peer, IDLE_KEY, kind="measure", pairs=pairs, deadline_ms=100, min_fidelity=0
-            )
-            await self._finished(await self.call(command))
+            command = self.fresh(peer, IDLE_KEY, kind="measure", pairs=pairs, deadline_ms=100, min_fidelity=0)
+            await self.finished(await self.call(command))
 
     def reread_history(self) -> None:
         self.hang_up(rewind=1, what="recall")

@@ -5,7 +5,7 @@ from collections import defaultdict
 from witness.record import EVENTS, PROBE_KEY, Exchange, History, Line, first_by
 from witness.verdict import Verdict
 
-TERMS = ("kind", "pairs", "deadline_ms", "hold_ms", "confirmed", "min_fidelity", "bases")
+TERMS = ("kind", "pairs", "deadline_ms", "hold_ms", "confirmed", "min_fidelity", "bases", "priority")
 FOR_NOW = {"overloaded", "unreachable", "disk_full", "disk_error", "too_many_requests"}
 OF_A_USE = {"lease_over", "used", "not_yours", "unknown_pair"}
 REASONS = {
@@ -97,6 +97,10 @@ def outcome(history: History, verdict: Verdict) -> None:
     for line in history.got("delivered"):
         pairs[line.message["request"]].add(line.message["pair"])
     cancelled = {exchange.command.key for exchange in history.sent("cancel")}
+    # `down` cancels what is still open.
+    ups = [line.number for line in history.notes("up")]
+    drains = [(down.number, min(up for up in ups if up > down.number)) for down in history.notes("down")]
+    submitted = defaultdict(int, {key: tries[0].command.number for key, tries in _submits(history).items()})
     for identity, request in history.requests.items():
         ends = endings[identity]
         in_time = {end.site for end in ends if end.number < history.recall}  # with no restart to help it
@@ -112,7 +116,9 @@ def outcome(history: History, verdict: Verdict) -> None:
         fitting = ["delivered"] if got == request.message["pairs"] else ["expired", "failed"]
         fits = end["outcome"] in fitting and got <= request.message["pairs"]
         verdict.expect(fits, "the outcome does not fit the pairs", request, ends[0])
-        verdict.expect(end["reason"] != "cancelled" or request.key in cancelled, "nobody cancelled", ends[0])
+        drained = any(submitted[request.key] < up and down < ends[0].number for down, up in drains)
+        meant = end["reason"] != "cancelled" or request.key in cancelled or drained
+        verdict.expect(meant, "nobody cancelled", ends[0])
 
 
 def statuses(history: History, verdict: Verdict) -> None:
@@ -145,7 +151,11 @@ def durable(history: History, verdict: Verdict) -> None:
 
     def fact(line: Line) -> tuple[object, ...]:
         if line.message["type"] in ("accepted", "status"):
-            return line.key, line.message["request"], *(line.message[term] for term in TERMS)
+            return (
+                line.key,
+                line.message["request"],
+                *(({"priority": 1} | line.message)[term] for term in TERMS),
+            )
         return line.app, *(line.message.get(name) for name in ("type", "request", "pair", "cursor"))
 
     recalled = {(line.site, fact(line)) for line in said if line.number > history.recall}

@@ -8,7 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from witness import episodes, record
+from witness import episodes, record, stories
 from witness.cluster import TIMEOUT_S, Cluster, RunFailed
 from witness.faults import FaultDriver
 from witness.machines import MachineDriver
@@ -32,6 +32,8 @@ class Settings:
     episodes: int
     stories: list[str]
     cuts: bool  # whether each host has a network namespace, so that hosts can be cut off
+    settings: list[str]  # for the scenario, as KEY=VALUE
+    earlier: str | None  # the command of a release that uses the folder first
 
 
 async def observe(folder: Path, settings: Settings) -> Message:
@@ -41,7 +43,9 @@ async def observe(folder: Path, settings: Settings) -> Message:
     rng.choice(LOSSES)  # the draw of the loss, which comes first
     write_scenario(folder / "scenario", rng, loss, settings.scheduler)
     adopt_orphans()
-    cluster, recorder = Cluster(folder, settings.hosts, settings.speed, settings.cuts), Recorder()
+    cluster = Cluster(folder, settings.hosts, settings.speed, settings.cuts, settings.settings)
+    cluster.command = settings.earlier or cluster.command
+    recorder = Recorder()
     recorder.note("delays", ms=route_delays(folder / "scenario"))
     at = {site: [Program(site, app, cluster.address, recorder, seed) for app in APPS] for site in ALL_SITES}
     for one, other in at.values():
@@ -53,6 +57,10 @@ async def observe(folder: Path, settings: Settings) -> Message:
         listening += [asyncio.create_task(program.stay_connected()) for program in programs]
         placement = {name: node["machine"] for name, node in (await cluster.status())["nodes"].items()}
         driver = FaultDriver(cluster, placement, {site: both[0] for site, both in at.items()}, recorder, seed)
+        teller = stories.Storyteller(driver, programs)
+        if settings.earlier:
+            await _under_load(programs, teller.grow())
+            await teller.upgrade()
         if seconds:
             await _under_load(programs, asyncio.sleep(max(seconds / 4, 3)))
             late = (await cluster.status())["late_share"]
@@ -60,7 +68,7 @@ async def observe(folder: Path, settings: Settings) -> Message:
             recorder.note("calm", excuse="the channel loses messages" if loss else lateness)
         else:
             recorder.note("machine faults only")
-        await _under_load(programs, _inject(settings, driver, programs))
+        await _under_load(programs, _inject(settings, teller))
         await _probe_and_reread(driver, programs)
         print("Faults:", ", ".join(f"{count} {kind}" for kind, count in sorted(driver.counts.items())))
         _stop(listening)
@@ -70,10 +78,15 @@ async def observe(folder: Path, settings: Settings) -> Message:
         record.save(recorder.lines, folder / "record.jsonl")
 
 
-async def _inject(settings: Settings, driver: FaultDriver, programs: list[Program]) -> None:
+async def _inject(settings: Settings, teller: stories.Storyteller) -> None:
+    driver, programs = teller.driver, teller.programs
+    for story in settings.stories:
+        if story in stories.STORIES:
+            await teller.tell(story)
     home = driver.placement[ISLAND_SITES[0]]
     others = [rank for rank in range(settings.hosts) if rank != home]
-    plan = [episode for story in settings.stories for episode in episodes.STORIES[story](home, others)]
+    fixed = [episodes.STORIES[story] for story in settings.stories if story in episodes.STORIES]
+    plan = [episode for story in fixed for episode in story(home, others)]
     plan += episodes.draw(settings.seed, settings.episodes, settings.hosts, settings.cuts)
     if plan:
         await MachineDriver(driver, programs).run(plan)

@@ -1,0 +1,38 @@
+"""The promises that only a story tests. Each function's docstring is its promise."""
+
+from witness.record import History
+from witness.verdict import Verdict
+
+SHARE_ERROR = 1.25  # a factor either way
+
+
+def tokens(history: History, verdict: Verdict) -> None:
+    """A site that starts has a new token and proof, and refuses the old token."""
+    for line in history.notes("old token"):
+        verdict.counts["restarts"] += 1
+        verdict.expect(not line.message["kept"], "a secret outlived the restart", line)
+        verdict.expect(line.message["answer"].get("reason") == "bad_token", "the old token works", line)
+
+
+def shares(history: History, verdict: Verdict) -> None:
+    """Two requests on one full route get pairs in proportion to their priorities, after restarts too."""
+    for line in history.notes("shares"):
+        pairs, priorities = line.message["pairs"], line.message["priorities"]
+        least, most = sorted(count / priority for count, priority in zip(pairs, priorities, strict=True))
+        verdict.counts[" to ".join(map(str, pairs))] += 1
+        verdict.expect(most <= SHARE_ERROR * least, "the shares belie the priorities", line)
+
+
+def same_as_sim(history: History, verdict: Verdict) -> None:
+    """Whatever befalls its machines, every host of a `run` ends well, with `sim`'s figures and traces."""
+    for sim in history.notes("sim"):
+        for line in history.notes("run"):
+            expected, result = sim.message["result"], line.message["result"]
+            differing = {
+                key: (expected[key], result.get(key)) for key in expected if expected[key] != result.get(key)
+            }
+            verdict.counts["hosts"] += 1
+            verdict.expect(not differing, "the run differs from sim", differing)
+            verdict.expect(line.message["status"] == 0, f"a host exited with {line.message['status']}")
+            if line.message["rank"] == 0:
+                verdict.counts.update(each.message["mishap"] for each in history.notes("mishap"))
