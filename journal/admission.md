@@ -69,6 +69,33 @@ delivers 24 requests a second. `run` gave the same counts as `sim` with 100 pair
   even within a ledger. Between ledgers, seniority can only raise a limit up to the deadline, and it cannot slow a rival. That would need
   the relays to favour chains by their clients' seniority.
 
+## Three wrong refusals, and one measure that did not do (674023b)
+
+| Seen at 08233b4 | Cause | Remedy |
+|---|---|---|
+| After 11 requests that were too large for their deadlines, 36 of 39 small ones were refused on an idle line. | The pause could not tell a request that is too large from one that others crowd out, and only a trial could shorten it. | A site that pauses sends a check along the route and back. A node drops it if an eighth of its next base timeout is booked, or a circuit is open. If it returns, the site forgets everything. |
+| A request that needs 1.5 s was refused 36 times beside two small clients. | The forecast took eight pairs to fill any route, and said 8 s. Nor was the request ever a trial, as the ledger was never empty. | With no standing queue, the forecast takes the route's own number. Open pairs of up to an eighth of a request's size do not stop its trial. |
+| A deadline of 20 ms on a line that needs 37 ms was refused as `overloaded` for ever. | It had no case of its own. | It is `too_far`, by the very bound at which the scheduler would refuse to book on every route. A request for too many pairs is still accepted, since its first pairs are of use. |
+
+We first tried to replace the caution, the pause, the trials and the turns by one measure, as CoDel has: the delay of a ledger's pairs,
+by Little's law, fading while the ledger is empty. That is 73e9a9b, with one correction that the commit includes. Each cell has the pairs a second
+and the share of accepted requests that expired, at ten times the load, with closed loops and seed 5.
+
+| Pairs, deadline | 08233b4 | One measure, fading in 2 deadlines | In 6, with fewer assumed rivals | As kept |
+|---|---|---|---|---|
+| 1, 300 ms | 3,233; 3.5% | 3,201; 4.2% | 3,237; 4.0% | not run |
+| 10, 500 ms | 3,223; 1.6% | 2,442; 11% | 2,598; 9.7% | 3,202; 1.7% |
+| 100, 1.5 s | 2,815; 3.7% | 2,375; 9.3% | 2,815; 2.2% | 2,690; 3.4% |
+| 10, 200 ms | 2,698; 2.3% | 1,039; 62% | 1,081; 57% | 2,605; 3.2% |
+| 100, 1 s | 2,695; 5.8% | 1,320; 38% | 2,590; 6.9% | 2,700; 6.6% |
+
+The last column was taken before the check along the route replaced a guess from the site's own declines. CoDel sits at the bottleneck, and sees its whole queue. A
+ledger sees one eighteenth of it, and nothing while it is empty. A mean delay also says little of a request that needs its slowest
+pair. So the feedback from expiries stayed. Only the trial that was kept for a returning client went, at no cost that we could see.
+
+Fading could not give the Rule either. To hold overload it had to last six deadlines, which is a minute of refusals on an idle
+route. Inferring other sites' load from declines left the same gap once that load had gone. Asking the route is 30 lines.
+
 ## The thresholds, as documented at 93af058
 
 - **A request is accepted at once** if its forecast is within a limit: what it would take in a quiet network, plus 4%

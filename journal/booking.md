@@ -1,5 +1,7 @@
 # Booking, and who waits
 
+[Sharing](sharing.md) replaces this entry's queue, its head start and its horizon.
+
 ## The problem
 
 5,000 closed-loop clients share memories that each chain needs at exact times at up to 13 nodes. We wanted requests per

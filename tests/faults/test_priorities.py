@@ -81,6 +81,19 @@ def test_a_crowd_in_a_hurry_does_not_starve_patient_clients(tmp_path):
     assert len(patient) > 100 and (patient["outcome"] == DELIVERED).all()
 
 
+@pytest.mark.parametrize(
+    ("scheduler", "kind"), [("auto", "keep"), ("auto", "measure"), ("greedy", "measure")]
+)
+def test_one_client_keeps_a_link_of_one_memory_busy(tmp_path, scheduler, kind):
+    instant = ("hardware.clock_error_ms=0", "hardware.disk_ms=0", f"protocol.scheduler={scheduler}")
+    scenario = network(
+        ["a b 0.1"], *instant, "duration_ms=2000", clients=[(Ask(A, B, kind, 1000, hold_ms=0), 1)]
+    )
+    nodes = tuple(replace(node, memories=1) for node in scenario.nodes)
+    scenario = replace(scenario, nodes=nodes, links=(replace(scenario.links[0], success=0.127),))
+    assert audited(scenario, tmp_path).summary.pairs_per_sim_s > 0.9 * 1105
+
+
 def test_the_least_priority_has_most_of_a_route_that_nobody_else_wants(tmp_path):
     rates = [
         run(

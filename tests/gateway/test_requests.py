@@ -152,6 +152,16 @@ def test_a_passing_refusal_says_when_to_try_again(lab):
     assert answer["retry_ms"] > 0
 
 
+def test_a_priority_is_a_term_at_both_sites(make_lab):
+    lab = make_lab("load.priority=3")
+    client, peer = lab.connect("aspen"), lab.connect("fern")
+    assert client.call("submit", peer="fern", key="k", priority=0.5)["priority"] == 0.5
+    assert peer.nth("accepted")["priority"] == 0.5
+    assert client.call("submit", peer="fern", key="k", priority=2)["reason"] == "key_conflict"
+    assert client.call("submit", peer="fern", key="other")["priority"] == 3
+    assert client.call("submit", peer="fern", key="bad", priority=0)["type"] == "refused"
+
+
 def test_a_deadline_that_no_pair_can_meet_is_refused_for_good(lab):
     answer = lab.connect("aspen").call("submit", peer="fern", key="k", deadline_ms=1)
     assert (answer["reason"], answer["retry_ms"]) == ("too_far", None)
