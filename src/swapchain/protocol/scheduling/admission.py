@@ -45,7 +45,7 @@ _CAUTION_DOWN: Final = 0.002
 _LONGEST_PAUSE: Final = 8.0  # deadlines
 _MOST_CAUTION: Final = 3.0
 _MISS: Final = (
-    16  # deadlines for which a pressing request that expired is remembered. 32 in time make up for it
+    16  # deadlines for which a pressing request that expired is remembered. Eight in time make up for it
 )
 _MOST_MISSES: Final = 3
 _OVERDUE: Final = 4  # base timeouts after its deadline; a request ends later only if the sites were cut off
@@ -100,7 +100,7 @@ class Admission:
         if self._my_pressing_pairs and job.id in self._pressing:
             self._pressing.remove(job.id)
             self._my_pressing_pairs -= job.pairs
-            owed = _MISS * allowed if job.outcome == EXPIRED else -allowed // 2
+            owed = _MISS * allowed if job.outcome == EXPIRED else -2 * allowed
             self._misses_until = max(self._misses_until, now) + owed
         queued = backlog > allowed // 2
         outage = stamp_of(job.id) < self._reset_at or now - job.deadline > _OVERDUE * self._base_timeout
