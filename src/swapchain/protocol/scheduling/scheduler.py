@@ -26,7 +26,9 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 
 _MOST_ROUTE_SETS: Final = 20_000
 _AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
-_HORIZON: Final = 0.75  # base timeouts for which an end fills its own calendar
+_HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
+_SHORT: Final = 0.4  # times those two, while urgent requests are about. That costs a few per cent of the rate
+_ABOUT: Final = 40  # base timeouts after the last one
 _PRESSED: Final = 8  # a request is pressed for time if it has less than so many pairs take in a quiet network
 _STARVING: Final = 0.75  # a pair has waited long once less than this share of its request's time is left
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
@@ -61,6 +63,7 @@ class ChainScheduler(Timer):
         self._waited = 0  # by recent first bookings
         self._head_since = NEVER  # since when the booking has waited that this end has no room for
         self._resume = 0
+        self._short_until = 0
         self._stranded_until = 0
         self._restoring: set[int] = set()
 
@@ -133,6 +136,8 @@ class ChainScheduler(Timer):
             if not job.window:
                 waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
                 self._queue.open(job, route_set.most_chains(), job.deadline - now < waits)
+                if job.urgent:
+                    self._short_until = now + _ABOUT * self._context.network.base_timeout
             job.chains += 1
             self.enqueue(Booking(job, route_set, now, self._queue.next_turn(job, route.pair_cost)))
 
@@ -262,11 +267,15 @@ class ChainScheduler(Timer):
         chains = route.pair_time / (route.lead + route.takes + 1)
         return float(route.demand.length + self._context.slot) * chains * left * left * left
 
+    def _reach(self, now: int) -> float:
+        return _SHORT if now < self._short_until else 1.0
+
     def _held_until(self, now: int, lane: Lane, route: Route) -> int:
         """A lane waits while its own chains fill the route, or others' do. The latter may soon be over."""
         chain_time = route.lead + route.takes
-        ahead = int(_AHEAD * chain_time)
-        crowding = route.backoff(now) - ahead
+        reach = self._reach(now)
+        ahead = int(_AHEAD * reach * chain_time)
+        crowding = int((route.backoff(now) - ahead) / reach)
         paced = min(lane.next_booking(crowding), now + chain_time) if crowding > 0 else 0
         return max(int(route.busy_until) - ahead, paced)
 
@@ -316,7 +325,7 @@ class ChainScheduler(Timer):
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, self._usable_from(route_state), booking.not_before)
         start = context.earliest(now, route_state.demand, wanted + 1, booking.urgent, circuit)
-        too_far_ahead = start - wanted - int(_HORIZON * base_timeout) - slot
+        too_far_ahead = start - wanted - int(_HORIZON * self._reach(now) * base_timeout) - slot
         if too_far_ahead > 0 and not circuit:  # the queue must not wait for a gap as large as a circuit
             self._resume = now + min(too_far_ahead, base_timeout // 4)
             return False

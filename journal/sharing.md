@@ -1,0 +1,78 @@
+# Sharing memory time
+
+This replaces the queue of [Booking](booking.md). The rules are in [Scheduling](../docs/scheduling.md#sharing).
+
+## The problem
+
+At 08233b4 a site's queue was first come, first served, and it held almost nothing. A large request booked its whole window into the
+calendars at once, so an urgent pair found room only behind it: 53% met a deadline of 120 ms. There were no priorities, and no order of
+a queue could have given any while the waiting was done in other nodes' calendars.
+
+All figures are from audited `sim` runs. Those of `continental` are one run of 4 s with seed 1, unless stated, and differ by chance by
+about 100 a second and 15 ms. The 12 s run is about 100 a second lower.
+
+## The design (ee4471b, df051d5)
+
+- **Two levels.** A lane whose route is full must wait without stopping the site. With one virtual clock for the site, that clock runs
+  ahead on other peers' traffic, and a held lane's requests all get the same turn. We saw that on paper, and gave each lane its own.
+- **Weights count open requests,** not queued ones. So a closed-loop client is credited for the time that its pair is under way, which
+  the head start for slow routes used to do.
+- **A lane's clock moves at verdicts,** and trails them. A client that asks again then goes on from its last turn. With the clock at the
+  latest verdict, 100 clients of each priority got 1.28, 2.34 and 3.37. Trailing gave 1.10, 2.26 and 3.64, and shorter calendars the rest.
+- **Relays know nothing of priorities.** A lane spaces its bookings by the calendars' delay over its claim, as TCP Vegas does. We
+  expected declines to be too noisy a signal. In the first run, three pairs of sites on one relay got 1.02, 2.01 and 3.96.
+- **Earliest deadline first is only for the urgent.** Among equals it would put a small request behind the whole of a large one that
+  came a moment earlier. That too was rejected on paper.
+
+## How many chains may wait in the calendars
+
+Relays of eight memories, with ten clients of ten pairs at each priority, or one large request at each.
+
+| Share of a lane's claim | Shares on one route | Pairs a second there | Pairs a second from both ends |
+|---|---|---|---|
+| An eighth | 2.10, 2.42, 2.48 | 1,019 | 976 |
+| **A sixteenth** | 1.48, 2.49, 3.03 | 1,001 | 963 |
+| A forty-eighth | 1.05, 2.10, 3.85 | 965 | 914 |
+
+A client cannot get its share if its own wait in the calendars is longer than the share allows. Shorter calendars cost rate, so a site
+goes to two fifths only while it has urgent requests. A lane may always have two chains waiting. With one, a lone request of
+priority 0.001 got 75% of an idle route, as it held back for its own declines.
+
+## What each change gave `continental`
+
+| Change | Requests a second | p99, ms | Kept |
+|---|---|---|---|
+| Before | 25,713 | 798 | |
+| The fair queue, charging each pair alike | 25,824 | 798 | |
+| Charging the plan's cost at all nodes | 25,953 | 930 | Within a lane |
+| Charging the route's price | 26,167 | 846 | |
+| Charging the time at this site | 26,072 | 822 | Between lanes |
+| Then, each alone: every retry may overbook, not only old ones | 26,180 | 780 | Yes |
+| Sites overbook by 6% | 26,451 | 816 | Yes |
+| Relays overbook by 6% | 26,088 | 822 | |
+| Book before the request is on the disk | 26,566 | 816 | No: five more message-hops |
+| Write every two `disk_ms`, not three | 27,084 | 808 | |
+| All that was kept, with retries before the lanes | 26,576 | 792 | |
+| And a group of three ledgers is written sooner | 27,266 | 792 | Yes |
+
+The order of the queue is worth about 1%. Three sites hold 1,445 clients and give 2,900 a second, and the other clients are bound by
+their round trips. So the gain had to come from the time of one request. The last row costs 0.98 writes a request in place of 0.77. Its effect on
+the wall rate is not measured.
+
+## What went wrong
+
+- **A retry waited for its lane's next turn,** which at a full site is a whole cycle. It is charged in advance now, and goes first.
+- **Admission undid the priorities.** With a limit in proportion to the priority, the highest was always let in and the others waited:
+  0.64, 0.96 and 5.40. All within a factor of two of the usual priority now wait in one list, and got 1.02, 2.01 and 3.97.
+- **Letting pressing requests pass admission** made 27% of them expire under a tenfold load. Looking at the calendars' delay did not help,
+  and counting expiries did. Counted too strictly, two expiries in thirty then shut out two thirds of the urgent requests.
+- **We deleted the rule for two ends that decline each other,** as lanes now show their queues. On sites of two to four memories the queue still
+  hides in the calendars, and the rate fell by a quarter. The rule is back.
+
+## What is left
+
+- **Overload delivers fewer pairs,** often by a tenth and at worst by a third, as long routes now get their share. With 10 pairs in 500 ms, 2,636 a second against 3,223,
+  and 75 clients starve against 212.
+- **Two ends that each book a large request** over relays of four memories get 466 pairs a second, against about 560 from one end.
+- **Three sites in a triangle with two memories each** get 2,400, 2,000 and 1,800 pairs a second, where `greedy` gives each 3,000. A chain
+  takes both memories, so only one link works at a time. No order of the queue can mend that.
