@@ -231,7 +231,11 @@ def test_a_pair_that_opens_as_its_window_closes_left_the_other_end_no_time_to_as
 def test_a_probe_may_be_refused_as_overloaded_only_behind_an_unlikely_one(tmp_path, swap_success, excused):
     probes = [messages.Submit("b", key, deadline_ms=60_000, hold_ms=1, min_fidelity=0) for key in "12"]
     steps = [ClientStep(9000, "a", probe, probe=True) for probe in probes]
-    simulation, history = scripted(tmp_path, *steps, settings=[f"hardware.swap_success={swap_success}"])
+    settings = [
+        f"hardware.swap_success={swap_success}",
+        "protocol.scheduler=calendar",
+    ]  # a circuit is not unlikely
+    simulation, history = scripted(tmp_path, *steps, settings=settings)
     place = next(n for n, line in enumerate(history.lines) if getattr(line.command, "key", "") == "2")
     history.lines[place] = history.lines[place]._replace(message=messages.Refused("overloaded", ""))
     assert (not list(failed_probes(history, simulation.planner))) == excused

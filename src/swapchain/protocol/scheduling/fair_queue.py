@@ -82,9 +82,7 @@ class Lane(Bookings):
 
 class FairQueue:
     def __init__(self) -> None:
-        self.urgent: Final = (
-            Bookings()
-        )  # before all lanes: urgent chains, circuits, and retries, which are paid for
+        self.urgent: Final = Bookings()  # before all lanes, with circuits and all that has had its wait
         self._lanes: Final = IdentityMap[Lane]()
         self._ready: Final = Heap()  # peers, by their lanes' turns
         self._held: Final = Heap()  # peers, by when their lanes are released
@@ -131,7 +129,8 @@ class FairQueue:
             lane.moved = now
 
     def push(self, booking: Booking) -> None:
-        if booking.job.urgent or booking.first_booked != NEVER or booking.route_set.by_circuit:
+        job = booking.job
+        if job.urgent or job.waited or booking.first_booked != NEVER or booking.route_set.by_circuit:
             self.urgent.push(booking)
             return
         lane = self.lane(booking.job.peer)

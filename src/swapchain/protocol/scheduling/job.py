@@ -38,6 +38,7 @@ class Job:
         self.chains = 0
         self.window = 0  # the most that it may have at once; 0 until it has a place in the queue
         self.turn = 0.0  # of its latest pair, in its lane
+        self.waited = False  # for admission, as long as it would have in the site's queue
         self.urgent = False
         self._booked: Booking | None = None  # the first of a linked list
         # At the sequencer: leases sent whose pairs may yet need a verdict.

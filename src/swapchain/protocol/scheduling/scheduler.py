@@ -5,6 +5,7 @@ chain finds room soon, a failed one is retried first, and time that an abort giv
 """
 
 from collections.abc import Callable
+from math import sqrt
 from typing import Final
 
 from librt.vecs import append, pop, vec
@@ -31,6 +32,7 @@ _SHORT: Final = 0.4  # times those two, while urgent requests are about. That co
 _ABOUT: Final = 40  # base timeouts after the last one
 _PRESSED: Final = 8  # a request is pressed for time if it has less than so many pairs take in a quiet network
 _STARVING: Final = 0.75  # a pair has waited long once less than this share of its request's time is left
+_FEW: Final = 8  # pairs, which may pass the lanes if they have waited for admission
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 _OLDEST: Final = 60  # base timeouts; a request's age counts up to this
 _DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
@@ -136,6 +138,8 @@ class ChainScheduler(Timer):
             if not job.window:
                 waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
                 self._queue.open(job, route_set.most_chains(), job.deadline - now < waits)
+                queue, outside = self.site_backlog(now), now - stamp_of(job.id) - route.lead - route.takes
+                job.waited = job.pairs <= _FEW and 0 < queue < outside * job.priority
                 if job.urgent:
                     self._short_until = now + _ABOUT * self._context.network.base_timeout
             job.chains += 1
@@ -260,12 +264,15 @@ class ChainScheduler(Timer):
         return None
 
     def _charge(self, now: int, booking: Booking, route: Route) -> float:
-        """This site's memory time for a pair. It falls steeply for one that has waited long, so that none starves."""
+        """The chains that a pair takes, each at the square root of its time here, which evens out long routes' waits.
+
+        It falls steeply for a pair that has waited long, so that none starves.
+        """
         job = booking.job
         since = booking.queued if job.delivered or job.pairs > job.window else stamp_of(job.id)
         left = min(max((1 - (now - since) / (job.deadline - stamp_of(job.id) + 1)) / _STARVING, 0.1), 1.0)
         chains = route.pair_time / (route.lead + route.takes + 1)
-        return float(route.demand.length + self._context.slot) * chains * left * left * left
+        return sqrt(route.demand.length + self._context.slot) * chains * left * left * left
 
     def _reach(self, now: int) -> float:
         return _SHORT if now < self._short_until else 1.0
