@@ -90,7 +90,7 @@ def test_the_others_finish_when_a_machine_is_destroyed(rig, sim, lost):
     rig.kill_all(SLURM_PROCID=str(lost))
     summary = run.finishes_as(sim, *left)
     assert summary["recoveries"] >= 1
-    assert "Recoveries" in run.said[left[0]] and "Recoveries" not in run.said[left[1]]
+    assert "Went back" in run.said[left[0]] and "Went back" not in run.said[left[1]]
     assert len(Results(rig.out).requests) == summary["submitted"]  # without the lost machine's outdated files
 
 

@@ -149,7 +149,10 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
     if s.faults_fired:
         yield "Faults", f"{s.faults_fired} fired; at most {s.peak_stranded_endpoints} endpoints stranded"
     if s.recoveries:
-        yield "Recoveries", f"{s.recoveries:,}, each from a checkpoint; they cost only wall time"
+        yield (
+            "Went back",
+            f"to a checkpoint {s.recoveries:,} time{'s' * (s.recoveries > 1)}, which cost only wall time",
+        )
     if s.node_crashes:
         yield "Crashes", f"{s.node_crashes:,} death{'s' * (s.node_crashes > 1)} of nodes that no fault caused"
     if s.processes:

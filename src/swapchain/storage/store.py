@@ -12,9 +12,9 @@ from collections.abc import Collection, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from itertools import accumulate, pairwise, takewhile
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
-from msgspec import Raw, msgpack
+from msgspec import Raw, Struct, msgpack
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync
@@ -74,6 +74,14 @@ def _following(count: int, time: int, logged: Iterable[NumberedWrite]) -> Iterat
 
 def _runs_of(writes: list[Write]) -> list[Run]:
     return [run for part in packing.by_ledger(writes) for run in part.runs()]
+
+
+class Packs(Struct, array_like=True):
+    """A disk's packs after the first so many writes, as they are stored, to be copied to another."""
+
+    after: int
+    rows: list[tuple[int, int, bytes, bytes]]  # each starts with its last write's number and time
+    parts: list[tuple[Any, ...]]
 
 
 class Store:
@@ -206,6 +214,24 @@ class Store:
         row = self._db.execute(query).fetchone()
         return (row[0], _decode_outlines(zlib.decompress(row[1]))) if row else (0, {})
 
+    def packs_after(self, count: int, time: int, until: int) -> Packs:
+        """Those that end by `until`. They are from the first on, unless one ends with this number and time."""
+        with self._transaction():
+            same = self._db.execute(
+                "SELECT 1 FROM packs WHERE last = ? AND time = ?", (count, time)
+            ).fetchone()
+            after, query = (
+                count if same else 0,
+                "SELECT * FROM packs WHERE last > ? AND time <= ? ORDER BY last",
+            )
+            rows = self._db.execute(query, (after, until)).fetchall()
+            keys = (after + 1) * ID_NODES, ((rows[-1][0] if rows else after) + 1) * ID_NODES
+            return Packs(
+                after,
+                rows,
+                self._db.execute("SELECT * FROM parts WHERE key >= ? AND key < ?", keys).fetchall(),
+            )
+
     def packed_runs(self, packed: int, peer: int, stream: int, first: int, end: int) -> list[Run]:
         """Of so many packed writes, the runs that decide what a stream holds from `first` until before `end`."""
         newest = f"SELECT key FROM parts WHERE peer = :peer AND key <= :last AND lowest{stream} {{}} ORDER BY key DESC"
@@ -275,6 +301,13 @@ class Store:
                 self._db.execute("DELETE FROM packs WHERE last > ?", (start,))
                 self._db.execute("DELETE FROM parts WHERE key >= ?", ((start + 1) * ID_NODES,))
             self._add(writes)
+
+    def put_packs(self, packs: Packs) -> None:
+        """In place of all that follows their start. It takes two changes."""
+        self.overwrite(packs.after, [])
+        with self._transaction("IMMEDIATE"):
+            self._db.executemany("INSERT INTO packs VALUES (?, ?, ?, ?)", packs.rows)
+            self._db.executemany("INSERT INTO parts VALUES (?, ?, ?, ?, ?, ?)", packs.parts)
 
     def _add(self, writes: list[Write], pack: bool = True) -> None:
         if not writes:

@@ -81,10 +81,9 @@ class Copier:
         name, place = Saved(number, saved, tuple(ranks)), ranks.index(self._rank)
         if copied < saved:
             origins = [ranks[place - step] for step in range(1, min(COPIES, len(ranks)))]
-            for origin in origins:
-                if (name, origin) not in copies.held and reports[origin].saved == saved:
-                    parcel = self._peers.ask(origin, GetParcel(name, origin), Parcel)
-                    copies.fetch(parcel, parcel.spans(), partial(self._read, number, origin))
+            ready = [o for o in origins if (name, o) not in copies.held and reports[o].saved == saved]
+            with ThreadPoolExecutor(COPIES) as pool:
+                for parcel in list(pool.map(partial(self._pull, name), ready)):
                     copies.add(parcel)
             if all((name, origin) in copies.held for origin in origins):
                 self.progress = self.progress._replace(copied=saved)
@@ -100,6 +99,11 @@ class Copier:
             with suppress(FileNotFoundError):
                 Checkpoints(self._folder).keep(kept.time)
             self._pruned = kept
+
+    def _pull(self, saved: Saved, origin: int) -> Parcel:
+        parcel: Parcel = self._peers.ask(origin, GetParcel(saved, origin), Parcel)
+        self._copies.fetch(parcel, parcel.spans(), partial(self._read, saved.generation, origin))
+        return parcel
 
     def _from_any(self, plan: Plan, origin: int, start: Saved, nodes: frozenset[int], share: bool) -> Parcel:
         """Fetch what these nodes need of a parcel."""

@@ -26,7 +26,7 @@ class Parcel(Struct):
     rank: int
     common: Spans  # which every machine needs
     nodes: dict[int, Spans]
-    writes: dict[int, tuple[int, int]]  # for each site, how many its disk has, and the time of the last
+    writes: dict[int, tuple[int, int]]  # for each site, how many are in packs, and the time of the last
     rounds: int = 0  # of the live audit
     audit: Spans = {}  # its share of those
 

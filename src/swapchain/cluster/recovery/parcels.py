@@ -1,11 +1,10 @@
 """Packs a host's files into a parcel, and unpacks parcels into its folder.
 
-Traces and saved nodes are hard links. A disk can be rolled back, so a parcel has a log of its writes instead.
+Traces and saved nodes are hard links. A disk can be rolled back, so a parcel has a log of its packs instead.
 """
 
 import os
 import struct
-import zlib
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from pathlib import Path
@@ -21,11 +20,11 @@ from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 from swapchain.storage.packing import Write
-from swapchain.storage.store import NumberedWrite, Store
+from swapchain.storage.store import NumberedWrite, Packs, Store
 
 _LENGTH: Final = struct.Struct("<Q")
 
-_Block = tuple[int, list[Write]]  # these take the place of all writes after the first so many
+_Block = tuple[Packs, list[Write]]  # with the writes after those packs
 
 
 class _InPlace(Struct):
@@ -43,7 +42,9 @@ class Packer:
         self._copies = copies
         self._checkpoints = Checkpoints(folder)
         self._marker = folder.path / "in-place.json"
-        self._logs: dict[int, tuple[int, int, int]] = {}  # by site: bytes, writes, and the time of the last
+        self._logs: dict[
+            int, tuple[int, int, int]
+        ] = {}  # by site: bytes, and its last pack's number and time
         self._dropped: dict[int, int] = {}  # by node, the bytes at its trace's start
 
     def newest(self, rank: int) -> int:
@@ -169,23 +170,28 @@ class Packer:
 
         def read(store: Store) -> _Block:
             with closing(store):
-                after = count if store.time_of(count) == last else 0
-                return after, [write for write in store.writes(after, 1 << 62) if write[0] < time]
+                packs = store.packs_after(count, last, time - 1)
+                rest = store.writes(packs.rows[-1][0] if packs.rows else packs.after, 1 << 62)
+                return packs, [write for write in rest if write[0] < time]
 
-        after, writes = read(Store(self._folder.disk(site), logged=logged))
+        packs, writes = read(Store(self._folder.disk(site), logged=logged))
         for aside in self._asides(site, lambda until: until >= time)[:1]:  # it has been rolled back since
-            after, writes = read(Store(aside, read_only=True))
+            packs, writes = read(Store(aside, read_only=True))
+        count, last = packs.rows[-1][:2] if packs.rows else (packs.after, last)
         (path := self._copies / _log_of(site)).parent.mkdir(parents=True, exist_ok=True)
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644), "wb") as log:
             log.seek(size)
-            block = zlib.compress(msgpack.encode((after, writes)), 1)
+            block = msgpack.encode((packs, writes))
             log.write(_LENGTH.pack(len(block)) + block)
-            return log.tell(), after + len(writes), writes[-1][0] if writes else last if after else -1
+            return log.tell(), count, last
 
     def _replay_writes(self, site: int, size: int) -> None:
         with closing(Store(self._folder.disk(site))) as store:
-            for after, writes in _blocks(self._copies / _log_of(site), size):
-                store.overwrite(after, writes)
+            rest: list[Write] = []
+            for packs, writes in _blocks(self._copies / _log_of(site), size):
+                store.put_packs(packs)
+                rest = writes
+            store.overwrite(store.last()[0], rest)
 
 
 def audit_of(parcel: Parcel, whole: bool) -> Spans:
@@ -201,7 +207,7 @@ def _blocks(path: Path, size: int) -> Iterator[_Block]:
     with path.open("rb") as log:
         while log.tell() < size:
             block = log.read(_LENGTH.unpack(log.read(_LENGTH.size))[0])
-            yield msgpack.decode(zlib.decompress(block), type=_Block)
+            yield msgpack.decode(block, type=_Block)
 
 
 def _link(file: Path, link: Path) -> None:

@@ -1,0 +1,59 @@
+"""A disk that is packed into parcels and unpacked elsewhere is the disk as it was at the checkpoint."""
+
+import os
+from contextlib import closing
+
+import pytest
+from msgspec import msgpack
+
+from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles
+from swapchain.cluster.recovery.messages import Saved
+from swapchain.cluster.recovery.parcels import Packer
+from swapchain.formats.entries import Epoch, Frame
+from swapchain.formats.folder import RunFolder
+from swapchain.scenario.load import load_scenario
+from swapchain.storage import store as store_module
+from swapchain.storage.store import Store
+
+SITE = 3
+
+
+def write(folder, times):
+    with closing(Store(folder.disk(SITE))) as store:
+        for time in times:
+            store.overwrite(
+                store.last()[0], [(time, msgpack.encode([Frame(4, 0, store.last()[0], [Epoch(time)])]))]
+            )
+
+
+def times_on(folder):
+    with closing(Store(folder.disk(SITE))) as store:
+        return [time for time, _ in store.writes(0, 1 << 30)], store.last_packed()
+
+
+@pytest.mark.parametrize("rolled_back", [None, 150, 205])
+def test_a_disk_is_unpacked_as_it_was_at_each_checkpoint(tmp_path, monkeypatch, rolled_back):
+    """It is rolled back to 50 between the two checkpoints, or after the second and before that is packed."""
+    monkeypatch.setattr(store_module, "PACK_SIZE", 200)
+    folder, copies = RunFolder.create(tmp_path / "here", load_scenario("demo"), "run"), tmp_path / "copies"
+    packer, parcels = Packer(folder, copies), []
+
+    def pack(time):
+        (checkpoints := Checkpoints(folder)).begin(time)
+        checkpoints.finish(time, 0, Manifest("", {SITE: NodeFiles(0)}, {}))
+        parcels.append(packer.pack(Saved(1, time, (0,)), 0))
+
+    write(folder, range(130))
+    pack(100)
+    write(folder, range(130, rolled_back or 210))
+    if rolled_back:
+        with closing(Store(folder.disk(SITE))) as store:
+            store.roll_back(50, rolled_back)
+        write(folder, range(rolled_back, 230))
+    pack(200)
+    second = [*range(51), *range(150, 200)] if rolled_back == 150 else [*range(200)]
+    for parcel, expected in zip(parcels, ([*range(100)], second), strict=True):
+        there = RunFolder.create(tmp_path / os.urandom(4).hex(), load_scenario("demo"), "run")
+        Packer(there, copies).unpack(2, [parcel], frozenset([SITE]), set(), set())
+        times, packed = times_on(there)
+        assert times == expected and packed > 50
