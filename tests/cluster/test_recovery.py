@@ -112,6 +112,21 @@ def test_a_second_machine_is_lost_during_the_recovery(rig, sim):
     run.finishes_as(sim, 0, 3, 4)
 
 
+def test_disks_that_have_moved_are_whole_in_later_checkpoints(rig, sim):
+    """Most of the machines that join have no copies of their own."""
+    run = Run(rig, 2)
+    run.begin()
+    run.passes(0, 200)
+    rig.kill_all()
+    run = Run(rig, 4, "--resume", "--speed", "0.1")
+    run.begin()
+    run.passes(0, ranks=[0, 1, 2, 3])
+    rig.kill_all()
+    run = Run(rig, 1, "--resume", "--speed", "auto")
+    run.begin()
+    run.finishes_as(sim, 0)
+
+
 def test_a_machine_is_lost_during_the_audit(rig, sim):
     rig.run_first(
         "import os, swapchain.cluster.host.audit_coordinator as audit\n"

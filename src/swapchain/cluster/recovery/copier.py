@@ -58,7 +58,9 @@ class Copier:
 
         with ThreadPoolExecutor(8) as pool:
             self._packer.unpack(generation.number, list(pool.map(get, plan.holders)), mine, kept, shares)
-        self._pruned, self._rounds = None, 0
+        if start:
+            Checkpoints(self._folder).keep(start.time)
+        self._pruned, self._rounds = start, 0  # not again: what was just fetched is in no parcel here yet
         self.progress = Progress(generation.number, generation.time, generation.time)
 
     def is_behind(self) -> bool:
