@@ -43,7 +43,7 @@ The rehearsal's halves also pointed at each other, and with the collector off `s
 ## The result, and what is left
 
 On 100 networks that we had not looked at (seeds 1000 to 1099), 79 pass. The median is 1.00 of the better rate, a tenth are under 0.82, and the worst is 0.55.
-`greedy` itself gained from this work, so the bar rose. In 9 of the 21 misses `auto` kept timetables throughout and `greedy` was 15 to 40% faster. That is the
+`greedy` itself gained from this work, so the bar rose. In 8 of the 21 misses `auto` kept timetables throughout and `greedy` was 15 to 40% faster. That is the
 price of the margin. In the tuning set, most other misses had chains and circuits on the same small relays, where the two do worse than either alone.
 
 The choice does not use the prices that a site has heard. We tried going over to chains wherever a node of the route had a surcharge and the circuit was less than 2.5 times cheaper.
