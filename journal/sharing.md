@@ -35,7 +35,7 @@ Relays of eight memories, with ten clients of ten pairs at each priority, or one
 | A forty-eighth | 1.05, 2.10, 3.85 | 965 | 914 |
 
 A client cannot get its share if its own wait in the calendars is longer than the share allows. Shorter calendars cost rate, so a site
-goes to two fifths only while it has urgent requests. A lane may always have two chains waiting. With one, a lone request of
+goes to a quarter only while it has urgent requests. A lane may always have two chains waiting. With one, a lone request of
 priority 0.001 got 75% of an idle route, as it held back for its own declines.
 
 ## What each change gave `continental`

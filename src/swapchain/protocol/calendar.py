@@ -44,7 +44,7 @@ class MemoryDemand:
 class Calendar:
     """A relay with eight or more keeps about a sixteenth of its memories unbooked, for extra tries and late rounds.
 
-    A site overbooks by a tenth. Its bookings are rounded outwards, and what aborts give back comes too late to be used.
+    A site overbooks by as much. Its bookings are rounded outwards, and what aborts give back comes too late to be used.
     """
 
     def __init__(self, memories: int, slot: int, relay: bool, site: bool = False) -> None:
@@ -52,7 +52,7 @@ class Calendar:
         self._used: i64 = 0
         self._memories: i64 = memories * _WHOLE
         self._unbooked: i64 = memories // 8 * _WHOLE // 2 if relay else 0
-        self._overbooked: i64 = memories // 10 * _WHOLE if site else 0
+        self._overbooked: i64 = memories // 16 * _WHOLE if site else 0
         self._leeway: i64 = memories * _WHOLE // 16
         self._slot: i64 = slot
         self._tolerance: i64 = memories // 8 * _WHOLE

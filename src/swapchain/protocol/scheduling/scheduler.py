@@ -28,7 +28,7 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 _MOST_ROUTE_SETS: Final = 20_000
 _AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
 _HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
-_SHORT: Final = 0.4  # times those two, while urgent requests are about. That costs a few per cent of the rate
+_SHORT: Final = 0.25  # times those two, while requests with short deadlines are about. That costs some rate
 _ABOUT: Final = 40  # base timeouts after the last one
 _PRESSED: Final = 8  # a request is pressed for time if it has less than so many pairs take in a quiet network
 _STARVING: Final = 0.75  # a pair has waited long once less than this share of its request's time is left
@@ -140,7 +140,7 @@ class ChainScheduler(Timer):
                 self._queue.open(job, route_set.most_chains(), job.deadline - now < waits)
                 queue, outside = self.site_backlog(now), now - stamp_of(job.id) - route.lead - route.takes
                 job.waited = job.pairs <= _FEW and 0 < queue < outside * job.priority
-                if job.urgent:
+                if job.urgent and job.deadline - stamp_of(job.id) < _PRESSED * route.pair_time:
                     self._short_until = now + _ABOUT * self._context.network.base_timeout
             job.chains += 1
             self.enqueue(Booking(job, route_set, now, self._queue.next_turn(job, route.pair_cost)))
@@ -282,7 +282,7 @@ class ChainScheduler(Timer):
         chain_time = route.lead + route.takes
         reach = self._reach(now)
         ahead = int(_AHEAD * reach * chain_time)
-        crowding = int((route.backoff(now) - ahead) / reach)
+        crowding = int((route.backoff(now) - ahead) / sqrt(reach))
         paced = min(lane.next_booking(crowding), now + chain_time) if crowding > 0 else 0
         return max(int(route.busy_until) - ahead, paced)
 
