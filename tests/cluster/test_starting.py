@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 import sys
 
@@ -10,7 +11,9 @@ from cluster.rig import FOREVER, HANG_TIMEOUT, SWAPCHAIN, assert_clean
 
 from swapchain.client import connect
 from swapchain.cluster.config import Machine
+from swapchain.cluster.host_command import early_host
 from swapchain.cluster.hosts_file import find_rank
+from swapchain.errors import BadInput
 
 SHORT = ["--set", "duration_ms=500", "--set", "fault=[]"]
 
@@ -79,6 +82,29 @@ def test_a_long_out_works_for_clients_and_mirrors(rig):
 def test_a_name_that_no_file_system_takes_is_bad_input(rig):
     text = rig.do("run", "--out", "x" * 300, status=2)
     assert "too long" in text and "Errno" not in text
+
+
+def test_a_host_that_was_started_early_does_not_outlive_bad_input():
+    with pytest.raises(BadInput), early_host(True) as host:
+        raise BadInput("no such scenario")
+    assert host.returncode == -signal.SIGKILL
+
+
+def test_an_audit_that_dies_before_its_turn_is_replaced(rig):
+    (rig.path / "sitecustomize.py").write_text(
+        "import os\n"
+        "from swapchain.cluster.host.audit_coordinator import AuditCoordinator\n"
+        "prepare = AuditCoordinator.prepare\n"
+        "def prepare_and_kill(self):\n"
+        "    prepare(self)\n"
+        "    os.kill(self._loaded.pid, 9)\n"
+        "    assert self._loaded.pipe.receive() is None\n"
+        "    open('killed', 'x').close()\n"
+        "AuditCoordinator.prepare = prepare_and_kill\n"
+    )
+    rig.finish(rig.start("run", "--out", rig.out, *SHORT, PYTHONPATH=str(rig.path)))
+    assert (rig.path / "killed").exists()
+    assert_clean(rig.summary())
 
 
 def run_limited(rig, kind, most, prefix=()):
