@@ -13,6 +13,7 @@ from msgspec import Struct
 from swapchain.audit.checks.disturbances import check_faults_fired_once, settle
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import HEADINGS, Findings, Heading, ms
+from swapchain.audit.key_rate import secret_bits
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.waits import condensed, percentile
 from swapchain.audit.rows import NEVER, Rows, pick
@@ -90,6 +91,7 @@ class Summary(Struct, kw_only=True):
     delivered_per_sim_s: float | None
     delivered_per_wall_s: float | None
     pairs_per_sim_s: float | None
+    secret_bits_per_sim_s: float | None
     wait_ms: Waits
     wait_at_least: AtLeast
     expired_share: float | None
@@ -190,6 +192,7 @@ def summarise(
         delivered_per_sim_s=rate if start < stop else None,
         delivered_per_wall_s=rate * facts.speed if start < stop else None,
         pairs_per_sim_s=pair_rate if start < stop else None,
+        secret_bits_per_sim_s=secret_bits(totals.errors) / seconds if start < stop else None,
         wait_ms=wait_ms,
         wait_at_least=wait_at_least,
         expired_share=expired_share,

@@ -110,6 +110,7 @@ def _figures(run: RunResults) -> pl.DataFrame:
     rates = {
         "delivered_per_sim_s": summary.delivered_per_sim_s,
         "pairs_per_sim_s": summary.pairs_per_sim_s,
+        "secret_bits_per_sim_s": summary.secret_bits_per_sim_s,
         "expired_share": summary.expired_share,
         "wait_mean_ms": summary.wait_ms.mean,
         "wait_p50_ms": summary.wait_ms.p50,

@@ -32,6 +32,7 @@ _LABELS: Final = {
     SERVED: "Share of clients served",
     RATE: "Requests delivered per simulated second",
     PAIR_RATE: "Pairs delivered per simulated second",
+    "secret_bits_per_sim_s": "Secret bits per simulated second",
     EXPIRED: "Share of requests expired",
     "wait_ms.mean": "Mean wait (ms)",
     "wait_ms.p50": "Median wait (ms)",

@@ -30,6 +30,7 @@ _FIRST: Final = (
     "wait_ms.max",
     EXPIRED,
     "fidelity",
+    "secret_bits_per_sim_s",
 )
 _COUNTS: Final = (
     r"^(reasons\..*|by_hops\..*(delivered|pairs))$"  # a summary leaves these out where they are zero

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 from swapchain.audit.checks.ledger_set import ledger_keys
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.findings import Findings, Provisional
+from swapchain.audit.key_rate import Errors, add_errors, errors_of
 from swapchain.audit.pipeline.waits import WAITS, condensed
 from swapchain.audit.rows import NONE, OUTCOMES, REFUSED, Rows, distinct, pick
 from swapchain.formats import entries as e
@@ -23,6 +24,7 @@ class PartialResult(Struct):
     turned_away: set[int] = set()  # closed-loop clients that were refused for good
     waits: list[bytes] = []  # `WAITS` rows, of the accepted requests that were submitted in that window
     shortest: dict[int, int] = {}  # by ledger, the fewest hops of a request's last pair
+    errors: Errors = {}  # of the pairs that were delivered in that window
     stranded: list[tuple[int, int, int]] = []  # a site, and from when until when it held a stranded half
     peak_stranded: int = 0  # sites, among the spans that have been let go
     requests: list[bytes] = []  # `REQUEST` and `PAIR` rows, if they were asked for
@@ -41,6 +43,7 @@ class PartialResult(Struct):
             self.add(name, amount)
         for client, count in other.clients.items():
             self.clients[client] = self.clients.get(client, 0) + count
+        add_errors(self.errors, other.errors)
         self.turned_away |= other.turned_away
         self.waits += other.waits
         self.stranded += other.stranded
@@ -99,6 +102,7 @@ class PartialResult(Struct):
         self.add("pairs_leased", int((delivered & (pairs["grade"] == e.LEASED)).sum()))
         self.add("pairs_one_sided", int(pairs["one_sided"].sum()))
         inside = pick(pairs, delivered & _within(pairs["delivered"], window))
+        add_errors(self.errors, errors_of(inside))
         measured = inside["grade"] == e.MEASURED
         self._add_by_route("pairs", measured, inside["hops"], np.ones(len(inside)))
         self._add_by_route("known", measured, inside["hops"], ~np.isnan(inside["fidelity"]))
