@@ -12,7 +12,7 @@ import networkx as nx
 import topohub
 
 from swapchain.errors import BadInput
-from swapchain.networks.readers import node_link_graph, read_gml, read_graphml, read_node_link
+from swapchain.networks.readers import node_link_graph, read_gml, read_graphml, read_json, unreadable
 from swapchain.scenario.rules import suggest
 from swapchain.scenario.tables import read_bytes
 
@@ -21,7 +21,7 @@ MALFORMED = (nx.NetworkXError, ParseError, ValueError, LookupError, TypeError, A
 READERS: dict[str, Callable[[Path], nx.Graph[Any]]] = {
     "GraphML": read_graphml,
     "GML": read_gml,
-    "node-link JSON": read_node_link,
+    "node-link JSON": read_json,
 }
 SUFFIXES = {".graphml": "GraphML", ".xml": "GraphML", ".gml": "GML", ".json": "node-link JSON"}
 
@@ -47,14 +47,13 @@ _OTHERS = [
     ("GeoJSON", rb'"type"\s*:\s*"FeatureCollection"', ".geojson", ""),
     ("Cytoscape JSON", rb'"elements"\s*:\s*[\[{]', ".cyjs", ""),
     ("NetworkX's adjacency JSON", rb'"adjacency"\s*:\s*\[', "", "; write it with node_link_data"),
-    ("a SeQUeNCe topology", rb'"(qconnections|qchannels)"\s*:', "", ""),
     ("a table", None, ".csv .tsv", _OWN_TABLES),
     ("an edge list", None, ".edgelist .edges .ncol", ""),
     ("YAML", None, ".yaml .yml", ""),
     ("a Python pickle", None, ".pickle .pkl .gpickle", "; load it, and call swapchain.from_networkx"),
     ("TOML", None, ".toml", "; a scenario needs no import"),
 ]
-_WE_READ = "GraphML (.graphml, .xml), GML (.gml) and node-link JSON (.json)"
+_WE_READ = "GraphML (.graphml, .xml), GML (.gml), and node-link JSON or SeQUeNCe topologies (.json)"
 
 
 def read_graph(source: str | Path) -> nx.Graph[Any]:
@@ -76,8 +75,7 @@ def _read_file(path: Path) -> nx.Graph[Any]:
             raise BadInput(f"{path}: {other}") from None
         if isinstance(error, BadInput):
             raise
-        cause = f"it lacks the key {error}" if isinstance(error, KeyError) else error
-        raise BadInput(f"{path}: cannot be read as {kind}: {cause}") from None
+        raise unreadable(path, kind, error) from None
 
 
 def _other_format(path: Path, tried: str | None) -> str | None:
@@ -85,6 +83,8 @@ def _other_format(path: Path, tried: str | None) -> str | None:
     start = read_bytes(path)[: 1 << 20]
     if not start.strip():
         return "is empty"
+    if tried != SUFFIXES[".json"] and re.search(rb'"(qconnections|qchannels)"\s*:', start):
+        return "holds a SeQUeNCe topology, so its name must end in .json"
     own = (
         (".graphml", rb"<graphml\b"),
         (".gml", rb"\bgraph\s*\[[^=]*\bnode\s*\["),

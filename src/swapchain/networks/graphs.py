@@ -25,7 +25,7 @@ from swapchain.scenario.schema import LAYOUTS, MEMORIES, SEED, SPAN
 ACCESS_KM = 5.0  # from a site to the relay in its town
 USUAL_SITES = 10
 CLIENTS_PER_SITE = 4
-_MEMORIES = Quantity(["memories", "num_memories", "n_memories", "memory_count"], MEMORIES)
+_MEMORIES = Quantity(["memories", "num_memories", "n_memories", "memory_count", "memo_size"], MEMORIES)
 
 Sites = int | str | Iterable[Hashable] | None
 
@@ -80,6 +80,7 @@ def from_networkx(
         seed=seed,
         duration_ms=3000,
         warmup_ms=500,
+        hardware=topology.hardware,
         demand=uneven_demand(nodes, links, LAYOUTS["demand"].rules["clients"].at("clients", clients), rng),
         pinned=tuple((column, tuple(rows)) for column, rows in builder.given.items()),
     )
@@ -91,6 +92,8 @@ def from_networkx(
 def _describe_import(builder: _Builder, added_sites: int) -> list[str]:
     topology = builder.topology
     provenance, link_values = topology.provenance, topology.link_values.values()
+    if topology.hardware != Hardware():
+        provenance.nodes.used["the memories' lifetime"] = f" (fade_ms = {topology.hardware.fade_ms:g})"
     roles = sorted({_role(node) for node in topology.nodes.values()} - {"endpoint", "relay"})
     provenance.dropped += [f"the role {shown(role)} (taken as relay)" for role in roles[:3]]
     if untimed := sum(not values.timed for values in link_values):
@@ -141,7 +144,7 @@ def _hosts(topology: Topology, sites: Sites) -> list[str]:
 class _Builder:
     def __init__(self, topology: Topology, lopsided: float, hop_ms: float, rng: Random) -> None:
         self.topology, self.lopsided, self.hop_ms, self.rng = topology, lopsided, hop_ms, rng
-        self.hardware = Hardware()
+        self.hardware = topology.hardware
         self.numbers = {name: at for at, name in enumerate(topology.nodes)}
         memories = [node.number(_MEMORIES) for node in topology.nodes.values()]
         self.nodes = {at: self._node(name, memories[at]) for name, at in self.numbers.items()}

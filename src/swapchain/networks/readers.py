@@ -15,7 +15,9 @@ from xml.etree import ElementTree
 
 import networkx as nx
 
+from swapchain.errors import BadInput
 from swapchain.networks.attributes import fold
+from swapchain.networks.sequence import is_sequence, sequence_graph
 from swapchain.scenario.rules import NodeName, Unfit, shown, tidy
 from swapchain.scenario.tables import read_bytes, read_text
 
@@ -84,8 +86,19 @@ def read_gml(path: Path) -> nx.Graph[Any]:
     return graph
 
 
-def read_node_link(path: Path) -> nx.Graph[Any]:
-    return node_link_graph(json.loads(read_text(path)))
+def read_json(path: Path) -> nx.Graph[Any]:
+    data = json.loads(read_text(path))
+    if not is_sequence(data):
+        return node_link_graph(data)
+    try:
+        return sequence_graph(data)
+    except (BadInput, ValueError, LookupError, TypeError, AttributeError) as error:
+        raise unreadable(path, "a SeQUeNCe topology", error) from None
+
+
+def unreadable(path: Path, kind: str, error: Exception) -> BadInput:
+    cause = f"it lacks the key {error}" if isinstance(error, KeyError) else error
+    return BadInput(f"{path}: cannot be read as {kind}: {cause}")
 
 
 def node_link_graph(data: Any) -> nx.Graph[Any]:

@@ -6,11 +6,12 @@ import re
 from collections import Counter
 from collections.abc import Hashable, Mapping
 from statistics import median
-from typing import Any
+from typing import Any, NamedTuple
 
 import networkx as nx
 
 from swapchain.errors import BadInput
+from swapchain.formats.scenario_model import Hardware
 from swapchain.networks.attributes import Attributes, fold
 from swapchain.networks.edges import EdgeReader, EdgeValues
 from swapchain.networks.geometry import LENGTH, Ends, Geometry
@@ -21,6 +22,14 @@ from swapchain.scenario.schema import MAX_LINKS, MAX_NODES, SECTIONS
 USUAL_KM = 100.0
 _MAY_BE_LENGTH = re.compile("weight|cost|metric|len|dist|km")
 _SAME_PLACE_KM = 0.001
+WHOLE_FILE: Any = object()  # the key of a graph's `WholeFile`, which no file can spell
+
+
+class WholeFile(NamedTuple):
+    """What a reader found that belongs to no node or edge."""
+
+    hardware: Hardware
+    ignored: list[str]
 
 
 def check_size(nodes: int, links: int) -> None:
@@ -51,7 +60,8 @@ class Topology:
         km: float | None,
     ) -> None:
         check_size(graph.number_of_nodes(), graph.number_of_edges())
-        self.provenance = Provenance()
+        self.hardware, ignored = graph.graph.get(WHOLE_FILE, WholeFile(Hardware(), []))
+        self.provenance = Provenance(dropped=[*ignored])
         nodes = {node: Attributes("", data, self.provenance.nodes) for node, data in graph.nodes(data=True)}
         self.names = _names(nodes)
         self.nodes = {self.names[node]: nodes[node] for node in sorted(nodes, key=self.names.__getitem__)}

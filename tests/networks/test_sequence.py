@@ -1,0 +1,92 @@
+"""SeQUeNCe's topologies, in each of their forms."""
+
+import json
+
+import pytest
+
+from swapchain.errors import BadInput
+from swapchain.networks.files import read_graph
+from swapchain.networks.graphs import from_networkx
+
+
+def topology():
+    """Ash and birch have a connection. Birch and cedar have a station with uneven arms."""
+    return {
+        "stop_time": 1e12,
+        "templates": {
+            "good": {"MemoryArray": {"fidelity": 0.97, "coherence_time": 0.4, "efficiency": 0.8}},
+            "poor": {"MemoryArray": {"fidelity": 0.93, "coherence_time": 0.4, "cutoff_ratio": 0.5}},
+        },
+        "nodes": [
+            {"name": "ash", "type": "QuantumRouter", "memo_size": 6, "template": "good"},
+            {"name": "birch", "type": "QuantumRouter", "memo_size": 12, "template": "good"},
+            {"name": "cedar", "type": "QuantumRouter", "template": "poor"},
+            {"name": "middle", "type": "BSMNode"},
+        ],
+        "qconnections": [{"node1": "birch", "node2": "ash", "distance": 50_000, "attenuation": 0.0002}],
+        "qchannels": [
+            {"source": "cedar", "destination": "middle", "distance": 10_000, "attenuation": 0.0005},
+            {"source": "birch", "destination": "middle", "distance": 30_000, "attenuation": 0.0001},
+        ],
+        "cconnections": [{"node1": "ash", "node2": "birch", "distance": 60_000}],
+        "cchannels": [
+            {"source": "birch", "destination": "cedar", "delay": 5e8},
+            {"source": "cedar", "destination": "birch", "delay": 7e8},
+            {"source": "ash", "destination": "cedar", "delay": 1},
+        ],
+    }
+
+
+def imported(folder, data, name="net.json", **choices):
+    (folder / name).write_text(json.dumps(data))
+    scenario = from_networkx(read_graph(folder / name), sites="leaves", **choices)
+    names = [node.name.removesuffix("-relay") for node in scenario.nodes]
+    return scenario, {f"{names[link.a]} {names[link.b]}": link for link in scenario.links}
+
+
+def test_memories_lengths_losses_and_delays_carry_over(tmp_path):
+    said = []
+    scenario, links = imported(tmp_path, topology(), log=said.append)
+    relays = {node.name: node.memories for node in scenario.nodes if not node.endpoint}
+    assert relays == {"ash-relay": 6, "birch": 12, "cedar-relay": 16}
+    assert set(links) == {"ash ash", "ash birch", "birch cedar", "cedar cedar"}
+    first, second = links["ash birch"], links["birch cedar"]
+    assert (first.km, first.delay_ab_ms, first.delay_ba_ms, first.fidelity) == (50, 0.31, 0.31, 0.97)
+    assert (second.km, second.delay_ab_ms, second.delay_ba_ms, second.fidelity) == (40, 0.5, 0.7, 0.93)
+    assert (first.success, second.success) == pytest.approx((0.9 * 10**-1, 0.9 * 10**-0.8))
+    assert scenario.hardware.fade_ms == 200
+    used, ignored = said[0].split("Ignored: ")
+    assert "fade_ms = 200" in used
+    assert all(word in ignored for word in ("stop_time", "MemoryArray.efficiency", "shortest"))
+
+
+def test_a_table_of_round_trips_is_halved(tmp_path):
+    table = {"type": "RT", "labels": ["birch", "ash"], "table": [[0, 4e9], [2e9, 0]]}
+    link = imported(tmp_path, topology() | {"cconnections": [], "cchannels_table": table})[1]["ash birch"]
+    assert (link.delay_ab_ms, link.delay_ba_ms) == (1, 2)
+
+
+@pytest.mark.parametrize(
+    ("part", "at", "change", "cause"),
+    [
+        ("nodes", 0, {"type": "QKDNode"}, "'ash' is a 'QKDNode'"),
+        ("nodes", 1, {"name": "ash"}, "the same name, 'ash'"),
+        ("nodes", 0, {"template": "god"}, "no template 'god'"),
+        ("nodes", 0, {"memo_size": 0}, "node 'ash': memo_size: must be at least 1"),
+        ("qconnections", 0, {"node2": "elm"}, "'elm' is the end of a link, but no QuantumRouter"),
+        ("qconnections", 0, {"distance": -1}, "link 'birch' to 'ash': distance: must be at least 0"),
+        ("qchannels", 0, {"destination": "ash"}, "'ash', which is no BSMNode"),
+        ("qchannels", 0, None, "'middle' needs two quantum channels, and has 1"),
+        ("cchannels", 0, {"delay": "soon"}, "channel 'birch' to 'cedar': delay"),
+    ],
+)
+def test_a_mistake_is_named(tmp_path, part, at, change, cause):
+    data = topology()
+    data[part][at : at + 1] = [data[part][at] | change] if change else []
+    with pytest.raises(BadInput, match=cause):
+        imported(tmp_path, data)
+
+
+def test_a_topology_under_another_suffix_is_recognised(tmp_path):
+    with pytest.raises(BadInput, match="SeQUeNCe topology, so its name must end in"):
+        imported(tmp_path, topology(), "net.txt")
