@@ -134,6 +134,11 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
         rates = f"{rate_text(s.delivered_per_wall_s)} delivered per wall second"
         yield "Rate", f"{rates}, {rate_text(s.delivered_per_sim_s)} per simulated second; {pair_rate}"
         yield "Speed", f"{s.speed:.3g} times real time, with {s.late_share:.2%} of messages late"
+    if s.secret_bits_per_sim_s is not None and s.pairs_per_sim_s:
+        yield (
+            "Key",
+            f"{rate_text(s.secret_bits_per_sim_s)} secret bits per simulated second, by asymptotic BBM92",
+        )
     if s.wait_ms.max is not None:
         waits = (
             f"{name} {ms_text(getattr(s.wait_ms, name), getattr(s.wait_at_least, name))}"
