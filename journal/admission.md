@@ -78,7 +78,7 @@ delivers 24 requests a second. `run` gave the same counts as `sim` with 100 pair
 | A deadline of 20 ms on a line that needs 37 ms was refused as `overloaded` for ever. | It had no case of its own. | It is `too_far`, by the very bound at which the scheduler would refuse to book on every route. A request for too many pairs is still accepted, since its first pairs are of use. |
 
 We first tried to replace the caution, the pause, the trials and the turns by one measure, as CoDel has: the delay of a ledger's pairs,
-by Little's law, fading while the ledger is empty. That is 73e9a9b, with one correction that the commit includes. Each cell has the pairs a second
+by Little's law, fading while the ledger is empty. That is 73e9a9b. Each cell has the pairs a second
 and the share of accepted requests that expired, at ten times the load, with closed loops and seed 5.
 
 | Pairs, deadline | 08233b4 | One measure, fading in 2 deadlines | In 6, with fewer assumed rivals | As kept |
@@ -94,7 +94,7 @@ ledger sees one eighteenth of it, and nothing while it is empty. A mean delay al
 pair. So the feedback from expiries stayed. Only the trial that was kept for a returning client went, at no cost that we could see.
 
 Fading could not give the Rule either. To hold overload it had to last six deadlines, which is a minute of refusals on an idle
-route. Inferring other sites' load from declines left the same gap once that load had gone. Asking the route is 30 lines.
+route. Inferring other sites' load from declines left the same gap once that load had gone. So the site asks the route.
 
 ## The thresholds, as documented at 93af058
 

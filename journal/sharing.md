@@ -54,9 +54,12 @@ priority 0.001 got 75% of an idle route, as it held back for its own declines.
 | Write every two `disk_ms`, not three | 27,084 | 808 | |
 | All that was kept, with retries before the lanes | 26,576 | 792 | |
 | And a group of three ledgers is written sooner | 27,266 | 792 | Yes |
+| Then, in 6 s with seed 2: sites overbook by another 6% | 27,506 | 811 | No: a tenth slowed a link of 100 memories |
+| Charging the square root of the time at this site | 27,195 | 784 | Yes |
+| Charging each chain alike | 26,994 | 780 | |
 
 The order of the queue is worth about 1%. Three sites hold 1,445 clients and give 2,900 a second, and the other clients are bound by
-their round trips. So the gain had to come from the time of one request. The last row costs 0.98 writes a request in place of 0.77. Its effect on
+their round trips. So the gain had to come from the time of one request. Writing sooner costs 0.98 writes a request in place of 0.77. Its effect on
 the wall rate is not measured.
 
 ## What went wrong
@@ -68,11 +71,24 @@ the wall rate is not measured.
   and counting expiries did. Counted too strictly, two expiries in thirty then shut out two thirds of the urgent requests.
 - **We deleted the rule for two ends that decline each other,** as lanes now show their queues. On sites of two to four memories the queue still
   hides in the calendars, and the rate fell by a quarter. The rule is back.
+- **Small lanes of a very busy site grew too slowly.** A lane's wait does not depend on how many it has open, but the forecast
+  assumes so, and each step took a cycle of 2.5 s. With a quarter of all clients at one site, 97 starved, against none before. We blamed the
+  charge, and equal charges changed nothing. The old queue had counted the wait for admission. With that back, 7 starve.
+
+## Against the linear programme (df051d5)
+
+It raises the least memory time of any client first, over the first plans, with perfect packing.
+
+| | Requests a second | The programme | A client's share of its fair rate: p5, median, p95 |
+|---|---|---|---|
+| `continental` | 27,252 | 33,972 | 0.63, 0.82, 1.63 |
+| `crowd300` | 2,262 | 3,596 | 0.49, 0.62, 0.93 |
 
 ## What is left
 
 - **Overload delivers fewer pairs,** often by a tenth and at worst by a third, as long routes now get their share. With 10 pairs in 500 ms, 2,636 a second against 3,223,
   and 75 clients starve against 212.
 - **Two ends that each book a large request** over relays of four memories get 466 pairs a second, against about 560 from one end.
-- **Three sites in a triangle with two memories each** get 2,400, 2,000 and 1,800 pairs a second, where `greedy` gives each 3,000. A chain
-  takes both memories, so only one link works at a time. No order of the queue can mend that.
+- **At ten times `continental`'s clients,** ee4471b starved up to 8% of those of one length of route in 30 s, and 2.7% of all. The falling
+  charge and the credit for admission came later.
+- **Circuits to different peers** share a node without regard to priority.
