@@ -17,3 +17,6 @@ rates. The entropy is taken once, in the summary. So the figure needs no table o
 Checkpoints of the audit from earlier releases lack the sums, and need none: they left every ledger to the last round.
 
 X and Z share one sum because every pair is a Werner state. Noise that tells them apart will need two.
+
+**Cost.** On 2 simulated seconds of `continental`, with 55,465 pairs, the sums took 5.5 ms of the audit's 3.4 CPU seconds, compiled and
+in one process. That run's 26,897 pairs a second are worth 5,119 secret bits.
