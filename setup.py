@@ -105,6 +105,14 @@ def mypycify_for_checkpoints(files, **options):
     return build.mypycify(files, multi_file=True, **options)
 
 
+def allow_vec_of_objects():
+    """`vec[object]` works when interpreted. To compile it, mypyc lacks only the name of that type in C."""
+    from mypyc.ir.rtypes import object_rprimitive
+    from mypyc.primitives.registry import load_address_op
+
+    load_address_op("builtins.object", object_rprimitive, "PyBaseObject_Type")
+
+
 def from_source(name):
     compiled = Path(find_spec(name).origin)
     spec = spec_from_file_location(name, compiled.with_name(f"{name.rpartition('.')[2]}.py"))
@@ -117,6 +125,7 @@ def extensions():
     files = hot_modules()
     if os.environ.get("SWAPCHAIN_PURE") == "1":
         return []
+    allow_vec_of_objects()
     modules = mypycify_for_checkpoints(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
     options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "rare_paths.h")]

@@ -103,7 +103,7 @@ BUGS = {
     ),
     "two outcomes": bug(
         "outcome", "follows request", Sequencer._judge,
-        "self.append(now, pair,", "self.append(now, Ended(job.id, FAILED, 5)), self.append(now, pair,",
+        "pair.job = job", "pair.job, _ = job, self.append(now, Ended(job.id, FAILED, 5))",
     ),
     "tell before both disks have it": bug(
         "outcome", "on both disks only at", LedgerReplica.agreed,
@@ -140,7 +140,7 @@ BUGS = {
         "physics", "at most", RelayRole._pass, "lease.stored + self._stored", "lease.stored",
     ),
     "enter the wrong bit": bug(
-        "physics", "hardware gave bit", Sequencer._judge, "(end_role.bit, there.bit)", "(end_role.bit, end_role.bit)",
+        "physics", "hardware gave bit", Sequencer._judge, "(end_role.bit, bit)", "(end_role.bit, end_role.bit)",
     ),
     "discard after passing a lease on": bug(
         "use", "lost the committed", CircuitRelay._pass_on, "result = SwapResult(",

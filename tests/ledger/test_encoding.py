@@ -1,15 +1,15 @@
-"""The protocol's own encoders: of peer messages, and of the frames that a disk stores."""
+"""The protocol's own encoders: of peer messages, of a pair's entries, and of the frames that a disk stores."""
 
 import pytest
 from librt.strings import BytesWriter
 from msgspec import msgpack
 
-from swapchain.formats.entries import Frame, Void
+from swapchain.formats.entries import Delivered, Frame, Opened, Void
 from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.repair_messages import FetchEntries, LedgerRepair
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.update import LedgerUpdate, decode_peer_message
-from swapchain.protocol.packed_entry import pack
+from swapchain.protocol.packed_entry import pack, pack_delivered, pack_opened, read_opened
 from swapchain.protocol.peer_messages import (
     Confirm,
     LinkDown,
@@ -34,6 +34,22 @@ def test_a_streams_frame_is_what_a_store_reads(first, count):
     out = BytesWriter()
     stream.write_frame(out)
     assert msgpack.decode(out.getvalue(), type=Frame) == Frame(300, 1, first, entries)
+
+
+@pytest.mark.parametrize("chain", [0, 127, 128, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, HUGE])
+@pytest.mark.parametrize("fell_back", [False, True])
+def test_a_pairs_entries_are_those_of_the_format(chain, fell_back):
+    report, verdict = (
+        (chain, HUGE - chain, 3, 1, fell_back),
+        (HUGE - chain, chain, 2, 3, 0.875, (1, 3), (0, 1)),
+    )
+    for ours, entry in (
+        (pack_opened(*report), Opened(*report)),
+        (pack_delivered(*verdict), Delivered(*verdict)),
+    ):
+        assert (ours.entry(), ours.chain, ours.request) == (entry, entry.chain, entry.request)
+        assert ours.data == msgpack.encode(entry)
+    assert read_opened(pack_opened(*report)) == read_opened(pack(Opened(*report))) == (3, 1, fell_back)
 
 
 @pytest.mark.parametrize(

@@ -73,6 +73,10 @@ class PlanSet:
         return self.circuits[0].estimate() if self.circuits else timetable_estimate(network, self.plans[0])
 
 
+def _circuits_from(choice: Choice) -> int:
+    return choice.fewest if choice.fewest <= MANY else NO_CIRCUITS
+
+
 class Planner:
     def __init__(self, network: Network) -> None:
         protocol = network.scenario.protocol
@@ -122,7 +126,7 @@ class Planner:
         if not network.greedy and not is_prescribed(network):
             if protocol.order in ORDERS:  # a researcher's own order makes timetables
                 offer.choice = Choice(network, offer.plans[0])
-                offer.circuits_from = offer.choice.fewest if offer.choice.fewest <= MANY else NO_CIRCUITS
+                offer.circuits_from = _circuits_from(offer.choice)
             return offer
         if src > dst:  # the sequencer books all circuits between two sites, so it decides for both
             theirs = self.offer(dst, src, need)
@@ -142,8 +146,11 @@ class Planner:
         src, dst = offer.plans[0].table.nodes[0], offer.plans[0].table.nodes[-1]
         if src > dst:
             theirs = self.offer(dst, src, need, pairs)
+            if not theirs.circuits:
+                offer.circuits_from = max(offer.circuits_from, theirs.circuits_from)
             return theirs.circuits, theirs.advantage
         wins = choice.circuit_wins(pairs, lambda: self._circuits(offer, need, frozenset()))
+        offer.circuits_from = _circuits_from(choice)  # so that a demand that has lost is not weighed again
         return choice.routes if wins else [], choice.advantage
 
     def _circuits(self, offer: PlanSet, need: Need, avoid: Avoid) -> list[CircuitRoute]:

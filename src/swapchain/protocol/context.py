@@ -8,8 +8,7 @@ from swapchain.planning.network import Network
 from swapchain.protocol.calendar import Calendar, MemoryDemand
 from swapchain.protocol.circuit_calendar import CircuitCalendar
 from swapchain.protocol.identities import first_stamp
-from swapchain.protocol.identity_map import IdentityMap
-from swapchain.protocol.interfaces import LinkPort, Runtime
+from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.memory_pool import MemoryPool
 from swapchain.protocol.transport.link_monitor import LinkMonitor, RestartNotice
 
@@ -33,9 +32,7 @@ class NodeContext:
         self.circuit_calendar: Final = CircuitCalendar(
             self.calendar, network.memories[me], self.slot, network.base_timeout
         )
-        self.ports: Final = IdentityMap[LinkPort]()
-        for other in network.spans[me]:
-            self.ports[other] = runtime.port(other)
+        self.ports: Final = runtime.ports()
         self.monitors = {other: LinkMonitor(runtime, network, me, other) for other in network.spans[me]}
         if boot:
             runtime.set_timer(RestartNotice(self.ports.values()), runtime.clock())

@@ -19,7 +19,7 @@ class IdentityMap(Generic[_T]):
 
     def __init__(self) -> None:
         self._keys = vec[i64]([_FREE] * _FEWEST)
-        self._values: list[_T | None] = [None] * _FEWEST
+        self._values = vec[object]([None] * _FEWEST)  # a list's items would be one more pointer away
         self._count: i64 = 0
 
     def __contains__(self, key: i64) -> bool:
@@ -33,7 +33,7 @@ class IdentityMap(Generic[_T]):
 
     def get(self, key: i64) -> _T | None:
         place = self._place(key)
-        return self._values[place] if self._keys[place] == key else None
+        return cast(_T, self._values[place]) if self._keys[place] == key else None
 
     def __setitem__(self, key: i64, value: _T) -> None:
         place = self._place(key)
@@ -45,7 +45,10 @@ class IdentityMap(Generic[_T]):
                 self._grow()
 
     def __delitem__(self, key: i64) -> None:
-        gap, mask = self._find(key), len(self._keys) - 1
+        self._vacate(self._find(key))
+
+    def _vacate(self, gap: i64) -> None:
+        mask = len(self._keys) - 1
         self._count -= 1
         place = gap + 1 & mask
         while (later := self._keys[place]) != _FREE:  # a key moves back if a search for it passes the gap
@@ -58,9 +61,11 @@ class IdentityMap(Generic[_T]):
         self._values[gap] = None
 
     def pop(self, key: i64) -> _T | None:
-        value = self.get(key)
-        if value is not None:
-            del self[key]
+        place = self._place(key)
+        if self._keys[place] != key:
+            return None
+        value = cast(_T, self._values[place])
+        self._vacate(place)
         return value
 
     def keys(self) -> list[int]:
@@ -92,7 +97,7 @@ class IdentityMap(Generic[_T]):
     def _grow(self) -> None:
         keys, values = self._keys, self._values
         self._keys = vec[i64]([_FREE] * (2 * len(keys)))
-        self._values = [None] * (2 * len(keys))
+        self._values = vec[object]([None] * (2 * len(keys)))
         for old in range(len(keys)):
             if keys[old] != _FREE:
                 place = self._place(keys[old])

@@ -8,6 +8,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats.entries import Entry, Summary
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.messages import Event, LinkMessage
 
 NEVER: Final = 1 << 61
@@ -47,7 +48,8 @@ class Runtime:
     def clock(self) -> int:
         raise NotImplementedError
 
-    def port(self, neighbour: int) -> LinkPort:
+    def ports(self) -> IdentityMap[LinkPort]:
+        """By neighbour. It is the engine's own table, so that sending finds in the cache what receiving has read."""
         raise NotImplementedError
 
     def cancel(self, timer: Timer) -> None:

@@ -16,12 +16,10 @@ class MemoryPool:
         self.device: Final = device
         self._next: Final = vec[i32]([after if after < memories else -1 for after in range(1, memories + 1)])
         self._free: i64 = 0
+        self._in_use: i64 = 0
 
     def in_use(self) -> i64:
-        count, memory = len(self._next), self._free
-        while memory >= 0:
-            count, memory = count - 1, i64(self._next[memory])
-        return count
+        return self._in_use
 
     def has_room(self) -> bool:
         return self._free >= 0
@@ -37,6 +35,7 @@ class MemoryPool:
         """Take a free memory for a circuit's tries."""
         memory = self._free
         self._free = i64(self._next[memory])
+        self._in_use += 1
         return memory
 
     def unreserve(self, memory: i64) -> None:
@@ -67,4 +66,5 @@ class MemoryPool:
     def _give_back(self, memory: i64) -> i64:
         self._next[memory] = i32(self._free)
         self._free = memory
+        self._in_use -= 1
         return memory

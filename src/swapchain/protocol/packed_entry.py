@@ -2,14 +2,16 @@
 
 from typing import Final, cast
 
-from librt.strings import BytesWriter, read_i8, write_u16_be, write_u32_be, write_u64_be
+from librt.strings import BytesWriter, read_i8, write_f64_be, write_u16_be, write_u32_be, write_u64_be
 from msgspec import msgpack
 from mypy_extensions import i64, mypyc_attr, u8, u16, u32, u64
 
 from swapchain.formats.entries import (
     CANCEL_TAG,
+    DELIVERED_TAG,
     ENDED_TAG,
     EPOCH_TAG,
+    OPENED_TAG,
     REQUEST_TAG,
     Delivered,
     Entry,
@@ -20,6 +22,12 @@ from swapchain.protocol.scheduling.job import Job
 
 _encode: Final = msgpack.Encoder().encode
 _decode: Final = msgpack.Decoder(Entry).decode
+
+# MessagePack's markers. Those of unsigned numbers of 1, 2, 4 and 8 bytes follow each other.
+_FALSE: Final = 0xC2
+_TRUE: Final = 0xC3
+_FLOAT: Final = 0xCB
+_UNSIGNED: Final = 0xCC
 
 
 @mypyc_attr(acyclic=True)
@@ -47,6 +55,58 @@ def pack(entry: Entry) -> PackedEntry:
     return PackedEntry(data, about.request, 0 if tag in (CANCEL_TAG, ENDED_TAG) else about.chain)
 
 
+# Every pair has one `Opened` and one `Delivered`, so these do without msgspec, which makes an object of each number.
+
+
+def pack_opened(chain: i64, request: i64, basis: i64, bit: i64, fell_back: bool) -> PackedEntry:
+    out = _begin(6, OPENED_TAG, chain, request)
+    _write_number(out, basis)
+    _write_number(out, bit)
+    out.append(_TRUE if fell_back else _FALSE)
+    return PackedEntry(out.getvalue(), request, chain)
+
+
+def read_opened(report: PackedEntry) -> tuple[i64, i64, bool]:
+    """Its `basis`, `bit` and `fell_back`."""
+    data = report.data
+    at = _after_number(data, _after_number(data, 2))
+    return i64(data[at]), i64(data[at + 1]), at + 2 < len(data) and data[at + 2] == _TRUE
+
+
+def pack_delivered(
+    chain: i64, request: i64, grade: i64, correction: i64, fidelity: float, bases: tuple[i64, i64],
+    bits: tuple[i64, i64],
+) -> PackedEntry:  # fmt: skip
+    out = _begin(8, DELIVERED_TAG, chain, request)
+    _write_number(out, grade)
+    _write_number(out, correction)
+    out.append(_FLOAT)
+    write_f64_be(out, fidelity)
+    _write_two(out, bases)
+    _write_two(out, bits)
+    return PackedEntry(out.getvalue(), request, chain)
+
+
+def _begin(fields: i64, tag: i64, chain: i64, request: i64) -> BytesWriter:
+    out = BytesWriter()
+    write_array_head(out, fields)
+    _write_number(out, tag)
+    _write_number(out, chain)
+    _write_number(out, request)
+    return out
+
+
+def _write_two(out: BytesWriter, numbers: tuple[i64, i64]) -> None:
+    write_array_head(out, 2)
+    _write_number(out, numbers[0])
+    _write_number(out, numbers[1])
+
+
+def _after_number(data: bytes, at: i64) -> i64:
+    marker = i64(data[at])
+    return at + 1 if marker < 128 else at + 1 + (1 << marker - _UNSIGNED)
+
+
 def write_array_head(out: BytesWriter, length: i64) -> None:
     """Start a MessagePack array."""
     if length < 16:
@@ -66,11 +126,18 @@ def write_frame_head(out: BytesWriter, peer: i64, stream: i64, first: i64, entri
 
 
 def _write_number(out: BytesWriter, number: i64) -> None:
+    """In the fewest bytes, as msgspec does. It is never negative."""
     if number < 128:
         out.append(u8(number))
+    elif number < 1 << 8:
+        out.append(_UNSIGNED)
+        out.append(u8(number))
     elif number < 1 << 16:
-        out.append(0xCD)
+        out.append(_UNSIGNED + 1)
         write_u16_be(out, u16(number))
+    elif number < 1 << 32:
+        out.append(_UNSIGNED + 2)
+        write_u32_be(out, u32(number))
     else:
-        out.append(0xCF)
+        out.append(_UNSIGNED + 3)
         write_u64_be(out, u64(number))

@@ -4,7 +4,7 @@ Events are handled in the order of their stamps, and what an event causes is sta
 the host's clock. Stamps are true simulated time in microseconds; the protocol is told its own clock's reading.
 """
 
-from typing import Final
+from typing import Final, cast
 
 from mypy_extensions import i64
 
@@ -212,8 +212,8 @@ class NodeRuntime(Runtime):
 
     # The protocol's `Runtime` interface
 
-    def port(self, neighbour: int) -> LinkPort:
-        return self.channels[neighbour]
+    def ports(self) -> IdentityMap[LinkPort]:
+        return cast("IdentityMap[LinkPort]", self.channels)
 
     def send(self, channel: ClassicalChannel, message: LinkMessage, tag: i64, after: i64) -> None:
         due = self.now + after + channel.delay + channel.slowed

@@ -3,6 +3,7 @@
 from typing import Final
 
 from librt.strings import BytesWriter, write_i64_le
+from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.cluster import _native
@@ -29,6 +30,7 @@ class Neighbour:
     def __init__(self, node: int, link: int, place: int, inbox: int, via: int) -> None:
         self.batch = BytesWriter()
         self.first_due: i64 = NEVER  # in the batch
+        self.next_filling: i64 = -1
         self.node = node
         self.link = link
         self.place: i64 = place
@@ -45,30 +47,30 @@ class SocketRuntime(NodeRuntime):
         self.place: i64 = place
         self.disk: RealDisk | None = None
         self._inbox = inbox
-        self._neighbours = neighbours
-        self._filling: list[ClassicalChannel] = []
+        self._neighbours = vec[Neighbour](neighbours)
+        self._filling: i64 = -1  # the links whose batches have been begun, as a linked list that ends at -1
         self._reader = BatchReader()
         self._boot: i64 = boot
         super().__init__(planner, me, boot, trace)
 
     def rewire(self, place: int, inbox: int, neighbours: list[Neighbour]) -> None:
         """After it has been loaded from a checkpoint, perhaps on another machine."""
-        self.place, self._inbox, self._neighbours = place, inbox, neighbours
+        self.place, self._inbox, self._neighbours = place, inbox, vec[Neighbour](neighbours)
 
     def transmit(self, channel: ClassicalChannel, due: i64, message: LinkMessage, tag: i64) -> None:
         neighbour = self._neighbours[channel.number]
         if neighbour.first_due == NEVER:
             write_head(neighbour.batch, neighbour.link)
-            self._filling.append(channel)
+            neighbour.next_filling, self._filling = self._filling, channel.number
         neighbour.first_due = min(neighbour.first_due, due)
         write_message(neighbour.batch, self.now, due, message, tag)
         if len(neighbour.batch) > _FULL:
             self.send_all()
 
     def send_all(self) -> None:
-        while self._filling:
-            link = self._filling.pop().number
+        while (link := self._filling) >= 0:
             neighbour = self._neighbours[link]
+            self._filling = neighbour.next_filling
             if neighbour.via >= 0:
                 write_i64_le(neighbour.batch, neighbour.via)
                 write_i64_le(neighbour.batch, neighbour.first_due)

@@ -23,7 +23,6 @@ from swapchain.formats.entries import (
     Cancel,
     Delivered,
     Ended,
-    Entry,
     Opened,
     Request,
     Summary,
@@ -145,19 +144,14 @@ class PeerState(Timer):
 
     def submit(self, now: int, request: Request, urgent: bool = False) -> Job:
         index = self.ledger.own.length
-        return self._take_request(now, self._enter(request, urgent), request, True, index)
+        return self._take_request(now, self._enter(pack(request), urgent), request, True, index)
 
-    def append(
-        self,
-        now: int,
-        entry: Opened | Cancel | Delivered | Void | Ended,
-        urgent: bool = False,
-        job: Job | None = None,
-    ) -> None:
-        """A verdict may come with its `job`, which then need not be looked up."""
-        packed = self._enter(entry, urgent)
-        packed.job = job
-        self._take_in(now, packed)
+    def append(self, now: int, entry: Cancel | Void | Ended, urgent: bool = False) -> None:
+        self.append_packed(now, pack(entry), urgent)
+
+    def append_packed(self, now: int, packed: PackedEntry, urgent: bool) -> None:
+        """Any entry but a request. A verdict may come with its `job`, which then need not be looked up."""
+        self._take_in(now, self._enter(packed, urgent))
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
         self.ledger.on_update(now, update)
@@ -213,8 +207,7 @@ class PeerState(Timer):
         """The ledger is reconciled, and holds this report with no verdict."""
         raise NotImplementedError
 
-    def _enter(self, entry: Entry, urgent: bool) -> PackedEntry:
-        packed = pack(entry)
+    def _enter(self, packed: PackedEntry, urgent: bool) -> PackedEntry:
         self.ledger.append(packed, urgent)
         self.mark_dirty()
         return packed

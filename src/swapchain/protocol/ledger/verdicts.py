@@ -13,9 +13,11 @@ Silence never shows that a pair did not open at the follower. When a report is o
 follower for a watermark, which does.
 """
 
-from typing import Final, cast
+from typing import Final
 
-from swapchain.formats.entries import EXPIRED, FAILED, LEASED, OPEN, Cancel, Delivered, Ended, Opened, Void
+from mypy_extensions import i64
+
+from swapchain.formats.entries import EXPIRED, FAILED, LEASED, OPEN, Cancel, Ended, Void
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.context import NodeContext
@@ -24,7 +26,7 @@ from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
 from swapchain.protocol.ledger.replica import LedgerReplica
-from swapchain.protocol.packed_entry import PackedEntry
+from swapchain.protocol.packed_entry import PackedEntry, pack_delivered, pack_opened, read_opened
 from swapchain.protocol.peer_messages import Poll, Watermark
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -54,16 +56,8 @@ class Follower(PeerState):
                 del self._missed[next(iter(self._missed))]
 
     def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
-        self.append(
-            now,
-            Opened(
-                end_role.chain,
-                job.id,
-                end_role.basis,
-                end_role.bit,
-                end_role.fell_back(),
-            ),
-        )
+        report = pack_opened(end_role.chain, job.id, end_role.basis, end_role.bit, end_role.fell_back())
+        self.append_packed(now, report, False)
 
     def fail(self, now: int, job: Job, reason: int) -> None:
         if not job.closing:
@@ -185,13 +179,14 @@ class Sequencer(PeerState):
             self._void_in_doubt(now)
             if job.leases > 1 and job.delivered + 1 == job.pairs:
                 self._judge_replaced(now, job)
-            there = cast(Opened, report.entry())
-            grade = LEASED if there.fell_back else end_role.grade
-            bases, bits = (end_role.basis, there.basis), (end_role.bit, there.bit)
-            pair = Delivered(
+            basis, bit, fell_back = read_opened(report)
+            grade = i64(LEASED) if fell_back else end_role.grade
+            bases, bits = (end_role.basis, basis), (end_role.bit, bit)
+            pair = pack_delivered(
                 end_role.chain, job.id, grade, end_role.correction, end_role.fidelity, bases, bits
             )
-            self.append(now, pair, job.mine or job.serial == 0, job)
+            pair.job = job
+            self.append_packed(now, pair, job.mine or job.serial == 0)
         elif report is not None or end_role.opened or self._report_may_be_lost(end_role):
             self.append(now, Void(end_role.chain, end_role.request), True)
         self._release(now, job)

@@ -20,7 +20,7 @@ class LinkMonitor(Timer):
         self.suspected_by: dict[int, tuple[int, ...]] = {}  # each site, and its path to the neighbour
         self.waiting: dict[int, tuple[int, ...]] = {}  # likewise, the sites that take the link to be down
         self._runtime = runtime
-        self._port = runtime.port(neighbour)
+        self._port = runtime.ports()[neighbour]
         self._patience = span.out + span.back + 2 * network.jitter + 2 * network.late_after
         self._pause = network.late_after
         self._rest = network.base_timeout
