@@ -11,6 +11,7 @@ from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY
 from swapchain.formats.scenario_model import Ask, Demand, Fault, Link, Node, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
+from swapchain.planning.timetables.stays import planned_storage
 from swapchain.scenario.load import load_scenario, with_overrides
 
 
@@ -77,7 +78,7 @@ def test_no_delay_takes_a_pair_below_its_minimum(kind, order, scheduler, tmp_pat
 def test_what_the_nodes_may_store_adds_up_to_the_minimum(order, need):
     scenario = line([(2, 1), (1, 3), (1, 1)], [0.05, 0.3, 0.1], protocol={"order": order}, coherence_ms=80)
     table = offer(scenario, need).plans[0].table
-    stored = [table.planned_storage(place) + table.leeway for place in range(4)]
+    stored = [planned_storage(table, place) + table.leeway for place in range(4)]
     if need is KEEP:
         stored[0], stored[3] = table.expires - table.loads[0], table.expires - table.loads[2]
     assert 0.5 < (1 + 3 * table.werner * exp(-sum(stored) / 80_000)) / 4 < 0.5001

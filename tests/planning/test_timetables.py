@@ -14,6 +14,7 @@ from swapchain.formats.entries import CONFIRMED, LEASED, TOO_FAR
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
+from swapchain.planning.timetables.stays import most_tries
 from swapchain.planning.tries import MOST_TRIES, Hop
 
 SURE = {"success": 1.0, "clock_error_ms": 0, "fade_ms": 1000}
@@ -118,7 +119,7 @@ def test_a_lone_client_gets_the_planned_chance_and_fidelity(order, kind, tmp_pat
     assert plan.chance == pytest.approx(
         0.9**3
         * prod(
-            1 - (1 - link.success) ** t.most()
+            1 - (1 - link.success) ** most_tries(t)
             for link, t in zip(scenario.links, plan.table.tries, strict=True)
         )
     )

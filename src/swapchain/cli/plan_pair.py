@@ -14,6 +14,7 @@ from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.refusals import decimals_to_tell_apart
 from swapchain.planning.timetables.plan import Plan
+from swapchain.planning.timetables.stays import first_width, most_tries
 from swapchain.planning.timetables.timing import Timing
 from swapchain.planning.tries import link_chance
 from swapchain.scenario.rules import suggest, tidy
@@ -128,9 +129,9 @@ def _timetable(network: Network, plan: Plan, timing: Timing) -> Table:
     for i, hop in enumerate(timing.hops):
         span, swap = hop.span, ms(timing.ready[i + 1]) if i + 1 < len(timing.hops) else ""
         link, tries = f"{network.names[span.near]} - {network.names[span.far]}", plan.table.tries[i]
-        planned = f"{tries.rounds} x {tries.first_width() if tries.rounds == 1 else tries.width}"
+        planned = f"{tries.rounds} x {first_width(tries) if tries.rounds == 1 else tries.width}"
         late = f"{tries.late} x {tries.width}" if tries.late else ""
-        chance = f"{link_chance(span, tries.most()):.3f}"
+        chance = f"{link_chance(span, most_tries(tries)):.3f}"
         table.add_row(link, ms(span.out), ms(span.back), ms(timing.loads[i]), planned, late, chance, swap)
     return table
 

@@ -6,7 +6,13 @@ from mypy_extensions import i64
 
 from swapchain.formats.entries import LEASED, MEASURED
 from swapchain.planning.network import Network
-from swapchain.planning.timetables.stays import LinkUse, expected_stays, link_uses
+from swapchain.planning.timetables.stays import (
+    LinkUse,
+    expected_stays,
+    first_width,
+    link_uses,
+    planned_storage,
+)
 from swapchain.planning.timetables.table import Timetable
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
@@ -24,7 +30,7 @@ class LinkPlan:
         self.rounds: i64 = tries.rounds
         self.period: i64 = tries.period
         self.width: i64 = tries.width
-        self.first_width: i64 = tries.first_width()
+        self.first_width: i64 = first_width(tries)
         self.firm: i64 = use.firm
         self.late: i64 = tries.late
         self.herald: i64 = use.herald
@@ -55,7 +61,7 @@ class NodePlan(RoutePlace):
         link_plans = [LinkPlan(context, table, place, use) for use in uses]
         self.upstream: Final = link_plans[0]
         self.downstream: Final = link_plans[-1]
-        self.first_load = min([link_plan.load for link_plan in link_plans])
+        self.first_load = min(self.upstream.load, self.downstream.load)
         self.swap: i64 = table.ready[place] if table.wait_to_swap else 0
         self.second_route_loop = second_route_loop(table, self.last) if len(link_plans) == 1 else ()
         # The route of a second commit is written from the planner on, so that the planner hears of a broken link on it.
@@ -80,7 +86,7 @@ class NodePlan(RoutePlace):
         self.expires: int = table.expires
         self.werner: float = table.werner
         # Halves that were stored for longer, added up, could leave the pair below the fidelity that was asked for.
-        self.most_stored = table.planned_storage(place) + table.leeway
+        self.most_stored = planned_storage(table, place) + table.leeway
         # How long before the expiry the window closes. A measured half has no memory to outlast.
         self.closes_early: int = 0 if table.grade == MEASURED else context.network.clock_error
         # How long before the expiry a lease must pass a relay, to reach the further end while the window is open.

@@ -8,7 +8,7 @@ from swapchain.planning.draws import Draws
 from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import DirectedLink, Network
 from swapchain.planning.timetables.plan import Plan
-from swapchain.planning.timetables.stays import Stay, expected_stays, link_uses
+from swapchain.planning.timetables.stays import Stay, expected_stays, first_width, link_uses, most_tries
 from swapchain.planning.timetables.table import Timetable, Tries
 from swapchain.planning.tries import link_chance
 
@@ -43,7 +43,8 @@ def memory_times(network: Network, plan: Plan) -> list[float]:
     tries, booked = plan.table.tries, plan.booked_times()
     spans = network.along(plan.table.nodes)
     trying = [
-        link_chance(span, tries[i].most()) / span.success * tries[i].period for i, span in enumerate(spans)
+        link_chance(span, most_tries(tries[i])) / span.success * tries[i].period
+        for i, span in enumerate(spans)
     ]
     return [max(booked[at], sum(trying[max(at - 1, 0) : at + 1])) for at in range(len(spans) + 1)]
 
@@ -93,8 +94,8 @@ def mean_fidelity(network: Network, plan: Plan, chains: int) -> float:
 
 def _failed_rounds(draws: Draws, span: DirectedLink, tries: Tries) -> int:
     """Before the one in which the link comes up."""
-    failed = int(-log(1 - draws.next() * link_chance(span, tries.most())) / span.gain)
-    return (failed - tries.first_width()) // tries.width + 1
+    failed = int(-log(1 - draws.next() * link_chance(span, most_tries(tries))) / span.gain)
+    return (failed - first_width(tries)) // tries.width + 1
 
 
 def _commit_at(network: Network, table: Timetable, ready: list[int], end: int) -> int:

@@ -4,19 +4,42 @@ A link that has come up needs no more rounds, and an abort frees an end's half. 
 booked again, so it is discounted in advance. The more memories a node has, the more surely that evens out.
 """
 
-from math import prod, sqrt
+from math import sqrt
 from typing import Final
 
 from librt.vecs import vec
 
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.network import Network
-from swapchain.planning.timetables.table import Timetable
+from swapchain.planning.timetables.table import Timetable, Tries
 from swapchain.planning.tries import link_chance
 
 _STEPS: Final = 4  # a link's rounds are booked in so many segments at most
 
 Stay = tuple[int, int, float]  # from, until, and memories. Times count from the chain's start
+
+
+def first_width(tries: Tries) -> int:
+    """The most that the first round loads. Late rounds can do the work of extra tries, and more cheaply."""
+    return tries.firm if tries.late >= tries.rounds else tries.width
+
+
+def most_tries(tries: Tries) -> int:
+    """All that the link may make."""
+    return first_width(tries) + (tries.rounds - 1 + tries.late) * tries.width
+
+
+def planned_storage(table: Timetable, place: int) -> int:
+    """The most that a node's halves are stored, added up, if it swaps or measures them on time."""
+    ready, loads = table.ready[place], table.loads
+    if place in (0, len(loads)):
+        return ready - loads[max(place - 1, 0)]
+    stored = 2 * ready - loads[place - 1] - loads[place]
+    if table.wait_to_swap:
+        return stored
+    # A relay that swaps as soon as it can keeps one half waiting for the other's last round, never both.
+    left, right = table.tries[place - 1], table.tries[place]
+    return stored - min((left.rounds - 1) * left.period, (right.rounds - 1) * right.period)
 
 
 class LinkUse:
@@ -32,7 +55,7 @@ class LinkUse:
         self.period: Final[int] = tries.period
         # An end that loses a try loses its whole wait for the commit, so it books all of them.
         relay = 0 < place < len(table.tries)
-        self.firm: Final[int] = tries.firm if relay else tries.first_width()
+        self.firm: Final[int] = tries.firm if relay else first_width(tries)
         # How long after a load the other side's herald has come, at the latest.
         self.herald: Final = self.span.back + network.jitter + 2 * network.clock_error
         # Even a try that takes no time needs a memory.
@@ -52,11 +75,13 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
     stays: list[Stay] = []
     for link in links:
         steps = min(link.rounds, _STEPS)
-        edges = [link.load + link.rounds * step // steps * link.period for step in range(steps)]
         done = max(table.ready[place], link.heralded)
-        for since, until in zip(edges, [*edges[1:], link.heralded], strict=True):
+        for step in range(steps):
+            since = link.load + link.rounds * step // steps * link.period
+            following = link.load + link.rounds * (step + 1) // steps * link.period
+            until = following if step + 1 < steps else link.heralded
             stays.append((since, until, (link.firm - 1) * (1 - trust * link.up_by(since))))
-            gone = prod([each.up_by(since) for each in links]) if leaves_early else 0.0
+            gone = _all_up_by(links, since) if leaves_early else 0.0
             stays.append((since, done if until == link.heralded else until, 1 - trust * gone))
     if len(links) == 1:
         stays += _late_stays(links[0], links[0].firm - int(keeps))
@@ -67,6 +92,13 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
         chance: float = links_chance(network, table) * network.swap_success ** (len(table.tries) - 1)
         stays.append((heard, table.opens + table.hold, 1 - trust * (1 - chance)))
     return stays
+
+
+def _all_up_by(links: list[LinkUse], time: int) -> float:
+    chance = 1.0
+    for link in links:
+        chance *= link.up_by(time)
+    return chance
 
 
 def _late_stays(link: LinkUse, memories: int) -> list[Stay]:
@@ -92,9 +124,10 @@ def link_uses(network: Network, table: Timetable, place: int) -> list[LinkUse]:
 def booked_time(network: Network, table: Timetable, place: int) -> float:
     """The memory time that one chain books at a node. A freed memory is of no use before the next tick."""
     stays = expected_stays(network, table, place, link_uses(network, table, place))
-    return sum(
-        [(network.on_tick(until) - network.on_tick(since)) * memories for since, until, memories in stays]
-    )
+    booked = 0.0
+    for since, until, memories in stays:
+        booked += (network.on_tick(until) - network.on_tick(since)) * memories
+    return booked
 
 
 def chains_to_fill(network: Network, table: Timetable) -> float:
@@ -118,6 +151,7 @@ def least_spacing(network: Network, nodes: tuple[int, ...], booked: vec[float]) 
 
 def links_chance(network: Network, table: Timetable) -> float:
     """The chance that every link comes up."""
-    return prod(
-        [link_chance(span, table.tries[i].most()) for i, span in enumerate(network.along(table.nodes))]
-    )
+    chance, tries = 1.0, table.tries
+    for i, span in enumerate(network.along(table.nodes)):
+        chance *= link_chance(span, most_tries(tries[i]))
+    return chance

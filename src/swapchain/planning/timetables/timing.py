@@ -56,7 +56,7 @@ class Timing:
         self.werner = 1.0  # of the links alone
         self.cost = 0.0  # memory time of one chain; each node's counts as a share of all its memories
         self.needs: list[int] = []  # for each link, the longest that one of its halves must last
-        # The most that all halves are stored, added up. See `Timetable.planned_storage` for a relay's share.
+        # The most that all halves are stored, added up. See `stays.planned_storage` for a relay's share.
         stored = 0 if requirements.grade == MEASURED else 2 * network.clock_error
         for i, hop in enumerate(hops):
             left, right = self.kept(i, i), self.kept(i, i + 1)

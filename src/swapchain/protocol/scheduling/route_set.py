@@ -172,9 +172,10 @@ class RouteSet:
 
         So the heavier its own load, the more it goes by its routes' waits.
         """
-        load = sum([route_state.take_load() for route_state in self._route_states]) / max(
-            now - self._repriced, 1
-        )
+        load = 0.0
+        for route_state in self._route_states:
+            load += route_state.take_load()
+        heaviness = load / max(now - self._repriced, 1) / _HEAVY
         self._repriced = now
         best = self._route_states[0]
         for route_state in self._route_states:
@@ -183,7 +184,7 @@ class RouteSet:
         steady = best.planned_cost / _DRIFT < best.cost < best.planned_cost * _DRIFT
         if self._choices >= self._patience and not steady and best in self.usual:
             self._replan(best, avoid)
-        price_weight = 1 / (1 + (load / _HEAVY) ** 2)
+        price_weight = 1 / (1 + heaviness * heaviness)
         for route_state in self._route_states:
             cost = (
                 price_weight * route_state.cost
