@@ -15,6 +15,7 @@ from swapchain.hardware.rng import hash_wide
 from swapchain.planning.planner import NO_CIRCUITS, Need, Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
+from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.pricing import HeardPrices
@@ -59,6 +60,7 @@ class ChainScheduler(Timer):
         self._open_requests: Final = open_requests  # with a peer
         self._identities: Final = identities
         self._route_sets: dict[tuple[int, bool, int, bool, float], RouteSet] = {}
+        self._latest_sets = IdentityMap[RouteSet]()  # by peer, the one of those that was last asked for
         self._queue: Final = FairQueue()
         self._stranded = vec[Booking]()  # no route is left for these
         self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
@@ -91,6 +93,8 @@ class ChainScheduler(Timer):
         if chains.offer.circuits_from == NO_CIRCUITS:
             return chains
         pairs = request.pairs + self._open_requests(peer)
+        if pairs < chains.offer.circuits_from:
+            return chains
         offer = self._planner.offer(self._context.me, peer, chains.need, pairs)
         if offer.circuits and chains.circuits is None:
             alone = all(key[0] == peer for key in self._route_sets)
@@ -98,16 +102,21 @@ class ChainScheduler(Timer):
         return chains.circuits if offer.circuits and chains.circuits is not None else chains
 
     def _chain_set(self, peer: int, request: Request) -> RouteSet:
+        route_set = self._latest_sets.get(peer)
+        if route_set is not None and route_set.serves(request):
+            return route_set
         key = (peer, request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity)
         route_set = self._route_sets.get(key)
         if route_set is None:
             if len(self._route_sets) >= _MOST_ROUTE_SETS:
                 self._route_sets.clear()
+                self._latest_sets = IdentityMap[RouteSet]()
             need = Need(*key[1:])
             offer = self._planner.offer(self._context.me, peer, need, 0)
             route_set = self._route_sets[key] = RouteSet(
                 self._context, self._planner, self.prices, peer, need, offer
             )
+        self._latest_sets[peer] = route_set
         return route_set
 
     def too_soon(self, now: int, route_set: RouteSet, request: Request) -> str:
@@ -330,7 +339,7 @@ class ChainScheduler(Timer):
         booking.urgent = circuit or booking.job.urgent or booking.first_booked != NEVER
         crowded = route_state is booking.route_state or booking.declines > _DECLINES_WITH_HINT
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
-        wanted = max(soonest + delay, self._usable_from(route_state), booking.not_before)
+        wanted = max(soonest + delay, max(self._usable_from(route_state), booking.not_before))
         start = context.earliest(now, route_state.demand, wanted + 1, booking.urgent, circuit)
         too_far_ahead = start - wanted - int(_HORIZON * self._reach(now) * base_timeout) - slot
         if too_far_ahead > 0 and not circuit:  # the queue must not wait for a gap as large as a circuit
