@@ -1,5 +1,6 @@
 /* Included before mypyc's C. Over half of that handles errors and integers too large for a machine word. Marked as cold,
-   those paths move out of the way, so that the code that does run fills fewer cache lines and pages. */
+   those paths move out of the way, so that the code that does run fills fewer cache lines and pages.
+   The counting of references to large integers is left out: GCC would then take the usual path for cold too, after a `min`. */
 
 #include "CPy.h"
 
@@ -11,8 +12,6 @@ COLD(CPy_TypeError);
 COLD(CPy_TypeErrorTraceback);
 COLD(CPyInt64_Overflow);
 COLD(CPyTagged_Add_);
-COLD(CPyTagged_DecRef);
-COLD(CPyTagged_IncRef);
 COLD(CPyTagged_IsEq_);
 COLD(CPyTagged_IsLt_);
 COLD(CPyTagged_Subtract_);
