@@ -69,8 +69,8 @@ GUARDS = {
     "the ledger has the lower grade": guard(
         FAILOVER + "a_pair_whose_confirm_is_lost_is_delivered_as_leased",
         Sequencer._judge,
-        "there.fell_back",
-        "False",
+        "if fell_back",
+        "if False",
     ),
     "a late relay passes no lease": seen(
         "a_late_relay_passes_no_lease",

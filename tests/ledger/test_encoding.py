@@ -41,7 +41,7 @@ def test_a_streams_frame_is_what_a_store_reads(first, count):
 def test_a_pairs_entries_are_those_of_the_format(chain, fell_back):
     report, verdict = (
         (chain, HUGE - chain, 3, 1, fell_back),
-        (HUGE - chain, chain, 2, 3, 0.875, (1, 3), (0, 1)),
+        (HUGE - chain, chain, 2, -1, 0.875, (1, 3), (0, 1)),
     )
     for ours, entry in (
         (pack_opened(*report), Opened(*report)),

@@ -126,9 +126,9 @@ def write_frame_head(out: BytesWriter, peer: i64, stream: i64, first: i64, entri
 
 
 def _write_number(out: BytesWriter, number: i64) -> None:
-    """In the fewest bytes, as msgspec does. It is never negative."""
-    if number < 128:
-        out.append(u8(number))
+    """In the fewest bytes, as msgspec does. It is never below -32."""
+    if -32 <= number < 128:
+        out.append(u8(number & 0xFF))
     elif number < 1 << 8:
         out.append(_UNSIGNED)
         out.append(u8(number))
