@@ -54,6 +54,25 @@ The live audit goes with the parcels. We first meant to keep its rounds and the 
 off a checkpoint. Instead each parcel has the rounds since the last checkpoint, and a checkpoint has the audit of its earliest parcel.
 Traces are dropped only behind that.
 
+## On real machines
+
+The manual has [the figures](../docs/machines.md#what-a-loss-costs). Of the 8.5 s after a machine was destroyed, 4.4 were silence and
+agreeing, 1.6 putting files in place and 2.5 starting the nodes.
+
+**We wanted at most 30 wall seconds done again, and had 55.** A checkpoint held the nodes up for about 0.9 s, so the default interval grew to 46 s,
+and the machine was destroyed 8 s after the next one, which was still being copied. With a save that costs so much, no interval gives both 30 s and
+a cost of 3%.
+
+**Packing took about 4 s of the copying, and grew with the run in a recovery.** The log held raw writes, so each checkpoint unpacked the disks'
+packs in Python, and each recovery packed a moved site's whole history again. The log now has the packs as they are stored (b025c9c).
+We also tried compressing traces for the wire. zlib gave 3.1 times at 114 MB/s, and 3.7 times at 125 MB/s with the records' bytes
+transposed. That is no quicker than the links were, so it was not built.
+
+**The first series of random faults found a spoilt checkpoint** (b025c9c). After a recovery, a keeper pruned its copies at once, and deleted the disk
+logs that it had just fetched, since no parcel of its own named them yet. The next checkpoint then had a hole, and the second recovery failed with
+an error. The model has no files, and in most tests every machine held every parcel. Our first test for it passed on the faulty code too,
+because the demo's few sites had stayed where they were.
+
 ## Not built
 
 Nodes are not moved off a machine that is only slow, and `up` does not restart a lost machine's nodes elsewhere.

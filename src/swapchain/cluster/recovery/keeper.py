@@ -106,6 +106,8 @@ class Keeper:
             while (plan := self._step()) is None:
                 self._news.wait(_TICK)
                 self._news.clear()
+            if self._host.generation == plan.generation.number:
+                self._host.await_summary(_LINGER)
         finally:
             self._agreed = None
             self._host.end()

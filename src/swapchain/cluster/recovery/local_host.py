@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from queue import SimpleQueue
 from threading import Event
-from time import monotonic
+from time import monotonic, sleep
 from typing import Final
 
 from msgspec import Struct, json
@@ -61,6 +61,13 @@ class LocalHost:
         if self._process is not None and not self._signalled:
             self._signalled = True
             self._process.signal(number)
+
+    def await_summary(self, seconds: float) -> None:
+        """The others may have finished first. This host has yet to tidy up, and perhaps to answer `down`."""
+        deadline = monotonic() + seconds
+        while not self.summary and not self.lost and monotonic() < deadline:
+            sleep(0.005)
+            self.take_events()
 
     def end(self) -> None:
         if self._process is not None:
