@@ -40,6 +40,13 @@ KILLS = [
 LOADS = {
     "a busy line": (3, 40),
     "circuits": (3, 8, "protocol.scheduler=greedy", "hardware.swap_success=0.7"),
+    "chosen circuits": (
+        6,
+        8,
+        "protocol.scheduler=auto",
+        "hardware.swap_success=0.5",
+        "hardware.link_success=0.3",
+    ),
     "loss": (6, 4, "channel.loss=0.05"),
     "kills": (9.6, 2, *KILLS),
     "kills under circuits": (9.6, 2, "protocol.scheduler=greedy", *KILLS),

@@ -223,3 +223,18 @@ def test_an_idle_machine_does_not_end_the_drain_of_one_that_it_has_no_link_to(ri
     for host in [rig.start(*command, rank) for rank in range(2)]:
         rig.finish(host)
     assert_clean(rig.summary(rig.out / "host-0"))
+
+
+def test_a_kill_while_the_mark_moves_is_no_power_cut(tmp_path):
+    mark = HighWaterMark(tmp_path)
+    mark.write(10)
+    before = {name: (tmp_path / name).read_bytes() for name in ("mark.json", "clock")}
+    mark.write(20)
+    after = (tmp_path / "mark.json").read_bytes()
+
+    (tmp_path / "mark.json").write_bytes(before["mark.json"])
+    assert HighWaterMark(tmp_path).cache_survived
+
+    (tmp_path / "mark.json").write_bytes(after)
+    (tmp_path / "clock").write_bytes(before["clock"])  # what was not synced is lost
+    assert not HighWaterMark(tmp_path).cache_survived

@@ -35,19 +35,20 @@ def test_both_sites_end_with_the_same_verdicts_after_a_restart(make_lab, do, mor
     lab = make_lab("duration_ms=700", f"fault=[{fault(do, victim, more=more)}]")
     peers = {"aspen": "fern", "fern": "aspen"}
     clients = {site: lab.connect(site) for site in peers}
+    many = 150 if kind == "keep" else 600  # so many that the fault comes in the middle
     for site, peer in peers.items():
         clients[site].call("submit", peer=peer, key="short", kind=kind)
-        clients[site].call("submit", peer=peer, key="long", kind=kind, pairs=150)
+        clients[site].call("submit", peer=peer, key="long", kind=kind, pairs=many)
     clients[victim] = resume(lab, clients[victim], victim, peers[victim])
     before = len(clients[victim].all("delivered"))
     for client in clients.values():
         client.nth("ended", 4)
 
-    assert 0 < before < 302
+    assert 0 < before < 2 * many + 2
     assert history(clients["aspen"]) == history(clients["fern"])
     assert all(verdict[0] == n for verdict, n in zip(history(clients[victim]), count(1), strict=False))
     pairs = [event["pair"] for event in clients[victim].all("delivered")]
-    assert len(pairs) == len(set(pairs)) == 302
+    assert len(pairs) == len(set(pairs)) == 2 * many + 2
     assert history(lab.connect(victim)) == history(clients[victim])
     lab.finish()
 

@@ -131,10 +131,8 @@ def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
     now = (folder / "runs.jsonl").read_text().splitlines()
     assert (now[:4], len(now)) == (log, 6)
     assert len(rows) == 4 and rows < figures(folder)
-    versions = (folder / "versions.jsonl").read_text().splitlines()
-    if stored.name == "format1" or len(versions) > 1:  # another number, or other fields in a scenario
-        marked = figures(folder, ("seed", "earlier_version"))
-        assert marked == {("1", "true"), ("2", "true"), ("3", "false")}
+    marked = figures(folder, ("seed", "earlier_version"))
+    assert marked == {("1", "true"), ("2", "true"), ("3", "false")}
 
 
 def figures(folder, columns=("hardware.fade_ms", "seed", "delivered", "pairs_delivered")):

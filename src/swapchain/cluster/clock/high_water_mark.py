@@ -11,7 +11,7 @@ from swapchain.files.durable import sync
 from swapchain.files.space import with_reserve
 
 _SIZE: Final = 256  # one write within one sector, in place: it needs no free space and is never torn
-_COPY: Final = struct.Struct("32xd24x")
+_COPY: Final = struct.Struct("32xdd16x")  # the mark, and the one before it
 
 
 class _Stored(Struct):
@@ -25,16 +25,19 @@ class HighWaterMark:
         text = _read(self._file)
         stored = json.decode(text, type=_Stored) if text else _Stored()
         self.time = stored.limit
-        # The copy is never synced, and changes after the mark does. If it is as new, so are the traces.
+        # The copy is never synced. If it is as new as the mark, so are the traces.
+        copy = _read(self._copy)
         self.cache_survived = (
-            stored.boot_id == _boot_id() and _read(self._copy)[32:40] == _COPY.pack(self.time)[32:40]
+            stored.boot_id == _boot_id() and len(copy) == _COPY.size and self.time in _COPY.unpack(copy)
         )
 
     def write(self, time: int) -> None:
+        _overwrite(
+            self._copy, _COPY.pack(time, self.time), 0
+        )  # both, in case a kill comes before the next line
         _overwrite(self._file, json.encode(_Stored(time, _boot_id())).ljust(_SIZE), os.O_SYNC)
         if not self.time:  # the file is new
             sync(self._file.parent)
-        _overwrite(self._copy, _COPY.pack(time), 0)
         self.time = time
 
 
