@@ -80,8 +80,8 @@ class Storyteller:
             if how:
                 await self.restart(how, self.rng.choice(ISLAND_SITES))
             await self.island.call(light | {"priority": heavy["priority"]})
-            start = await self._soon("pairs", self._delivered(commands, SHARED_PAIRS))
-            end = await self._soon("pairs", self._delivered(commands, SHARED_PAIRS))
+            start = await self._delivered(commands, SHARED_PAIRS)
+            end = await self._delivered(commands, SHARED_PAIRS)
             pairs = [after - before for before, after in zip(start, end, strict=True)]
             self.recorder.note("shares", after=how, priorities=[c["priority"] for c in commands], pairs=pairs)
         for command in commands:
@@ -94,9 +94,14 @@ class Storyteller:
             answers = await asyncio.gather(*(self.island.call(dict(command)) for command in commands))
             return [answer["delivered"] for answer in answers]
 
-        goal = sum(await counts()) + more
-        while sum(latest := await counts()) < goal:
-            await asyncio.sleep(0.1)
+        async def beyond(total: int) -> list[int]:
+            while sum(latest := await counts()) <= total:
+                await asyncio.sleep(0.1)
+            return latest
+
+        first = latest = await self._soon("an answer", counts())
+        while sum(latest) < sum(first) + more:
+            latest = await self._soon("another pair", beyond(sum(latest)))
         return latest
 
     async def cancel_flood(self) -> None:
