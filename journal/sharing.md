@@ -89,6 +89,9 @@ It raises the least memory time of any client first, over the first plans, with 
 - **Overload delivers fewer pairs,** often by a tenth and at worst by a third, as long routes now get their share. With 10 pairs in 500 ms, 2,636 a second against 3,223,
   and 75 clients starve against 212.
 - **Two ends that each book a large request** over relays of four memories get 466 pairs a second, against about 560 from one end.
-- **At ten times `continental`'s clients,** ee4471b starved up to 8% of those of one length of route in 30 s, and 2.7% of all. The falling
-  charge and the credit for admission came later.
+- **At ten times `continental`'s clients,** ee4471b starved up to 8% of those of one length of route in 30 s, and 2.7% of all. With the falling
+  charge and the credit for admission (34989b7) it is 5.6% at four hops, under 2% at every other length, and 1.4% of all.
+- **Priorities a thousand times apart disturb the others' shares.** Two large requests of 0.5 and 1.5 can get equal shares for thousands of
+  pairs while small ones of 0.001 or 1,000 come and go. We think that a light pair throws the lane's clock past everyone's turn, and that a
+  heavy one lengthens the calendars. A clock that only moves forward did not mend it, and made a crowd's shares worse. Priorities of 0.5 to 30 do no harm.
 - **Circuits to different peers** share a node without regard to priority.
