@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `fb4017c`, tagged `baseline`, is the first on which `swapchain run continental` works: 920 processes, exit 0,
+Commit `fb4017c` is the first on which `swapchain run continental` works: 920 processes, exit 0,
 no violation, no `too_far`, every accepted request delivered, `keep` pairs at every length from 2 to 12 hops, and 65%
 of them `confirmed`.
 

@@ -1,3 +1,6 @@
+# Circuits beside chains
+
+[How circuits share a network](sharing-circuits.md) replaces this entry's sizes, and builds what it leaves open.
 
 ## Circuits beside chains on a busy network
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The auditor reads traces that the product's own hardware layer writes. A mistake that both share would pass, and so
-would one between the ledger and a client's socket. So `witness/` was written from the brief and the manual alone, before
+would one between the ledger and a client's socket. So `witness/` was written from the five promises and the manual alone, before
 reading any source, and judges nothing but the lines that clients sent and got.
 
 ## Choices
@@ -79,7 +79,7 @@ Two of my planted stalls were caught under neither limit, because they were no s
 deadline is simply made again a beat later. One blind spot is as old as the explorer. On a lossy channel, which 46% of
 schedules have, a probe that is refused as `unreachable` is excused.
 
-## The shared-memory clock and the write log, checked by someone who wrote neither
+## The shared-memory clock and the write log, checked from outside
 
 I read both for races, and then tried what I suspected on compiled builds of 1d120c0, c44a3ef and 3f4c56f, on 1 to 8
 cores and on one to three loopback hosts. I expected lost wake-ups, since a process can die between taking a node from a
@@ -117,15 +117,15 @@ about calm. 2fce26f runs it on a lossy cluster again. I planted a bug where the 
 | The clock's tests are gone | So is that clock. The mark's successor fails if the limit may pass the mark, which I planted. |
 | The full-disk test no longer has other sites deliver | Right, since a machine's sites share one write log. It does give up that one site's disk fails alone. |
 | Far too fast, CPU hogs and the comparisons with `sim` | Stricter: they ask for the same traces. With `write_survives`, they do not cover a kill that loses a write, which `run` cannot do. |
-| Ctrl-C exits 1, and a crash no longer ends the run | Both follow from changes that were asked for, and the successors check more. |
+| Ctrl-C exits 1, and a crash no longer ends the run | Both follow from changes that were intended, and the successors check more. |
 | The outside check asks for a whole `hold_ms` only in the calm | Right, since a late commit must now open its pair. A forged record shows that the check can fail. |
 | The slow reader, shrinking, the large clock error and Student's interval | The same checks. `min_fidelity = 0` restores the old workload, and the clipping of intervals has its own test. |
 
 ## The last fixes, checked again
 
-Someone who wrote none of the code tried compiled builds of e9fdd07, c9fac8f and 558aa4d, on 8 to 24 busy cores.
+Compiled builds of e9fdd07, c9fac8f and 558aa4d were tried from outside, on 8 to 24 busy cores.
 
-The outside check's list covers the five promises of the brief and the README. It does not reach, or name among what it
+The outside check's list covers the five promises of the README. It does not reach, or name among what it
 cannot see, four smaller ones: that a window lasts `hold_ms / speed` of wall time, that a drain refuses new requests, that
 100,000 keys are remembered, and that `run` writes `sim`'s traces.
 

@@ -1,6 +1,6 @@
 # How 920 processes keep time
 
-This design was replaced; see taking-turns.md.
+This design was replaced; see [taking turns](taking-turns.md).
 
 ## The problem
 

@@ -22,7 +22,7 @@ what it left. New roles and passing time both count towards it.
 keeps the size at what is in use.
 
 **Calling the collector was not enough** for dead nodes. It does not see into mypyc's `acyclic` objects, so a `Job` that refers to its routes, and through them to the node, looks like an outside holder of all of it.
-`NodeRuntime.dismantle` cuts the ways back. Circuits added a third within the hour, which the test caught. The next collection frees the node and its jobs, and the one after that frees the rest. We first took that delay for a leak.
+`NodeRuntime.dismantle` cuts the ways back. Circuits soon added a third, which the test caught. The next collection frees the node and its jobs, and the one after that frees the rest. We first took that delay for a leak.
 
 Nothing in a node grew without faults or loss, other than the roles.
 

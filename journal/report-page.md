@@ -1,5 +1,7 @@
 # The report, and drawing one pair
 
+[Results as columns](results-as-columns.md) replaces what this says of the cache and the cost of a large report.
+
 ## The problem
 
 A researcher wants the verdict first, figures that can go into a paper, and for an odd pair an answer to "what did

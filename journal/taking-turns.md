@@ -1,6 +1,6 @@
 # Taking turns
 
-This replaces the design in keeping-time.md.
+This replaces the design in [keeping time](keeping-time.md).
 
 ## The problem
 

@@ -1,0 +1,151 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried, their figures and the reason for the choice.
+An entry describes the code as it was then, so its figures and paths may be old. The [manual](../README.md#manual) describes today's.
+A note in italics names the later entries that replace one, wholly or in part.
+
+## Agreeing on a pair
+
+- [carrying-results](carrying-results.md): Why leases travel with the swap results.
+- [lease-on-the-herald](lease-on-the-herald.md): An end's lease rides its herald.
+- [a-sent-lease-decides](a-sent-lease-decides.md): No cancel or deadline stops a pair whose lease has left.
+- [ending-a-request](ending-a-request.md): A request ends only after its pairs' verdicts.
+- [one-agreement](one-agreement.md): One state machine opens the pairs of chains and circuits.
+- [second-routes](second-routes.md): Copies of a pair's last messages go by another route.
+- [falling-back](falling-back.md): An end that misses the confirm opens the pair as `leased`.
+- [waiting-after-a-restart](waiting-after-a-restart.md): What a restarted node waits for.
+
+## Lost messages and dead relays
+
+- [repairing-loss](repairing-loss.md): Links repair loss below the chains. *Partly replaced by [cheaper-repeats](cheaper-repeats.md).*
+- [cheaper-repeats](cheaper-repeats.md): Which messages a lossy link repeats, and how.
+- [dead-relays](dead-relays.md): Getting round a dead relay, and short outages.
+
+## Ledgers and disks
+
+- [two-streams](two-streams.md): Why a ledger has one stream for each site.
+- [restoring-a-ledger](restoring-a-ledger.md): A wiped site fetches its ledgers in bulk. *Partly replaced by [long-ledgers](long-ledgers.md).*
+- [long-ledgers](long-ledgers.md): Summaries make restarts quick, and packs make disks small.
+- [verdicts-without-causes](verdicts-without-causes.md): Verdicts whose request or report was lost with both disks.
+- [write-log](write-log.md): A machine's sites share their syncs.
+- [full-disks](full-disks.md): What each part does on a full disk.
+- [failing-disks](failing-disks.md): I/O errors, odd file systems, and how long a drain may take.
+- [released-folders](released-folders.md): Testing that each release's folders still open.
+
+## Planning
+
+- [swap-order](swap-order.md): Nested, sequential and aligned timetables.
+- [tries-per-link](tries-per-link.md): How many tries a link gets.
+- [late-rounds](late-rounds.md): Further tries while a chain can wait.
+- [fidelity](fidelity.md): Planning for a pair's fidelity.
+- [prices](prices.md): Routing by the nodes' prices.
+- [planning-speed](planning-speed.md): Route searches of our own.
+
+## Scheduling
+
+- [booking](booking.md): Calendars, and who waits. *Partly replaced by [sharing](sharing.md).*
+- [declines](declines.md): What follows when a node has no room.
+- [admission](admission.md): Who is let in under overload.
+- [sharing](sharing.md): Fair queues, priorities and urgent requests.
+- [greedy](greedy.md): The first greedy scheduler. *Replaced by [circuit-plans](circuit-plans.md).*
+
+## Circuits
+
+- [circuit-plans](circuit-plans.md): Nesting trees, cut-offs and memories. *Partly replaced by [rehearsing-circuits](rehearsing-circuits.md).*
+- [rehearsing-circuits](rehearsing-circuits.md): The planner plays a circuit through before it trusts it.
+- [circuit-or-timetable](circuit-or-timetable.md): The first rule for choosing between them. *Replaced by [choosing-by-cost](choosing-by-cost.md) and [sharing-circuits](sharing-circuits.md).*
+- [choosing-by-cost](choosing-by-cost.md): How `auto` chooses a circuit or a timetable.
+- [circuits](circuits.md): Circuits beside chains on a busy network. *Partly replaced by [sharing-circuits](sharing-circuits.md).*
+- [sharing-circuits](sharing-circuits.md): How circuits borrow memories, grow and take turns.
+- [policy-interface](policy-interface.md): The functions that a researcher writes. *Partly replaced by [mistakes-in-own-code](mistakes-in-own-code.md).*
+- [mistakes-in-own-code](mistakes-in-own-code.md): Containing, counting and showing those functions' mistakes.
+
+## The physical model
+
+- [ticks-and-zero-delays](ticks-and-zero-delays.md): Time in slots, and messages that take no time. *Partly replaced by [published-values](published-values.md).*
+- [published-values](published-values.md): Reproducing waiting times from the literature.
+- [fibre-loss](fibre-loss.md): A link's success from its length.
+- [key-rate](key-rate.md): How the secret-key rate is summed.
+- [hardware-presets](hardware-presets.md): Numbers for real devices.
+
+## Processes and time
+
+- [hosts-and-nursery](hosts-and-nursery.md): One host for each machine, and a server that only forks. *Partly replaced by [real-crashes](real-crashes.md) and [taking-turns](taking-turns.md).*
+- [keeping-time](keeping-time.md): Nodes that trailed a clock tied to the wall. *Replaced by [taking-turns](taking-turns.md).*
+- [taking-turns](taking-turns.md): A node runs only when no earlier message can reach it.
+- [real-crashes](real-crashes.md): Surviving real kills and stops.
+- [faults-at-most-once](faults-at-most-once.md): No fault is carried out twice.
+- [checkpoints](checkpoints.md): Saving a run, and going on.
+- [assumptions](assumptions.md): What the code assumed of the system and its libraries. *Partly replaced by [keeping-time](keeping-time.md), [real-crashes](real-crashes.md), [write-log](write-log.md) and [full-disks](full-disks.md).*
+
+## Many machines
+
+- [many-machines](many-machines.md): What bounds their speed, and how the parts fit together.
+- [clock-alignment](clock-alignment.md): Clocks that followed the foremost machine. *Replaced by [many-machines](many-machines.md).*
+- [the-bridge](the-bridge.md): What a real round trip must cost.
+- [placement](placement.md): Placing nodes on machines of unequal speed.
+- [hosts-on-one-machine](hosts-on-one-machine.md): What four hosts cost beside one.
+- [scaling-to-100-machines](scaling-to-100-machines.md): The targets for up to 100 machines, and the misses.
+- [tls](tls.md): TLS from the run's key.
+- [mirrors](mirrors.md): Copies of a machine's disks on another. *Partly replaced by [majority](majority.md).*
+- [majority](majority.md): Reservations, and the right to serve.
+- [failing-machines](failing-machines.md): What a failing machine costs. *Partly replaced by [recovery](recovery.md).*
+- [recovery](recovery.md): A `run` goes on without a lost machine.
+- [failing-during-the-audit](failing-during-the-audit.md): A machine that fails during the audit.
+- [dropping-traces-on-many-machines](dropping-traces-on-many-machines.md): Rounds of the audit across machines.
+
+## Outside clients
+
+- [clients-in-time](clients-in-time.md): Getting a pair to a program before it closes.
+- [resuming-clients](resuming-clients.md): Cursors, and the index behind them. *Partly replaced by [long-ledgers](long-ledgers.md).*
+- [answers-that-last](answers-that-last.md): Cancels, deadlines and tokens across a crash.
+
+## The audit
+
+- [what-the-audit-checks](what-the-audit-checks.md): Every check, with its exceptions.
+- [auditor-design](auditor-design.md): How the auditor is built.
+- [judging-ends-that-differ](judging-ends-that-differ.md): When the auditor may blame the protocol.
+- [auditing-circuits](auditing-circuits.md): Auditing many pairs under one identity.
+- [audit-speed](audit-speed.md): Halving the audit's CPU time. *Partly replaced by [streaming-audit](streaming-audit.md).*
+- [streaming-audit](streaming-audit.md): Checks on columns, and rounds that keep only what is open.
+
+## Other checks
+
+- [model-checking](model-checking.md): Checking the Rules with Spin.
+- [checking-circuits](checking-circuits.md): The same Rules under any policy.
+- [exploring-faults](exploring-faults.md): Searching random faults for a broken promise.
+- [exploring-with-clients](exploring-with-clients.md): Adding outside clients to that search.
+- [what-the-explorer-draws](what-the-explorer-draws.md): The explorer's cases, checks and excuses.
+- [independent-check](independent-check.md): The witness, which judges only what clients heard.
+- [machine-faults-from-outside](machine-faults-from-outside.md): The witness pauses, cuts off and restores whole machines.
+- [testing-guards](testing-guards.md): A test for each guard.
+- [tests-on-any-machine](tests-on-any-machine.md): Tests that pass on a fast machine and on a busy one.
+
+## Speed and memory
+
+- [baseline](baseline.md): The first commit that ran `continental`.
+- [compiling](compiling.md): Compiling the hot path.
+- [work-per-event-at-a-relay](work-per-event-at-a-relay.md): The cost of an event at a relay.
+- [work-per-request-at-a-site](work-per-request-at-a-site.md): The cost of a request at a site.
+- [what-a-chain-costs](what-a-chain-costs.md): A request's messages, and three savings that failed.
+- [cheaper-circuits](cheaper-circuits.md): The CPU time of a circuit's pair.
+- [a-cheaper-turn](a-cheaper-turn.md): The cost of a node's turn under `run`.
+- [the-whole-command](the-whole-command.md): Start-up, the drain and shutting down.
+- [growing-networks](growing-networks.md): What grew with the network.
+- [leaks](leaks.md): What grew with the length of a run.
+
+## Scenarios and results
+
+- [reading-peoples-files](reading-peoples-files.md): Tables that come from spreadsheets.
+- [importing-graphs](importing-graphs.md): Importing other people's graphs.
+- [sequence-topologies](sequence-topologies.md): Importing SeQUeNCe's topologies.
+- [report-page](report-page.md): The report, and drawing one pair. *Partly replaced by [results-as-columns](results-as-columns.md).*
+- [report-answers](report-answers.md): Who suffered, what a fault cost, and why a pair was void.
+- [results-as-columns](results-as-columns.md): Results as Parquet files, and a report that streams them.
+- [figures-that-misled](figures-that-misled.md): True numbers that a reader would take for others.
+- [sweeps](sweeps.md): Grids of runs that can be resumed.
+- [rate-against-distance](rate-against-distance.md): The field's standard figure in one command.
+
+## The code
+
+- [names-and-layout](names-and-layout.md): Names, and the layout of the packages.
