@@ -43,7 +43,11 @@ def plan(command):
         ("skew12 --set hardware.fade_ms=30", "0% of the demand can be served"),
         ("crowd300", "Bottleneck Role Memories"),
         ("crowd300 --set protocol.scheduler=greedy", "Ceiling: "),
-        ("crowd300 --set hardware.link_success=1e-9", "Ceiling: "),
+        ("crowd300 --set hardware.link_success=1e-5 --set load.deadline_ms=1e9", "Ceiling: "),
+        ("crowd300 --set hardware.link_success=1e-9", "refused: too_far"),
+        ("skew12 --set hardware.link_success=1e-100", "skew12: 0% of the demand can be served"),
+        ("skew12 west east --set hardware.link_success=1e-100", "Refused as too_far: a pair takes"),
+        ("skew12 west east --set load.deadline_ms=20", "Refused as too_far: a pair takes at least"),
     ],
 )
 def test_it_says(command, text):

@@ -1,10 +1,15 @@
 """Links that need thousands or millions of tries, and memories that last for seconds."""
 
+import re
+
 import pytest
-from lines import run
+from lines import KEEP, run
 
 from swapchain.audit.check import audit
 from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, Protocol, Scenario
+from swapchain.planning.deadlines import within
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import simulate
 
@@ -40,6 +45,23 @@ def test_millions_of_failed_tries_cost_next_to_nothing(scheduler, tmp_path):
     assert summary.exit_status == 0
     assert 150 < summary.delivered < 235
     assert max(summary.records_audited, len(steps)) < 100 * summary.delivered
+
+
+@pytest.mark.parametrize("scheduler", ["auto", "calendar", "greedy"])
+@pytest.mark.parametrize(("hops", "success"), [(1, 1e-100), (1, 1e-16), (3, 1e-100), (2, 5e-324), (6, 1e-10)])
+def test_a_hopeless_route_is_refused_once(hops, success, scheduler, tmp_path):
+    summary = run(lone_client(hops, 1, success, scheduler, 1000), tmp_path).summary
+    assert (summary.submitted, summary.reasons) == (1, {"too_far": 1})
+    mean_ms = float(re.search(r"a pair takes about (\S+) ms or more", summary.refusal_notes["too_far"])[1])
+    assert mean_ms > 1e12
+    assert hops > 1 or 0.5 < mean_ms * success < 30
+
+
+@pytest.mark.parametrize("scheduler", ["auto", "calendar", "greedy"])
+def test_a_long_shot_is_not_refused(scheduler):
+    """A try takes 1 ms, so a pair comes in the first 10 s about once in 10,000 times."""
+    network = Network(lone_client(1, 1, 1e-8, scheduler, 1000))
+    assert within(network, Planner(network).offer(0, 1, KEEP), 10_000_000).plans
 
 
 def test_memories_that_last_longer_give_no_fewer_pairs(tmp_path):

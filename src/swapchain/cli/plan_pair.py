@@ -8,8 +8,9 @@ from swapchain.cli.plan_circuit import show_circuit
 from swapchain.cli.plan_text import columns, expected, ms, route_facts
 from swapchain.errors import BadInput
 from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS, TOO_FAR
-from swapchain.formats.scenario_model import Scenario, micros
+from swapchain.formats.scenario_model import Ask, Scenario, micros
 from swapchain.planning.circuits.choice import MANY
+from swapchain.planning.deadlines import within
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.refusals import decimals_to_tell_apart
@@ -26,14 +27,18 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     if src == dst:
         raise BadInput(f"A and B are the same site, {network.names[src]}")
     pairs = _wanted(network.scenario, src, dst)
-    offer = planner.offer(src, dst, need, pairs)
+    deadline_ms = max(
+        (ask.deadline_ms for ask in _asks(network.scenario, src, dst)),
+        default=network.scenario.load.deadline_ms,
+    )
+    offer = within(network, planner.offer(src, dst, need, pairs), micros(deadline_ms))
     plan = offer.plans[0] if offer.plans else offer.nearest
     verdict = (GRADES[offer.grade()], "bold green") if offer.plans else ("refused", "bold red")
     console.print(Text.assemble((f"{network.names[src]} to {network.names[dst]}: ", "bold"), verdict))
     if offer.circuits:
         show_circuit(network, offer, pairs, console)
         return
-    console.print(_why(planner, src, dst, need, offer))
+    console.print(_why(planner, src, dst, need, offer, micros(deadline_ms)))
     if plan is None:
         return
     more = next((more for more in range(pairs, MANY + 1) if planner.offer(src, dst, need, more).circuits), 0)
@@ -48,12 +53,15 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
         console.print(_budget(network, plan, timing))
 
 
+def _asks(scenario: Scenario, src: int, dst: int) -> list[Ask]:
+    asks = [row.ask for row in scenario.demand] + [row.ask for row in scenario.arrivals]
+    return [ask for ask in asks if {ask.src, ask.dst} == {src, dst}]
+
+
 def _wanted(scenario: Scenario, src: int, dst: int) -> int:
     """As a site counts them: a request's own pairs, and one for each other client between the two sites."""
     rows = [row for row in scenario.demand if {row.ask.src, row.ask.dst} == {src, dst}]
-    asks = [row.ask for row in rows] + [
-        row.ask for row in scenario.arrivals if {row.ask.src, row.ask.dst} == {src, dst}
-    ]
+    asks = _asks(scenario, src, dst)
     return max((ask.pairs for ask in asks), default=scenario.load.pairs) + max(
         sum(row.clients for row in rows) - 1, 0
     )
@@ -70,13 +78,13 @@ def _site(network: Network, name: str) -> int:
     return number
 
 
-def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet) -> str:
+def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allowed: int) -> str:
     if not offer.plans:
         message = f"Refused as {REASONS[offer.reason]}: {offer.note}."
         if (
             offer.reason == TOO_FAR
             and not need.measure
-            and planner.offer(src, dst, need._replace(measure=True)).plans
+            and within(planner.network, planner.offer(src, dst, need._replace(measure=True)), allowed).plans
         ):
             message += " A measure request would be served."
         return message

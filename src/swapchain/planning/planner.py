@@ -16,11 +16,11 @@ from swapchain.planning.refusals import no_circuit, no_route_note, too_far_note,
 from swapchain.planning.routes.custom_route import CustomRoute
 from swapchain.planning.routes.router import Router
 from swapchain.planning.timetables.custom_order import CustomOrder
-from swapchain.planning.timetables.expected import mean_fidelity, timetable_estimate
+from swapchain.planning.timetables.expected import mean_fidelity, timetable_estimate, timetable_rate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.search import TimetableSearch
 from swapchain.planning.timetables.timing import Requirements, Timing
-from swapchain.planning.tries import Hop
+from swapchain.planning.tries import Hop, link_chance
 from swapchain.plugins.mistakes import Mistakes
 from swapchain.policies.loading import find_policy
 
@@ -59,6 +59,7 @@ class PlanSet:
         self.reason = reason
         self.note = note
         self.nearest = nearest
+        self._rough_rate = -1.0
 
     def grade(self) -> int:
         """That most of its pairs should have."""
@@ -70,7 +71,24 @@ class PlanSet:
 
     def estimate(self, network: Network) -> Estimate:
         """For the first route."""
-        return self.circuits[0].estimate() if self.circuits else timetable_estimate(network, self.plans[0])
+        if not self.circuits:
+            return timetable_estimate(network, self.plans[0])
+        rate, fidelity = self.circuits[0].estimate()
+        return Estimate(rate * _below_floor(network, self.circuits[0].nodes), fidelity)
+
+    def rough_rate(self, network: Network) -> float:
+        """Pairs a microsecond on the quickest route, from the formulas alone."""
+        if self._rough_rate < 0:
+            self._rough_rate = max(
+                [route.usual.rate * _below_floor(network, route.nodes) for route in self.circuits]
+                or [timetable_rate(network, plan) for plan in self.plans]
+            )
+        return self._rough_rate
+
+
+def _below_floor(network: Network, path: Path) -> float:
+    """A circuit is planned as if no try were rarer than a floor. Its worst link is so much slower."""
+    return min([span.success / link_chance(span, 1) for span in network.along(path)])
 
 
 def _circuits_from(choice: Choice) -> int:

@@ -4,7 +4,8 @@ from collections import Counter
 from dataclasses import dataclass
 
 from swapchain.formats.entries import GRADES, REASONS
-from swapchain.formats.scenario_model import Ask
+from swapchain.formats.scenario_model import Ask, micros
+from swapchain.planning.deadlines import within
 from swapchain.planning.planner import Planner, PlanSet, need_of
 
 
@@ -30,5 +31,6 @@ def demand_classes(planner: Planner) -> list[DemandClass]:
     found = []
     for ask in clients + arrivals:
         offer = planner.offer(ask.src, ask.dst, need_of(ask), ask.pairs + max(clients[ask] - 1, 0))
+        offer = within(planner.network, offer, micros(ask.deadline_ms))
         found.append(DemandClass(ask, clients[ask], arrivals[ask], offer))
     return found

@@ -12,6 +12,7 @@ from librt.vecs import append, pop, vec
 
 from swapchain.formats.entries import Request
 from swapchain.hardware.rng import hash_wide
+from swapchain.planning.deadlines import HOPELESS, last_moments, too_soon
 from swapchain.planning.planner import NO_CIRCUITS, Need, Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
@@ -123,19 +124,11 @@ class ChainScheduler(Timer):
         """Why not even an idle network could give a pair in the time that the request allows, or nothing."""
         allowed, usual = request.deadline - min(now, stamp_of(request.id)), route_set.usual_route()
         network = self._context.network
-        fixed = network.disk + self._last_moments()
-        if allowed > usual.lead + usual.takes + fixed:
+        offer = route_set.offer
+        least = usual.lead + usual.takes + network.disk + last_moments(network)
+        if allowed > least and offer.plans[0].chance >= HOPELESS:
             return ""
-        times = [route.lead + route.takes for route in [usual, *route_set.usual]]
-        for circuits in route_set.offer.circuits:
-            table = circuits.plan(1).table
-            times.append(table.lead + network.crossing(table.nodes) + table.hold)
-        least = min(times) + fixed
-        if allowed > least:
-            return ""
-        return (
-            f"a pair takes at least {least / 1000:,.2f} ms, and the deadline allows {allowed / 1000:,.2f} ms"
-        )
+        return too_soon(network, offer, [route.plan for route in route_set.usual], allowed)
 
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
@@ -311,12 +304,7 @@ class ChainScheduler(Timer):
         return job.route_set
 
     def _latest_opening(self, booking: Booking) -> int:
-        return booking.job.deadline - self._last_moments()
-
-    def _last_moments(self) -> int:
-        """A pair that opened so shortly before its deadline might open at one end only, as its lease ends."""
-        network = self._context.network
-        return 3 * network.clock_error + network.margin
+        return booking.job.deadline - last_moments(self._context.network)
 
     def _usable_from(self, route_state: Route) -> int:
         """No chain may start sooner: a restarted end's memories may hold halves that its last incarnation leased."""

@@ -1,0 +1,36 @@
+"""Finds the requests that have a route, but that not even an idle network could give a pair by their deadline."""
+
+from math import inf
+from typing import Final
+
+from swapchain.formats.entries import TOO_FAR
+from swapchain.planning.network import Network
+from swapchain.planning.planner import PlanSet
+from swapchain.planning.timetables.plan import Plan
+
+HOPELESS: Final = 1e-6  # a chance of a pair. It is so small that no error in an estimate can matter
+
+
+def last_moments(network: Network) -> int:
+    """A pair that opened so shortly before its deadline might open at one end only, as its lease ends."""
+    return 3 * network.clock_error + network.margin
+
+
+def too_soon(network: Network, offer: PlanSet, plans: list[Plan], allowed: int) -> str:
+    """Why no pair can come in the time allowed, or nothing. `plans` are the timetables now in use."""
+    times = [plan.lead + plan.table.opens + plan.table.hold for plan in plans]
+    for circuits in offer.circuits:
+        table = circuits.plan(1).table
+        times.append(table.lead + network.crossing(table.nodes) + table.hold)
+    least = min(times) + network.disk + last_moments(network)
+    deadline = f"and the deadline allows {allowed / 1000:,.2f} ms"
+    if offer.plans[0].chance < HOPELESS and allowed * (rate := offer.rough_rate(network)) < HOPELESS:
+        mean = min(1 / rate if rate else inf, 1e303) / 1000
+        return f"a pair takes about {mean:.2g} ms or more, {deadline}"
+    return "" if allowed > least else f"a pair takes at least {least / 1000:,.2f} ms, {deadline}"
+
+
+def within(network: Network, offer: PlanSet, allowed: int) -> PlanSet:
+    """The offer, or the refusal that a site gives a request with so much time."""
+    note = too_soon(network, offer, offer.plans, allowed) if offer.plans else ""
+    return PlanSet([], TOO_FAR, note) if note else offer
