@@ -129,6 +129,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [work-per-request-at-a-site](work-per-request-at-a-site.md): The cost of a request at a site.
 - [what-a-chain-costs](what-a-chain-costs.md): A request's messages, and three savings that failed.
 - [cheaper-circuits](cheaper-circuits.md): The CPU time of a circuit's pair.
+- [fewer-objects-a-turn](fewer-objects-a-turn.md): Fewer objects and cache misses in a node's turn.
 - [a-cheaper-turn](a-cheaper-turn.md): The cost of a node's turn under `run`.
 - [the-whole-command](the-whole-command.md): Start-up, the drain and shutting down.
 - [growing-networks](growing-networks.md): What grew with the network.
