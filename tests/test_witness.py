@@ -236,14 +236,15 @@ TIMELINES = [
 
 OLD_TOKEN = {"about": "old token", "kept": [], "answer": {"reason": "bad_token"}}
 SHARES = {"about": "shares", "priorities": [1, 3], "pairs": [250, 750]}
-RUN = {"about": "run", "rank": 0, "status": 0, "result": {"delivered": 5}}
+RUN = {"about": "run", "rank": 0, "status": 0, "result": {"delivered": 5, "messages_per_request": 100}}
 # A story, its check, a note that keeps the promise, and a change that breaks it.
 STORY_NOTES = [
     ("long-ledger", "tokens", OLD_TOKEN, {"kept": ["proof"]}),
     ("cancel-flood", "tokens", OLD_TOKEN, {"answer": {"type": "welcome"}}),
     ("priorities", "shares", SHARES, {"pairs": [300, 700]}),
     ("priorities", "shares", SHARES, {"pairs": [200, 800]}),
-    ("lost-run", "same_as_sim", RUN, {"result": {"delivered": 4}}),
+    ("lost-run", "same_as_sim", RUN, {"result": RUN["result"] | {"delivered": 4}}),
+    ("lost-run", "same_as_sim", RUN, {"result": RUN["result"] | {"messages_per_request": 100.2}}),
     ("lost-run", "same_as_sim", RUN, {"result": {}}),
     ("lost-run", "same_as_sim", RUN, {"status": 3}),
 ]

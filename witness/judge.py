@@ -37,6 +37,7 @@ OF_A_STORY = {
     "long-ledger": [story_checks.tokens],
     "cancel-flood": [story_checks.tokens],
     "priorities": [story_checks.tokens, story_checks.shares],
+    "near-priorities": [story_checks.tokens, story_checks.shares],
     "lost-run": [story_checks.same_as_sim],
 }
 EVERY_CHECK = {check.__name__: check for check in chain(CHECKS, *OF_A_STORY.values())}

@@ -20,6 +20,7 @@ T = TypeVar("T")
 GROWTH = 300  # pairs, which are more entries than lie between two summaries of a ledger
 SHARED_PAIRS = 1000  # are let pass after a start, since pairs are booked ahead; as many more are counted
 PRIORITIES = [0.001, 0.5, 1, 1, 2, 30, 1000]
+NEAR_PRIORITIES = PRIORITIES[1:-1]
 OF_A_SITE = ["kill", "wipe", "rollback", "SIGKILL"]
 OF_ALL = ["down", "blackout", "old indexes", "no indexes"]
 
@@ -69,10 +70,10 @@ class Storyteller:
             program.name("ask", request)
             program.name("cancel", request)
 
-    async def priorities(self) -> None:
+    async def priorities(self, others: list[float] = PRIORITIES) -> None:
         """Two endless requests share a route through restarts. From here on, every program draws priorities."""
         for program in self.programs:
-            program.priorities = PRIORITIES
+            program.priorities = others
         light, heavy = commands = [self._bulk(STANDING_PAIRS, priority) for priority in (0.5, 1.5)]
         for command in commands:
             await self._soon("an acceptance", self.island.accepted(command))
@@ -208,6 +209,7 @@ def _copy(source: Path, target: Path) -> None:
 
 STORIES: dict[str, Callable[[Storyteller], Awaitable[None]]] = {
     "priorities": Storyteller.priorities,
+    "near-priorities": lambda teller: teller.priorities(NEAR_PRIORITIES),
     "long-ledger": Storyteller.long_ledger,
     "cancel-flood": Storyteller.cancel_flood,
 }
