@@ -111,3 +111,9 @@ route. Inferring other sites' load from declines left the same gap once that loa
   trials. Requests that expire in an outage do not count.
 - **A request for more pairs than its route could ever give in time** is taken to want whatever comes until its deadline. A
   site accepts it while it has fewer than eight requests in that ledger.
+
+## Away at one's turn
+
+A place goes to the longest kept out of those who are waiting when it comes free. A client whose turn had come waited 93 ms, and was then sent away for about a base timeout,
+50 ms. So it was absent a third of the time, and one missed six places in a row. Sixteen clients were served 1 to 3 times each in 5 of 12 seeds. The test's own seed
+had passed by luck until 4254ea3, which only moved the times. Now the wait at the site counts towards that base timeout, and in all 12 seeds the clients differ by one at most.

@@ -67,6 +67,12 @@ turning its collector off changed nothing.
 At the end of a run somebody waits, so that last move does not pack, and skips the lap that has been moved already. With SQLite's own log kept to 128 pages, moving a full
 lap and closing the files took 1.1 s, against 1.5 to 1.8 at 08233b4.
 
+## Admission remembered the replay
+
+A replay passes every request that it reads through admission, and `reset` then cleared only some of what that taught it. The time of the last pair, for one, was
+the restart's if a pair had been replayed, and zero if not. In one drawn case a site admitted a request after a full replay, and refused it after a summary.
+A replay now ends with a new `Admission` that is told only of the open requests, so no field that is added later can carry anything over.
+
 ## What is still as long as the ledger
 
 A wiped site fetches and replays everything, and the fault sets a copy of the old file aside. Mirrors keep their writes unpacked.

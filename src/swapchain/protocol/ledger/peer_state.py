@@ -83,7 +83,7 @@ class PeerState(Timer):
         # After a loss of both disks, verdicts may be left without what they answer. A backup may yet bring that back.
         self.orphans: dict[int, list[PackedEntry]] = {}  # by request: each `Delivered` and `Ended`
         self._judged: set[int] = set()  # chains that had a verdict and no report at the restart
-        self.admission: Final = Admission(context.network.base_timeout)
+        self.admission = Admission(context.network.base_timeout)
         self.notifier: Final = Notifier(self.peer, self.jobs, applications)
         self.dirty = False
         self.next_dirty: PeerState | None = None
@@ -314,7 +314,7 @@ class PeerState(Timer):
         for job in self.jobs.values():
             job.told_accepted = True
         self.ready, self._judged, notifier.unmatched = True, set(replay.unmatched.verdicts), replay.unmatched
-        self.admission.reset(now)
+        self.admission = self.admission.resumed(now, self.jobs.values())
         self.on_reconciled()
         for chain, request in replay.unmatched.unanswered():
             self.on_unanswered(now, pack(Opened(chain, request, 0, 0)))

@@ -10,7 +10,7 @@ site checks whether the route has become idle, and if it has, forgets all that i
 
 from typing import Final
 
-from swapchain.formats.entries import DELIVERED, EXPIRED
+from swapchain.formats.entries import DELIVERED, EXPIRED, OPEN
 from swapchain.hardware.rng import RANGE, hash_wide
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
@@ -33,6 +33,7 @@ _CLOSE_CALL: Final = 0.1  # left over at the end
 _MOST_OF_REST: Final = 0.65  # no limit is above this share of the time that is left
 _SENIORITY: Final = 2.0  # a limit grows by up to so many times its size
 _NEARLY_AS_LONG: Final = 0.8
+_SOONEST_RETRY: Final = 0.1  # base timeouts
 _CHAIN_TIMES: Final = 4.0  # that a request takes in a quiet network
 _STANDING: Final = 0.1  # of a chain's own time: a longer wait for room is a standing queue
 
@@ -131,6 +132,15 @@ class Admission:
         self.forecast.reset()
         self._caution, self._pause, self._reset_at = 1.0, 0.0, now
 
+    def resumed(self, now: int, jobs: list[Job]) -> "Admission":
+        """Its successor after a replay, which knows only what is open: how much else was replayed must not matter."""
+        fresh = Admission(self._base_timeout)
+        for job in jobs:
+            if job.outcome == OPEN:
+                fresh.on_request(now, job)
+        fresh.forecast.last_pair = fresh._last_end = fresh._reset_at = now
+        return fresh
+
     def route_to_check(self, now: int) -> Route | None:
         """The route along which to send an `IdleCheck` now, if any."""
         if self.waiting is None or now < self._check_from():
@@ -214,9 +224,13 @@ class Admission:
         return min(waiting.first_to_give_up().gives_up, trial, self._check_from())
 
     def retry_hint(self, now: int, applicant: Applicant) -> int:
-        """Half of the time until the client's turn."""
+        """Half of the time until the client's turn.
+
+        A client asks about once in a base timeout at most. Its wait here counts, or it would often be away at its turn.
+        """
         wait = min((self._turn / applicant.priority - (now - applicant.since)) / 2, applicant.allowed / 2)
-        return int(max(wait, self._base_timeout) * _jitter(applicant.id))
+        least = max(float(self._base_timeout - (now - applicant.came)), _SOONEST_RETRY * self._base_timeout)
+        return int(max(wait, least) * _jitter(applicant.id))
 
     def _admits(self, now: int, applicant: Applicant) -> bool:
         allowed, left = applicant.allowed, applicant.deadline - now
