@@ -22,6 +22,7 @@ from swapchain.audit.check import audit_tables
 from swapchain.formats.scenario_model import Arrival, Ask, Hardware, Link, Node, Protocol, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner, need_of
+from swapchain.protocol.rehearsal import estimate as estimates
 from swapchain.sim.simulation import simulate
 
 PAIRS = 400
@@ -78,7 +79,7 @@ def expected(scenario):
     ask = scenario.arrivals[0].ask
     network = Network(scenario)
     offer = Planner(network).offer(ask.src, ask.dst, need_of(ask), ask.pairs)
-    return offer, offer.estimate(network) if offer.plans else None
+    return offer, estimates.estimate(network, offer) if offer.plans else None
 
 
 def delivered(scenario, estimate):

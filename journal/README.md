@@ -52,7 +52,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 ## Circuits
 
 - [circuit-plans](circuit-plans.md): Nesting trees, cut-offs and memories. *Partly replaced by [rehearsing-circuits](rehearsing-circuits.md).*
-- [rehearsing-circuits](rehearsing-circuits.md): The planner plays a circuit through before it trusts it.
+- [rehearsing-circuits](rehearsing-circuits.md): The planner plays a circuit through before it trusts it. *Partly replaced by [rehearsing-timetables](rehearsing-timetables.md).*
+- [rehearsing-timetables](rehearsing-timetables.md): The rate that `plan` gives a timetable, and routes that give no pair.
 - [circuit-or-timetable](circuit-or-timetable.md): The first rule for choosing between them. *Replaced by [choosing-by-cost](choosing-by-cost.md) and [sharing-circuits](sharing-circuits.md).*
 - [choosing-by-cost](choosing-by-cost.md): How `auto` chooses a circuit or a timetable.
 - [circuits](circuits.md): Circuits beside chains on a busy network. *Partly replaced by [sharing-circuits](sharing-circuits.md).*

@@ -1,5 +1,7 @@
 # Rehearsing a circuit
 
+*The timetable's rate that `plan` prints is replaced by [rehearsing-timetables](rehearsing-timetables.md).*
+
 ## The problem
 
 `plan` expected 46 and 0.6 pairs a second of two circuits that gave none. `auto` could not be the default while that was possible.

@@ -1,5 +1,8 @@
 """What the planner expects of a route, against what `sim` gives."""
 
+from pathlib import Path
+from runpy import run_path
+
 import numpy as np
 import pytest
 from lines import KEEP, MEASURE, line, offer, run
@@ -9,6 +12,8 @@ from swapchain.formats.entries import LOW_FIDELITY, TOO_FAR
 from swapchain.formats.scenario_model import Arrival, Ask, Demand, Node
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
+from swapchain.planning.timetables.expected import timetable_rate
+from swapchain.protocol.rehearsal.estimate import estimate
 from swapchain.scenario.load import load_scenario
 from swapchain.sim import simulation
 
@@ -35,10 +40,21 @@ def test_the_rate_and_the_mean_fidelity_are_near(order, scheduler, success, kind
     scenario = line(
         delays, success, 8, duration_ms=2000, protocol=protocol, swap_success=0.8, coherence_ms=300
     )
-    estimate = offer(scenario, KEEP if kind == "keep" else MEASURE).estimate(Network(scenario))
+    expected = estimate(Network(scenario), offer(scenario, KEEP if kind == "keep" else MEASURE))
     pairs = run(busy(scenario, kind), tmp_path).pairs
-    assert 1e6 * estimate.rate == pytest.approx(len(pairs) / 2, rel=0.3)
-    assert estimate.fidelity == pytest.approx(np.nanmean(pairs["fidelity"]), abs=0.02)
+    assert 1e6 * expected.rate == pytest.approx(len(pairs) / 2, rel=0.3)
+    assert expected.fidelity == pytest.approx(np.nanmean(pairs["fidelity"]), abs=0.02)
+
+
+@pytest.mark.parametrize("route", [3046, 3170, 3498])
+def test_a_timetable_whose_late_rounds_find_no_memory_is_not_overrated(route):
+    """Links of 0.03 to 0.07, and relays with three or four memories."""
+    accuracy = run_path(str(Path(__file__).parents[2] / "benchmarks/plan_accuracy.py"))
+    scenario = accuracy["drawn"](route)
+    timetables, expected = accuracy["expected"](scenario)
+    rate = accuracy["delivered"](scenario, expected._replace(rate=2 * expected.rate))["rate"]
+    assert 1e6 * timetable_rate(Network(scenario), timetables.plans[0]) > 2 * rate  # evenly spaced chains
+    assert 1e6 * expected.rate == pytest.approx(rate, rel=0.3)
 
 
 def little_fidelity_to_spare(**protocol):

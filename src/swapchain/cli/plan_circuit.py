@@ -8,6 +8,7 @@ from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.planner import PlanSet
+from swapchain.protocol.rehearsal.estimate import estimate
 
 _BUSY = 1024  # pairs wanted
 
@@ -37,7 +38,7 @@ def _facts(network: Network, offer: PlanSet) -> Table:
     cutoff = busy.table.cutoff
     facts.add_row("Cut-off", f"{ms(cutoff)} ms" if cutoff < FOREVER else "none")
     guess = "under doubling, " if protocol.policy else ""
-    facts.add_row("Estimate", guess + expected(offer.estimate(network)))
+    facts.add_row("Estimate", guess + expected(estimate(network, offer)))
     facts.add_row("One pair", f"takes about {ms(single.table.lead + single.first_pair)} ms")
     for other in offer.circuits[1:]:
         facts.add_row("Or", " - ".join(network.names[node] for node in other.nodes))

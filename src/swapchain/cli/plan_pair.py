@@ -18,6 +18,7 @@ from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import first_width, most_tries
 from swapchain.planning.timetables.timing import Timing
 from swapchain.planning.tries import link_chance
+from swapchain.protocol.rehearsal.estimate import estimate
 from swapchain.scenario.rules import suggest, tidy
 
 
@@ -117,7 +118,7 @@ def _facts(network: Network, offer: PlanSet, plan: Plan) -> Table:
         facts.add_row(
             "Chance", f"{plan.chance:.3g} a chain: {plan.linked:.3g} for the links, {swaps:.3g} for the swaps"
         )
-        facts.add_row("Estimate", expected(offer.estimate(network)))
+        facts.add_row("Estimate", expected(estimate(network, offer)))
     decimals = decimals_to_tell_apart(plan.fidelity, plan.requirements.min_fidelity, 3)
     links = (1 + 3 * plan.table.werner) / 4
     facts.add_row(

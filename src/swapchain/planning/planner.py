@@ -8,7 +8,6 @@ from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
 from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
 from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.circuits.route import CircuitRoute
-from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.prices import Prices
@@ -16,7 +15,7 @@ from swapchain.planning.refusals import no_circuit, no_route_note, too_far_note,
 from swapchain.planning.routes.custom_route import CustomRoute
 from swapchain.planning.routes.router import Router
 from swapchain.planning.timetables.custom_order import CustomOrder
-from swapchain.planning.timetables.expected import mean_fidelity, timetable_estimate, timetable_rate
+from swapchain.planning.timetables.expected import mean_fidelity, timetable_rate
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.search import TimetableSearch
 from swapchain.planning.timetables.timing import Requirements, Timing
@@ -66,28 +65,21 @@ class PlanSet:
         return self.circuits[0].timing.grade if self.circuits else self.plans[0].table.grade
 
     def fidelity(self, network: Network) -> float:
-        """The first route's mean, more quickly and roughly than `estimate` has it."""
+        """The first route's mean, more quickly and roughly than a rehearsal has it."""
         return self.circuits[0].fidelity if self.circuits else mean_fidelity(network, self.plans[0], 16)
-
-    def estimate(self, network: Network) -> Estimate:
-        """For the first route."""
-        if not self.circuits:
-            return timetable_estimate(network, self.plans[0])
-        rate, fidelity = self.circuits[0].estimate()
-        return Estimate(rate * _below_floor(network, self.circuits[0].nodes), fidelity)
 
     def rough_rate(self, network: Network) -> float:
         """Pairs a microsecond on the quickest route, from the formulas alone."""
         if self._rough_rate < 0:
             self._rough_rate = max(
-                [route.usual.rate * _below_floor(network, route.nodes) for route in self.circuits]
+                [route.usual.rate * below_floor(network, route.nodes) for route in self.circuits]
                 or [timetable_rate(network, plan) for plan in self.plans]
             )
         return self._rough_rate
 
 
-def _below_floor(network: Network, path: Path) -> float:
-    """A circuit is planned as if no try were rarer than a floor. Its worst link is so much slower."""
+def below_floor(network: Network, path: Path) -> float:
+    """A route is planned as if no try were rarer than a floor. Its worst link is so much slower."""
     return min([span.success / link_chance(span, 1) for span in network.along(path)])
 
 

@@ -8,11 +8,17 @@ from typing import Final
 from librt.vecs import vec
 from mypy_extensions import i32, i64, mypyc_attr
 
+from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import Stay
 
 _FEWEST_SLOTS: Final = 1 << 10  # the ring buffer doubles whenever a booking lies beyond it
 _MOST_SLOTS: Final = 1 << 22
 _WHOLE: Final = 16  # memories are booked in sixteenths
+
+
+def slot_of(network: Network) -> int:
+    """A slot that is finer than the clocks would only cost time."""
+    return network.on_tick(max(network.slot, network.clock_error // 2))
 
 
 @mypyc_attr(acyclic=True)

@@ -5,7 +5,7 @@ from typing import Final
 from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
-from swapchain.protocol.calendar import Calendar, MemoryDemand
+from swapchain.protocol.calendar import Calendar, MemoryDemand, slot_of
 from swapchain.protocol.circuit_calendar import CircuitCalendar
 from swapchain.protocol.identities import first_stamp
 from swapchain.protocol.interfaces import Runtime
@@ -25,8 +25,7 @@ class NodeContext:
         self.runtime: Final = runtime
         self.trace: Final = trace
         self.pool: Final = MemoryPool(device, network.memories[me])
-        # A slot that is finer than the clocks would only cost time.
-        self.slot = network.on_tick(max(network.slot, network.clock_error // 2))
+        self.slot = slot_of(network)
         site = network.is_endpoint[me]
         self.calendar: Final = Calendar(network.memories[me], self.slot, not site, site)
         self.circuit_calendar: Final = CircuitCalendar(

@@ -5,7 +5,6 @@ from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.planning.draws import Draws
-from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import DirectedLink, Network
 from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import Stay, expected_stays, first_width, link_uses, most_tries
@@ -16,11 +15,6 @@ _STEP: Final = 1.03  # of the search for the gap between chains
 _PACKED_SITE: Final = 0.8  # of that even packing, which a run reaches
 _PACKED_RELAY: Final = 0.7  # a site learns of a full relay only by being declined
 _ROUNDING: Final = 0.05  # a calendar counts in sixteenths of a memory
-_CHAINS: Final = 256  # that are drawn for the mean fidelity
-
-
-def timetable_estimate(network: Network, plan: Plan) -> Estimate:
-    return Estimate(timetable_rate(network, plan), mean_fidelity(network, plan, _CHAINS))
 
 
 def timetable_rate(network: Network, plan: Plan) -> float:
@@ -73,23 +67,34 @@ def mean_fidelity(network: Network, plan: Plan, chains: int) -> float:
             table.loads[i] + _failed_rounds(draws, span, table.tries[i]) * table.tries[i].period
             for i, span in enumerate(spans)
         ]
-        ready, stored = [loads[0]], 0
+        ready = [loads[0]]
         for at in range(1, len(spans)):
             heralded = max(loads[at - 1] + spans[at - 1].out, loads[at] + spans[at].back)
             ready.append(max(heralded, table.ready[at] if table.wait_to_swap else 0))
-            stored += 2 * ready[at] - loads[at - 1] - loads[at]
         ready.append(loads[-1])
-        if table.grade == MEASURED:
-            stored += spans[0].back + spans[-1].out
-        else:
-            first, last = _commit_at(network, table, ready, 0), _commit_at(network, table, ready, 1)
-            if table.grade == CONFIRMED:
-                out, back = plan.requirements.confirms
-                first, last = max(first, last + back), max(last, first + out)
-            stored += first + last - loads[0] - loads[-1]
+        stored = storage(network, plan, loads, ready)
         decay += exp(-stored / network.coherence) / chains
     werner: float = table.werner
     return (1 + 3 * werner * decay) / 4
+
+
+def storage(network: Network, plan: Plan, loads: list[int], ready: list[int]) -> int:
+    """For how long all of a chain's halves are stored, if its links come up and its nodes are ready at these times."""
+    nodes = plan.table.nodes
+    stored = sum([2 * ready[at] - loads[at - 1] - loads[at] for at in range(1, len(loads))])
+    if plan.table.grade == MEASURED:
+        return stored + network.spans[nodes[0]][nodes[1]].back + network.spans[nodes[-2]][nodes[-1]].out
+    first, last = usable_at(network, plan, ready)
+    return stored + first + last - loads[0] - loads[-1]
+
+
+def usable_at(network: Network, plan: Plan, ready: list[int]) -> tuple[int, int]:
+    """When each end has heard all that it needs to open the pair."""
+    first, last = _commit_at(network, plan.table, ready, 0), _commit_at(network, plan.table, ready, 1)
+    if plan.table.grade != CONFIRMED:
+        return first, last
+    out, back = plan.requirements.confirms
+    return max(first, last + back), max(last, first + out)
 
 
 def _failed_rounds(draws: Draws, span: DirectedLink, tries: Tries) -> int:

@@ -22,7 +22,7 @@ _RAREST_REPLAN: Final = 256
 _DRIFT: Final = 1.2  # a route is planned again only once its cost has moved by this factor
 _GAIN: Final = 0.97  # a new timetable must cost less than this share of the one that it replaces
 EXTRA_ROUTES: Final = 2  # than the first plans have
-_FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
+FILL: Final = 1.2  # declines and retries make a chain take longer than its timetable says
 PRICE: Final = 30.0  # waiting that is worth as much as all of one node's memories for the same time
 _HEAVY: Final = 0.15  # a route set that alone takes this share of a relay heeds prices by half
 _HEAVY_PRICE: Final = 0.3  # of every node, to a route set that heeds none
@@ -160,7 +160,7 @@ class RouteSet:
         """Of one request at a time: enough to keep all its routes busy, so that more could only delay others."""
         if not self._most_chains:
             network, tables = self._context.network, [plan.table for plan in self.offer.plans]
-            self._most_chains = int(_FILL * sum([chains_to_fill(network, table) for table in tables])) + 1
+            self._most_chains = int(FILL * sum([chains_to_fill(network, table) for table in tables])) + 1
         return self._most_chains
 
     def choose(self, now: int, avoid: Avoid) -> Route | None:

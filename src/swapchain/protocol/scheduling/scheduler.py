@@ -28,7 +28,7 @@ from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 
 _MOST_ROUTE_SETS: Final = 20_000
-_AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
+AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
 _HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
 _SHORT: Final = 0.25  # times those two, while requests with short deadlines are about. That costs some rate
 _ABOUT: Final = 40  # base timeouts after the last one
@@ -36,8 +36,8 @@ _PRESSED: Final = 8  # a request is pressed for time if it has less than so many
 _STARVING: Final = 0.75  # a pair has waited long once less than this share of its request's time is left
 _FEW: Final = 8  # pairs, which may pass the lanes if they have waited for admission
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
-_OLDEST: Final = 60  # base timeouts; a request's age counts up to this
-_DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
+OLDEST: Final = 60  # base timeouts; a request's age counts up to this
+DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
 
 
 class ChainScheduler(Timer):
@@ -189,18 +189,18 @@ class ChainScheduler(Timer):
         if hint:
             booking.declines += 1
             self.booking_end.on_declined(now, booking.job.peer, hint - booking.start)
-            if booking.declines <= _DECLINES_WITH_HINT and self._place_at(now, booking, route_state, hint):
+            if booking.declines <= DECLINES_WITH_HINT and self._place_at(now, booking, route_state, hint):
                 self._again = append(self._again, booking)
                 return
             route_state.on_booked(now, -1)
             # Several nodes are crowded, so look beyond them all. The oldest look furthest, but without a limit each
             # failure would make a wait a tenth longer. Jitter separates two ends that decline each other in step.
             booking.delay = max(booking.delay, booking.start - booking.soonest)
-            beyond = max(booking.declines - _DECLINES_WITH_HINT, 0) * int(
+            beyond = max(booking.declines - DECLINES_WITH_HINT, 0) * int(
                 route_state.demand.length + self._context.slot
             )
             booking.delay += hash_wide(0, booking.chain) % (beyond + 1)
-            booking.delay += min(now - booking.first_booked, _OLDEST * network.base_timeout) // 10
+            booking.delay += min(now - booking.first_booked, OLDEST * network.base_timeout) // 10
         self.schedule(booking)
 
     def retry_stranded(self, now: int) -> None:
@@ -283,7 +283,7 @@ class ChainScheduler(Timer):
         """A lane waits while its own chains fill the route, or others' do. The latter may soon be over."""
         chain_time = route.lead + route.takes
         reach = self._reach(now)
-        ahead = int(_AHEAD * reach * chain_time)
+        ahead = int(AHEAD * reach * chain_time)
         crowding = int((route.backoff(now) - ahead) / sqrt(reach))
         paced = min(lane.next_booking(crowding), now + chain_time) if crowding > 0 else 0
         return max(int(route.busy_until) - ahead, paced)
@@ -325,7 +325,7 @@ class ChainScheduler(Timer):
             return False
         circuit = booking.route_set.by_circuit
         booking.urgent = circuit or booking.job.urgent or booking.first_booked != NEVER
-        crowded = route_state is booking.route_state or booking.declines > _DECLINES_WITH_HINT
+        crowded = route_state is booking.route_state or booking.declines > DECLINES_WITH_HINT
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, max(self._usable_from(route_state), booking.not_before))
         start = context.earliest(now, route_state.demand, wanted + 1, booking.urgent, circuit)

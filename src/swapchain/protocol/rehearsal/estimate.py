@@ -1,0 +1,174 @@
+"""Books rehearsed chains as a site would that always wants pairs, and counts what they give."""
+
+from functools import partial
+from math import exp
+from typing import Final
+
+from swapchain.planning.estimate import Estimate
+from swapchain.planning.network import Network
+from swapchain.planning.planner import PlanSet, below_floor
+from swapchain.planning.timetables.expected import mean_fidelity, timetable_rate
+from swapchain.planning.timetables.plan import Plan
+from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
+from swapchain.protocol.rehearsal.chain import Chain
+from swapchain.protocol.rehearsal.stage import Stage
+from swapchain.protocol.scheduling.fair_queue import Lane
+from swapchain.protocol.scheduling.route import Route
+from swapchain.protocol.scheduling.route_set import FILL
+from swapchain.protocol.scheduling.scheduler import AHEAD, DECLINES_WITH_HINT, OLDEST
+
+_PAIRS: Final = 600  # after which a rehearsal ends
+_EVENTS: Final = 1_000_000  # or after so many of these
+_TRUST: Final = 2.0  # the plan's own chance counts as so many rehearsed pairs
+_CHAINS: Final = 256  # that are drawn for the mean fidelity, if too few rehearsed ones gave a pair
+
+
+def estimate(network: Network, offer: PlanSet) -> Estimate:
+    """For the offer's first route."""
+    if offer.circuits:
+        rate, fidelity = offer.circuits[0].estimate()
+        return Estimate(rate * below_floor(network, offer.circuits[0].nodes), fidelity)
+    plan = offer.plans[0]
+    site = _Site(network, plan)
+    site.play(site.window, _EVENTS // 4)  # until the calendars have filled
+    began, site.chains, site.pairs, site.decay = site.stage.now, 0, 0, 0.0
+    site.play(_PAIRS + 4 * site.window, _EVENTS)
+    if site.chains < 4 * site.window:  # each has thousands of rounds
+        return Estimate(timetable_rate(network, plan), mean_fidelity(network, plan, _CHAINS))
+    chance = plan.chance * (site.pairs + _TRUST) / (site.chains * plan.chance + _TRUST)
+    werner: float = plan.table.werner
+    return Estimate(
+        chance * below_floor(network, plan.table.nodes) * site.chains / (site.stage.now - began),
+        (1 + 3 * werner * site.decay / site.pairs) / 4
+        if site.pairs > _CHAINS // 8
+        else mean_fidelity(network, plan, _CHAINS),
+    )
+
+
+class _Site:
+    def __init__(self, network: Network, plan: Plan) -> None:
+        self.stage: Final = Stage(network, plan)
+        self.route: Final = Route(network, plan.table.nodes, self.stage.places[0].demand, plan.lead)
+        self.window: Final = int(FILL * chains_to_fill(network, plan.table)) + 1
+        self.gap: Final = least_spacing(network, plan.table.nodes, plan.booked_times())
+        self.again: Final[list[_Booking]] = []  # these go before new pairs
+        self.chains = 0
+        self.pairs = 0
+        self.decay = 0.0  # summed over the pairs
+        self._wanted = self.window
+        self._resume = 0
+        self._serial = 0
+        self._lane: Final = Lane(plan.table.nodes[-1])
+        self._lane.claim = float(self.window)
+        self._booked = 0  # when it last booked a new pair
+        self.stage.at(0, self.book)
+
+    def play(self, pairs: int, events: int) -> None:
+        while self.pairs < pairs and self.stage.events < events:
+            self.stage.step()
+
+    def want(self, pairs: int) -> None:
+        self._wanted += pairs
+        self.book(0)
+
+    def book(self, _: int) -> None:
+        stage, route = self.stage, self.route
+        now, timeout = stage.now, stage.network.base_timeout
+        while self.again or self._wanted:
+            if not self.again and (held := self._held_until(now)) > now:
+                self._resume_at(held)
+                return
+            wanted = now + route.lead + max(route.wait(now), self.again[0].delay if self.again else 0)
+            start = stage.places[0].calendar.earliest(now, route.demand, wanted + 1, bool(self.again))
+            if (too_far_ahead := start - wanted - timeout - stage.slot) > 0:
+                self._resume_at(now + min(too_far_ahead, timeout // 4))
+                return
+            if self.again:
+                booking = self.again.pop(0)
+                booking.urgent = True
+            else:
+                self._wanted, self._serial, self._booked = self._wanted - 1, self._serial + 1, now
+                booking = _Booking(self, self._serial)
+            route.busy_until = max(route.busy_until, float(now)) + self.gap
+            booking.send(start)
+
+    def _held_until(self, now: int) -> int:
+        route, table = self.route, self.stage.table
+        chain_time = route.lead + table.opens + table.hold
+        ahead = int(AHEAD * chain_time)
+        paced = self._booked + self._lane.next_booking(route.backoff(now) - ahead)
+        return max(int(route.busy_until) - ahead, min(paced, now + chain_time))
+
+    def _resume_at(self, time: int) -> None:
+        if not self.stage.now < self._resume <= time:
+            self._resume = time
+            self.stage.at(time, self.book)
+
+
+class _Booking:
+    """One pair that is wanted, through all the chains that it takes."""
+
+    def __init__(self, site: _Site, serial: int) -> None:
+        self.delay = 0
+        self._site: Final = site
+        self._serial: Final = serial
+        self._first_booked: Final = site.stage.now
+        self.urgent = False
+        self._declines = 0
+        self._soonest = 0
+        self._start = 0
+
+    def send(self, start: int) -> None:
+        stage = self._site.stage
+        self.delay = 0
+        self._soonest = stage.now + self._site.route.lead
+        self._start, chain = start, Chain(stage, start, self._on_over)
+        chain.book(0)
+        stage.at(stage.now + stage.delay(0, 1), partial(self._on_arrival, chain), 1)
+
+    def _on_arrival(self, chain: Chain, at: int) -> None:
+        stage = self._site.stage
+        place, now = stage.places[at], stage.now
+        place.held.release(now, self._serial, chain.start)
+        start = place.calendar.earliest(now, place.demand, chain.start, self.urgent)
+        if start == chain.start:
+            chain.book(at)
+            if not place.site:
+                stage.at(now + stage.delay(at, at + 1), partial(self._on_arrival, chain), at + 1)
+            return
+        back = now + place.to_first
+        soonest = max(back + self._site.route.lead + 2, start if place.site or self.urgent else 0)
+        start = place.calendar.earliest(now, place.demand, soonest, self.urgent)
+        if not place.site:
+            place.held.hold(self._serial, place.demand, start, back + place.from_first + stage.network.margin)
+        chain.decline(at, self._on_declined, start)
+
+    def _on_declined(self, hint: int) -> None:
+        site = self._site
+        stage, route = site.stage, site.route
+        route.on_declined(stage.now, hint - self._soonest)
+        self._declines += 1
+        fits = stage.places[0].calendar.earliest(stage.now, route.demand, hint, True) == hint
+        if self._declines <= DECLINES_WITH_HINT and fits:
+            self.send(hint)
+            return
+        route.busy_until = max(route.busy_until, float(stage.now)) - site.gap
+        beyond = max(self._declines - DECLINES_WITH_HINT, 0) * int(route.demand.length + stage.slot)
+        age = min(stage.now - self._first_booked, OLDEST * stage.network.base_timeout)
+        self.delay = max(hint, self._start) - self._soonest + int(stage.draws.next() * beyond) + age // 10
+        site.again.append(self)
+        site.book(0)
+
+    def _on_over(self, stored: int) -> None:
+        site = self._site
+        stage, network = site.stage, site.stage.network
+        site.chains += 1
+        self._declines = 0
+        if stored < 0:
+            site.again.append(self)
+            site.book(0)
+            return
+        site.pairs += 1
+        site.decay += exp(-stored / network.coherence)
+        verdict = stage.plan.round_trip + network.commit_gap + 2 * network.disk
+        stage.at(stage.now + verdict, site.want, 1)

@@ -1,0 +1,55 @@
+"""What a rehearsal's chains share: a clock, and each node's calendar and free memories."""
+
+from collections.abc import Callable
+from heapq import heappop, heappush
+from typing import Final
+
+from swapchain.planning.draws import Draws
+from swapchain.planning.network import Network
+from swapchain.planning.timetables.plan import Plan
+from swapchain.planning.timetables.stays import expected_stays, link_uses
+from swapchain.planning.timetables.table import Timetable
+from swapchain.protocol.calendar import Calendar, MemoryDemand, slot_of
+from swapchain.protocol.scheduling.held_starts import HeldStarts
+
+
+class Place:
+    """One node of the route."""
+
+    def __init__(self, network: Network, table: Timetable, at: int) -> None:
+        node = table.nodes[at]
+        slot, site = slot_of(network), network.is_endpoint[node]
+        self.site: Final = site
+        self.uses: Final = link_uses(network, table, at)
+        self.demand: Final = MemoryDemand(slot, expected_stays(network, table, at, self.uses))
+        self.calendar: Final = Calendar(network.memories[node], slot, not site, site)
+        self.held: Final = HeldStarts(self.calendar)
+        self.free = network.memories[node]
+        self.from_first: Final = network.crossing(table.nodes[: at + 1])
+        self.to_first: Final = network.crossing(table.nodes[at::-1])
+
+
+class Stage:
+    def __init__(self, network: Network, plan: Plan) -> None:
+        table = plan.table
+        self.plan: Final = plan
+        self.network: Final = network
+        self.table: Final = table
+        self.slot: Final = slot_of(network)
+        self.places: Final = [Place(network, table, at) for at in range(len(table.nodes))]
+        self.draws: Final = Draws(0)
+        self.now = 0
+        self.events = 0
+        self._due: Final[list[tuple[int, int, Callable[[int], None], int]]] = []
+
+    def at(self, time: int, act: Callable[[int], None], argument: int = 0) -> None:
+        self.events += 1
+        heappush(self._due, (max(time, self.now), self.events, act, argument))
+
+    def step(self) -> None:
+        self.now, _, act, argument = heappop(self._due)
+        act(argument)
+
+    def delay(self, source: int, target: int) -> int:
+        first, second = self.places[source], self.places[target]
+        return second.from_first - first.from_first if source < target else first.to_first - second.to_first
