@@ -84,3 +84,9 @@ with a message and exit status 3. A cluster that is up stays up and loses nothin
 - With `--drop-traces`, traces are kept until the live audit finds room again.
 - `down` stops at once, since no request can end. Open requests count as unchecked, and end when the folder is resumed. If
   the audit finds no room either, `down` exits 3, and `swapchain check` does the audit later.
+
+## A site that had nothing to write did not know
+
+A site learned of a failing log only from a write of its own. One that had none under way took the next request into its ledger, and that client then had no answer until there was room.
+The test of a full disk hung on that in one run of 21. A site now reads the log's shared error whenever it considers a request. Only a request that is entered before any write
+on its machine has failed still waits for room, since its entry may be on the disk.

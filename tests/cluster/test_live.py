@@ -7,6 +7,7 @@ import resource
 import signal
 import socket
 import stat
+from contextlib import suppress
 
 import pytest
 from cluster.rig import FOREVER, HANG_TIMEOUT, appender_of, assert_clean, open_files, state_of, until
@@ -138,6 +139,29 @@ def test_a_full_disk_refuses_with_a_reason_and_loses_nothing(rig):
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     assert rig.summary()["reasons"]["disk_full"] >= 1
+
+
+def test_a_site_that_has_nothing_to_write_refuses_too_when_the_disk_is_full(rig):
+    rig.do("up", "--out", rig.out, "--speed", "auto", "--set", "duration_ms=400", "--set", "fault=[]")
+    rig.wait_for(lambda status: status["time_ms"] > 2000, "the built-in clients are done")
+    unlimited, pid = resource.RLIM_INFINITY, appender_of(rig)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, unlimited))
+
+    def log_has_failed():
+        with suppress(TimeoutError, Refusal), connect(rig.out, "aspen", timeout_s=0.5) as site:
+            site.submit("beech")
+        return "cannot be written" in (rig.out / "host.log").read_text()
+
+    until(log_has_failed, "another site's write has failed")
+    with connect(rig.out, "clover", timeout_s=HANG_TIMEOUT) as site:
+        with pytest.raises(Refusal) as refusal:
+            site.submit("fern")
+        assert refusal.value.reason == "disk_full"
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+        until(lambda: "written again" in (rig.out / "host.log").read_text(), "there is room")
+        site.submit("fern", kind="measure")
+    rig.do("down", rig.out)
+    assert_clean(rig.summary())
 
 
 def test_down_cancels_an_outside_request_that_would_go_on_for_hours(rig):

@@ -66,6 +66,10 @@ class Runtime:
         """
         raise NotImplementedError
 
+    def disk_refusal(self) -> int:
+        """The reason to give for a refusal while the disk takes no writes, or 0."""
+        return 0
+
     def outlines(self) -> Outlines:
         """What the disk holds. A stream that is left out is empty."""
         raise NotImplementedError

@@ -65,10 +65,11 @@ class Disk:
         raise NotImplementedError
 
     def error(self) -> int:
-        """The number of the error that the last write has met, such as a full disk, or 0. It is being tried again."""
+        """The number of the error that writes now meet, such as a full disk, or 0. They are being tried again."""
         return 0
 
     def failing(self) -> bool:
+        """Whether the last write has met that error."""
         return self.error() != 0
 
     def outlines(self) -> Outlines:
@@ -238,6 +239,11 @@ class NodeRuntime(Runtime):
             self.crash_point.before_effect()
         self._write.begin(frames)
 
+    def disk_refusal(self) -> int:
+        assert self._write is not None
+        error = self._write.disk.error()
+        return error and (DISK_FULL if error in NO_ROOM else DISK_ERROR)
+
     def outlines(self) -> Outlines:
         assert self._write is not None
         return self._write.disk.outlines()
@@ -275,8 +281,6 @@ class _Write(Timer):
         if self._runtime.crash_point is not None:
             self._runtime.crash_point.before_sync()
         self._runtime.await_write()
-        error = self.disk.error()
-        self.endpoint.disk_refusal = error and (DISK_FULL if error in NO_ROOM else DISK_ERROR)
         if self.disk.done():
             self.endpoint.stored(now)
         else:

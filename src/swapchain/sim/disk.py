@@ -20,6 +20,7 @@ _SAVE_EVERY: Final = 1 << 17  # bytes
 class SimDisk(Disk):
     def __init__(self, path: Path) -> None:
         self.full = False  # while it is, no write becomes durable
+        self._failed = False  # as with a real disk, only a write finds that out
         self._path = path
         self._index = Index()
         self._time = 0
@@ -30,10 +31,11 @@ class SimDisk(Disk):
         self._time, self._under_way = time, frames
 
     def error(self) -> int:
-        return errno.ENOSPC if self.full else 0
+        return errno.ENOSPC if self._failed else 0
 
     def done(self) -> bool:
-        if self.full:
+        self._failed = self.full
+        if self._failed:
             return False
         frames, self._under_way = self._under_way, None
         if frames is not None:

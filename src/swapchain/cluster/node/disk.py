@@ -66,7 +66,11 @@ class RealDisk(Disk):
         self._slots.wait(self._slot, self._hides_errors)
 
     def error(self) -> int:
-        return 0 if self._hides_errors or self._slots.durable(self._slot) else int(self._slots.error())
+        """A site that has nothing to write knows it too, from the others that share the log."""
+        return 0 if self._hides_errors else int(self._slots.error())
+
+    def failing(self) -> bool:
+        return not self._slots.durable(self._slot) and self.error() != 0
 
     def outlines(self) -> Outlines:
         return self._index.outlines(self._store)

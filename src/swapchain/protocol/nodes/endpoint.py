@@ -59,7 +59,6 @@ class Endpoint(RelayNode):
         self.identities: Final = Identities(context.me, self.first_stamp)
         self.peer_states: Final = IdentityMap[PeerState]()
         self.applications: Final = applications
-        self.disk_refusal = 0  # the reason to give while the disk takes no writes
         self.failover: Final = Failover(context, planner.router, self.forward)
         self.scheduler: Final = ChainScheduler(
             context, planner, self.failover, self.identities, self._open_requests
@@ -342,9 +341,9 @@ class Endpoint(RelayNode):
             return True
         base_timeout = self._context.network.base_timeout
         broken = route_set.first(self.failover.avoid) is None
-        if self.disk_refusal:
+        if disk_refusal := self._context.runtime.disk_refusal():
             reason, retry, note = (
-                self.disk_refusal,
+                disk_refusal,
                 20 * base_timeout,
                 "this site's disk takes no more writes",
             )
