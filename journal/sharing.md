@@ -94,4 +94,5 @@ It raises the least memory time of any client first, over the first plans, with 
 - **Priorities a thousand times apart disturb the others' shares.** Two large requests of 0.5 and 1.5 can get equal shares for thousands of
   pairs while small ones of 0.001 or 1,000 come and go. We think that a light pair throws the lane's clock past everyone's turn, and that a
   heavy one lengthens the calendars. A clock that only moves forward did not mend it, and made a crowd's shares worse. Priorities of 0.5 to 30 do no harm.
-- **Circuits to different peers** share a node without regard to priority.
+  The light half was mended by letting a pair move the clock only by its request's share of the lane's mean priority. Under circuits the lighter request
+  had got up to 452 of 1,000 pairs, and now gets its 250. Beside priorities of 1,000 under timetables it still gets up to 498.

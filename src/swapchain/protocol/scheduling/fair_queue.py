@@ -125,7 +125,9 @@ class FairQueue:
         """The clock trails the verdicts by the time a client needs to ask again, so that it goes on where it was."""
         lane = self.lane(booking.job.peer)
         if booking.turn > 0.0:
-            lane.clock += (booking.turn - lane.clock) * min((now - lane.moved) / (lag + 1), 1.0)
+            # A light request's turns lie far ahead, and it is served only when the others leave room.
+            share = min(booking.job.priority * lane.requests / lane.weight, 1.0) if lane.requests else 1.0
+            lane.clock += (booking.turn - lane.clock) * share * min((now - lane.moved) / (lag + 1), 1.0)
             lane.moved = now
 
     def push(self, booking: Booking) -> None:
