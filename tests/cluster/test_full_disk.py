@@ -37,6 +37,13 @@ def pairs_of(site, request):
     return [event.pair for event in site.follow(request) if isinstance(event, Delivered)]
 
 
+def inject(small, *fault):
+    """If a trace has run out, time stands still, and the command says that the fault is waiting."""
+    command = small.start("fault", small.out, *fault)
+    text = small.finish(command, None)
+    assert command.returncode == (3 if "is scheduled, but has not taken hold yet" in text else 0), text
+
+
 def assert_plain(text):
     assert "the disk is full" in text.lower() and "Traceback" not in text, text
 
@@ -57,9 +64,7 @@ def test_a_cluster_waits_out_a_full_disk_and_loses_nothing(small):
     os.kill(pid := small.status()["nodes"]["aspen"]["pid"], signal.SIGKILL)
     small.wait_for(lambda status: status["nodes"]["aspen"]["pid"] not in (pid, None), "the site is restarted")
     small.fill()
-    fault = small.start("fault", small.out, "kill", "beech", "n3", "--for-ms", "20")
-    text = small.finish(fault, None)
-    assert fault.returncode == (3 if "is scheduled, but has not taken hold yet" in text else 0), text
+    inject(small, "kill", "beech", "n3", "--for-ms", "20")
 
     small.make_room()
     until(lambda: not small.status()["disk_full"], "the host sees the room")
@@ -77,12 +82,13 @@ def test_a_wipe_on_a_full_disk_does_not_end_the_cluster(small):
     small.do("up", "--out", small.out, "--speed", "auto", *FOREVER)
     small.deliver(50)
     small.fill()
-    small.do("fault", small.out, "wipe", "aspen", "--for-ms", "10")
+    inject(small, "wipe", "aspen", "--for-ms", "10")
     small.make_room()
     small.wait_for(lambda status: not status["disk_full"] and not status["faults"], "the site is back")
     small.deliver()
     small.do("down", small.out)
     assert_clean(small.summary())
+    assert small.summary()["faults_fired"] == 1
 
 
 def test_down_on_a_full_disk_says_so_and_the_folder_resumes(small):
