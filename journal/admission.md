@@ -117,3 +117,9 @@ route. Inferring other sites' load from declines left the same gap once that loa
 A place goes to the longest kept out of those who are waiting when it comes free. A client whose turn had come waited 93 ms, and was then sent away for about a base timeout,
 50 ms. So it was absent a third of the time, and one missed six places in a row. Sixteen clients were served 1 to 3 times each in 5 of 12 seeds. The test's own seed
 had passed by luck until 4254ea3, which only moved the times. Now the wait at the site counts towards that base timeout, and in all 12 seeds the clients differ by one at most.
+
+## One check was too few
+
+The outside check had a request refused on an idle route in two of ten runs under `greedy`. It came 1 to 2 ms after an expiry. The one check that
+it waited for was probably dropped by a node that had not yet closed the expired request's circuit. A request that only the pause holds back now waits
+for a second check. Of 240 such cases in `sim`, 11 were refused before, all with links of 3 ms, and none is now.

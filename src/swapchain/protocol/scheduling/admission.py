@@ -179,7 +179,7 @@ class Admission:
             return False
         patience = int(min(allowed - self._limit(applicant) / _MOST_OF_REST, longest))
         applicant.gives_up = now + (
-            max(patience, applicant.chain_time) if self._paused(applicant) else patience
+            max(patience, _two_checks(applicant)) if self._paused(applicant) else patience
         )
         applicant.rank += self._turn * (1 / applicant.priority - 1 / self._usual_priority(applicant))
         waiting.add(applicant)
@@ -249,7 +249,7 @@ class Admission:
         if applicant.pairs * applicant.route.least_gap > allowed:
             return self._mine < _MOST_ENDLESS
         # Neither the wait for a check counts against it, nor the time that it was with a site that crashed.
-        waited = now - applicant.came - (applicant.chain_time if now == self._found_idle else 0)
+        waited = now - applicant.came - (_two_checks(applicant) if now == self._found_idle else 0)
         return now >= self._trial_from(applicant) and waited <= _FRESH * allowed
 
     def _limit(self, applicant: Applicant) -> float:
@@ -287,7 +287,7 @@ class Admission:
     def _check_from(self) -> int:
         if self.waiting is None or not self._paused(first := self.waiting.longest_kept_out()):
             return NEVER
-        return self._checked + max(first.chain_time, int(_FRESH * first.allowed / 2))
+        return self._checked + _between_checks(first)
 
     def _lengthen_pause(self, now: int, job: Job, by: float) -> None:
         """Requests that were under way together count once, or one outage would bring the longest pause."""
@@ -298,6 +298,15 @@ class Admission:
         if len(waiting.applicants) == 1:
             self.waiting = None
         return waiting.remove(applicant)
+
+
+def _between_checks(applicant: Applicant) -> int:
+    return max(applicant.chain_time, int(_FRESH * applicant.allowed / 2))
+
+
+def _two_checks(applicant: Applicant) -> int:
+    """Until the second has come back. The first may find what the last request has left on the route."""
+    return _between_checks(applicant) + applicant.chain_time
 
 
 def _next_to_nothing(applicant: Applicant) -> int:

@@ -1,0 +1,20 @@
+"""A route is idle again a moment after its last request has expired."""
+
+import pytest
+from faults.rig import A, B, audited, line, network
+
+from swapchain.formats.scenario_model import Ask
+
+
+@pytest.mark.parametrize("scheduler", ["greedy", "calendar"])
+@pytest.mark.parametrize("delay", [1, 3])
+def test_a_request_that_follows_an_expiry_at_once_is_not_refused(tmp_path, scheduler, delay):
+    """The first check of the route may still find the expired request's circuit there."""
+    settings = "duration_ms=3000", f"protocol.scheduler={scheduler}", "hardware.swap_success=0.7"
+    hopeless = [(Ask(B, A, "measure", pairs=2000, deadline_ms=100), 115 * n) for n in range(8)]
+    requests = audited(network(line(1, delay), *settings, requests=hopeless), tmp_path).tables.requests
+    last_end = (requests["submitted"] + requests["wait"]).max() / 1000
+    for after in (0.1, 1, 2):
+        small = Ask(B, A, "measure", pairs=20, deadline_ms=100), last_end + after
+        summary = audited(network(line(1, delay), *settings, requests=[*hopeless, small]), tmp_path).summary
+        assert (summary.expired, summary.refused, summary.delivered) == (8, 0, 1), after
