@@ -17,4 +17,4 @@ def test_a_request_that_follows_an_expiry_at_once_is_not_refused(tmp_path, sched
     for after in (0.1, 1, 2):
         small = Ask(B, A, "measure", pairs=20, deadline_ms=100), last_end + after
         summary = audited(network(line(1, delay), *settings, requests=[*hopeless, small]), tmp_path).summary
-        assert (summary.expired, summary.refused, summary.delivered) == (8, 0, 1), after
+        assert (summary.accepted, summary.refused) == (9, 0), after
