@@ -106,3 +106,40 @@ the datagrams' cost, and they are not sockets.
 
 Holding a batch back on a link with time to spare would save about 6% of the datagrams, on paper. Messages that only pass through still become objects.
 Profile-guided compilation is the one untried idea that fits the evidence, since the cost seems to be in fetching cold code. It needs a training run in the build.
+
+## Figures of 0.1.0 that were not measured again
+
+They are of commit c408478 unless they say otherwise, from `benchmarks/figures.py`.
+
+### Other loads
+
+Figures are requests per wall second unless stated. `busy` and `storm` drew a new seed for each run.
+
+| Part | Load | Result |
+|---|---|---|
+| `run` | `uniform20` | 31,933; 41,738; 33,939 |
+| `busy` | A new network where one site is an end of a quarter of all clients | 45,107; 30,597; 43,015 |
+| `storm` | 40 relays and 5 sites killed, paused or wiped, a partition, and 1% loss | 11,366; 10,182; 11,816 |
+| `idle` | One client | Speed 27; 36; 37 |
+| `demo` | The default scenario on two cores | 2.05; 1.55; 1.76 s |
+| `kill` | SIGKILL to the busiest relay, once | 92% of the earlier rate over the next two seconds |
+| `pause` | SIGSTOP to it for a second, once | 85% likewise |
+
+The storms left 80, 79 and 127 pairs one-sided, with about 298,000 requests delivered in each.
+
+`soak` held real time for 90 s with `--drop-traces`, in one run of 2.3 million requests. Its memory rose throughout: the medians
+of its fifths were 3.08, 3.20, 3.39, 3.49 and 3.72 GB. The folder peaked at 6.1 GB and ended at 1,838 bytes a request.
+
+### A larger network, and four hosts
+
+These are of commit 645ca2f, where one host delivered 17,536, 41,649 and 46,102 requests a wall second. Other tenants slowed that
+series' first round.
+
+| Script in `benchmarks/` | Setting | Per wall second |
+|---|---|---|
+| `growth.py run --scales 10` | 9,200 processes, up in 14 s, taking 30 GB | 34,414 |
+| `hosts.py 4 0 continental` | Four hosts of 8 cores on one machine | 21,646; 29,404 |
+| `hosts.py 4 2 continental --set duration_ms=5000` | The same, with 2 ms more round trip | 19,913; 24,095; 22,155 |
+
+[Machines](../docs/machines.md) covers separate machines.
+
