@@ -123,3 +123,6 @@ had passed by luck until 4254ea3, which only moved the times. Now the wait at th
 The outside check had a request refused on an idle route in two of ten runs under `greedy`. It came 1 to 2 ms after an expiry. The one check that
 it waited for was probably dropped by a node that had not yet closed the expired request's circuit. A request that only the pause holds back now waits
 for a second check. Of 240 such cases in `sim`, 11 were refused before, all with links of 3 ms, and none is now.
+
+The explorer then found, in one case of 3,000, that the far site raised when the link back from it was down. It reported the broken link as a relay
+would, but as a site it took the check's path for one of its own. The check now reports nothing.

@@ -3,6 +3,8 @@
 import pytest
 from faults.rig import A, B, audited, line, network
 
+from swapchain.explore.random_cases import draw_case
+from swapchain.explore.trial import judge
 from swapchain.formats.scenario_model import Ask
 
 
@@ -18,3 +20,8 @@ def test_a_request_that_follows_an_expiry_at_once_is_not_refused(tmp_path, sched
         small = Ask(B, A, "measure", pairs=20, deadline_ms=100), last_end + after
         summary = audited(network(line(1, delay), *settings, requests=[*hopeless, small]), tmp_path).summary
         assert (summary.accepted, summary.refused) == (9, 0), after
+
+
+def test_a_check_that_meets_a_broken_link_where_it_turns_harms_nobody():
+    """The check is the only message that passes through a site, which took its path for its own and raised."""
+    assert judge(draw_case(9100646)).failures == ()

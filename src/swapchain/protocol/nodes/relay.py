@@ -148,9 +148,10 @@ class RelayNode:
         """Send a routed message one hop on. A link that seems down is still tried."""
         port = self._context.ports[routed.node(routed.place + 1)]
         if routed.suspect and is_idle_check(routed):
-            if self._busy(now):
-                return
-        elif routed.suspect:
+            if not self._busy(now):  # it reports no broken link, since its path turns at a site
+                port.send(routed.passed_on())
+            return
+        if routed.suspect:
             monitor = self._context.monitors[port.neighbour]
             monitor.suspected_by[routed.node(0)] = routed.path_to_next()
             if routed.place + 1 == routed.last and not routed.payload:  # a probe of this link
