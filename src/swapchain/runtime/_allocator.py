@@ -11,3 +11,15 @@ def keep_together(on: bool) -> bool:
     The region's memory is used again, but never given back. Returns whether it is on, which needs the C module.
     """
     return False
+
+
+def prefetch() -> None:
+    """X"""
+
+
+def also_prefetch(addresses: list[int]) -> None:
+    """X"""
+
+
+def mark(site: bool) -> None:
+    """X"""

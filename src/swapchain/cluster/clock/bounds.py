@@ -88,6 +88,7 @@ class Bounds:
         self.alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the nodes have reached the limit
         self.bridge_alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the bridge is woken
         self._cells = shared.cells
+        self._address = shared.address
         self._cores: i64 = usable_cores()
         _dispatch.set_up(len(degrees), self._cores)
         self._own_earliest: i64 = 0  # by this process's last search
@@ -131,6 +132,17 @@ class Bounds:
                 )
 
     # What a node does
+
+    def addresses(self, place: i64) -> list[int]:
+        """Of the cache lines that most of this node's turns read: its own, and its neighbours'."""
+        cells, slot = self._cells, self._slots[place]
+        wanted = [self._head, self._rows + _ROW * place]
+        wanted += range(slot, self._outlet(slot, cells[slot + _LINKS]), 8)
+        for link in range(cells[slot + _LINKS]):
+            outlet = self._outlet(slot, link)
+            far = cells[outlet + _FAR_PLACE]
+            wanted += [self._rows + _ROW * far, self._slots[far], cells[outlet + _FAR_UNTIL], cells[outlet + _FAR_MAILBOX]]
+        return list(dict.fromkeys([(self._address + 8 * int(cell)) & -64 for cell in wanted]))
 
     def sleep(self, place: i64) -> None:
         """Until this node is woken."""

@@ -28,6 +28,10 @@ class HostLink:
         self._slot: i64 = slot
         self._handled: i64 = 0
         self._reasons = 0
+        self.at = 0
+
+    def address(self) -> int:
+        return self.at + 8 * int(self._slot)
 
     def has_commands(self) -> bool:
         return self._counters[self._slot + counter_layout.COMMANDS] > self._handled

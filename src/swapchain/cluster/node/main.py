@@ -59,6 +59,7 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
 
     counters, save = context.counters, partial(save_node, context, files, runtime, faults)
     host = HostLink(runtime, faults, pipe, counters.cells, counters.first + counter_layout.SLOT * place, save)
+    host.at = counters.address
     if me in context.clients and options.stay_up:
         gateway = Gateway(context.folder.path, runtime)
         host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve)
