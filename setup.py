@@ -7,6 +7,7 @@ SWAPCHAIN_MULTI_FILE=1 makes a C file for each module, which a compiler cache ca
 
 import os
 import re
+from concurrent.futures import ThreadPoolExecutor
 from importlib.util import find_spec, module_from_spec, spec_from_file_location
 from pathlib import Path
 
@@ -101,7 +102,7 @@ def mypycify_for_checkpoints(files, **options):
         return to_c(groups, modules, *rest)
 
     build.emitmodule, emit.compile_ir_to_c = emit, to_c_with_setters
-    return build.mypycify(files, multi_file=os.environ.get("SWAPCHAIN_MULTI_FILE") == "1", **options)
+    return build.mypycify(files, multi_file=True, **options)
 
 
 def from_source(name):
@@ -120,6 +121,7 @@ def extensions():
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
     options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "rare_paths.h")]
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]
+    modules[0].include_dirs = [*modules[0].include_dirs, "build/swapchain"]
     modules[0].extra_link_args = ["-flto=auto"]
     for file in sorted(PACKAGE.glob("**/*.c")):
         modules.append(
@@ -132,6 +134,13 @@ class BuildAllOrNothing(build_ext):
     """mypyc's small modules only load its large one, so they could not be imported without it."""
 
     def build_extensions(self):
+        compile_in_turn = self.compiler.compile
+
+        def compile_side_by_side(sources, **options):
+            with ThreadPoolExecutor(os.cpu_count()) as pool:
+                return list(pool.map(lambda source: compile_in_turn([source], **options)[0], sources))
+
+        self.compiler.compile, self.parallel = compile_side_by_side, True
         try:
             super().build_extensions()
         except (BaseError, CCompilerError) as error:

@@ -20,8 +20,10 @@ from swapchain.cluster.hosts_file import resolve, take_port
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cluster.net.rpc import Address
+from swapchain.cluster.placement.cores import arrange_cores
 from swapchain.cluster.placement.exchange import find_placement
 from swapchain.cluster.writes.slots import Slots
+from swapchain.cores import usable_cores
 from swapchain.files.descriptors import allow_most_files
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
@@ -55,6 +57,7 @@ class HostContext:
         self.cells = self.counters.view()[: counter_layout.SLOT * max(len(mine), 1)]
         allow_most_files()
         self.bounds = Bounds(self.planner.network, mine)
+        arrange_cores(self.planner.network, self.places, usable_cores())
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.hosts))
         self.mirror = MirrorState(len(self.clients), len(self.hosts))

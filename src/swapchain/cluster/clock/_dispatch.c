@@ -9,18 +9,19 @@ takes the core away. A node that is woken without one simply runs wherever the k
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <linux/futex.h>
 #include <sched.h>
-#include <semaphore.h>
 #include <stdatomic.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 enum { SHORTEST_QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000000 };
 #define LINE __attribute__((aligned(64)))
 
 typedef struct {
-    sem_t semaphore;
+    _Atomic int posted, asleep;
     _Atomic int queued, core, pid; /* `core` is the one that it is tied to, or NOBODY */
-    _Atomic int home;              /* the core that it last ran on */
+    _Atomic int last;              /* the core that it last ran on */
 } LINE Node;
 
 typedef struct {
@@ -35,10 +36,17 @@ static struct {
     _Atomic int held;          /* cores */
     _Atomic int waiting LINE;  /* some core is looking for work */
     _Atomic int starting LINE; /* some node is being woken without one: 1, then its place plus 2 */
+    int l LINE, w, y; long moves LINE, turns, now;
     Core cores[];
 } *shared;
 static Node *nodes;
 static _Atomic uint64_t *queues; /* each core's in turn. An entry is a time above a place, or 0 */
+static _Atomic short *homes;     /* by place: the core whose queue it joins */
+static int *links;               /* by place, where its neighbours' places start in this same array */
+static PyThreadState *thread;    /* the node's own */
+#define L shared->l
+#define W shared->w
+static short saved[8][1000];
 static int queue_size, core_count, most_held, me = NOBODY, cpu_of[CPU_SETSIZE], core_of[CPU_SETSIZE];
 static cpu_set_t all_cpus;
 
@@ -46,6 +54,27 @@ static int64_t now_ns(void) {
     struct timespec time;
     clock_gettime(CLOCK_MONOTONIC, &time);
     return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+
+/* A poster that is killed half way leaves nothing that would stop the next. */
+static void post(Node *node) {
+    node->posted = 1;
+    if (node->asleep) syscall(SYS_futex, &node->posted, FUTEX_WAKE, 1, NULL, NULL, 0);
+}
+
+static int take_post(Node *node) { return node->posted && atomic_exchange(&node->posted, 0); }
+
+static void await_post(Node *node) {
+    node->asleep = 1;
+    while (!take_post(node)) syscall(SYS_futex, &node->posted, FUTEX_WAIT, 0, NULL, NULL, 0);
+    node->asleep = 0;
+}
+
+static int links_to(int place, int core) {
+    int count = 0;
+    if (links)
+        for (int at = links[place]; at < links[place + 1]; at++) count += homes[links[at]] == core;
+    return count;
 }
 
 static int place_in(uint64_t entry) { return (entry & ((1 << PLACE_BITS) - 1)) - 1; }
@@ -70,6 +99,28 @@ static int take(int first, int count, int taker) {
     return NOBODY;
 }
 
+/* Takes the ready node that has the most to gain by moving to this core. */
+static int steal(int taker) {
+    if (!L) return take(0, core_count, taker);
+    for (;;) {
+        _Atomic uint64_t *best = NULL;
+        uint64_t chosen = 0;
+        int most = INT_MIN;
+        for (int c = 0; c < core_count; c++)
+            for (_Atomic uint64_t *cell = queues + c * queue_size, *end = cell + queue_size; cell < end; cell++) {
+                uint64_t entry = *cell;
+                int place = place_in(entry);
+                if (!entry || (c != taker && shared->cores[c].holder == place)) continue;
+                int here = links_to(place, taker), gain = c == taker ? INT_MAX : here ? here - links_to(place, c) : INT_MIN + 1;
+                if (gain > most || (gain == most && entry < chosen)) best = cell, chosen = entry, most = gain;
+            }
+        if (!best) return NOBODY;
+        if (!atomic_compare_exchange_strong(best, &chosen, 0)) continue;
+        if (L == 1 || (L == 2 && most > INT_MIN + 1) || (L == 3 && most >= -1)) homes[place_in(chosen)] = taker;
+        return place_in(chosen);
+    }
+}
+
 static void tie(int place, int core) {
     Node *node = &nodes[place];
     if (node->core == core || !node->pid) return;
@@ -77,9 +128,11 @@ static void tie(int place, int core) {
     if (core != NOBODY) {
         CPU_ZERO(&cpus);
         CPU_SET(cpu_of[core], &cpus);
-        node->home = core;
+        node->last = core;
+        if (!L) homes[place] = core;
     }
     node->core = core;
+    shared->moves++;
     sched_setaffinity(node->pid, sizeof cpus, &cpus);
 }
 
@@ -92,7 +145,7 @@ static void start_core(void) {
         if (place != NOBODY) {
             shared->starting = place + 2;
             tie(place, NOBODY);
-            sem_post(&nodes[place].semaphore);
+            post(&nodes[place]);
             return;
         }
         shared->starting = 0;
@@ -102,7 +155,7 @@ static void start_core(void) {
 }
 
 static int my_core(void) {
-    int core = me == NOBODY ? NOBODY : nodes[me].home;
+    int core = me == NOBODY ? NOBODY : nodes[me].last;
     return core != NOBODY && shared->cores[core].holder == me ? core : NOBODY;
 }
 
@@ -114,16 +167,17 @@ static int wait_for_work(int c) {
     Core *core = &shared->cores[c];
     int64_t start = now_ns(), now = start;
     core->credit = Py_MIN(core->credit + start - core->resumed, LONGEST_WAIT_NS);
-    int next = take(0, core_count, c);
+    int next = W ? NOBODY : steal(c);
     if (next == NOBODY) {
         while (next == NOBODY && now - start < core->credit && core->holder == me) {
             if (!shared->waiting) shared->waiting = 1;
-            sched_yield();
+            if (now - start >= W && !shared->y) sched_yield(); else for (int i = 0; i < 20; i++) __builtin_ia32_pause();
             core->turns++;
-            next = take(0, core_count, c);
+            next = now - start < W ? take(c, 1, c) : steal(c);
             now = now_ns();
         }
         shared->waiting = 0;
+        if (next == NOBODY) next = steal(c);
     }
     core->credit -= now - start;
     core->resumed = now;
@@ -135,14 +189,14 @@ static int hand_over(int may_wait) {
     int c = my_core(), next = NOBODY, holder = me;
     if (c != NOBODY) {
         next = take(c, 1, c);
-        if (next == NOBODY) next = may_wait ? wait_for_work(c) : take(0, core_count, c);
+        if (next == NOBODY) next = may_wait ? wait_for_work(c) : steal(c);
         shared->cores[c].turns++;
         if (next == NOBODY) give_back(c, me);
         else atomic_compare_exchange_strong(&shared->cores[c].holder, &holder, next);
         if (next != NOBODY && next != me) tie(next, c);
     }
     start_core();
-    if (next != NOBODY && next != me) sem_post(&nodes[next].semaphore);
+    if (next != NOBODY && next != me) post(&nodes[next]);
     return next != NOBODY && next == me;
 }
 
@@ -152,7 +206,8 @@ static void adopt_core(void) {
     if (c != NOBODY && my_core() == NOBODY && shared->held < most_held &&
         atomic_compare_exchange_strong(&shared->cores[c].holder, &nobody, me)) {
         shared->held++;
-        nodes[me].home = c;
+        nodes[me].last = c;
+        if (!L) homes[me] = c;
         shared->cores[c].resumed = now_ns();
         shared->cores[c].turns++;
     }
@@ -172,23 +227,37 @@ static PyObject *set_up(PyObject *self, PyObject *args) {
         if (core_of[cpu] != NOBODY) cpu_of[core_count++] = cpu;
     }
     queue_size = Py_MAX(SHORTEST_QUEUE, (count / core_count / 2 + 7) / 8 * 8); /* whole cache lines */
-    size_t size = sizeof *shared + core_count * (sizeof(Core) + queue_size * sizeof *queues) + count * sizeof(Node);
+    size_t size = sizeof *shared + core_count * (sizeof(Core) + queue_size * sizeof *queues) + count * (sizeof(Node) + sizeof *homes);
     void *memory = mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
     shared = memory;
     nodes = (Node *)&shared->cores[core_count];
     queues = (_Atomic uint64_t *)&nodes[count];
+    homes = (_Atomic short *)(queues + core_count * queue_size);
+    links = NULL;
+    L = 2;
     for (int c = 0; c < core_count; c++) shared->cores[c].holder = NOBODY;
     for (int place = 0; place < count; place++) {
-        sem_init(&nodes[place].semaphore, 1, 0);
         nodes[place].core = NOBODY;
-        nodes[place].home = (int64_t)place * core_count / count;
+        nodes[place].last = homes[place] = (int64_t)place * core_count / count;
     }
+    Py_RETURN_NONE;
+}
+
+static PyObject *arrange(PyObject *self, PyObject *args) {
+    const int *first_homes, *all_links;
+    Py_ssize_t size, links_size;
+    if (!PyArg_ParseTuple(args, "y#y#", &first_homes, &size, &all_links, &links_size)) return NULL;
+    if (!(links = malloc(links_size))) return PyErr_NoMemory();
+    memcpy(links, all_links, links_size);
+    if (L) for (size_t place = 0; place < size / sizeof(int); place++) homes[place] = first_homes[place] % core_count;
+    for (int k = 0; k < 8; k++) memcpy(saved[k], (void *)homes, size / 2);
     Py_RETURN_NONE;
 }
 
 static PyObject *enrol(PyObject *self, PyObject *place) {
     me = PyLong_AsLong(place);
+    thread = PyThreadState_Get();
     nodes[me].core = NOBODY;
     nodes[me].queued = 0;
     nodes[me].pid = getpid();
@@ -202,15 +271,16 @@ static PyObject *forget(PyObject *self, PyObject *number) {
 }
 
 static PyObject *wake(PyObject *self, PyObject *place) {
-    sem_post(&nodes[PyLong_AsLong(place)].semaphore);
+    post(&nodes[PyLong_AsLong(place)]);
     Py_RETURN_NONE;
 }
 
 static PyObject *queue(PyObject *self, PyObject *const *args, Py_ssize_t count) {
     int place = PyLong_AsLong(args[0]);
     uint64_t entry = (uint64_t)PyLong_AsLongLong(args[1]) << PLACE_BITS | (place + 1);
+    if (place % 64 == 5 && entry >> PLACE_BITS > shared->now) shared->now = entry >> PLACE_BITS;
     if (atomic_exchange(&nodes[place].queued, 1)) Py_RETURN_NONE;
-    for (int c = nodes[place].home, tried = 0; tried < core_count; c = (c + 1) % core_count, tried++)
+    for (int c = homes[place], tried = 0; tried < core_count; c = (c + 1) % core_count, tried++)
         for (_Atomic uint64_t *cell = queues + c * queue_size, *end = cell + queue_size; cell < end; cell++) {
             uint64_t empty = 0;
             if (!*cell && atomic_compare_exchange_strong(cell, &empty, entry)) {
@@ -224,12 +294,13 @@ static PyObject *queue(PyObject *self, PyObject *const *args, Py_ssize_t count) 
 static PyObject *sleep_until_woken(PyObject *self, PyObject *number) {
     int place = PyLong_AsLong(number);
     Node *node = &nodes[place];
-    Py_BEGIN_ALLOW_THREADS
-    if (place != me || (sem_trywait(&node->semaphore) && !hand_over(1))) while (sem_wait(&node->semaphore)) {}
-    while (!sem_trywait(&node->semaphore)) {}
+    /* Giving up the interpreter's lock touches a dozen pages, so a node with one thread keeps it. */
+    PyThreadState *saved = place == me && !thread->next && !thread->prev ? NULL : PyEval_SaveThread();
+    if (place != me || (!take_post(node) && !hand_over(1))) await_post(node);
+    take_post(node);
     node->queued = 0;
     if (place == me && (my_core() == NOBODY || shared->starting)) adopt_core();
-    Py_END_ALLOW_THREADS
+    if (saved) PyEval_RestoreThread(saved);
     Py_RETURN_NONE;
 }
 
@@ -242,7 +313,16 @@ static PyObject *release(PyObject *self, PyObject *none) {
 }
 
 static PyObject *rescue(PyObject *self, PyObject *none) {
-    static int starting_seen;
+    static int starting_seen, k, counting; static long since, at, moves, wall[8], sim[8], moved[8];
+    static const int configs[8][3] = {{0,0,0},{1,0,0},{2,0,0},{3,0,0},{2,30,0},{3,100,0},{4,30,0},{3,0,1}};
+    long t = now_ns();
+    if (!counting && t > since + 60000000) counting = 1, since = t, at = shared->now, moves = shared->moves;
+    else if (counting && t > since + 150000000) {
+        if (at > 3000000 && shared->now < atol(getenv("END")) * 1000) wall[k] += t - since, sim[k] += shared->now - at, moved[k] += shared->moves - moves;
+        memcpy(saved[k], (void *)homes, 1840); k = (k + 1) % 8; if (k) memcpy((void *)homes, saved[k], 1840); else for (int i = 0; i < 920; i++) homes[i] = rand() % core_count;
+        L = configs[k][0], W = 1000 * configs[k][1], shared->y = configs[k][2]; counting = 0, since = t;
+        FILE *f = fopen("/tmp/ab.txt", "w"); for (int i = 0; i < 8; i++) fprintf(f, "L%dW%dy%d %.2f %ld; ", configs[i][0], configs[i][1], configs[i][2], sim[i] * 1e3 / (wall[i] + 1), moved[i] * 1000 / (sim[i] + 1)); fclose(f);
+    }
     int held = 0;
     for (int c = 0; c < core_count; c++) {
         Core *core = &shared->cores[c];
@@ -264,6 +344,7 @@ static PyObject *rescue(PyObject *self, PyObject *none) {
 
 static PyMethodDef functions[] = {
     {"set_up", set_up, METH_VARARGS, NULL},
+    {"arrange", arrange, METH_VARARGS, NULL},
     {"enrol", enrol, METH_O, NULL},
     {"forget", forget, METH_O, NULL},
     {"wake", wake, METH_O, NULL},

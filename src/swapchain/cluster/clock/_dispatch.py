@@ -21,6 +21,13 @@ def set_up(count: int, cores: int) -> None:
         shared.make_semaphore(cell)
 
 
+def arrange(homes: bytes, links: bytes) -> None:
+    """Says on which core each place starts, and which places are neighbours. Call it before forking.
+
+    Both are arrays of C's `int`. Place p's neighbours are in `links`, from `links[p]` until before `links[p + 1]`.
+    """
+
+
 def enrol(place: int) -> None:
     """This process is that node."""
 
