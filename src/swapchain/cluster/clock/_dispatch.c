@@ -20,7 +20,7 @@ enum { SHORTEST_QUEUE = 16, PLACE_BITS = 17, NOBODY = -1, LONGEST_WAIT_NS = 2000
 #define LINE __attribute__((aligned(64)))
 
 typedef struct {
-    _Atomic int posted, asleep;
+    _Atomic int posted, asleep; int site; long ran;
     _Atomic int queued, core, pid; /* `core` is the one that it is tied to, or NOBODY */
 } LINE Node;
 
@@ -28,6 +28,7 @@ typedef struct {
     _Atomic int holder;
     _Atomic unsigned turns;
     unsigned turns_seen;     /* by `rescue` */
+    long spun, count;
     int64_t credit, resumed; /* nanoseconds: it may wait for as long as it has worked */
 } LINE Core;
 
@@ -36,6 +37,7 @@ static struct {
     _Atomic int held;          /* cores */
     _Atomic int waiting LINE;  /* some core is looking for work */
     _Atomic int starting LINE; /* some node is being woken without one: 1, then its place plus 2 */
+    int l LINE; long now LINE, spin LINE, stills;
     Core cores[];
 } *shared;
 static Node *nodes;
@@ -43,6 +45,7 @@ static _Atomic uint64_t *queues; /* each core's in turn. An entry is a time abov
 static _Atomic short *homes;     /* by place: the core that it last ran on */
 static int *links;               /* by place, where its neighbours' places start in this same array */
 static PyThreadState *thread;    /* the node's own */
+#define L shared->l
 static int queue_size, core_count, most_held, me = NOBODY, cpu_of[CPU_SETSIZE], core_of[CPU_SETSIZE];
 static cpu_set_t all_cpus;
 
@@ -88,6 +91,9 @@ static _Atomic uint64_t *find(int first, int count, int taker, uint64_t *earlies
             uint64_t entry = *cell;
             if (!entry || (c != taker && shared->cores[c].holder == place_in(entry))) continue;
             int gain = c == taker || taker == NOBODY ? INT_MAX : gain_of_move(place_in(entry), c, taker);
+            if (c == taker && L) { Node *n = &nodes[place_in(entry)]; int t = entry >> PLACE_BITS, age = shared->cores[c].count - n->ran; if (age < 0) age = 99;
+              gain = (1 << 30) - t + (L == 1 ? 2000 * n->site : L == 2 ? 1500 * (age < 6) : L == 3 ? -1500 * (age < 6) : L == 4 ? -2000 * n->site : L == 5 ? 100 * Py_MIN(age, 60) : 0); }
+            if (L == 6 && c != taker && taker != NOBODY && nodes[place_in(entry)].site) gain = INT_MIN;
             if (gain > most || (gain == most && entry < *earliest)) best = cell, *earliest = entry, most = gain;
         }
     return best;
@@ -155,6 +161,7 @@ static int wait_for_work(int c) {
         }
         shared->waiting = 0;
     }
+    core->spun += now - start;
     core->credit -= now - start;
     core->resumed = now;
     return next;
@@ -166,7 +173,7 @@ static int hand_over(int may_wait) {
     if (c != NOBODY) {
         next = take(c, 1, c);
         if (next == NOBODY) next = may_wait ? wait_for_work(c) : take(0, core_count, c);
-        shared->cores[c].turns++;
+        shared->cores[c].turns++; nodes[me].ran = ++shared->cores[c].count;
         if (next == NOBODY) give_back(c, me);
         else atomic_compare_exchange_strong(&shared->cores[c].holder, &holder, next);
         if (next != NOBODY && next != me) tie(next, c);
@@ -251,6 +258,7 @@ static PyObject *wake(PyObject *self, PyObject *place) {
 static PyObject *queue(PyObject *self, PyObject *const *args, Py_ssize_t count) {
     int place = PyLong_AsLong(args[0]);
     uint64_t entry = (uint64_t)PyLong_AsLongLong(args[1]) << PLACE_BITS | (place + 1);
+    if (place % 64 == 5 && entry >> PLACE_BITS > shared->now) shared->now = entry >> PLACE_BITS;
     if (atomic_exchange(&nodes[place].queued, 1)) Py_RETURN_NONE;
     for (int c = homes[place], tried = 0; tried < core_count; c = (c + 1) % core_count, tried++)
         for (_Atomic uint64_t *cell = queues + c * queue_size, *end = cell + queue_size; cell < end; cell++) {
@@ -277,6 +285,7 @@ static PyObject *sleep_until_woken(PyObject *self, PyObject *number) {
 }
 
 static PyObject *release(PyObject *self, PyObject *none) {
+    nodes[me].site = 1; shared->stills++;
     if (hand_over(0)) {
         nodes[me].queued = 0;
         release(self, none);
@@ -285,7 +294,15 @@ static PyObject *release(PyObject *self, PyObject *none) {
 }
 
 static PyObject *rescue(PyObject *self, PyObject *none) {
-    static int starting_seen;
+    static int starting_seen, counting; static long since, at, a[3], wall[8], sim[8], b[8][3];
+    long t = now_ns(), v[3] = {0, 0, shared->stills}; int k = L;
+    for (int c = 0; c < core_count; c++) v[0] += shared->cores[c].spun, v[1] += shared->cores[c].count;
+    if (!counting && t > since + 15000000) counting = 1, since = t, at = shared->now, memcpy(a, v, 24);
+    else if (counting && t > since + 60000000) {
+        if (at > 3000000 && shared->now < atol(getenv("END")) * 1000) { wall[k] += t - since, sim[k] += shared->now - at; for (int i = 0; i < 3; i++) b[k][i] += v[i] - a[i]; }
+        L = (k + 1) % 7; counting = 0, since = t;
+        FILE *f = fopen("/tmp/ab.txt", "w"); for (int i = 0; i < 7; i++) fprintf(f, "L%d speed %.2f spin %.2f turns %ld still %ld; ", i, sim[i] * 1e3 / (wall[i] + 1), b[i][0] / 32. / (wall[i] + 1), b[i][1] * 1000 / (sim[i] + 1), b[i][2] * 1000 / (sim[i] + 1)); fclose(f);
+    }
     int held = 0;
     for (int c = 0; c < core_count; c++) {
         Core *core = &shared->cores[c];
