@@ -163,6 +163,22 @@ def _late_use(home: int, others: list[int]) -> list[list[Step]]:
     return [[Step("pause", (rank,), then_s=GONE_S), Step("resume", (rank,))] for rank in [home, *others] * 3]
 
 
+def _late_restart(home: int, others: list[int]) -> list[list[Step]]:
+    """A machine is paused while a pair is open. It wakes to find that the others, which went on, are only starting."""
+    episodes = []
+    for asleep in [home, *others]:
+        awake = tuple(rank for rank in [home, *others] if rank != asleep)
+        episodes.append(
+            [
+                Step("pause", (asleep,), then_s=GONE_S),
+                Step("kill", awake),
+                *(Step("start", (rank,), "intact", then_s=2) for rank in awake),
+                Step("resume", (asleep,)),
+            ]
+        )
+    return episodes
+
+
 def _lost_cancel(home: int, others: list[int]) -> list[list[Step]]:
     """A site is killed as soon as it has answered a cancel."""
     return [[Step("cancel_and_kill", (rank,), "site", then_s=1) for rank in [home, *others] * 2]]
@@ -172,5 +188,6 @@ def _lost_cancel(home: int, others: list[int]) -> list[list[Step]]:
 STORIES: dict[str, Callable[[int, list[int]], list[list[Step]]]] = {
     "stale-mirror": _stale_mirror,
     "late-use": _late_use,
+    "late-restart": _late_restart,
     "lost-cancel": _lost_cancel,
 }
