@@ -73,3 +73,12 @@ stamp that cannot be trusted is echoed once, in an answer of its own, and is not
 Connections without the key held a descriptor for ten seconds each. A shorter timeout only raises the rate that it takes, and
 refusing new ones locks the real hosts out. Now a sixteenth of the descriptors may wait, and the oldest is shut down for a new one.
 That holds for the control port, the bridge behind it, the mirror port and the exchange of placements.
+
+## A granter that has restarted
+
+The outside check found a sequence that `away.pml` lacks, in one of about forty random runs. One of two machines is paused. The other goes on, is killed,
+and starts again after the first has woken. Its new host had not acted yet, so its grant said "from time 0 on", and the woken site used pairs with old stamps.
+
+A host that has been away now takes such a grant only from the time at which the granter starts, and takes none from a host that does not know that time
+yet. Doing so for every host was rejected on paper: a joining host starts well ahead, so each return would stall the clients of all the others.
+The model still has no restart of the granter.

@@ -144,12 +144,17 @@ class Site:
         self.grants = Grants(0, self.right, members, lambda rank: 1.0, lambda: 70)
         self.now = uptime() - 60 * SECOND
 
-    def wait(self, seconds, hearing, acted=0):
+    def wait(self, seconds, hearing, acted=0, unused=0, phase="running"):
         for _ in range(round(10 * seconds)):
             self.now += SECOND // 10
             self.beats |= {
                 rank: SimpleNamespace(
-                    sent=self.now, grant=SECOND, acted=acted, reached=acted, state=HostState()
+                    sent=self.now,
+                    grant=SECOND,
+                    acted=acted,
+                    reached=acted,
+                    unused=unused,
+                    state=HostState(phase),
                 )
                 for rank in hearing
             }
@@ -172,6 +177,15 @@ def test_after_a_pause_a_site_answers_only_from_the_others_time_on(site):
     assert not site.right.allows(900, []) and site.grants.awaited == [2]
     site.wait(0.1, (1, 2), acted=500)
     assert not site.right.allows(499, []) and site.right.allows(500, [1, 2])
+
+
+def test_after_a_pause_a_restarted_host_counts_only_from_where_it_starts(site):
+    """Its last host may have gone on without this machine, and it has not acted yet to show how far."""
+    site.now += 5 * SECOND
+    site.wait(3, (1, 2), phase="gathering")
+    assert not site.right.allows(10**9, [])
+    site.wait(0.1, (1, 2), unused=800, phase="starting")
+    assert not site.right.allows(799, []) and site.right.allows(800, [1, 2])
 
 
 def test_after_a_pause_a_site_answers_nothing_without_a_majority(site):

@@ -184,6 +184,8 @@ def test_a_checkpoint_that_cannot_be_written_costs_nothing_else(rig):
         "    if path.name in ('3.node', 'simulation'): raise OSError(errno.ENOSPC, 'full')\n"
         "    return write(path, data)\n"
         "pathlib.Path.write_bytes = fail\n"
+        # A `sim` that ends kills its saver, which on a busy machine may not have got as far as failing.
+        "import os\nwait = os.wait4\nos.wait4 = lambda pid, flags: wait(pid, 0)\n"
     )
     assert "No checkpoint was saved: the disk is full" in rig.do(
         "sim", "--out", "full", "--checkpoint-s", "0.01"

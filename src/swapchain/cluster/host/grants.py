@@ -53,11 +53,18 @@ class Grants:
         right, membership = self._right, self._membership
         granted, refusing = set(), set()
         beats = membership.alive()
+        if now > self._looked + _AWAY:
+            self._back_since = now
         for rank, beat in beats.items():
             sent = membership.sent_after(beat)
             right.note_heartbeat(rank, beat.reached, sent + _OWED)
             if sent + beat.grant > now:
                 if right.until(rank) <= now:
+                    if self._back_since is not None and not beat.acted:
+                        # Its last host may have gone on without us, up to where this one starts.
+                        if beat.state.phase == "gathering":  # it does not know where yet
+                            continue
+                        right.catch_up(beat.unused)
                     right.catch_up(beat.acted)
                 right.set_until(rank, sent + beat.grant)
                 granted.add(rank)
@@ -69,8 +76,6 @@ class Grants:
         if outages != self._outages:
             self._outages = outages
             right.untie(self._now())
-        if now > self._looked + _AWAY:
-            self._back_since = now
         # Silence shows that a machine is gone only to a host that was there to hear it.
         if self._back_since is not None and (
             not lapsed or (now > self._back_since + FRESH and membership.is_majority(granted))
