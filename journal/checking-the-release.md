@@ -5,7 +5,7 @@ tokens, an upgrade, and a `run` that loses machines. Each now has a [story](../w
 
 ## Runs
 
-All were compiled, ten at a time on 32 busy cores. A *random run* is `--episodes 3 --speed 0.1`.
+All were compiled, up to ten at a time, or 24 on the last commit, on 32 busy cores. A *random run* is `--episodes 3 --speed 0.1`.
 
 | Commit | Random runs | Stories and node faults | Faults | Outside requests | Pairs |
 |---|---|---|---|---|---|
@@ -13,15 +13,18 @@ All were compiled, ten at a time on 32 busy cores. A *random run* is `--episodes
 | eb099cd | 18 of 20 held (201 to 220) | 10 of 13 held | 369 | 74,657 | 626,138 |
 | 97f5c97 | 3 of 3 held (241 to 243) | 1 of 5 held | not counted | not counted | not counted |
 | db8a98e | 19 of 20 held (210, 215, 261 to 278) | 3 of 4 held | 295 | 48,798 | 333,414 |
+| fd6cc45 | 5 of 6 held (291 to 296, two episodes each) | | not counted | not counted | not counted |
+| 584eb9b | 20 of 20 held (267; 295 and 301 to 318 with two episodes) | 4 of 4 `late-restart` held | 183 | 35,500 | 249,768 |
 
-Ten more runs on 97f5c97 were stopped, unjudged, to make way for a newer build. swapchain's own audit found no violation in any finished run, the failed ones included.
+`long-ledger`, `cancel-flood` after an upgrade, and `lost-run` also held once each on 584eb9b. Ten more runs on 97f5c97 were stopped, unjudged, to make way for a newer build. swapchain's own audit found no violation in any finished run, the failed ones included.
 
 ## Findings
 
 **A paused machine used pairs with an old stamp** (`too_late`, seed 267, db8a98e). Of two machines, one was paused at 400 ms. The other went on to
 508 ms, was killed, and started again. While it was starting, its heartbeats gave a grant and said that it had acted at time 0. So the first machine
 caught up with nothing, and answered two uses whose leases had ended, one with a stamp of 411 ms. It took about fifty random runs to meet this.
-The story `late-restart` aims at it. Its first form woke the paused machine before the others started, and found nothing in two runs. With the order reversed, it fails in three runs of three on two machines (seeds 283 to 285).
+The story `late-restart` aims at it. Its first form woke the paused machine before the others started, and found nothing in two runs. With the order reversed, it fails in three runs of three on two machines (seeds 283 to 285), and in one on three.
+Seed 295 met the same sequence. [584eb9b](majority.md#a-granter-that-has-restarted) fixed it, and all six of those runs then held.
 
 **An idle route refused a request as `overloaded`** (`idle`, seeds 210 and 215, both `greedy`). The request came a millisecond or two after the last one
 had expired. Since f6f4581 a request outlasts two checks of the route, and both seeds held. One refusal remained on db8a98e, with
