@@ -61,7 +61,8 @@ class Watched:
             if elapsed >= self._next_sample:
                 self._next_sample = elapsed + SAMPLE_EVERY
                 sim_s = self.progress[-1].sim_s if self.progress else 0
-                self.samples.append(Sample(sim_s, running, self._memory_mb(), disk_mb(self._folder)))
+                memory = memory_mb(family(self._process))
+                self.samples.append(Sample(sim_s, running, memory, disk_mb(self._folder)))
         return None
 
     def _poll(self):
@@ -77,25 +78,27 @@ class Watched:
         )
         return True
 
-    def _family(self):
-        try:
-            return [self._process, *self._process.children(recursive=True)]
-        except psutil.NoSuchProcess:
-            return []
-
-    def _memory_mb(self):
-        total = 0
-        for process in self._family():
-            with suppress(psutil.NoSuchProcess):
-                total += process.memory_full_info().pss
-        return total / 1e6
-
     def _end(self):
         """The host outlives its launcher by design, so each process is ended by its own id."""
-        for process in self._family():
+        for process in family(self._process):
             with suppress(psutil.NoSuchProcess):
                 process.kill()
         self._process.wait()
+
+
+def family(process):
+    try:
+        return [process, *process.children(recursive=True)]
+    except psutil.NoSuchProcess:
+        return []
+
+
+def memory_mb(processes):
+    total = 0
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            total += process.memory_full_info().pss
+    return total / 1e6
 
 
 def disk_mb(folder):
