@@ -36,6 +36,7 @@ HOT = [
     "cluster/writes/appender.py",
     "cluster/writes/slots.py",
     "hardware/**/*.py",
+    "noise.py",
     "planning/**/*.py",
     "policies/*.py",
     "protocol/**/*.py",
