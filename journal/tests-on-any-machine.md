@@ -36,3 +36,25 @@ A false alarm: nearly all guard tests failed in the first overloaded run. They s
 
 The tests with real processes all passed (366) with 10 workers on 4 cores, beside a whole `.ci/run`. No overloaded run
 showed a hang of the engine or a violation. On 2 cores, `.ci/run` took 14 minutes, not counting the build.
+
+## Conditions that are true too early, and runs that end too soon
+
+The test of a live audit that loses a machine failed once, waiting for "the rounds go on". It first waited until some trace began with a page
+of zeros, which it took for a dropped one. But a new trace is 64 kB of zeros until its node writes. We ran that part eight times on a
+loaded machine and looked at what had ended the wait: all eight times it was a file with no record at all, and the audit had had no round. The test
+then asked for more rounds than zero, and also that zero be more than zero. In all eight the rounds did go on, so the product was not at fault. When the test
+passed, it had been lucky enough to poll after the nodes' first records. `is_dropped` now wants a record after that page, and
+reads the page after it has seen that record.
+
+Some twenty tests had to act on a run of three simulated seconds before it ended, and bought their time with a low `--speed`.
+
+| Option | Why not, or why |
+|---|---|
+| A lower speed still | It makes the race rarer and every run longer. That test ran at 0.015. |
+| An endless run, and `down` | These tests compare every trace with `sim`'s, so the run must have its own end. |
+| Stop simulated time until the test has acted | A checkpoint needs a later time than the last one, and so does a round. |
+| Let time creep, from a point near the end | Chosen: `Rig.hold_at`. At a millisecond for each wall second, the run outlasts the timeout for a hang. On a quick machine the test has acted before that point, and nothing changes. |
+
+Three smaller ones came from reading the rest. Stopping all of a machine's processes missed a child that was forked meanwhile, which could delete a file
+under the copy that the test then made. One test read the time through `status`, whose start could use up the survivor's reservation. And one took a
+heartbeat for fresh.

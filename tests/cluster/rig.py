@@ -19,6 +19,26 @@ FOREVER = ["--set", "duration_ms=1e7", "--set", "fault=[]"]  # the demo, asking 
 # Under `run`, a killed site's last write always reaches the disk. This makes `sim amnesia` do the same.
 AMNESIA = ["amnesia", "--set", "fault.0.write_survives=true", "--set", "fault.8.write_survives=true"]
 HANG_TIMEOUT = 240  # wall seconds: only a hang gets there, however busy the machine
+EAGER_ROUNDS = "import swapchain.audit.schedule as schedule; schedule._ROUND_EVERY = schedule._REST = 0.1"
+# A drain otherwise continues it after some wall seconds.
+NEVER_CONTINUE_A_STOPPED_NODE = """
+from swapchain.cluster.host import real_faults
+
+real_faults._DRAIN_WAITS_FOR_STOP *= float("inf")
+"""
+_HOLD = """
+from contextlib import suppress
+from time import monotonic
+from swapchain.cluster.clock.timekeeper import Timekeeper
+
+def held_step(self, stop, speed, step=Timekeeper.step):
+    with suppress(FileNotFoundError), open({file!r}) as file:
+        time_ms, since = map(float, file.read().split())
+        stop = min(stop, int(1000 * (time_ms + monotonic() - since)))
+    return step(self, stop, speed)
+
+Timekeeper.step = held_step
+"""
 
 
 def until(condition, what):
@@ -38,6 +58,7 @@ class Rig:
         self.tag = secrets.token_hex(8)
         self.environment = os.environ | {"SWAPCHAIN_TEST_RIG": self.tag}
         self._started = []
+        self._first = []
         self._made_at = time.monotonic()
 
     def start(self, *arguments, **environment):
@@ -50,9 +71,23 @@ class Rig:
 
     def run_first(self, code):
         """Every Python that is started from now on runs this code first."""
-        (self.path / "sitecustomize.py").write_text(code)
+        if code not in self._first:
+            self._first.append(code)
+            (self.path / "sitecustomize.py").write_text("\n".join(self._first))
         paths = filter(None, [str(self.path), os.environ.get("PYTHONPATH")])
         self.environment["PYTHONPATH"] = os.pathsep.join(paths)
+
+    def hold_at(self, time_ms):
+        """Until `release`, no run ends before the test has acted. The first call must come before the run starts.
+
+        From this time on, a run gets only a millisecond further for each wall second, so checkpoints still come.
+        """
+        self.run_first(_HOLD.format(file=str(self.path / "hold")))
+        (self.path / "hold.new").write_text(f"{time_ms} {time.monotonic()}")
+        (self.path / "hold.new").replace(self.path / "hold")
+
+    def release(self):
+        (self.path / "hold").unlink(missing_ok=True)
 
     def finish(self, process, status=0):
         text = process.communicate(timeout=HANG_TIMEOUT)[0]
@@ -124,9 +159,15 @@ class Rig:
         return found
 
     def signal_all(self, number, **environment):
-        for pid in self.processes(**environment):
-            with suppress(ProcessLookupError):
-                os.kill(pid, number)
+        """SIGSTOP also reaches a child that is forked meanwhile."""
+        done = set()
+        while pids := set(self.processes(**environment)) - done:
+            for pid in sorted(pids):
+                with suppress(ProcessLookupError):
+                    os.kill(pid, number)
+            if number != signal.SIGSTOP:
+                break
+            done |= pids
 
     def kill_all(self, **environment):
         self.signal_all(signal.SIGSTOP, **environment)  # so that none sees another die
@@ -143,6 +184,15 @@ class Rig:
         for process in self._started:
             process.wait()
             process.stdout.close()
+
+
+def is_dropped(trace):
+    """Whether the audit has freed its start. A new trace begins with zeros too, but has no record after them."""
+    return any(trace.read_bytes()[4096:]) and trace.read_bytes()[:4096] == bytes(4096)
+
+
+def some_are_dropped(folder):
+    return any(map(is_dropped, folder.glob("traces/*.trace")))
 
 
 def parent_of(pid):

@@ -14,6 +14,8 @@ from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean
 from cluster.test_machines import Fleet, deliver_five, two_sites_on_one_machine
 
 from swapchain.client import Delivered, Opened, Refusal, connect
+from swapchain.cluster.control.api import GetStatus, HostStatus
+from swapchain.cluster.control.client import ControlClient
 
 UP = ("--up", "--wait", "240", *FOREVER)
 
@@ -87,7 +89,8 @@ def test_a_use_after_a_pause_gets_no_old_stamp(rig, other):
             for site, request in zip((here, there), requests, strict=True)
         )
         rig.signal_all(signal.SIGSTOP, SLURM_PROCID="0")
-        stopped = rig.status(fleet.folder(1))["time_ms"]
+        # `status` could take so long to start that this machine had used up its reservation.
+        stopped = ControlClient(fleet.folder(1)).ask(1, GetStatus(), HostStatus, HANG_TIMEOUT).now / 1000
         rig.wait_for(lambda s: s["time_ms"] > stopped + 120, "the lease is over", fleet.folder(1))
         with pytest.raises(Refusal, match="lease"):
             there.measure(theirs, "Z")

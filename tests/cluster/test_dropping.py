@@ -6,7 +6,7 @@ import mmap
 import os
 
 import pytest
-from cluster.rig import FOREVER, assert_clean, until
+from cluster.rig import FOREVER, assert_clean, is_dropped, until
 from cluster.small_disk import SmallDiskRig
 
 from swapchain.audit import live
@@ -43,6 +43,7 @@ def assert_dropped(folder):
 def test_a_live_cluster_drops_traces_on_ramfs(ramfs):
     ramfs.do("up", "--out", ramfs.out, "--speed", "auto", "--drop-traces", *FOREVER)
     trace = ramfs.seen(ramfs.out / "traces" / "2.trace")
+    until(lambda: is_dropped(trace), "its start is gone")
     until(lambda: 0 < 512 * (status := trace.stat()).st_blocks < status.st_size - 65536, "it has a hole")
     ramfs.do("down", ramfs.out)
     assert_clean(ramfs.summary())

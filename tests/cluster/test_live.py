@@ -10,18 +10,21 @@ import stat
 from contextlib import suppress
 
 import pytest
-from cluster.rig import FOREVER, HANG_TIMEOUT, appender_of, assert_clean, open_files, state_of, until
+from cluster.rig import (
+    FOREVER,
+    HANG_TIMEOUT,
+    NEVER_CONTINUE_A_STOPPED_NODE,
+    appender_of,
+    assert_clean,
+    is_dropped,
+    open_files,
+    state_of,
+    until,
+)
 
 from swapchain.audit.traces import read_chunks
 from swapchain.client import Refusal, connect
 from swapchain.formats.folder import RunFolder
-
-# A drain otherwise continues it after some wall seconds.
-NEVER_CONTINUE_A_STOPPED_NODE = """
-from swapchain.cluster.host import real_faults
-
-real_faults._DRAIN_WAITS_FOR_STOP *= float("inf")
-"""
 
 
 def test_live_faults_take_hold_and_heal(rig):
@@ -195,10 +198,7 @@ def test_a_client_that_keeps_submitting_cannot_prolong_the_drain(rig):
 
 def test_traces_are_dropped_once_audited(rig):
     rig.do("up", "--out", rig.out, "--speed", "auto", "--drop-traces", *FOREVER)
-    trace = rig.out / "traces" / "2.trace"
-    until(
-        lambda: trace.read_bytes()[:4096] == bytes(4096) and trace.stat().st_size > 400_000, "it has a hole"
-    )
+    until(lambda: is_dropped(rig.out / "traces" / "2.trace"), "it has a hole")
     rig.do("down", rig.out)
     assert_clean(rig.summary())
     assert rig.summary()["audited_live_until_ms"] > 0

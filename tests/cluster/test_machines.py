@@ -7,7 +7,16 @@ import signal
 import socket
 
 import pytest
-from cluster.rig import AMNESIA, FOREVER, HANG_TIMEOUT, assert_clean, open_files, until
+from cluster.rig import (
+    AMNESIA,
+    EAGER_ROUNDS,
+    FOREVER,
+    HANG_TIMEOUT,
+    assert_clean,
+    open_files,
+    some_are_dropped,
+    until,
+)
 from msgspec import msgpack
 
 from swapchain.client import Delivered, Refusal, connect
@@ -328,23 +337,33 @@ def test_a_mirror_server_that_is_killed_comes_back(rig):
     rig.expect_no_processes()
 
 
-def rounds(folder):
+def audited(folder):
     file = folder / "audit" / "checkpoint"
-    return msgpack.decode(file.read_bytes())["rounds"] if file.exists() else 0
+    return msgpack.decode(file.read_bytes()) if file.exists() else {}
+
+
+def rounds(folder):
+    return audited(folder).get("rounds", 0)
 
 
 @pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
 def test_hosts_that_drop_their_traces_find_what_sim_does(rig, fleet, scheduler):
     scenario = ["demo", "--set", "duration_ms=4000", "--set", "hardware.fade_ms=20"]
     scenario += ["--set", f"protocol.scheduler={scheduler}"]
-    options = ("--speed", "0.15", "--drop-traces", "--checkpoint-s", "2")  # a round never passes a checkpoint
-    for host in [fleet.start(rank, *scenario, *options) for rank in range(3)]:
+    options = ("--speed", "0.5", "--drop-traces", "--checkpoint-s", "1")  # a round never passes a checkpoint
+    rig.run_first(EAGER_ROUNDS)
+    rig.hold_at(3300)
+    hosts = [fleet.start(rank, *scenario, *options) for rank in range(3)]
+    until(lambda: audited(fleet.folder(0)).get("until", 0) > 3_000_000, "the first chains have been audited")
+    until(lambda: all(some_are_dropped(fleet.folder(rank)) for rank in range(3)), "each has dropped some")
+    rig.release()
+    for host in hosts:
         rig.finish(host)
     summary, merged = rig.summary(fleet.folder(1)), rig.path / "merged"
     assert_clean(summary)
     assert summary["audited_live_until_ms"] > 0
     for rank in range(3):
-        assert any(t.read_bytes()[:4096] == bytes(4096) for t in fleet.folder(rank).glob("traces/*.trace"))
+        assert some_are_dropped(fleet.folder(rank))
         shutil.copytree(fleet.folder(rank), merged, dirs_exist_ok=True)
     rig.do("check", merged)
     rig.do("sim", *scenario, "--out", rig.path / "sim")

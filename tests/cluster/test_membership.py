@@ -70,7 +70,7 @@ def test_a_replayed_heartbeat_makes_no_machine_absent(hosts):
                     stranger.sendto(datagram, b.port.getsockname())
                 sleep(0.001)
 
-    until(lambda: b.members.present()[0].closing, "the news has come")
+    until(lambda: b.members.peers[0].heartbeat.state.closing, "the news has come")
     (thread := Thread(target=replay)).start()
     try:
         sleep(2.5 * FRESH / SECOND)
@@ -87,7 +87,7 @@ def test_a_heartbeat_that_is_overtaken_changes_nothing(hosts):
     a.members.send_to(1)
     earlier, a.members.state.closing = a.port.sent[-1], True
     a.members.send_to(1)
-    until(lambda: b.members.present()[0].closing, "the news has come")
+    until(lambda: b.members.peers[0].heartbeat.state.closing, "the news has come")
     assert b.members._take(earlier) and b.members.peers[0].heartbeat.state.closing
 
 

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 import pytest
-from cluster.rig import SWAPCHAIN, assert_clean, until
+from cluster.rig import EAGER_ROUNDS, SWAPCHAIN, assert_clean, some_are_dropped, until
 from cluster.test_machines import Fleet
 from cluster.test_resuming_runs import traces
 
@@ -34,8 +34,11 @@ def sim(tmp_path_factory):
 
 
 class Run(Fleet):
+    """It cannot end before `finishes_as`, or `rig.release`."""
+
     def __init__(self, rig, count, *options):
         super().__init__(rig, count)
+        rig.hold_at(2300)
         self.said = {}
         self.options = *SCENARIO, "--checkpoint-s", "0.3", "--wait", "240", "--speed", "0.4", *options
 
@@ -63,6 +66,7 @@ class Run(Fleet):
     def finishes_as(self, sim, *ranks):
         """Returns the summary, which all these hosts give."""
         rig, merged = self.rig, {}
+        rig.release()
         for rank in ranks:
             self.said[rank] = rig.finish(self.hosts[rank])
             its = traces(self.folder(rank))
@@ -97,7 +101,7 @@ def test_the_others_finish_when_a_machine_is_destroyed(rig, sim, lost):
 def test_a_machine_is_lost_before_the_first_checkpoint(rig, sim):
     run = Run(rig, 3, "--checkpoint-s", "1000")
     run.begin()
-    rig.deliver(1, run.folder(0))
+    rig.wait_for(lambda status: status["delivered"], "one is delivered", run.folder(0))
     run.destroy(0)
     assert run.finishes_as(sim, 1, 2)["recoveries"] >= 1
 
@@ -107,7 +111,7 @@ def test_a_second_machine_is_lost_during_the_recovery(rig, sim):
     run.begin()
     run.passes(0, 400)
     run.destroy(1)
-    until(lambda: len(run.votes(0).plan.generation.ranks) == 4, "the others have agreed")
+    until(lambda: 1 not in run.votes(0).plan.generation.ranks, "the others have agreed")
     run.destroy(2)
     run.finishes_as(sim, 0, 3, 4)
 
@@ -135,6 +139,7 @@ def test_a_machine_is_lost_during_the_audit(rig, sim):
         "    audit.AuditCoordinator.summary = lambda _: open('auditing', 'w') and os.read(os.pipe()[0], 1)\n"
     )
     run = Run(rig, 3)
+    rig.release()
     run.begin()
     until((rig.path / "auditing").exists, "the audit begins")
     run.destroy(0)
@@ -143,7 +148,8 @@ def test_a_machine_is_lost_during_the_audit(rig, sim):
 
 @pytest.mark.parametrize("how", ["paused", "replaced"])
 def test_a_machine_that_returns_is_fenced_and_then_given_work(rig, sim, how):
-    run = Run(rig, 3, "--speed", "0.07")
+    run = Run(rig, 3, "--speed", "0.2")
+    rig.hold_at(1200)  # no machine is given work at a run's last checkpoint
     run.begin()
     run.passes(1)
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID="0") if how == "paused" else run.destroy(0)
@@ -183,7 +189,7 @@ def test_every_process_is_killed_and_the_run_goes_on_with_another_number_of_mach
 def test_sigterm_to_all_processes_keeps_a_last_checkpoint(rig, sim):
     run = Run(rig, 3, "--checkpoint-s", "1000")
     run.begin(options=("--speed", "0.2"))
-    rig.deliver(5, run.folder(0))
+    rig.wait_for(lambda status: status["delivered"] >= 5, "some are delivered", run.folder(0))
     rig.signal_all(signal.SIGTERM)
     for host in run.hosts.values():
         rig.finish(host, None)
@@ -196,22 +202,23 @@ def test_sigterm_to_all_processes_keeps_a_last_checkpoint(rig, sim):
 
 
 def test_the_live_audit_goes_on_without_the_traces_or_a_lost_machine(rig, sim):
-    rig.run_first("import swapchain.audit.schedule as schedule; schedule._ROUND_EVERY = 0.1")
+    rig.run_first(EAGER_ROUNDS)
     run = Run(rig, 4, "--drop-traces", "--checkpoint-s", "1")
-    run.begin(options=("--speed", "0.015"))
+    rig.hold_at(800)
+    run.begin()
     folder = RunFolder(run.folder(1))
-    until(
-        lambda: any(t.read_bytes()[:4096] == bytes(4096) for t in folder.glob("traces/*.trace")),
-        "some are dropped",
-    )
+    until(lambda: some_are_dropped(folder), "some are dropped")
     run.destroy(0)
+    rig.hold_at(1800)
     run.passes(1, ranks=[1, 2, 3])
     rounds = read_checkpoint(folder)[0]
-    until(lambda: read_checkpoint(folder)[0] > rounds > 0, "the rounds go on")
+    assert rounds > 0 and some_are_dropped(folder)
+    until(lambda: read_checkpoint(folder)[0] > rounds, "the rounds go on")
     for _ in range(2):
         run.passes(1, run.votes(1).kept.time / 1000)
     rig.kill_all()
     run = Run(rig, 2, "--drop-traces", "--speed", "auto", "--resume")
+    rig.release()
     run.begin()
     for host in run.hosts.values():
         rig.finish(host)

@@ -40,6 +40,7 @@ def test_every_process_killed_at_random_moments(rig):
     """The second checkpoint that is resumed from has a paused site and a dead one."""
     rig.do("run", *AMNESIA, "--checkpoint-s", "0", "--out", "unbroken")
     rng = Random(1)
+    rig.hold_at(8000)
     for attempt, time in enumerate((1_000_000, 3_600_000, 5_400_000)):
         start = ("--resume", rig.out) if attempt else (*AMNESIA, "--out", rig.out)
         run = rig.start("run", *start, *OFTEN, "--speed", "0.5")
@@ -47,6 +48,7 @@ def test_every_process_killed_at_random_moments(rig):
         sleep(rng.random() * 0.3)
         rig.kill_all()
         assert "No checkpoint" not in (rig.out / "host.log").read_text()
+    rig.release()
     assert "Going on from the checkpoint" in rig.do("run", "--resume", rig.out, *OFTEN)
     assert_same(rig, rig.out, rig.path / "unbroken")
     messages = [RunFolder(path).facts().messages for path in (rig.out, rig.path / "unbroken")]
@@ -56,6 +58,7 @@ def test_every_process_killed_at_random_moments(rig):
 
 def test_sigterm_to_all_processes_logs_no_crash_and_can_be_resumed(rig):
     rig.do("sim", *CIRCUITS, "--out", "sim")
+    rig.hold_at(2300)
     run = rig.start("run", *CIRCUITS, "--out", rig.out, "--speed", "0.2")
     rig.first_delivery()
     rig.signal_all(signal.SIGTERM)
@@ -64,15 +67,18 @@ def test_sigterm_to_all_processes_logs_no_crash_and_can_be_resumed(rig):
     assert summary["interrupted"] and not summary["node_crashes"] and not summary["real_faults"]
     assert kept(rig.out) and not (rig.out / "host.log").read_text()
     rig.expect_no_processes()
+    rig.release()
     rig.do("run", "--resume", rig.out)
     assert_same(rig, rig.out, rig.path / "sim")
 
 
 def test_a_run_that_is_killed_before_its_first_checkpoint_starts_again(rig):
     rig.do("sim", "--out", "sim")
-    rig.start("run", "--out", rig.out, "--speed", "0.2")
+    rig.hold_at(2300)
+    rig.start("run", "--out", rig.out, "--speed", "0.2", "--checkpoint-s", "1000")
     rig.first_delivery()
     rig.kill_all()
+    rig.release()
     assert "starts again" in rig.do("run", "--resume", rig.out)
     assert_same(rig, rig.out, rig.path / "sim")
 
@@ -81,6 +87,7 @@ def test_nodes_that_are_paused_or_dead_at_the_checkpoint_stay_so(rig):
     faults = '[{at_ms=20, do="pause", nodes=["n3", "aspen"], for_ms=2000}, '
     faults += '{at_ms=30, do="wipe", nodes=["clover"], for_ms=2000}]'
     rig.do("run", "--set", f"fault={faults}", "--out", "unbroken")
+    rig.hold_at(1300)
     rig.start("run", "--set", f"fault={faults}", "--out", rig.out, *OFTEN, "--speed", "0.1")
     for _ in range(2):
         before = max(kept(rig.out), 100_000)
@@ -88,6 +95,7 @@ def test_nodes_that_are_paused_or_dead_at_the_checkpoint_stay_so(rig):
         rig.kill_all()
         assert kept(rig.out) < 2_000_000
         run = rig.start("run", "--resume", rig.out, *OFTEN, "--speed", "0.1" if before == 100_000 else "auto")
+    rig.release()
     rig.finish(run)
     assert_same(rig, rig.out, rig.path / "unbroken")
 
@@ -114,6 +122,7 @@ def test_live_faults_and_heals_are_done_again_at_their_times(rig):
 def test_a_checkpoint_of_three_hosts_has_what_was_on_its_way_between_them(rig):
     """It goes on as one machine."""
     rig.do("run", *AMNESIA, "--out", "unbroken")
+    rig.hold_at(8000)
     rig.write_hosts(3)
     (rig.path / "key").write_text("ab" * 32)
     for rank in range(3):
@@ -139,6 +148,7 @@ def test_a_checkpoint_of_three_hosts_has_what_was_on_its_way_between_them(rig):
 
     until(complete, "all have a checkpoint")
     rig.kill_all()
+    rig.release()
     own = shutil.ignore_patterns("cluster.json", "placement.json", "reservations*", "live.json")
     for rank in range(3):
         folder = RunFolder(rig.path / "three" / f"host-{rank}")
@@ -163,9 +173,11 @@ def test_a_run_that_goes_on_after_its_window_keeps_its_speed_and_its_policys_err
     policy = "from swapchain.policies import swap_asap\ndef policy(view):\n    return swap_asap.policy(view)"
     (rig.path / "own.py").write_text(f"{policy} + [None] * (view.hops > 2 and view.random.random() < 0.1)\n")
     rig.do("sim", "scenario.toml", "--out", "sim", status=3)
+    rig.hold_at(2300)
     rig.start("run", "scenario.toml", "--out", rig.out, *OFTEN, "--speed", "0.2")
     until(lambda: kept(rig.out) > 400_000, "the window is over")
     rig.kill_all()
+    rig.release()
     (rig.path / "own.py").rename(rig.path / "as_it_was")
     (rig.path / "own.py").write_text(policy)
     assert "scenario's own code" in rig.do("run", "--resume", rig.out, status=2)
@@ -190,7 +202,12 @@ def test_a_checkpoint_that_cannot_be_written_costs_nothing_else(rig):
     assert "No checkpoint was saved: the disk is full" in rig.do(
         "sim", "--out", "full", "--checkpoint-s", "0.01"
     )
-    rig.do("run", "--out", rig.out, *OFTEN, "--speed", "2")
-    assert "No checkpoint was saved: the disk is full" in (rig.out / "host.log").read_text()
+    rig.hold_at(2300)
+    run, log = rig.start("run", "--out", rig.out, *OFTEN, "--speed", "2"), rig.out / "host.log"
+    until(
+        lambda: log.exists() and "No checkpoint was saved: the disk is full" in log.read_text(), "it says so"
+    )
+    rig.release()
+    rig.finish(run)
     for path in (rig.out, rig.path / "full"):
         assert_same(rig, path, rig.path / "sim")

@@ -128,10 +128,13 @@ def test_ctrl_c_ends_the_run_and_audits_it(rig):
 
 
 def test_the_run_finishes_without_its_launcher(rig):
-    launcher = rig.start("run", "--out", rig.out, "--speed", "0.1", *SHORT)
+    rig.hold_at(0)
+    launcher = rig.start("run", "--out", rig.out, *SHORT)
     until((rig.out / "cluster.json").exists, "the host has started")
     launcher.kill()
+    launcher.wait()
     assert not (rig.out / "summary.json").exists()
+    rig.release()
     rig.expect_no_processes()
     assert_clean(rig.summary())
 

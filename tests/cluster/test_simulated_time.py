@@ -7,7 +7,7 @@ from random import Random
 from time import sleep
 
 import pytest
-from cluster.rig import assert_clean
+from cluster.rig import NEVER_CONTINUE_A_STOPPED_NODE, assert_clean
 
 from swapchain.client import Opened, Refusal, connect
 from swapchain.cluster.clock import timekeeper
@@ -185,9 +185,12 @@ def test_idle_neighbours_never_bring_the_others_to_a_halt():
 
 def test_time_does_not_race_to_the_end_while_a_node_is_stopped(rig):
     """Without its relay a line is idle, so the others could run through any length of time at once."""
+    rig.run_first(NEVER_CONTINUE_A_STOPPED_NODE)
+    rig.hold_at(3000)
     launcher = rig.start("run", "line8", "--out", rig.out, "--speed", "1", "--set", "duration_ms=4000")
     pid = rig.first_delivery()["r4"]
     os.kill(pid, signal.SIGSTOP)
+    rig.release()
     rig.wait_for(lambda status: status["waiting_for"] == "faults to end", "the drain waits for it")
     os.kill(pid, signal.SIGCONT)
     assert "Do not trust the rates" in rig.finish(launcher)
