@@ -17,10 +17,8 @@ _LEFT_OVER: Final = 4  # base timeouts for which bookings and circuits may outla
 def refusals_when_idle(history: History, network: Network, requests: Rows) -> Iterator[str]:
     """Some other request must have been open while the refused one waited, or just before.
 
-    A loss or a fault may keep a site from learning that the route is idle, or that a request has ended.
+    A fault may keep a site from learning that a request has ended.
     """
-    if history.scenario.channel.loss:
-        return
     refused = requests["outcome"] == REFUSED
     others = requests[~refused]
     ends = np.where(others["ended"] < 0, NEVER, others["ended"])

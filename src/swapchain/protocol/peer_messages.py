@@ -125,14 +125,17 @@ class Surcharge(PeerMessage):
 
 @mypyc_attr(acyclic=True)
 class IdleCheck(PeerMessage):
-    """Goes along a route to the peer and back, as a suspect message. A busy node drops it."""
+    """Goes along a route to the peer and back, as a suspect message. A busy node marks it.
 
-    def __init__(self, peer: int) -> None:
-        self.peer = peer
+    If the two sites have no request open, whatever is still booked between them is left over, and makes no node busy.
+    """
+
+    def __init__(self, peer: int, none_open: bool, busy: bool) -> None:
+        self.peer, self.none_open, self.busy = peer, none_open, busy
 
     def write(self, out: BytesWriter) -> None:
         out.append(_IDLE_CHECK)
-        write_i64_le(out, self.peer)
+        write_i64_le(out, self.peer << 2 | int(self.none_open) << 1 | int(self.busy))
 
 
 def encode_peer_message(message: PeerMessage) -> bytes:
@@ -145,12 +148,13 @@ def is_strict_confirm(routed: Routed) -> bool:
     return _is_of_kind(routed, _CONFIRM) and read_i64_le(routed.body, 2 * routed.last + 11) & _STRICT != 0
 
 
-def is_idle_check(routed: Routed) -> bool:
-    return _is_of_kind(routed, _IDLE_CHECK)
+def idle_check_in(routed: Routed) -> IdleCheck | None:
+    check = decode_short_message(routed.payload) if _is_of_kind(routed, _IDLE_CHECK) else None
+    return check if isinstance(check, IdleCheck) else None
 
 
 def _is_of_kind(routed: Routed, kind: i64) -> bool:
-    """With that flag, all that a relay reads of the messages that it carries."""
+    """With that flag and the idle checks, all that a relay reads of the messages that it carries."""
     at = 2 * routed.last + 2
     return at < len(routed.body) and i64(read_i8(routed.body, at)) == kind
 
@@ -173,7 +177,8 @@ def decode_short_message(data: bytes) -> PeerMessage:
     if kind == _SURCHARGE:
         return Surcharge(number_at(data, 0))
     if kind == _IDLE_CHECK:
-        return IdleCheck(number_at(data, 0))
+        head = number_at(data, 0)
+        return IdleCheck(head >> 2, head & 2 != 0, head & 1 != 0)
     if kind == _POLL:
         return Poll()
     if kind == _WATERMARK:

@@ -233,7 +233,7 @@ class Endpoint(RelayNode):
         elif isinstance(message, LinkDown) and message.recovered:
             self.report_link_up(now, message.path)
         elif isinstance(message, IdleCheck):
-            self.peer_state(message.peer).admission.on_idle(now)
+            self.peer_state(message.peer).admission.on_checked(now, message.busy)
             self.peer_state(message.peer).mark_dirty()
         elif isinstance(message, Surcharge):
             self.scheduler.prices.hear(now, sender, message.thousandths / 1000)
@@ -388,7 +388,7 @@ class Endpoint(RelayNode):
             else:
                 self._enter(now, peer_state, route_set, applicant)
         if (route := admission.route_to_check(now)) is not None:
-            check = encode_peer_message(IdleCheck(peer_state.peer))
+            check = encode_peer_message(IdleCheck(peer_state.peer, not peer_state.jobs, False))
             self.forward(now, route_along(route.nodes + route.nodes[-2::-1], check, suspect=True))
         self._context.runtime.set_timer_by(peer_state, admission.next_deadline())
 

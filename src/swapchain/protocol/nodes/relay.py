@@ -30,7 +30,7 @@ from swapchain.protocol.messages import (
     route_along,
 )
 from swapchain.protocol.node_plan import NodePlan
-from swapchain.protocol.peer_messages import is_idle_check
+from swapchain.protocol.peer_messages import IdleCheck, encode_peer_message, idle_check_in
 from swapchain.protocol.route_place import RoutePlace
 from swapchain.protocol.routing.failover import report_link_down
 from swapchain.protocol.routing.pricing import OwnPrice
@@ -147,9 +147,10 @@ class RelayNode:
     def forward(self, now: int, routed: Routed) -> None:
         """Send a routed message one hop on. A link that seems down is still tried."""
         port = self._context.ports[routed.node(routed.place + 1)]
-        if routed.suspect and is_idle_check(routed):
-            if not self._busy(now):  # it reports no broken link, since its path turns at a site
-                port.send(routed.passed_on())
+        if routed.suspect and (check := idle_check_in(routed)) is not None:
+            port.send(
+                self._marked(now, routed, check)
+            )  # it reports no broken link, since its path turns at a site
             return
         if routed.suspect:
             monitor = self._context.monitors[port.neighbour]
@@ -168,9 +169,16 @@ class RelayNode:
     def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
         report_link_down(self._context, path, recovered=True)
 
-    def _busy(self, now: int) -> bool:
-        share = self._context.calendar.booked_share(now, now + self.network.base_timeout)
-        return share > _BUSY or any([not circuit.closed for circuit in self.circuits.unordered()])
+    def _marked(self, now: int, routed: Routed, check: IdleCheck) -> Routed:
+        if check.busy:
+            return routed.passed_on()
+        places: list[RoutePlace] = [each.plan for each in self.circuits.unordered() if not each.closed]
+        if self._context.calendar.booked_share(now, now + self.network.base_timeout) > _BUSY:
+            places += [role.node_plan for role in self.roles.unordered() if not role.over]
+        path = tuple([int(routed.node(place)) for place in range(routed.last + 1)])
+        ends = {path[0], check.peer}
+        check.busy = any(not check.none_open or {each.nodes[0], each.nodes[-1]} != ends for each in places)
+        return route_along(path, encode_peer_message(check), suspect=True, place=routed.place + 1)
 
     def _live_role(self, chain: i64) -> ChainRole | None:
         role = self.roles.get(chain)

@@ -5,7 +5,8 @@ for which its client has been kept out. So the longest kept out go first, among 
 
 A forecast can only be corrected by trying. So when the site has next to nothing in the ledger, a request enters
 whatever its forecast: a *trial*. If requests still come too late, there are pauses between trials. During a pause the
-site checks whether the route has become idle, and if it has, forgets all that it has learned.
+site checks whether the route has become idle, and if it has, forgets all that it has learned. A pause alone refuses
+nobody: that takes a check that came back busy.
 """
 
 from typing import Final
@@ -74,6 +75,7 @@ class Admission:
         self._gave_up = -NEVER  # when a request last waited in vain
         self._turn = 0.0  # for how long the clients that entered lately had been kept out
         self._found_idle = -NEVER
+        self._found_busy = -NEVER
         self._checked = -NEVER  # whether the route is idle
         self._queue_seen = -NEVER  # when the route last had a standing queue
 
@@ -148,7 +150,10 @@ class Admission:
         self._checked = now
         return self.waiting.longest_kept_out().route
 
-    def on_idle(self, now: int) -> None:
+    def on_checked(self, now: int, busy: bool) -> None:
+        if busy:
+            self._found_busy = now
+            return
         self.forecast.reset()
         self._caution, self._pause, self._checked = 1.0, 0.0, -NEVER
         self._found_idle = now
@@ -187,9 +192,14 @@ class Admission:
         return True
 
     def next_admitted(self, now: int) -> Applicant | None:
-        if self.waiting is None or not self._admits(now, first := self.waiting.longest_kept_out()):
+        waiting = self.waiting
+        if waiting is None:
             return None
-        return self._remove(self.waiting, first)
+        if self._admits(now, first := waiting.longest_kept_out()):
+            return self._remove(waiting, first)
+        first = waiting.first_to_give_up()
+        unanswered = now >= first.gives_up and self._paused(first) and not self._saw_load(first)
+        return self._remove(waiting, first) if unanswered else None
 
     def next_refused(self, now: int) -> Applicant | None:
         """One that has waited in vain, or whose turn for a trial has come too late. Ask `next_admitted` first."""
@@ -250,7 +260,13 @@ class Admission:
             return self._mine < _MOST_ENDLESS
         # Neither the wait for a check counts against it, nor the time that it was with a site that crashed.
         waited = now - applicant.came - (_two_checks(applicant) if now == self._found_idle else 0)
-        return now >= self._trial_from(applicant) and waited <= _FRESH * allowed
+        return now >= self._trial_from(applicant) and (
+            waited <= _FRESH * allowed or not self._saw_load(applicant)
+        )
+
+    def _saw_load(self, applicant: Applicant) -> bool:
+        """Since it came. A check that is lost or late shows nothing."""
+        return max(self._found_busy, self._last_end) > applicant.came
 
     def _limit(self, applicant: Applicant) -> float:
         quiet = _CHAIN_TIMES * applicant.chain_time + (applicant.pairs - 1) * self.forecast.gap()
@@ -305,7 +321,7 @@ def _between_checks(applicant: Applicant) -> int:
 
 
 def _two_checks(applicant: Applicant) -> int:
-    """Until the second has come back. The first may find what the last request has left on the route."""
+    """Until the second has come back. The first may be lost."""
     return _between_checks(applicant) + applicant.chain_time
 
 
