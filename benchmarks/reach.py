@@ -55,7 +55,7 @@ def count(scenario):
             clients["keep"] += row.clients
             clients["confirmed"] += row.clients * any(p.table.grade == CONFIRMED for p in offer.plans)
             for name, needed in needs.items():
-                clients[f"out of reach for {name}"] += row.clients * int(needed >= network.lifetime)
+                clients[f"out of reach for {name}"] += row.clients * int(needed >= network.lifetimes[ask.src])
     return clients
 
 

@@ -4,15 +4,17 @@ A pair is a mixture of the four Bell states. It is held as three Pauli eigenvalu
 the error rate in its basis. Independent errors multiply them. docs/physics.md has the formulas.
 """
 
-from math import exp, inf, log
+from math import ceil, exp, floor, inf, log
 from typing import Final
 
-from mypy_extensions import i64, mypyc_attr
+from mypy_extensions import mypyc_attr
 
-ANY_STORAGE: Final = float(1 << 50)
+from swapchain.formats.scenario_model import Hardware
+
+_LONGEST: Final = float(1 << 55)
 
 
-@mypyc_attr(acyclic=True)
+@mypyc_attr(acyclic=True, free_list_len=1)
 class PairState:
     """A pair, or the error that some step adds to one."""
 
@@ -66,7 +68,7 @@ class NodeNoise:
     def storage(self, time: float) -> PairState:
         """The error of keeping one half for so long."""
         across = exp(-time / self.t2)
-        return PairState(across, across, exp(-time / self.t1))
+        return PairState(across, across, across if self.t1 == self.t2 else exp(-time / self.t1))
 
     def decay_rate(self, state: PairState) -> float:
         """The share of this pair's Werner value that a half here starts to lose in a microsecond."""
@@ -74,6 +76,12 @@ class NodeNoise:
         if self.t1 == self.t2 or total <= 0:
             return 1 / self.t2
         return ((state.x + state.y) / self.t2 + state.z / self.t1) / total
+
+
+def noise_of(hardware: Hardware) -> NodeNoise:
+    t1, t2 = hardware.memory_times_ms()
+    chances = float(hardware.swap_success), float(hardware.swap_error), float(hardware.readout_error)
+    return NodeNoise(t1 * 1000.0, t2 * 1000.0, *chances)
 
 
 def swapped(parts: list[PairState], relays: list[NodeNoise]) -> PairState:
@@ -130,6 +138,18 @@ class RouteNoise:
             self._rounding = len(nodes) + 2.0
         self.ends: Final = self.weights[0] + self.weights[-1]
 
+    def mean_weight(self) -> float:
+        return sum(self.weights) / len(self.weights)
+
+    def decay_rate(self) -> float:
+        """That of a half at an average node."""
+        return NodeNoise(self._t1, self._t2).decay_rate(self.state) * self.mean_weight()
+
+    def kept_until(self, stored: int, now: int, clock_error: int) -> float:
+        """A kept pair's storage. `stored` counts each end's half as minus its load time, by that end's clock."""
+        worse = max(self.weights[0], self.weights[-1])
+        return stored + self.ends * now + worse * 2 * clock_error
+
     def werner(self, stored: float) -> float:
         return self._werner(self.state, stored)
 
@@ -139,6 +159,16 @@ class RouteNoise:
     def segment_fidelity(self, segment: PairState, stored: float) -> float:
         """An estimate, for a part of the route."""
         return fidelity_of(self._werner(segment, stored))
+
+    def last_use(self, spare: int, place: int, loaded: int, far: int, far_loaded: int) -> int:
+        """When a segment's two halves have used up so much storage. `far` is -1 if that half has been measured."""
+        far_weight = self.weights[far] if far >= 0 else 0.0
+        spare -= weighed(loaded - far_loaded, far_weight)
+        return loaded + unweighed(spare, self.weights[place] + far_weight)
+
+    def ends_loaded(self, first: int, last: int) -> int:
+        """What the two ends' kept halves add to `stored`, if they were loaded at these times."""
+        return weighed(-first, self.weights[0]) + weighed(-last, self.weights[-1])
 
     def decay(self, stored: float) -> float:
         """The share of the Werner value that so much storage leaves."""
@@ -175,10 +205,11 @@ class RouteNoise:
         return ((state.x + state.y) * across + state.z * along) / 3
 
 
-def weighed(time: i64, weight: float) -> i64:
+def weighed(time: int, weight: float) -> int:
     """A node's storage time as a lease counts it, rounded up. The time may be negative."""
-    if weight == 1:
-        return time
-    exact = float(time) * weight
-    whole = i64(exact)
-    return whole + 1 if float(whole) < exact else whole
+    return time if weight == 1 else ceil(time * weight)
+
+
+def unweighed(stored: int, weight: float) -> int:
+    """The time that so much storage allows at this weight, rounded down."""
+    return floor(max(min(stored / weight, _LONGEST), -_LONGEST))

@@ -51,8 +51,8 @@ def test_storage_counts_and_the_error_rate_is_pooled(tmp_path):
 def test_a_pair_of_unknown_fidelity_gives_no_key():
     pairs = np.zeros(3, PAIR)
     pairs["ends"], pairs["fidelity"] = [(1, 2), (2, 1), (1, 2)], [1, 0.94, np.nan]
-    assert secret_bits(errors_of(pairs)) == pytest.approx(2 * secret_share(0.02))
-    assert secret_bits(errors_of(pairs[:0])) == 0
+    assert secret_bits(errors_of(pairs), np.ones(3)) == pytest.approx(2 * secret_share(0.02))
+    assert secret_bits(errors_of(pairs[:0]), np.ones(3)) == 0
 
 
 def test_a_sweep_has_the_key_rate():

@@ -49,7 +49,7 @@ GUARDS = {
     "an end measures only a fresh half": seen(
         "a_circuit_measures_no_faded_half",
         CircuitEnd.on_linked,
-        "now - half.start >= self.context.network.lifetime",
+        "now - half.start >= self.plan.lifetime",
         "False",
     ),
     "a lost segment frees no committed half": seen(

@@ -77,11 +77,11 @@ def test_no_delay_takes_a_pair_below_its_minimum(kind, order, scheduler, tmp_pat
 @pytest.mark.parametrize("need", [KEEP, MEASURE])
 def test_what_the_nodes_may_store_adds_up_to_the_minimum(order, need):
     scenario = line([(2, 1), (1, 3), (1, 1)], [0.05, 0.3, 0.1], protocol={"order": order}, coherence_ms=80)
-    table = offer(scenario, need).plans[0].table
+    table, werner = offer(scenario, need).plans[0].table, ((4 * 0.99 - 1) / 3) ** 3
     stored = [planned_storage(table, place) + table.leeway for place in range(4)]
     if need is KEEP:
         stored[0], stored[3] = table.expires - table.loads[0], table.expires - table.loads[2]
-    assert 0.5 < (1 + 3 * table.werner * exp(-sum(stored) / 80_000)) / 4 < 0.5001
+    assert 0.5 < (1 + 3 * werner * exp(-sum(stored) / 80_000)) / 4 < 0.5001
 
 
 def utility_per_cost(scenario, need):

@@ -7,6 +7,7 @@ from typing import Final, TypeVar
 import numpy as np
 import rustworkx
 
+from swapchain.audit.noise import Noise
 from swapchain.audit.rows import NEVER, RowIndex, Rows
 from swapchain.audit.traces import TraceState
 from swapchain.formats.entries import ID_NODES
@@ -49,10 +50,11 @@ class RunContext:
                 self._disk_losses.setdefault(node, []).append(event.time)
         self.names = [node.name for node in scenario.nodes]
         self.endpoint = np.array([node.endpoint for node in scenario.nodes])
-        self.clock_error = micros(scenario.hardware.clock_error_ms)
-        self.fade = micros(scenario.hardware.fade_ms + scenario.hardware.fade_spread_ms)
-        self.attempt = micros(scenario.hardware.attempt_ms)
-        self.coherence = scenario.hardware.coherence_ms * 1000
+        kinds = set(scenario.node_hardware())  # these three are the most that any node has
+        self.clock_error = micros(max(hardware.clock_error_ms for hardware in kinds))
+        self.fade = micros(max(hardware.fade_ms + hardware.fade_spread_ms for hardware in kinds))
+        self.disk = micros(max(hardware.disk_ms for hardware in kinds))
+        self.noise = Noise(scenario)
         self.live = self.facts is None and in_use(folder)
         self.drained = self.facts is not None and not self.facts.interrupted
 
@@ -61,7 +63,7 @@ class RunContext:
         self._here = np.array([(link.a, link.b) for link in links], np.int64).ravel()
         self._there = np.array([(link.b, link.a) for link in links], np.int64).ravel()
         self.delay_in = np.array([(micros(k.delay_ba_ms), micros(k.delay_ab_ms)) for k in links]).ravel()
-        self.werner = np.repeat([(4 * link.fidelity - 1) / 3 for link in links], 2)
+        self.ticks = np.repeat([link.tick(scenario.hardware) for link in links], 2).astype(np.int64)
         keys = self._here * ID_NODES + self._there
         self._side_index, self._sides = RowIndex(np.sort(keys)), np.append(np.argsort(keys), -1)
         self._parts: dict[frozenset[int], list[set[int]]] = {}

@@ -61,8 +61,11 @@ END: Final = np.dtype(
         ("bit", "u1"),
         ("ceiling", "<f8"),  # the highest fidelity that this end could honestly claim
         ("fidelity", "<f8"),
+        ("bias_x", "<f4"),  # as in `PAIR`
+        ("bias_z", "<f4"),
     ]
 )
+BIAS_BYTES: Final = 8
 JOINED: Final = 1  # if not, it was reported already, as a violation or as unchecked
 UNKNOWN_THERE: Final = 2  # the other end of a circuit's pair is not known to have learnt its identity
 
@@ -151,6 +154,8 @@ PAIR: Final = np.dtype(
         ("expiry", "<i8"),
         ("delivered", "<i8"),  # when its entry was on both disks
         ("fidelity", "<f8"),  # true, once both halves were used; NaN if a trace is missing
+        ("bias_x", "<f4"),  # its error rate in X, less the 2 (1 - F) / 3 of a Werner pair
+        ("bias_z", "<f4"),
         ("claimed", "<f8"),  # in the ledger; NaN unless delivered
         ("correction", "u1"),
         ("bases", "u1", 2),  # 0 where the half was not measured

@@ -192,7 +192,9 @@ def summarise(
         delivered_per_sim_s=rate if start < stop else None,
         delivered_per_wall_s=rate * facts.speed if start < stop else None,
         pairs_per_sim_s=pair_rate if start < stop else None,
-        secret_bits_per_sim_s=secret_bits(totals.errors) / seconds if start < stop else None,
+        secret_bits_per_sim_s=secret_bits(totals.errors, context.noise.readout) / seconds
+        if start < stop
+        else None,
         wait_ms=wait_ms,
         wait_at_least=wait_at_least,
         expired_share=expired_share,

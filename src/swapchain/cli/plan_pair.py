@@ -114,16 +114,21 @@ def _facts(network: Network, offer: PlanSet, plan: Plan) -> Table:
         "Opens", f"at {ms(plan.table.opens)} ms; the booking leaves {ms(plan.lead)} ms before the first load"
     )
     if offer.plans:
-        swaps = network.swap_success ** (len(nodes) - 2)
+        swaps = network.swap_chance(nodes[1:-1])
         facts.add_row(
             "Chance", f"{plan.chance:.3g} a chain: {plan.linked:.3g} for the links, {swaps:.3g} for the swaps"
         )
         facts.add_row("Estimate", expected(estimate(network, offer)))
     decimals = decimals_to_tell_apart(plan.fidelity, plan.requirements.min_fidelity, 3)
-    links = (1 + 3 * plan.table.werner) / 4
+    links = plan.noise.state.fidelity()
+    fresh = (
+        "the links alone"
+        if all(network.noise[relay].swap.y == 1 for relay in nodes[1:-1])
+        else "links and swaps"
+    )
     facts.add_row(
         "Fidelity",
-        f"{plan.fidelity:.{decimals}f} at the lowest; the links alone would give {links:.{decimals}f}",
+        f"{plan.fidelity:.{decimals}f} at the lowest; {fresh} would give {links:.{decimals}f}",
     )
     for other in offer.plans[1:]:
         dearer = other.cost_per_pair / plan.cost_per_pair - 1
@@ -147,7 +152,8 @@ def _timetable(network: Network, plan: Plan, timing: Timing) -> Table:
 
 def _budget(network: Network, plan: Plan, timing: Timing) -> Table:
     """Each end's half, from its first load until it fades."""
-    fade, nodes = micros(network.scenario.hardware.fade_ms), plan.table.nodes
+    scenario, sites = network.scenario, (plan.table.nodes[0], plan.table.nodes[-1])
+    fades = [micros(scenario.hardware.at(scenario.nodes[site]).fade_ms) for site in sites]
     heard = timing.opens - 2 * network.clock_error
     titles = [
         "Trying, until the last load",
@@ -158,13 +164,13 @@ def _budget(network: Network, plan: Plan, timing: Timing) -> Table:
         "Spare",
     ]
     ends = []
-    for load, ready, commit in zip(
-        (timing.loads[0], timing.loads[-1]), (timing.ready[0], timing.ready[-1]), timing.commits, strict=True
-    ):
-        uncertainty = 6 * network.clock_error + fade - network.lifetime
+    for end in (0, -1):
+        load, ready, commit, fade = timing.loads[end], timing.ready[end], timing.commits[end], fades[end]
+        uncertainty = 6 * network.clock_error + fade - network.lifetimes[sites[end]]
         spent = [ready - load, commit - ready, heard - commit, plan.table.hold, uncertainty]
         ends.append([*spent, fade - sum(spent) - 1])  # a half is given up just before it fades
-    table = columns(f"Where the {fade / 1000:g} ms go", network.names[nodes[0]], network.names[nodes[-1]])
+    lasting = " and ".join(f"{fade / 1000:g}" for fade in dict.fromkeys(fades))
+    table = columns(f"Where the {lasting} ms go", *[network.names[site] for site in sites])
     for title, *times in zip(titles, *ends, strict=True):
         table.add_row(title, *map(ms, times))
     return table

@@ -4,13 +4,16 @@ A node's number is its place in `Scenario.nodes`. Times here are simulated milli
 them; everything past this module counts whole microseconds (see `micros`).
 """
 
+from math import inf
 from typing import Final, Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 Kind = Literal["keep", "measure"]
 Commit = Literal["auto", "confirmed", "leased"]
 Scheduler = Literal["auto", "calendar", "greedy"]
+Purify = Literal["auto", "never"]
 SecondRoute = Literal["never", "leased", "always"]
 Action = Literal["kill", "pause", "wipe", "rollback", "partition", "cut", "slow"]
 Moment = Literal["after_swap", "between_commits", "mid_step", "mid_sync", "mid_reconcile"]
@@ -37,6 +40,23 @@ class Hardware(Struct, frozen=True, forbid_unknown_fields=True):
     attempt_ms: float = 0  # above 0, tries start only at its whole multiples
     attenuation_db_per_km: float = 0
     modes: int = 1
+    t1_ms: float | None = None  # either of these two takes the place of `coherence_ms`
+    t2_ms: float | None = None
+    swap_error: float = 0
+    readout_error: float = 0
+
+    def memory_times_ms(self) -> tuple[float, float]:
+        """T1 and T2. A memory with only T2 does not relax, and one with only T1 does nothing else."""
+        if self.t1_ms is None:
+            return (self.coherence_ms, self.coherence_ms) if self.t2_ms is None else (inf, self.t2_ms)
+        return self.t1_ms, 2 * self.t1_ms if self.t2_ms is None else self.t2_ms
+
+    def at(self, node: "Node") -> "Hardware":
+        """With the node's own values. Its own `coherence_ms` also replaces the scenario's T1 and T2."""
+        if not node.hardware:
+            return self
+        own = dict(node.hardware)
+        return replace(replace(self, t1_ms=None, t2_ms=None) if "coherence_ms" in own else self, **own)
 
 
 class Channel(Struct, frozen=True, forbid_unknown_fields=True):
@@ -54,6 +74,7 @@ class Protocol(Struct, frozen=True, forbid_unknown_fields=True):
     cutoff_ms: float | None = None  # None leaves it to the planner
     policy: str = ""  # "module:name", or empty for the one that `order` names
     route: str = ""  # "module:name", or empty for the planner's own choice
+    purify: Purify = "auto"
 
 
 class Load(Struct, frozen=True):
@@ -73,6 +94,7 @@ class Node(Struct, frozen=True):
     memories: int
     x_km: float | None = None
     y_km: float | None = None
+    hardware: tuple[tuple[str, float], ...] = ()  # the keys of `Hardware` for which it has values of its own
 
 
 class Optics(Struct, frozen=True):
@@ -93,6 +115,11 @@ class Link(Struct, frozen=True):
     fidelity: float
     km: float | None = None
     optics: Optics | None = None  # None if neither the link nor `[hardware]` has attenuation or several modes
+    attempt_ms: float | None = None  # None follows `Hardware`
+
+    def tick(self, hardware: Hardware) -> int:
+        """The time between two of its ticks, or 0 if its tries may start at any time."""
+        return micros(hardware.attempt_ms if self.attempt_ms is None else self.attempt_ms)
 
 
 class Ask(Struct, frozen=True):
@@ -157,3 +184,6 @@ class Scenario(Struct, frozen=True):
     # They stay put when the default is overridden; any other cell that equals its default follows it.
     pinned: tuple[tuple[str, tuple[int, ...]], ...] = ()
     measures_drain: bool = False  # a trace alone has set the duration, and its last requests count too
+
+    def node_hardware(self) -> list[Hardware]:
+        return [self.hardware.at(node) for node in self.nodes]

@@ -5,7 +5,7 @@ both sides of its link drew alike: the result of measuring X, and of measuring Z
 half that has faded, or never was one, gives bits of its own.
 """
 
-from math import exp, log, log1p
+from math import log, log1p
 from typing import Final
 
 from librt.vecs import vec
@@ -15,6 +15,7 @@ from swapchain.formats import records
 from swapchain.formats.scenario_model import Link, Scenario, micros
 from swapchain.hardware.rng import RANGE, hash32, hash_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
+from swapchain.noise import noise_of, werner_of
 
 # Each use of chance has its own salt.
 _BITS: Final = 1
@@ -25,6 +26,9 @@ _SWAP: Final = 6
 _BASIS: Final = 7
 _INPUT: Final = 8
 _GAP: Final = 9
+_PHASE: Final = 20
+_GATE: Final = 21
+_READOUT: Final = 22
 
 _LONGEST_GAP: Final = float(1 << 44)
 
@@ -43,7 +47,7 @@ class QuantumLink:
         self.name: i64 = low << 16 | high
         self.success: i64 = threshold(link.success)
         self.gain: float = -log1p(-link.success) if link.success < 1 else _LONGEST_GAP
-        self.werner = (4 * link.fidelity - 1) / 3 if me == low else 1.0  # noise strikes one side only
+        self.werner = werner_of(link.fidelity) if me == low else 1.0  # noise strikes one side only
 
 
 @mypyc_attr(acyclic=True)
@@ -81,14 +85,16 @@ class _Memory:
 
 class Device:
     def __init__(self, scenario: Scenario, me: i64, links: list[Link], trace: Trace) -> None:
-        hardware = scenario.hardware
+        hardware = scenario.hardware.at(scenario.nodes[me])
         self.swaps: i64 = 0
         self._me = me
         self._trace: Final = trace
         self._seed = seed_hash(scenario.seed)
         self._fade: i64 = micros(hardware.fade_ms)
         self._spread: i64 = micros(hardware.fade_spread_ms)
-        self._coherence = hardware.coherence_ms * 1000.0
+        self._noise: Final = noise_of(hardware)
+        self._swap_error: i64 = threshold(hardware.swap_error)
+        self._readout_error: i64 = threshold(hardware.readout_error)
         self._swap_success: i64 = threshold(hardware.swap_success)
         self.quantum_links = {link.a + link.b - me: QuantumLink(link, me) for link in links}
         self._memories: Final = vec[_Memory]([_Memory() for _ in range(scenario.nodes[me].memories)])
@@ -120,14 +126,16 @@ class Device:
 
     def swap(self, left: i64, right: i64, chain: i64) -> i64:
         """A Bell measurement of two halves. Returns its outcome, or -1 if it failed."""
-        worked = hash32(self._memories[left].own, _SWAP) < self._swap_success
-        outcome = self._consume(left) ^ self._consume(right)
+        own = self._memories[left].own
+        worked = hash32(own, _SWAP) < self._swap_success
+        outcome = self._consume(left) ^ self._consume(right) ^ self._gate(own) ^ self._misread(own, 3)
         self._trace.record(records.SWAP, chain, 0, left, right, 1 if worked else 0, outcome)
         self.swaps += 1
         return outcome if worked else i64(-1)
 
     def measure(self, memory: i64, chain: i64, basis: i64, follower: bool) -> i64:
         bit = parity(self._consume(memory) & basis) ^ (1 if follower and basis == _Y else 0)
+        bit ^= self._misread(self._memories[memory].own, 1)
         self._trace.record(records.MEASURE, chain, 0, memory, basis, 0, bit)
         return bit
 
@@ -137,7 +145,7 @@ class Device:
         state = hash32(self._memories[memory].own, _INPUT) & 3
         if parity(state & basis) != wanted:
             state ^= basis & -basis
-        outcome = self._consume(memory) ^ state
+        outcome = self._consume(memory) ^ state ^ self._misread(self._memories[memory].own, 3)
         self._trace.record(records.TELEPORT, chain, bit, memory, basis, 0, outcome)
         return outcome
 
@@ -154,6 +162,30 @@ class Device:
         half, now = self._memories[memory], self._trace.now
         alive = half.good and now < half.fades
         half.good = False
-        intact = half.werner * exp(float(half.loaded - now) / self._coherence) if alive else 0.0
-        bits = hash32(half.shared, _BITS) & 3
-        return bits if hash32(half.own, _NOISE) < i64(intact * RANGE) else bits ^ hash32(half.own, _PAULI) & 3
+        storage, werner = self._noise.storage(float(now - half.loaded)), half.werner if alive else 0.0
+        return hash32(half.shared, _BITS) & 3 ^ _error(half.own, werner * storage.x, werner * storage.z)
+
+    def _gate(self, own: i64) -> i64:
+        """The hidden bits that a swap or a purification step flips in the half with this hash."""
+        if not self._swap_error:
+            return 0
+        draw = hash32(own, _GATE)
+        return hash32(draw, _PAULI) & 3 if draw < self._swap_error else i64(0)
+
+    def _misread(self, own: i64, bits: i64) -> i64:
+        """Those of the measured bits, 1 or 3, that are read wrongly."""
+        if not self._readout_error:
+            return 0
+        draw = hash32(own, _READOUT)
+        return bits & (
+            i64(draw < self._readout_error) | i64(hash32(draw, _READOUT) < self._readout_error) << 1
+        )
+
+
+def _error(own: i64, across: float, along: float) -> i64:
+    """The hidden bits that are flipped by noise whose eigenvalues are `across` in X and Y, and `along` in Z."""
+    flips: i64 = 0 if hash32(own, _NOISE) < i64(along * RANGE) else hash32(own, _PAULI) & 3
+    if across == along or flips & 2:
+        return flips
+    # X and Y errors now have their chances. What is left is shared anew between a Z error and none.
+    return i64(hash32(own, _PHASE) < i64((1 + along - 2 * across) / (2 + 2 * along) * RANGE))

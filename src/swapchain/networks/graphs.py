@@ -183,8 +183,8 @@ class _Builder:
     def _node(self, name: str, memories: float | None) -> Node:
         endpoint = _role(self.topology.nodes[name]) == "endpoint"
         usual = self.hardware.endpoint_memories if endpoint else self.hardware.relay_memories
-        place = (round(km, 1) for km in self.topology.places.get(name, ()))
-        return Node(name, endpoint, int(memories or usual), *place)
+        x_km, y_km = [round(km, 1) for km in self.topology.places.get(name, ())] or (None, None)
+        return Node(name, endpoint, int(memories or usual), x_km, y_km)
 
     def _link(self, a: int, b: int, values: EdgeValues) -> Link:
         success = values.success or self.hardware.link_success

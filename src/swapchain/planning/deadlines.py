@@ -22,7 +22,8 @@ def too_soon(network: Network, offer: PlanSet, plans: list[Plan], allowed: int) 
     for circuits in offer.circuits:
         table = circuits.plan(1).table
         times.append(table.lead + network.crossing(table.nodes) + table.hold)
-    least = min(times) + network.disk + last_moments(network)
+    nodes = offer.plans[0].table.nodes
+    least = min(times) + max(network.disks[nodes[0]], network.disks[nodes[-1]]) + last_moments(network)
     deadline = f"and the deadline allows {allowed / 1000:,.2f} ms"
     if offer.plans[0].chance < HOPELESS and allowed * (rate := offer.rough_rate(network)) < HOPELESS:
         mean = min(1 / rate if rate else inf, 1e303) / 1000

@@ -1,10 +1,11 @@
 """What every node knows in advance: the map, and the bounds on the hardware. Times are microseconds."""
 
-from math import log
+from math import lcm, log, prod
 from statistics import median_low
 from typing import Final
 
 from swapchain.formats.scenario_model import Link, Scenario, micros
+from swapchain.noise import RouteNoise, noise_of, swapped, werner_pair
 from swapchain.planning.prices import Prices
 
 Path = tuple[int, ...]
@@ -13,14 +14,15 @@ Avoid = frozenset[tuple[int, int]]  # (a, b): a cannot reach its neighbour b
 # A pair's utility is its Werner value to this power. The square is near the concurrence, 2F - 1, of an
 # entangled pair, and unlike the concurrence it multiplies along a route.
 UTILITY_EXPONENT: Final = 2
+WRITE_GAP: Final = 3  # an endpoint groups its writes, and starts one at most once in so many writes' time
 
 
 class DirectedLink:
     """A link, seen from one of its nodes."""
 
     def __init__(
-        self, near: int, far: int, out: int, back: int, link: Link, near_price: float, far_price: float
-    ) -> None:
+        self, near: int, far: int, out: int, back: int, link: Link, tick: int, near_price: float, far_price: float
+    ) -> None:  # fmt: skip
         self.near = near
         self.far = far
         self.out = out
@@ -28,7 +30,8 @@ class DirectedLink:
         self.success = float(link.success)
         # Each try divides the chance that all have failed by e to this power.
         self.gain = max(-log(max(1.0 - self.success, 1e-18)), 1e-12)
-        self.werner = (4 * link.fidelity - 1) / 3
+        self.state = werner_pair(link.fidelity)
+        self.tick = tick  # between two ticks; 0 if its tries may start at any time
         self.link = link
         # What one memory's time costs at each node: without `Prices`, its share of all that node's memories.
         self.near_price = near_price
@@ -36,12 +39,16 @@ class DirectedLink:
 
     def priced(self, prices: Prices) -> "DirectedLink":
         near, far = self.near_price * prices.of(self.near), self.far_price * prices.of(self.far)
-        return DirectedLink(self.near, self.far, self.out, self.back, self.link, near, far)
+        return DirectedLink(self.near, self.far, self.out, self.back, self.link, self.tick, near, far)
+
+    def on_tick(self, time: int) -> int:
+        """The first time from this one on at which a try may start."""
+        return time + -time % self.tick if self.tick else time
 
 
 class Network:
     def __init__(self, scenario: Scenario) -> None:
-        hardware = scenario.hardware
+        hardware = scenario.node_hardware()
         self.scenario = scenario
         self.greedy: bool = scenario.protocol.scheduler == "greedy"
         self.names = [node.name for node in scenario.nodes]
@@ -52,25 +59,32 @@ class Network:
         for link in scenario.links:
             ab, ba = micros(link.delay_ab_ms), micros(link.delay_ba_ms)
             a, b = 1 / max(self.memories[link.a], 1), 1 / max(self.memories[link.b], 1)
-            self.spans[link.a][link.b] = DirectedLink(link.a, link.b, ab, ba, link, a, b)
-            self.spans[link.b][link.a] = DirectedLink(link.b, link.a, ba, ab, link, b, a)
+            tick = link.tick(scenario.hardware)
+            self.spans[link.a][link.b] = DirectedLink(link.a, link.b, ab, ba, link, tick, a, b)
+            self.spans[link.b][link.a] = DirectedLink(link.b, link.a, ba, ab, link, tick, b, a)
 
-        self.swap_success = float(hardware.swap_success)
-        self.coherence = hardware.coherence_ms * 1000.0
-        # What a microsecond more in one memory takes from the logarithm of a pair's utility.
-        self.storage_loss = UTILITY_EXPONENT / self.coherence
-        self.clock_error = micros(hardware.clock_error_ms)
-        self.attempt: int = micros(hardware.attempt_ms)  # between two ticks; 0 if tries may start at any time
+        kinds = {kind: noise_of(kind) for kind in hardware}
+        self.noise = [kinds[kind] for kind in hardware]
+        self.clock_error = max([micros(kind.clock_error_ms) for kind in kinds])  # of the worst clock
+        # Between two times at which every link has a tick; 0 if all tries may start at any time.
+        ticks = {span.tick for spans in self.spans for span in spans.values() if span.tick}
+        self.attempt: int = lcm(*ticks) if ticks else 0
         self.jitter = micros(scenario.channel.jitter_ms)
-        self.disk = micros(hardware.disk_ms)
-        self.lifetime = micros(hardware.fade_ms) - micros(hardware.fade_spread_ms)  # no half fades sooner
+        self.disks = [micros(kind.disk_ms) for kind in hardware]
+        self.disk = max([self.disks[site] for site in self.endpoints] or self.disks)  # the slowest
+        # No half at that node fades sooner.
+        self.lifetimes = [micros(kind.fade_ms) - micros(kind.fade_spread_ms) for kind in hardware]
+        self.lifetime = min(self.lifetimes)
+        self.longest_keep = max([self.lifetimes[site] for site in self.endpoints] or [0])
+        self.longest_fade = max([micros(kind.fade_ms + kind.fade_spread_ms) for kind in kinds])
+        fade = max([micros(kind.fade_ms) for kind in kinds])
 
         delays = [span.out for spans in self.spans for span in spans.values() if span.out]
         typical = median_low(delays) if delays else max(self.jitter, self.clock_error)
         # The protocol's own timers are fractions and multiples of this: how long a chain can usefully last.
-        self.base_timeout = _base_timeout(micros(hardware.fade_ms), max(typical, self.attempt))
+        self.base_timeout = _base_timeout(fade, max(typical, self.attempt))
         # Messages do not wait for a tick, so what is allowed for them stays well within one.
-        self.message_timeout = max(_base_timeout(micros(hardware.fade_ms), typical), self.base_timeout // 16)
+        self.message_timeout = max(_base_timeout(fade, typical), self.base_timeout // 16)
         self.late_after = self.message_timeout // 10  # how late a message may be before it counts as lost
         self.margin = self.message_timeout // 50  # slack that a timetable leaves for a host that runs late
         # The calendar's unit. Chains start on the edges of slots, and so on ticks.
@@ -82,15 +96,29 @@ class Network:
             )
         # How far a window may run past its hold. A lost message keeps a half until then, and memories may last seconds.
         self.longest_tail = max(100_000, self.base_timeout)
-        self.commit_gap = 3 * self.disk  # an endpoint groups its writes, and starts one at most this often
+        self.commit_gap = WRITE_GAP * self.disk
 
     def on_tick(self, time: int) -> int:
-        """The first time from this one on at which a try may start."""
+        """The first time from this one on at which a try may start on every link."""
         return time + -time % self.attempt if self.attempt else time
 
     def along(self, path: Path, prices: Prices | None = None) -> list[DirectedLink]:
         spans = [self.spans[path[i]][path[i + 1]] for i in range(len(path) - 1)]
         return spans if prices is None else [span.priced(prices) for span in spans]
+
+    def route_noise(self, path: Path) -> RouteNoise:
+        nodes = [self.noise[node] for node in path]
+        return RouteNoise(swapped([span.state for span in self.along(path)], nodes[1:-1]), nodes)
+
+    def swap_chance(self, relays: Path) -> float:
+        """That a swap works at each of these."""
+        return prod([self.noise[relay].swap_success for relay in relays], start=1.0)
+
+    def span_lifetime(self, span: DirectedLink) -> int:
+        return min(self.lifetimes[span.near], self.lifetimes[span.far])
+
+    def shortest_lifetime(self, path: Path) -> int:
+        return min([self.lifetimes[node] for node in path])
 
     def crossing(self, path: Path) -> int:
         """The longest that a message takes along a path."""

@@ -275,7 +275,9 @@ class Planner:
             if priced.fits:  # a plan's own costs are free of prices
                 spans = network.along(path)
                 hops = [Hop(network, spans[i], hop.rounds, hop.width) for i, hop in enumerate(priced.hops)]
-                plans.append(Plan(network, Timing(network, plan.requirements, hops, priced.schedule)))
+                plans.append(
+                    Plan(network, Timing(network, plan.requirements, priced.noise, hops, priced.schedule))
+                )
         return plans
 
     def search_for(self, path: Path, requirements: Requirements) -> TimetableSearch:
@@ -287,7 +289,7 @@ class Planner:
             return [MEASURED]
         if need.confirmed or self._commit == "confirmed":
             return [CONFIRMED]
-        hopeless = confirms[0] + confirms[1] + need.hold > self.network.lifetime
+        hopeless = confirms[0] + confirms[1] + need.hold > self.network.longest_keep
         return [LEASED] if self._commit == "leased" or hopeless else [CONFIRMED, LEASED]
 
     def _timings(self, paths: list[Path], requirements: Requirements) -> list[Timing]:

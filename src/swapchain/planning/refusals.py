@@ -18,7 +18,7 @@ def decimals_to_tell_apart(first: float, second: float, fewest: int) -> int:
 
 
 def too_far_note(network: Network, nearest: Plan) -> str:
-    needed, available = nearest.needed / 1000, network.lifetime / 1000
+    needed, available = nearest.needed / 1000, (nearest.needed + nearest.slack) / 1000
     decimals = decimals_to_tell_apart(needed, available, 1)
     return (
         f"{_best_route(network, nearest)} needs a memory to last {needed:.{decimals}f} ms, "
@@ -45,7 +45,7 @@ def no_circuit(network: Network, route: CircuitRoute) -> tuple[int, str]:
     if timing.slack >= max(timing.spare_storage / 2, 0.0):
         least = timing.requirements.min_fidelity
         return LOW_FIDELITY, f"{circuit} would store its halves for too long to give fidelity {least:g}"
-    needed, available = max(timing.needs) / 1000, network.lifetime / 1000
+    needed, available = timing.needed / 1000, (timing.needed + timing.slack) / 1000
     decimals = decimals_to_tell_apart(needed, available, 1)
     waits = " even if no segment waits for another" if timing.fits else ""
     return TOO_FAR, (

@@ -39,9 +39,9 @@ class Hop:
         )  # from the first load until the left node knows the result
         self.right: Final = last_load + self.forward
         self.chance: Final = link_chance(span, rounds * width)
-        self.attempt: Final = network.attempt
+        self.attempt: Final = span.tick
         # Memory time until the heralds, or the tick after them; at each node's price.
-        least = self.retrying + network.attempt
+        least = self.retrying + span.tick
         near = (width * max(self.left, least) + network.slot) * span.near_price
         self.cost: Final = near + (width * max(self.right, least) + network.slot) * span.far_price
         self.burden: Final = self.cost * (1 + _waste(network, span, width))
@@ -67,7 +67,7 @@ def circuit_hop(network: Network, span: DirectedLink) -> Hop:
         return Hop(network, span, 1, 1)
     # If tries worked more often than heralds come, each side could wait through all that the other makes.
     apart = int(2 * span.success * _period(network, span))
-    return Hop(network, span, 1, 1, network.on_tick(max(max(span.out, span.back) + network.jitter, apart, 1)))
+    return Hop(network, span, 1, 1, span.on_tick(max(max(span.out, span.back) + network.jitter, apart, 1)))
 
 
 def link_chance(span: DirectedLink, tries: int) -> float:
@@ -106,7 +106,7 @@ def choose_hop(
 ) -> Hop:
     """The best tries for one link of a chain that costs `chain_cost` in all. Rounds may add `longest`."""
     period = _period(network, span)
-    most = 1 + max(min(longest, network.lifetime - period), 0) // period
+    most = 1 + max(min(longest, network.span_lifetime(span) - period), 0) // period
     return choose_within(network, span, chain_cost, 1, most, storage_loss)
 
 
@@ -116,9 +116,7 @@ def choose_within(
     """The best width, and the best number of rounds within these bounds."""
     near, far = chain_cost / span.near_price, chain_cost / span.far_price
     margin = network.jitter + 2 * network.clock_error
-    first_round = (
-        max(span.back + margin, network.attempt) / near + max(span.out + margin, network.attempt) / far
-    )
+    first_round = max(span.back + margin, span.tick) / near + max(span.out + margin, span.tick) / far
     period = _period(network, span)
     rate = span.gain
     best, best_width, best_rounds = 1e300, 1, fewest
@@ -150,4 +148,4 @@ def _waste(network: Network, span: DirectedLink, width: int) -> float:
 def _period(network: Network, span: DirectedLink) -> int:
     """Another round waits until both sides know of the last."""
     herald = max(span.out, span.back) + network.jitter + 2 * network.clock_error
-    return network.on_tick(max(herald, 1)) if network.attempt else herald + 1
+    return span.on_tick(max(herald, 1)) if span.tick else herald + 1

@@ -38,7 +38,7 @@ class NodeContext:
         # An identity with an earlier stamp may have been known to, or made by, an earlier incarnation of this node.
         self.first_stamp = first_stamp(boot, network.clock_error)
         # A relay gives no lease. An end's old leases are over when their halves have faded; see also `RestartWait`.
-        hardware = network.scenario.hardware
+        hardware = network.scenario.hardware.at(network.scenario.nodes[me])
         longest = round((hardware.fade_ms + hardware.fade_spread_ms) * 1000)
         self.usable_from = (
             boot + longest + 2 * network.clock_error + 1 if boot and network.is_endpoint[me] else 0

@@ -11,7 +11,7 @@ from swapchain.planning.timetables.stays import (
     expected_stays,
     first_width,
     link_uses,
-    planned_storage,
+    most_storage,
 )
 from swapchain.planning.timetables.table import Timetable
 from swapchain.protocol.context import NodeContext
@@ -35,7 +35,7 @@ class LinkPlan:
         self.late: i64 = tries.late
         self.herald: i64 = use.herald
         self.timeout = self.herald + network.late_after
-        self.lifetime: i64 = network.lifetime
+        self.lifetime: i64 = network.lifetimes[context.me]
         # A `measure` pair's end leases the bit that it has measured, so it waits for the herald.
         self.may_ride: bool = place in (0, len(table.tries)) and table.grade != MEASURED
         self.commit_point: bool = place == table.commit_points[0 if link < place else 1]
@@ -55,9 +55,8 @@ class NodePlan(RoutePlace):
     def __init__(self, context: NodeContext, table: Timetable) -> None:
         place = table.nodes.index(context.me)
         uses = link_uses(context.network, table, place)
-        super().__init__(
-            context, table.nodes, table.lead, expected_stays(context.network, table, place, uses)
-        )
+        stays = expected_stays(context.network, table, place, uses)
+        super().__init__(context, table.nodes, table.lead, stays, context.network.route_noise(table.nodes))
         link_plans = [LinkPlan(context, table, place, use) for use in uses]
         self.upstream: Final = link_plans[0]
         self.downstream: Final = link_plans[-1]
@@ -84,9 +83,7 @@ class NodePlan(RoutePlace):
         )
         self.hold: int = table.hold
         self.expires: int = table.expires
-        self.werner: float = table.werner
-        # Halves that were stored for longer, added up, could leave the pair below the fidelity that was asked for.
-        self.most_stored = planned_storage(table, place) + table.leeway
+        self.most_stored = most_storage(table, place, self.storage_weight)
         # How long before the expiry the window closes. A measured half has no memory to outlast.
         self.closes_early: int = 0 if table.grade == MEASURED else context.network.clock_error
         # How long before the expiry a lease must pass a relay, to reach the further end while the window is open.

@@ -4,6 +4,7 @@ from typing import Final
 
 from mypy_extensions import i64
 
+from swapchain.noise import RouteNoise
 from swapchain.planning.timetables.stays import Stay
 from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
@@ -12,7 +13,9 @@ from swapchain.protocol.context import NodeContext
 class RoutePlace:
     """Node 0 is the end that books. Its booking leaves `lead` before the start."""
 
-    def __init__(self, context: NodeContext, nodes: tuple[int, ...], lead: int, stays: list[Stay]) -> None:
+    def __init__(
+        self, context: NodeContext, nodes: tuple[int, ...], lead: int, stays: list[Stay], noise: RouteNoise
+    ) -> None:
         network, place = context.network, nodes.index(context.me)
         self.demand: Final = MemoryDemand(context.slot, stays)
         self.previous: i64 = nodes[place - 1] if place else -1
@@ -20,11 +23,12 @@ class RoutePlace:
         self.last: bool = place == len(nodes) - 1
         self.next: i64 = -1 if self.last else nodes[place + 1]
         self.first_load: i64 = 0  # from the start
+        self.storage_weight: float = noise.weights[place]
         # What the table says of its pairs:
         self.grade: int = 0
         self.strict: bool = False
         self.hold: int = 0
-        self.werner: float = 1.0
+        self.noise: Final = noise
         self.place: int = place
         self.nodes: tuple[int, ...] = nodes
         # At an end: the route as it leads to the other end, and a message's delay along it.

@@ -5,9 +5,10 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
-from swapchain.formats.scenario_model import Fault, Link, Scenario
+from swapchain.formats.scenario_model import Fault, Link, Node, Scenario
 from swapchain.report.results import RunResults
 from swapchain.scenario.optics import COLUMNS, cells_of
+from swapchain.scenario.schema import NODE_KEYS
 
 SECTIONS: Final = ("hardware", "channel", "protocol", "load")
 _MOST_LISTED: Final = 4  # of a column's values
@@ -127,6 +128,8 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, Any]]]:
             row = msgspec.structs.asdict(struct)
             if "ask" in row:
                 row = msgspec.structs.asdict(row.pop("ask")) | row
+            if isinstance(struct, Node):
+                row |= dict.fromkeys(NODE_KEYS, _Default()) | dict(row.pop("hardware"))
             if isinstance(struct, Link):
                 del row["optics"]
                 row |= cells_of(struct, hardware)
@@ -138,8 +141,12 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, Any]]]:
         return table
 
     memories = (hardware.relay_memories, hardware.endpoint_memories)
-    link = {"success": hardware.link_success, "fidelity": hardware.link_fidelity}
-    link |= {"attenuation_db_per_km": hardware.attenuation_db_per_km, "modes": hardware.modes}
+    link: dict[str, Any] = {"success": hardware.link_success, "fidelity": hardware.link_fidelity}
+    link |= {
+        "attenuation_db_per_km": hardware.attenuation_db_per_km,
+        "modes": hardware.modes,
+        "attempt_ms": None,
+    }
     return {
         "nodes": rows(scenario.nodes, lambda node: {"memories": memories[node.endpoint]}),
         "links": rows(scenario.links, lambda _: link),

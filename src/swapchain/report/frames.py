@@ -39,6 +39,7 @@ def request_frame(scenario: Scenario, rows: pl.LazyFrame) -> pl.LazyFrame:
 
 
 def pair_frame(scenario: Scenario, rows: pl.LazyFrame) -> pl.LazyFrame:
+    error = (1 - pl.col("fidelity").fill_nan(None)) * (2 / 3)
     columns = {
         "pair": pl.col("chain"),
         "request": pl.col("request"),
@@ -54,6 +55,9 @@ def pair_frame(scenario: Scenario, rows: pl.LazyFrame) -> pl.LazyFrame:
         "position": pl.col("position"),
         "fidelity": pl.col("fidelity").fill_nan(None),
         "claimed_fidelity": pl.col("claimed").fill_nan(None),
+        "error_x": error + pl.col("bias_x"),
+        "error_y": error - pl.col("bias_x") - pl.col("bias_z"),
+        "error_z": error + pl.col("bias_z"),
         "one_sided": pl.col("one_sided"),
         "expiry_ms": pl.col("expiry") / 1000,
         "delivered_ms": pl.col("delivered") / 1000,

@@ -11,7 +11,7 @@ from mypy_extensions import i64
 from swapchain.files.space import NO_ROOM
 from swapchain.formats import records
 from swapchain.formats.entries import DISK_ERROR, DISK_FULL, Entry, Summary
-from swapchain.formats.scenario_model import Fault
+from swapchain.formats.scenario_model import Fault, micros
 from swapchain.hardware.device import Device
 from swapchain.hardware.rng import hash32, hash_wide, offset, seed_hash, threshold
 from swapchain.hardware.trace import Trace
@@ -96,7 +96,9 @@ class NodeRuntime(Runtime):
         seed = hash32(seed_hash(scenario.seed), me)
         self.me: Final[i64] = me
         self.now: i64 = boot
-        self.skew = offset(hash32(seed, _CLOCK), network.clock_error)
+        self.skew = offset(
+            hash32(seed, _CLOCK), micros(scenario.hardware.at(scenario.nodes[me]).clock_error_ms)
+        )
         self.messages: i64 = 0
         self.late_messages: i64 = 0
         self.trace: Final = trace
@@ -123,7 +125,9 @@ class NodeRuntime(Runtime):
 
     def make_endpoint(self, disk: Disk, site: SiteApplications) -> None:
         """An endpoint's runtime is given its disk and its clients before the first event."""
-        self._write = _Write(self, disk, self._planner.network.disk, self._planner.network.margin // 2)
+        self._write = _Write(
+            self, disk, self._planner.network.disks[self.me], self._planner.network.margin // 2
+        )
         self.site = site
         self.node = self._write.endpoint = Endpoint(self._context, self._planner, site)
         site.attach(self, self._write.endpoint)

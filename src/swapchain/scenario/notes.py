@@ -8,10 +8,10 @@ from typing import Final
 
 from msgspec import Struct
 
-from swapchain.formats.scenario_model import Scenario, micros
+from swapchain.formats.scenario_model import Hardware, Scenario, micros
 
 _TOLERANCE: Final = 0.01  # a time may change by this share without a note
-_EXACT: Final = ("coherence_ms",)  # never rounded
+_EXACT: Final = ("coherence_ms", "t1_ms", "t2_ms")  # never rounded
 
 
 @cache
@@ -27,6 +27,9 @@ def note_surprises(scenario: Scenario) -> None:
             f"duration_ms: is {scenario.duration_ms:g}, so the trace's last {late:,} requests run but are not "
             "measured; leave it out to measure them"
         )
+    hardware = scenario.hardware
+    if (hardware.t1_ms or hardware.t2_ms) and hardware.coherence_ms != Hardware().coherence_ms:
+        note("hardware.coherence_ms: has no effect, because t1_ms and t2_ms take its place")
     protocol = scenario.protocol
     for key, given in (("policy", protocol.policy), ("cutoff_ms", protocol.cutoff_ms is not None)):
         if given and protocol.scheduler == "calendar":
@@ -51,6 +54,9 @@ def _note_rounding(scenario: Scenario) -> None:
         for key in rows[0].__struct_fields__ if rows else ():
             if key.endswith("_ms") and key not in _EXACT:
                 _note_times(place + key, set(map(attrgetter(key), rows)))
+    own = [cell for node in scenario.nodes for cell in node.hardware]
+    for key in sorted({key for key, _ in own if key.endswith("_ms") and key not in _EXACT}):
+        _note_times(f"nodes: {key}", {value for column, value in own if column == key})
 
 
 def _note_times(place: str, times: set[float | None]) -> None:

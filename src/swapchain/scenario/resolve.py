@@ -4,7 +4,8 @@ Whatever involves more than one value is checked here.
 """
 
 from collections.abc import Iterable, Sequence
-from typing import Any, TypeVar
+from math import lcm
+from typing import Any, Final, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import asdict, astuple, replace
@@ -26,16 +27,20 @@ from swapchain.formats.scenario_model import (
 from swapchain.scenario.faults import FaultReader
 from swapchain.scenario.optics import optics_of
 from swapchain.scenario.rules import NodeName
-from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, MAX_MS, TOP
+from swapchain.scenario.schema import ASK, MAX_CLIENTS, MAX_FAULTS, MAX_MS, NODE_KEYS, TOP
 from swapchain.scenario.source import Source
 from swapchain.scenario.tables import Table, check_size
 
 T = TypeVar("T")
 S = TypeVar("S", bound=Struct)
 
+_MOST_TICKS: Final = 100  # of the slowest link, until all links have a tick at once
+
 
 def resolve(source: Source) -> Scenario:
     hardware, load = _section(source, "hardware", Hardware), _section(source, "load", Load)
+    if cause := _contradiction(hardware):
+        raise BadInput(f"{source.label}: hardware.{cause}")
     pinned: dict[str, tuple[int, ...]] = {}
     nodes = _nodes(_Rows(source, "nodes", pinned), hardware)
     name = NodeName(node.name for node in nodes)
@@ -56,7 +61,6 @@ def resolve(source: Source) -> Scenario:
     if "duration_ms" not in source.keys:
         scenario = with_default_duration(scenario)
     _check_less(source, "warmup_ms", scenario.warmup_ms, "duration_ms", scenario.duration_ms)
-    _check_less(source, "hardware.fade_spread_ms", hardware.fade_spread_ms, "fade_ms", hardware.fade_ms)
     return scenario
 
 
@@ -77,6 +81,16 @@ def _section(source: Source, name: str, kind: type[S]) -> S:
 def _check_less(source: Source, key: str, value: float, other: str, limit: float) -> None:
     if value >= limit:
         raise BadInput(f"{source.label}: {key}: must be less than {other}, {limit:g}, but is {value:g}")
+
+
+def _contradiction(hardware: Hardware) -> str:
+    """What is wrong with values that are each right by themselves, if anything."""
+    t1, t2 = hardware.memory_times_ms()
+    if hardware.fade_spread_ms >= hardware.fade_ms:
+        return f"fade_spread_ms: must be less than fade_ms, {hardware.fade_ms:g}, but is {hardware.fade_spread_ms:g}"
+    if t2 > 2 * t1:
+        return f"t2_ms: can be at most twice t1_ms, {t1:g}, because relaxation also dephases, but is {t2:g}"
+    return ""
 
 
 class _Rows:
@@ -129,12 +143,22 @@ def _nodes(rows: _Rows, hardware: Hardware) -> tuple[Node, ...]:
         raise rows.error(repeat[0], f"the node {names[repeat[0]]!r} is on line {repeat[1]} already")
     sites = [role == "endpoint" for role in rows.values("role")]
     usual = (hardware.endpoint_memories if site else hardware.relay_memories for site in sites)
-    nodes = list(
-        map(Node, names, sites, rows.filled("memories", usual), rows.values("x_km"), rows.values("y_km"))
-    )
+    own = [
+        tuple((key, value) for key, value in zip(NODE_KEYS, cells, strict=True) if value is not None)
+        for cells in zip(*map(rows.values, NODE_KEYS), strict=True)
+    ]
+    places = rows.values("x_km"), rows.values("y_km")
+    nodes = list(map(Node, names, sites, rows.filled("memories", usual), *places, own))
     for row, node in enumerate(nodes):
         if (node.x_km is None) != (node.y_km is None):
             raise rows.error(row, "has only one of x_km and y_km; give both or neither")
+        keys = {key for key, _ in node.hardware}
+        if "coherence_ms" in keys and (others := sorted(keys & {"t1_ms", "t2_ms"})):
+            raise rows.error(
+                row, f"has both coherence_ms and {others[0]}, which takes its place; give only one"
+            )
+        if keys and (cause := _contradiction(hardware.at(node))):
+            raise rows.error(row, cause)
     return rows.ordered(nodes, [(name.casefold(), name) for name in names])
 
 
@@ -149,9 +173,10 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware) -> tuple[Link, ...]:
         rows.values("km"),
         rows.filled_with("attenuation_db_per_km", hardware.attenuation_db_per_km),
         rows.filled_with("modes", hardware.modes),
+        rows.values("attempt_ms"),
     )
     links = []
-    for row, (a, b, there, back, success, fidelity, km, attenuation, modes) in enumerate(
+    for row, (a, b, there, back, success, fidelity, km, attenuation, modes, attempt) in enumerate(
         zip(*columns, strict=True)
     ):
         if a == b:
@@ -163,14 +188,27 @@ def _links(rows: _Rows, name: NodeName, hardware: Hardware) -> tuple[Link, ...]:
             )
         plain = not (attenuation or hardware.attenuation_db_per_km) and modes == hardware.modes == 1
         optics = None if plain else optics_of(success, attenuation, modes, km or 0)
-        rest = optics.success if optics else success, fidelity, km, optics
+        rest = optics.success if optics else success, fidelity, km, optics, attempt
         links.append(Link(a, b, there, back, *rest) if a < b else Link(b, a, back, there, *rest))
     ends = [(link.a, link.b) for link in links]
     if repeat := rows.first_repeat(ends):
         a, b = (rows.table.columns[end][repeat[0]] for end in "ab")
         cause = f"{a!r} and {b!r} are linked on line {repeat[1]} already; one row covers both directions"
         raise rows.error(repeat[0], cause)
+    _check_ticks(rows, [link.tick(hardware) for link in links])
     return rows.ordered(links, ends)
+
+
+def _check_ticks(rows: _Rows, ticks: list[int]) -> None:
+    """Chains and circuits start only when every link has a tick."""
+    common, most = 1, _MOST_TICKS * max(ticks, default=0)
+    for row, tick in enumerate(ticks):
+        if tick and (common := lcm(common, tick)) > most:
+            raise rows.error(
+                row,
+                f"attempt_ms: with {tick / 1000:g} here, the links share a tick only every {common / 1000:g} ms, and "
+                f"the limit is {_MOST_TICKS} times the longest attempt_ms; round them to multiples of each other",
+            )
 
 
 def _asks(rows: _Rows, name: NodeName, nodes: Sequence[Node], load: Load) -> list[Ask]:

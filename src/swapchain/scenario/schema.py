@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from typing import Any, NamedTuple, get_args
 
 from swapchain.errors import BadInput
-from swapchain.formats.scenario_model import Commit, Kind, Scheduler, SecondRoute
+from swapchain.formats.scenario_model import Commit, Kind, Purify, Scheduler, SecondRoute
 from swapchain.scenario.rules import Choice, Flag, Name, Number, OrAuto, Order, Plugin, Rule, Text, suggest
 
 MAX_NODES = 60_000  # node numbers are stored in 16 bits
@@ -22,6 +22,7 @@ SUCCESS = Number(0, 1, above=True)
 FIDELITY = Number(0.25, 1)  # 0.25 is the fully mixed state
 ATTENUATION = Number(0, 1000)
 MODES = Number(1, 10**9, whole=True)
+DECAY_TIME = Number(0, 10**18, above=True)
 PLACE = Number(-(10**9), 10**9)
 SEED = Number(0, 2**63 - 1, whole=True)
 
@@ -44,12 +45,16 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "link_success": SUCCESS,
         "swap_success": SUCCESS,
         "link_fidelity": FIDELITY,
-        "coherence_ms": Number(0, 10**18, above=True),
+        "coherence_ms": DECAY_TIME,
         "clock_error_ms": TIME,
         "disk_ms": TIME,
         "attempt_ms": Number(0, 10**6),
         "attenuation_db_per_km": ATTENUATION,
         "modes": MODES,
+        "t1_ms": DECAY_TIME,
+        "t2_ms": DECAY_TIME,
+        "swap_error": Number(0, 1),
+        "readout_error": Number(0, 0.5),  # at 0.5 a bit is random
     },
     "channel": {"loss": Number(0, 1, below=True), "duplicate": Number(0, 1), "jitter_ms": TIME},
     "protocol": {
@@ -61,9 +66,16 @@ SECTIONS: dict[str, dict[str, Rule]] = {
         "cutoff_ms": OrAuto(TIME),
         "policy": Plugin(),
         "route": Plugin(),
+        "purify": Choice(get_args(Purify)),
     },
     "load": {"demand": Text(), "trace": Text(), **ASK},
 }
+
+# The keys of [hardware] for which a node may have a value of its own, beside its memories.
+NODE_KEYS = (
+    "fade_ms", "fade_spread_ms", "coherence_ms", "t1_ms", "t2_ms", "swap_success", "swap_error", "readout_error",
+    "clock_error_ms", "disk_ms",
+)  # fmt: skip
 
 
 class Layout(NamedTuple):
@@ -85,7 +97,8 @@ LAYOUTS = {
         "network",
         "nodes.csv",
         {"name": Name(), "role": Choice(("relay", "endpoint"))},
-        {"x_km": PLACE, "y_km": PLACE, "memories": MEMORIES},
+        {"x_km": PLACE, "y_km": PLACE, "memories": MEMORIES}
+        | {key: SECTIONS["hardware"][key] for key in NODE_KEYS},
         MAX_NODES,
     ),
     "links": Layout(
@@ -98,6 +111,7 @@ LAYOUTS = {
             "link_fidelity": FIDELITY,
             "attenuation_db_per_km": ATTENUATION,
             "modes": MODES,
+            "attempt_ms": SECTIONS["hardware"]["attempt_ms"],
         },
         MAX_LINKS,
     ),

@@ -13,7 +13,7 @@ from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.scenario.faults import fault_table
 from swapchain.scenario.optics import COLUMNS, cells_of
 from swapchain.scenario.resolve import resolve, with_default_duration
-from swapchain.scenario.schema import ASK, LAYOUTS, TOP, flatten
+from swapchain.scenario.schema import ASK, LAYOUTS, NODE_KEYS, TOP, flatten
 from swapchain.scenario.source import Source
 from swapchain.scenario.tables import Table
 
@@ -100,6 +100,7 @@ class _Cells:
             "memories": self._own(
                 "nodes.memories", ((node.memories, usual[node.endpoint]) for node in nodes)
             ),
+            **{key: [dict(node.hardware).get(key) for node in nodes] for key in NODE_KEYS},
         }
 
     def _links(self) -> dict[str, list[Any]]:
@@ -111,6 +112,7 @@ class _Cells:
             "delay_ab_ms": [link.delay_ab_ms for link in links],
             "delay_ba_ms": [link.delay_ba_ms for link in links],
             "km": [link.km for link in links],
+            "attempt_ms": [link.attempt_ms for link in links],
             **{
                 column: self._own(
                     f"links.{column}", ((cells[column], getattr(usual, column)) for cells in optics)

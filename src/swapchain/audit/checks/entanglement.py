@@ -25,7 +25,7 @@ class Paths:
     whole: Rows  # that half is at another endpoint
     hops: Rows
     correction: Rows
-    werner: Rows  # of the links and the relays' storage; the two ends' storage is left out
+    state: Rows  # three eigenvalues, from all the noise but the two ends' storage
     known_at: Rows  # the earliest time at which the first half's node can know of every swap
 
 
@@ -170,7 +170,8 @@ class Chains:
 
     def check_ticks(self) -> None:
         """Hardware with an attempt period makes link pairs only at its multiples."""
-        if period := self.context.attempt:
+        if self.context.ticks.any():
+            period = self.context.ticks.take(self.side).clip(min=1)
             off = abs((self._loaded + period // 2) % period - period // 2)
             self._findings.flag(
                 "physics",
@@ -207,11 +208,11 @@ class Chains:
         """Follow links and swaps from each start."""
         halves, context, count = self.halves, self.context, len(starts)
         node, across, result = self.node, self.across, halves["result"].copy()
-        partner = self.partner
+        partner, noise = self.partner, context.noise
         stored, ends = self._ended - self._loaded, node[starts]
         hops, correction, known_at = np.zeros((3, count), np.int64)
         paths = Paths(
-            starts.copy(), np.zeros(count, bool), hops, correction, np.ones(count), known_at - NEVER
+            starts.copy(), np.zeros(count, bool), hops, correction, np.ones((count, 3)), known_at - NEVER
         )
         going = np.flatnonzero(self._ended_by[starts] != r.SWAP)
         here = starts[going]
@@ -222,7 +223,7 @@ class Chains:
             going, here = going.take(onward), here.take(onward)
             paths.last[going] = here
             paths.hops[going] += 1
-            paths.werner[going] *= context.werner.take(self.side.take(here))
+            paths.state[going] *= noise.link(self.side.take(here))
             paths.whole[going] = context.endpoint.take(node.take(here)) & (
                 self._ended_by.take(here) != r.SWAP
             )
@@ -230,8 +231,11 @@ class Chains:
             going, swapped = going.take(onward), here.take(onward)
             paths.last[going] = here = partner.take(swapped)
             paths.correction[going] ^= result.take(swapped)
-            paths.werner[going] *= np.exp(-(stored.take(swapped) + stored.take(here)) / context.coherence)
-            heard = self._ended.take(swapped) + min_delays.delays(node.take(swapped), ends.take(going))
+            relays = node.take(swapped)
+            paths.state[going] *= noise.swap(relays) * noise.storage(
+                relays, stored.take(swapped) + stored.take(here)
+            )
+            heard = self._ended.take(swapped) + min_delays.delays(relays, ends.take(going))
             paths.known_at[going] = np.maximum(paths.known_at.take(going), heard)
         return paths
 

@@ -8,6 +8,7 @@ from swapchain.audit.checks.disturbances import FaultMap
 from swapchain.audit.checks.entanglement import Chains
 from swapchain.audit.checks.min_delays import MinDelays
 from swapchain.audit.findings import Findings, Heading, ms
+from swapchain.audit.noise import biases, fidelities
 from swapchain.audit.rows import (
     ACT,
     END,
@@ -301,19 +302,23 @@ class Ends:
             lambda i: f"claimed fidelity {claimed[i]:.5f} where the truth is at most {ceiling[i]:.5f}",
         )
 
-    def _fidelity(self, until: Rows, far_until: Rows, slack: Rows | int = 0) -> Rows:
-        stored = (until - self.half["loaded"]) + (far_until - self.other["loaded"]) - slack
-        fidelity: Rows = (
-            3 * self.paths.werner * np.exp(-stored.clip(min=0) / self._context.coherence) + 1
-        ) / 4
-        return fidelity
+    def _state(self, until: Rows, far_until: Rows, slack: Rows | int = 0) -> Rows:
+        """With the two ends' storage, less `slack` between them."""
+        here, there = (
+            (until - self.half["loaded"]).clip(min=0),
+            (far_until - self.other["loaded"]).clip(min=0),
+        )
+        share, storage = (1 - slack / (here + there).clip(min=1)).clip(min=0), self._context.noise.storage
+        ends = storage(self.half["node"], here * share) * storage(self.other["node"], there * share)
+        state: Rows = self.paths.state * ends
+        return state
 
     def _ceiling(self) -> Rows:
         """The fidelity at this end's opening, allowing for each node's clock and for rounding."""
         when = self.open["time"]
         slack = 2 * self._context.clock_error * (self.paths.hops + 1)
-        exact = self._fidelity(np.minimum(when, self.used), np.minimum(when, self.other["ended"]), slack)
-        return exact + 1 / r.FIDELITY_UNIT
+        state = self._state(np.minimum(when, self.used), np.minimum(when, self.other["ended"]), slack)
+        return fidelities(state) + 1 / r.FIDELITY_UNIT
 
     def uses_before_result(self) -> int:
         leased = self.opened & (self.open["flags"] >> 2 == LEASED) & self.clear & self.joined
@@ -363,7 +368,9 @@ class Ends:
         # A half that no application used counts as stored until the pair opened.
         opened = np.minimum(self.open["time"], self._far(self.open["time"]))
         until = np.where(self.used < NEVER, self.used, opened)
-        ends["ceiling"], ends["fidelity"] = self._ceiling(), self._fidelity(until, self._far(until))
+        state = self._state(until, self._far(until))
+        ends["ceiling"], ends["fidelity"] = self._ceiling(), fidelities(state)
+        ends["bias_x"], ends["bias_z"] = biases(state)
         unmeasured = self._far(self.measured & measured, False) == 0
         ends["fidelity"][~joined] = np.nan
         return pick(ends, self.opened | (self.measured & measured & (~unmeasured | ~self.clear)))

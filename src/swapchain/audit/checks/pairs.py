@@ -184,7 +184,7 @@ class Pairs:
         """`PAIR` rows. It also gives each request the hops of its last pair."""
         (first, second), entry, rows = self.ends, self._delivery, np.zeros(len(self.chain), PAIR)
         counts, gaps = entry["agreed"] < NEVER, self._ledgers.gaps[self.ledger]
-        for field in ("request", "hops", "grade", "expiry", "fidelity", "correction"):
+        for field in ("request", "hops", "grade", "expiry", "fidelity", "bias_x", "bias_z", "correction"):
             rows[field] = np.where(self.seen[0], first[field], second[field])
         rows["chain"], rows["ends"], rows["void"] = self.chain, self._ledgers.nodes[self.ledger], self.void
         rows["request"][self.void] = self.void_entry["request"][self.void]

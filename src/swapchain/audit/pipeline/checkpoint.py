@@ -28,7 +28,7 @@ from swapchain.audit.pipeline.exchange import FileExchange, Spool
 from swapchain.audit.pipeline.ledger_bucket import TABLES, LedgerBucket
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.phases import Auditor, Buckets
-from swapchain.audit.rows import ACT, IDENTITY, NEVER, Rows, find, pick
+from swapchain.audit.rows import ACT, BIAS_BYTES, IDENTITY, NEVER, Rows, find, pick
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.errors import BadInput
 from swapchain.formats.entries import ID_NODES
@@ -54,11 +54,12 @@ class Checkpoint(Struct):
     shelves: list[int] = []  # the rounds that have shelved something
     shelves_all: bool = False
     traces_from: int | None = None  # if they have been dropped only until then, and not `until`
+    werner_rounds: int = 0  # the first so many are from before format 4, and their `ends` have no biases
 
     def __post_init__(self) -> None:
         if self.format < FORMAT:
             self.shared, self.shelves, self.shelves_all = self.format == 3, list(range(self.rounds)), True
-            self.format = FORMAT
+            self.format, self.werner_rounds = FORMAT, self.rounds
 
     @classmethod
     def first(cls, context: RunContext, shared: bool = False) -> "Checkpoint":
@@ -87,7 +88,7 @@ def _settled(context: RunContext, checkpoint: Checkpoint, until: int, stopped: b
 
     A chain is over within `_PATIENCE` of each thing that it can wait for. One that is not becomes unchecked.
     """
-    disk_and_jitter = micros(context.scenario.hardware.disk_ms + context.scenario.channel.jitter_ms)
+    disk_and_jitter = context.disk + micros(context.scenario.channel.jitter_ms)
     horizon = _PATIENCE * (context.fade + int(context.delay_in.max(initial=0)) + disk_and_jitter)
     before = checkpoint.until - horizon if checkpoint.settled is None else checkpoint.settled
     return before, max(before, context.made_at(until * ID_NODES) if stopped else until - horizon)
@@ -160,12 +161,20 @@ def _transposed(data: bytes, shape: tuple[int, int]) -> bytes:
     return np.frombuffer(data, np.uint8).reshape(shape).T.tobytes()
 
 
+def _filled(data: bytes, table: str, lacking: int) -> bytes:
+    """Rows that lack their last so many bytes get zeros there."""
+    if not lacking:
+        return data
+    rows = np.frombuffer(data, np.uint8).reshape(-1, TABLES[table][0].itemsize - lacking)
+    return np.pad(rows, ((0, 0), (0, lacking))).tobytes()
+
+
 class RoundExchange(FileExchange):
     """Writes under `path`, and also reads what earlier rounds have left. Only the `last` takes up their shelves."""
 
     def __init__(self, folder: RunFolder, path: Path, earlier: Checkpoint, last: bool) -> None:
         super().__init__(path)
-        self._folder = folder
+        self._folder, self._werner_rounds = folder, earlier.werner_rounds
         self._latest = [earlier.rounds - 1] * (earlier.rounds > 0)
         self._shelves = earlier.shelves.copy() if last else []
         # Machines fetch each other's files by bucket. Before any round, no checkpoint says if there are several.
@@ -179,11 +188,19 @@ class RoundExchange(FileExchange):
 
     def read(self, table: str, bucket: int) -> bytes:
         parts = []
-        if self._shelves and table in TABLES:
-            packed = self._files(f"{table}-packed", bucket, self._shelves)
-            parts = [_transposed(zlib.decompress(data), (TABLES[table][0].itemsize, -1)) for data in packed]
-        if self._latest and table in WAITING:
-            parts += self._files(f"{table}-waiting", bucket, self._latest)
+        for lacking, old in ((BIAS_BYTES * (table == "ends"), True), (0, False)):
+            shelves, latest = (
+                [n for n in rounds if (n < self._werner_rounds) == old]
+                for rounds in (self._shelves, self._latest)
+            )
+            if shelves and table in TABLES:
+                for data in self._files(f"{table}-packed", bucket, shelves):
+                    columns, size = zlib.decompress(data), TABLES[table][0].itemsize
+                    parts.append(_filled(_transposed(columns, (size - lacking, -1)), table, lacking))
+            if latest and table in WAITING:
+                parts += [
+                    _filled(data, table, lacking) for data in self._files(f"{table}-waiting", bucket, latest)
+                ]
         return b"".join([*parts, *self._files(table, bucket, [])])
 
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:

@@ -41,7 +41,7 @@ def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None
     elif isinstance(command, AppendWrites):
         pipe.send(Done())
         appender = Appender(context.folder.disks, context.slots, command.lap_size, _mirror(context))
-        appender.run(partial(await_larger_batch, context.bounds, context.planner.network.disk))
+        appender.run(partial(await_larger_batch, context.bounds, min(context.planner.network.disks)))
     elif isinstance(command, MoveWrites):
         pipe.send(Done())
         move_laps(context.folder, context.slots)

@@ -110,7 +110,9 @@ def _disk(context: HostContext, me: int) -> RealDisk:
     path, hides_errors = context.folder.disk(me), not context.config.options.stay_up
     if not context.mirrored:
         return RealDisk(path, me, context.slots, hides_errors)
-    return MirroredDisk(path, me, context.slots, context.mirror, context.planner.network.disk, hides_errors)
+    return MirroredDisk(
+        path, me, context.slots, context.mirror, context.planner.network.disks[me], hides_errors
+    )
 
 
 def _make_endpoint(context: HostContext, command: StartNode, runtime: SocketRuntime, files: OwnFiles) -> None:

@@ -10,7 +10,6 @@ from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.config import RunOptions
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.files.space import announced_full
-from swapchain.formats.scenario_model import micros
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -85,8 +84,7 @@ class OutsideClients(Timer):
     def on_late_use(self, pair: Pair, refuse: Callable[[], None]) -> None:
         """Only a pair that was under way when the machines' times came apart may be far behind at its other end."""
         network, untied = self._endpoint.network, self._right.untied()
-        fade = micros(network.scenario.hardware.fade_ms)
-        if untied and pair.closes < untied + fade + network.base_timeout:
+        if untied and pair.closes < untied + network.longest_fade + network.base_timeout:
             _Refusal(self._runtime, self._right, pair, refuse).on_timer(self._runtime.clock())
         else:
             refuse()

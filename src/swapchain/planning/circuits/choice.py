@@ -11,6 +11,7 @@ from typing import Final
 
 from swapchain.formats.entries import MEASURED
 from swapchain.formats.scenario_model import micros
+from swapchain.noise import werner_of
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.network import UTILITY_EXPONENT, Network
 from swapchain.planning.timetables.expected import mean_fidelity, memory_times, timetable_rate
@@ -107,8 +108,12 @@ class Choice:
 def _least_shares(network: Network, plan: Plan) -> list[float]:
     """For each node, a circuit's memory time for a pair if nothing waits, and if a failed swap costs only two links."""
     nodes, spans = plan.table.nodes, network.along(plan.table.nodes)
-    times, swap = [0.0] * len(nodes), network.swap_success if len(spans) > 1 else 1.0
+    times = [0.0] * len(nodes)
     for i, span in enumerate(spans):
+        swap = max(
+            [network.noise[relay].swap_success for relay in nodes[max(i, 1) : min(i + 2, len(spans))]]
+            or [1.0]
+        )
         for at in (i, i + 1):
             times[at] += circuit_hop(network, span).period / span.success / swap
     for at in [] if plan.table.grade == MEASURED else [0, -1]:
@@ -117,7 +122,7 @@ def _least_shares(network: Network, plan: Plan) -> list[float]:
 
 
 def _utility(fidelity: float) -> float:
-    utility: float = max((4 * fidelity - 1) / 3, 0.1) ** UTILITY_EXPONENT
+    utility: float = max(werner_of(fidelity), 0.1) ** UTILITY_EXPONENT
     return utility
 
 

@@ -1,13 +1,18 @@
 """The times that follow from a circuit's table for one of its nodes."""
 
-from math import log
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.noise import PairState, RouteNoise, unweighed
 from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.network import Network
 
 _ANY_STORAGE: Final = float(1 << 50)
+
+
+def table_noise(network: Network, table: CircuitTable) -> RouteNoise:
+    x, y, z = table.state
+    return RouteNoise(PairState(x, y, z), [network.noise[node] for node in table.nodes])
 
 
 class Limits:
@@ -16,15 +21,17 @@ class Limits:
     def __init__(self, network: Network, table: CircuitTable, place: int) -> None:
         nodes, measured = table.nodes, table.grade == MEASURED
         self.hold: Final[int] = 1 if measured else table.hold
-        # A pair's halves may be stored for so long, added up, before it falls to the fidelity that was asked for.
-        spare = log(table.werner / table.min_werner) if table.min_werner > 0 < table.werner else _ANY_STORAGE
-        self.most_stored: Final = int(min(spare * network.coherence, _ANY_STORAGE))
-        self.longest_lease: Final = network.lifetime - 3 * network.clock_error - 1  # from the load
+        self.noise: Final = table_noise(network, table)
+        # A pair's halves may be stored for so long, weighed and added up, before it falls to the fidelity asked for.
+        self.most_stored: Final = int(min(self.noise.most_stored(table.min_werner), _ANY_STORAGE))
+        self.lifetime: Final = network.lifetimes[nodes[place]]
+        ends_last = min(network.lifetimes[nodes[0]], network.lifetimes[nodes[-1]])
+        self.longest_lease: Final = ends_last - 3 * network.clock_error - 1  # from the load
         self.to_sequencer: Final = network.crossing(nodes[place::-1])
         self.to_follower: Final = network.crossing(nodes[place:])
         self.round_trip: Final = network.crossing(nodes) + network.crossing(nodes[::-1])
         # Whether an end's half lasts, and keeps its fidelity, through a handshake and as long again, or all the swaps.
-        lasts = min(self.longest_lease, self.most_stored // 4)
+        lasts = min(self.longest_lease, unweighed(self.most_stored // 2, self.noise.ends))
         spent = self.round_trip + self.hold
         swapping: int = table.drain + 6 * network.clock_error  # from the first load until the last swap
         # The follower's link may start long after the sequencer's, and its lease then has to come back.

@@ -4,6 +4,7 @@ from math import sqrt
 from typing import Final
 
 from swapchain.formats.scenario_model import micros
+from swapchain.noise import fidelity_of
 from swapchain.planning.circuits.rate import CircuitRate
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
@@ -41,7 +42,7 @@ class CircuitSize:
         self.cutoff: Final = _cutoff(timing)
         estimate = CircuitRate(timing, memories, self.cutoff)
         self.rate: Final = estimate.rate * correction  # pairs a microsecond, once it is under way
-        self.fidelity: Final = (1 + 3 * max(estimate.werner, timing.requirements.min_werner)) / 4
+        self.fidelity: Final = fidelity_of(max(estimate.werner, timing.requirements.min_werner))
         self.first_pair: Final = timing.opens + int(min(1 / self.rate, float(FOREVER)))
         taken = 0.0  # each node's memories count as a share of all that it has
         for i, hop in enumerate(timing.hops):
@@ -69,7 +70,7 @@ class CircuitPlan:
     ) -> None:
         timing, memories = size.timing, size.memories
         network, requirements = timing.network, timing.requirements
-        lending = _lending(size)
+        lending, state = _lending(size), timing.noise.state
         links: list[CircuitLink] = []
         for i, hop in enumerate(timing.hops):
             left, right = memories[2 * i], memories[2 * i + 1]
@@ -77,9 +78,7 @@ class CircuitPlan:
                 left = min(left + lending, network.memories[path[0]])
             if i == len(timing.hops) - 1:
                 right = min(right + lending, network.memories[path[-1]])
-            start = (
-                0 if is_prescribed(network) else timing.loads[i] - timing.loads[i] % (network.attempt or 1)
-            )
+            start = 0 if is_prescribed(network) else timing.loads[i] - timing.loads[i] % (hop.attempt or 1)
             links.append(CircuitLink(hop.period, min(left, right) + lending, left, right, start))
         booked: list[int] = []
         for at, node in enumerate(path):
@@ -92,9 +91,9 @@ class CircuitPlan:
         self.first_pair: Final = size.first_pair
         self.table: Final = CircuitTable(
             path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade, requirements.strict,
-            requirements.hold, requirements.confirms, timing.werner, requirements.min_werner, _lead(timing, links),
-            _length(least, links, pairs, alone), timing.oldest + max([link.period for link in links]), lending,
-            tuple(booked), weight,
+            requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
+            _lead(timing, links), _length(least, links, pairs, alone),
+            timing.oldest + max([link.period for link in links]), lending, tuple(booked), weight,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
@@ -132,7 +131,7 @@ def _lending(size: CircuitSize) -> int:
     if len(timing.hops) < 2 or is_prescribed(timing.network):
         return 0
     side = min(size.memories[1:-1])
-    made = side * min(timing.network.lifetime, size.cutoff) / max(timing.cycles[1:-1])
+    made = side * min(timing.lifetime, size.cutoff) / max(timing.cycles[1:-1])
     return int(min(side / 2, _LENDING * side / made + 0.5))
 
 
@@ -152,8 +151,8 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
     else:
         wanted = pairs * _FAIR_LENGTH / size.rate
         if alone:  # its end loses every segment, and it closes anyway once no pair is wanted
-            wanted = max(wanted, float(_PAIR_TIMES * min(size.first_pair, network.lifetime)))
-        filling = min(float(network.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
+            wanted = max(wanted, float(_PAIR_TIMES * min(size.first_pair, size.timing.lifetime)))
+        filling = min(float(size.timing.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
         if size.timing.in_turn:  # each link's wait delays all that follow
             filling += min(size.timing.slack, size.timing.opens)
         length = min(

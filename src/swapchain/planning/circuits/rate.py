@@ -5,7 +5,7 @@ because the other side has none: more so with few memories, and with little time
 journal/circuit-plans.md says to what, and how well.
 """
 
-from math import exp, log, sqrt
+from math import log, sqrt
 from typing import Final
 
 from swapchain.formats.entries import MEASURED
@@ -36,7 +36,7 @@ class CircuitRate:
         self._longest: Final = min(float(cutoff - timing.oldest), timing.spare_storage / 2)
         stream = self._stream(timing.nest)
         self.rate: Final = max(stream.rate, 1e-30)  # pairs a microsecond
-        self.werner: Final = timing.werner * timing.decay * exp(-stream.waited / timing.network.coherence)
+        self.werner: Final = timing.noise.werner(timing.stored + stream.waited * timing.noise.mean_weight())
 
     def _stream(self, nest: Nest) -> _Stream:
         timing = self._timing
@@ -48,7 +48,7 @@ class CircuitRate:
             )
             return _Stream(min(rate, width * hop.chance / hop.period), hop.chance, width, hop.period, 0.0)
         joined = self._join(nest.parts)
-        chance: float = timing.network.swap_success ** (len(nest.parts) - 1)
+        chance = timing.swap_chance(nest)
         return _Stream(
             joined.rate * chance, joined.chance * chance, joined.memories, joined.period, joined.waited
         )
@@ -79,6 +79,6 @@ class CircuitRate:
         timing, patience = self._timing, self._longest
         for half in (outer, inner):
             measured = timing.requirements.grade == MEASURED and half in (0, len(timing.needs) - 1)
-            spare = FOREVER if measured else timing.network.lifetime - timing.needs[half]
+            spare = FOREVER if measured else timing.spares[half]
             patience = min(patience, spare / max(timing.joins[half], 1) ** _SHARED)
         return max(patience, 0.0)

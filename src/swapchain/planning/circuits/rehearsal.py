@@ -10,6 +10,7 @@ from math import exp, log
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.noise import unweighed, weighed
 from swapchain.planning.circuits.limits import Limits
 from swapchain.planning.circuits.table import CircuitTable
 from swapchain.planning.draws import Draws
@@ -79,6 +80,7 @@ class Rehearsal:
         self._measured: Final[bool] = table.grade == MEASURED
         self._spans: Final = network.along(table.nodes)
         self._limits: Final = [Limits(network, table, place) for place in range(self._hops + 1)]
+        self._noise: Final = self._limits[0].noise
         self._periods: Final[list[int]] = [link.period for link in table.links]
         self._starts: Final[list[int]] = [link.start for link in table.links]
         self._widths: Final[list[int]] = [link.width for link in table.links]
@@ -189,7 +191,7 @@ class Rehearsal:
         limits, lease = self._limits[place], _Segment(place, half.loaded)
         lease.at_first, lease.at_last = self.now + limits.to_sequencer, self.now + limits.to_follower
         if self._measured:
-            lease.stored, lease.expiry = self.now - half.loaded, _NO_LEASE - 1
+            lease.stored, lease.expiry = self._weighed(half, self.now - half.loaded), _NO_LEASE - 1
             half.in_memory = False
             self._unload(half.side)
         else:
@@ -235,9 +237,11 @@ class Rehearsal:
         """A relay keeps a half until the cut-off, unless it could fade or no pair could come of it in time."""
         limits, known = self._limits[(half.side + 1) // 2], half.known
         at_end = known.far == 0 or known.far == self._hops
-        spare = limits.most_stored - known.stored + half.loaded
-        last = min(known.oldest + self._cutoff, half.loaded + self._network.lifetime - 1)
-        last = min(last, spare if at_end and self._measured else (spare + known.far_loaded) // 2)
+        spare, far = limits.most_stored - known.stored, -1 if at_end and self._measured else known.far
+        last = min(known.oldest + self._cutoff, half.loaded + limits.lifetime - 1)
+        last = min(
+            last, self._noise.last_use(spare, (half.side + 1) // 2, half.loaded, far, known.far_loaded)
+        )
         if at_end and not self._measured:
             last = min(last, known.far_loaded + limits.longest_lease - limits.notice)
         if half.due != last + 1:
@@ -267,7 +271,7 @@ class Rehearsal:
         self._wake(place, self.now)
 
     def _swap(self, left: _Half, right: _Half) -> None:
-        worked = self._draws.next() < self._network.swap_success
+        worked = self._draws.next() < self._network.noise[self._spans[right.side // 2].near].swap_success
         for half, other in ((left, right), (right, left)):
             self._free(half)
             if worked:
@@ -280,10 +284,13 @@ class Rehearsal:
         known, limits = half.known, self._limits[(half.side + 1) // 2]
         longer = _Segment(known.far, known.far_loaded)
         longer.oldest, longer.expiry = min(known.oldest, other.loaded), known.expiry
-        longer.stored = known.stored + 2 * half.swapped - half.loaded - other.loaded
+        longer.stored = known.stored + self._weighed(half, 2 * half.swapped - half.loaded - other.loaded)
         longer.at_first = max(known.at_first, half.swapped + limits.to_sequencer)
         longer.at_last = max(known.at_last, half.swapped + limits.to_follower)
         self._send(other, _RESULT, longer)
+
+    def _weighed(self, half: _Half, time: int) -> int:
+        return weighed(time, self._noise.weights[(half.side + 1) // 2])
 
     def _commit(self, half: _Half, own: _Segment, far: _Segment) -> None:
         """An end has both leases. If they are in time, its client uses the pair as soon as it opens."""
@@ -291,17 +298,19 @@ class Rehearsal:
         at_first, at_last = max(own.at_first, far.at_first), max(own.at_last, far.at_last)
         stored, in_time, used = own.stored + far.stored, True, self.now
         if not self._measured:
-            stored -= own.far_loaded + far.far_loaded
-            expiry = min(min(own.expiry, far.expiry), (limits.most_stored - stored) // 2 - 2 * error - 1)
+            first, last = (far, own) if half.side else (own, far)
+            stored += self._noise.ends_loaded(first.far_loaded, last.far_loaded)
+            clean = unweighed(limits.most_stored - stored, self._noise.ends)
+            expiry = min(min(own.expiry, far.expiry), clean - 2 * error - 1)
             latest = expiry - limits.hold - 3 * error  # for the opening
             confirmed = (at_last + table.confirms[1], at_first + table.confirms[0])
             if table.grade == CONFIRMED and (table.strict or max(confirmed) <= latest):
                 at_first, at_last = max(at_first, confirmed[0]), max(at_last, confirmed[1])
             in_time = max(at_first, at_last) <= latest
-            stored += at_first + at_last
+            stored += self._noise.ends_loaded(-at_first, -at_last)
             used = max(at_last if half.side else at_first, self.now)
         half.due = used if in_time else self.now
         self._at(half.due, _DUE, half.side, half, None)
         if in_time and stored <= limits.most_stored and not half.side:
             self.pairs += 1
-            self.werners += table.werner * exp(-stored / self._network.coherence)
+            self.werners += self._noise.werner(float(stored))

@@ -3,6 +3,7 @@
 from math import fsum, inf, log2
 from typing import Final
 
+from swapchain.noise import fidelity_of
 from swapchain.planning.circuits import nesting
 from swapchain.planning.circuits.memories import all_memories, share_memories
 from swapchain.planning.circuits.plan import FAIR_SHARE, STUDY_PAIRS, CircuitPlan, CircuitSize, is_prescribed
@@ -154,7 +155,7 @@ class CircuitRoute:
 
 
 def _mean_fidelity(size: CircuitSize, pairs: int, werners: float) -> float:
-    return (1 + 3 * werners / pairs) / 4 if pairs else size.fidelity
+    return fidelity_of(werners / pairs) if pairs else size.fidelity
 
 
 def _nests(network: Network, hops: list[Hop]) -> list[nesting.Nest]:

@@ -25,8 +25,8 @@ class CircuitTable(Struct, array_like=True, frozen=True):
     strict: bool  # no lower grade will do
     hold: int
     confirms: tuple[int, int]  # the delays of a confirm from node 0, and to it
-    werner: float  # of the links alone, before any storage
-    min_werner: float  # a pair's must be at least this until the end of its hold
+    state: tuple[float, float, float]  # a pair's eigenvalues, before any storage
+    min_werner: float  # a pair's Werner value must be at least this until the end of its hold
     lead: int  # the booking must leave this long before the start
     length: int  # links try for so long, each from its own start
     drain: int  # after which relays go on swapping for so long

@@ -5,13 +5,12 @@ Link i has the halves 2i, at its left node, and 2i + 1. Times count from the fir
 """
 
 from itertools import accumulate
-from math import exp, prod
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
 from swapchain.planning.circuits.nesting import Nest
 from swapchain.planning.network import Network
-from swapchain.planning.timetables.timing import Requirements, most_storage
+from swapchain.planning.timetables.timing import Requirements
 from swapchain.planning.tries import Hop
 
 FOREVER: Final = 1 << 50
@@ -28,6 +27,9 @@ class CircuitTiming:
         self.hops: Final = hops
         self.nest: Final = nest
         self.in_turn: Final = in_turn
+        self.nodes: Final = (hops[0].span.near, *[hop.span.far for hop in hops])
+        self.noise: Final = network.route_noise(self.nodes)
+        self.lifetime: Final = network.shortest_lifetime(self.nodes)
         self._out: Final = [0, *accumulate([hop.forward for hop in hops])]
         self._back: Final = [0, *accumulate([hop.backward for hop in hops])]
         self.loads = [0] * len(hops)
@@ -52,8 +54,13 @@ class CircuitTiming:
         tail = (confirm if requirements.strict else 0) + requirements.hold + 6 * network.clock_error + 1
         self.needs[0] = self._first_end() + tail if keeps else hops[0].left + 1
         self.needs[-1] = self._last_end() + tail if keeps else hops[-1].right + 1
-        self.slack: Final = network.lifetime - max(self.needs)
-        no_time = not requirements.strict and max(self.needs[0], self.needs[-1]) + confirm > network.lifetime
+        lifetimes = [network.lifetimes[self.nodes[(half + 1) // 2]] for half in range(len(self.needs))]
+        if keeps:  # both leases end with the shorter
+            lifetimes[0] = lifetimes[-1] = min(lifetimes[0], lifetimes[-1])
+        self.spares: Final = [lifetimes[half] - need for half, need in enumerate(self.needs)]
+        self.slack: Final = min(self.spares)
+        self.needed: Final = self.needs[self.spares.index(self.slack)]
+        no_time = not requirements.strict and min(self.spares[0], self.spares[-1]) < confirm
         self.grade: Final = LEASED if no_time and keeps else requirements.grade
         self.opens += confirm if self.grade == CONFIRMED else 0
         self.kept[0] = self.opens + requirements.hold - first if keeps else hops[0].left
@@ -62,13 +69,18 @@ class CircuitTiming:
             self._ticks[0] = self._ticks[-1] = 0.0
             self._alive[0] = self._alive[-1] = 1.0
 
-        self.werner: Final[float] = prod([hop.span.werner for hop in hops])  # of the links alone
-        stored = sum(self.kept[1:-1]) + self.needs[0] + self.needs[-1]
-        self.spare_storage: Final = most_storage(network, self.werner, requirements) - stored
-        self.decay: Final = exp(-stored / network.coherence)
+        times = [self.needs[0], *self.kept[1:-1], self.needs[-1]]
+        self.stored: Final[float] = sum(
+            [time * self.noise.weights[(half + 1) // 2] for half, time in enumerate(times)]
+        )
+        self.spare_storage: Final = self.noise.most_stored(requirements.min_werner) - self.stored
         self.fits: Final = self.slack >= 0 and self.spare_storage > 0
         # For each half, the time that one memory takes to make a link pair and be free again.
         self.cycles: Final = [self._cycle(half) for half in range(2 * len(hops))]
+
+    def swap_chance(self, nest: Nest) -> float:
+        """That all the swaps work which join this segment's parts."""
+        return self.network.swap_chance(tuple([self.nodes[part.low] for part in nest.parts[1:]]))
 
     def _place(self, nest: Nest) -> int:
         """Time a segment's links so that its parts meet. Returns its first load."""
@@ -84,7 +96,9 @@ class CircuitTiming:
             earliest = self._place(parts[i])
             arrives = loads[relay - 1] + kept[2 * relay - 1]
             if self.in_turn:  # a link that misses its tick waits a whole period, so allow for the clocks
-                shift = self.network.on_tick(arrives + 2 * self.network.clock_error + 1) - loads[relay]
+                shift = (
+                    self.hops[relay].span.on_tick(arrives + 2 * self.network.clock_error + 1) - loads[relay]
+                )
             else:
                 shift = arrives - loads[relay] - kept[2 * relay]
             for link in range(relay, parts[i].high):
@@ -97,7 +111,7 @@ class CircuitTiming:
             self.joins[2 * relay] += 1
             at_left = max(at_left, swap + self._back[relay] - self._back[nest.low])
             at_right = max(at_right, swap + self._out[nest.high] - self._out[relay])
-        chance: float = self.network.swap_success ** (len(parts) - 1)
+        chance = self.swap_chance(nest)
         for link in range(nest.low, nest.high):
             self.used[link] /= max(chance, 1e-12)
         for half, heard in ((left, at_left), (right, at_right)):

@@ -1,7 +1,7 @@
 """Finds paths through the network, for messages and for chains."""
 
 from functools import lru_cache
-from math import log
+from math import log, sqrt
 from typing import Final
 
 from swapchain.planning.network import UTILITY_EXPONENT, Avoid, DirectedLink, Network, Path
@@ -156,11 +156,16 @@ class Router:
         if metric == _TRIP:
             return round_trip + _PER_HOP
         # A link's delay is spent in store twice: by its own halves, and by the ends'.
-        noise = 2 * round_trip / network.coherence - log(max(span.werner, 1e-9))
+        near, far = network.noise[span.near], network.noise[span.far]
+        noise = round_trip * (near.decay_rate(span.state) + far.decay_rate(span.state))
+        noise -= log(max(span.state.werner(), 1e-9))
+        # A link bears half of the swap at each of its nodes. What it bears at an end is the same for every route.
+        noise -= log(max(near.swap.werner() * far.swap.werner(), 1e-18)) / 2
         if metric == _NOISE:
             return noise
-        hop = choose_hop(network, span, self._failure_cost, network.lifetime, 0.0)
-        risk = UTILITY_EXPONENT * noise - log(max(hop.chance * network.swap_success, 1e-12))
+        hop = choose_hop(network, span, self._failure_cost, network.span_lifetime(span), 0.0)
+        swap = sqrt(near.swap_success * far.swap_success)
+        risk = UTILITY_EXPONENT * noise - log(max(hop.chance * swap, 1e-12))
         weight = hop.cost + round_trip / network.scenario.hardware.endpoint_memories
         if metric != _COST:
             lopsided = (span.out - span.back) / max(round_trip, 1)
@@ -168,7 +173,8 @@ class Router:
             risk = _RISK * risk + _MESSAGES
         weight += risk * self._failure_cost
         # A link whose herald outlasts a memory is a last resort, which serves to explain a refusal.
-        return weight * 1e6 if max(hop.left, hop.right) >= network.lifetime else weight
+        outlasts = hop.left >= network.lifetimes[span.near] or hop.right >= network.lifetimes[span.far]
+        return weight * 1e6 if outlasts else weight
 
     def _quantum(self, node: int) -> list[DirectedLink]:
         """A node's links that can be part of a chain."""
@@ -186,7 +192,7 @@ def _typical_cost(network: Network) -> float:
     sample = [spans[len(spans) * i // (_SAMPLE + 1)] for i in range(_SAMPLE)]
     singles = [Hop(network, span, 1, 1) for span in sample]
     plain = sum(hop.cost for hop in singles)
-    hops = choose_hops(network, singles, plain / 2, [network.lifetime] * len(sample), 0.0)
+    hops = choose_hops(network, singles, plain / 2, [network.span_lifetime(span) for span in sample], 0.0)
     return plain / 2 + sum(hop.cost for hop in hops)
 
 

@@ -1,6 +1,6 @@
 """What a timetable should give on a route that carries nothing else."""
 
-from math import ceil, exp, log
+from math import ceil, log
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
@@ -60,7 +60,7 @@ def _peak(stays: list[Stay], gap: float) -> float:
 
 def mean_fidelity(network: Network, plan: Plan, chains: int) -> float:
     """Of so many drawn chains whose links all come up. Most need fewer rounds than the timetable allows for."""
-    table, draws, decay = plan.table, Draws(0), 0.0
+    table, draws, fidelity = plan.table, Draws(0), 0.0
     spans = network.along(table.nodes)
     for _ in range(chains):
         loads = [
@@ -72,20 +72,20 @@ def mean_fidelity(network: Network, plan: Plan, chains: int) -> float:
             heralded = max(loads[at - 1] + spans[at - 1].out, loads[at] + spans[at].back)
             ready.append(max(heralded, table.ready[at] if table.wait_to_swap else 0))
         ready.append(loads[-1])
-        stored = storage(network, plan, loads, ready)
-        decay += exp(-stored / network.coherence) / chains
-    werner: float = table.werner
-    return (1 + 3 * werner * decay) / 4
+        fidelity += plan.noise.fidelity(float(storage(network, plan, loads, ready)))
+    return fidelity / chains
 
 
 def storage(network: Network, plan: Plan, loads: list[int], ready: list[int]) -> int:
-    """For how long all of a chain's halves are stored, if its links come up and its nodes are ready at these times."""
-    nodes = plan.table.nodes
-    stored = sum([2 * ready[at] - loads[at - 1] - loads[at] for at in range(1, len(loads))])
+    """The weighed storage of a chain's halves, if its links come up and its nodes are ready at these times."""
+    nodes, weights = plan.table.nodes, plan.noise.weights
+    stored = sum([(2 * ready[at] - loads[at - 1] - loads[at]) * weights[at] for at in range(1, len(loads))])
     if plan.table.grade == MEASURED:
-        return stored + network.spans[nodes[0]][nodes[1]].back + network.spans[nodes[-2]][nodes[-1]].out
-    first, last = usable_at(network, plan, ready)
-    return stored + first + last - loads[0] - loads[-1]
+        first, last = network.spans[nodes[0]][nodes[1]].back, network.spans[nodes[-2]][nodes[-1]].out
+    else:
+        first, last = usable_at(network, plan, ready)
+        first, last = first - loads[0], last - loads[-1]
+    return int(stored + first * weights[0] + last * weights[-1])
 
 
 def usable_at(network: Network, plan: Plan, ready: list[int]) -> tuple[int, int]:

@@ -44,7 +44,7 @@ def _likely_fade(network: Network, timing: Timing, link: int) -> int:
     """When a link's halves fade if it comes up after its mean number of tries. Its neighbours need not try longer."""
     hop = timing.hops[link]
     failed = min(int(1 / hop.span.gain / hop.firm()), hop.rounds - 1)
-    return timing.loads[link] + failed * hop.period + network.lifetime
+    return timing.loads[link] + failed * hop.period + network.span_lifetime(hop.span)
 
 
 def _tries(network: Network, hop: Hop, fitting: int, alone: bool) -> Tries:

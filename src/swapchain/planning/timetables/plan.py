@@ -5,7 +5,8 @@ from typing import Final
 from librt.vecs import vec
 
 from swapchain.formats.entries import MEASURED
-from swapchain.planning.network import UTILITY_EXPONENT, Network
+from swapchain.noise import unweighed, weighed
+from swapchain.planning.network import UTILITY_EXPONENT, WRITE_GAP, Network
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.late_rounds import with_late_rounds
 from swapchain.planning.timetables.stays import booked_time, links_chance
@@ -19,45 +20,46 @@ _TRIPS: Final = 1.5  # round trips of its route for which a client waits for one
 class Plan:
     def __init__(self, network: Network, timing: Timing) -> None:
         hops, loads, requirements = timing.hops, timing.loads, timing.requirements
+        nodes = (hops[0].span.near, *[hop.span.far for hop in hops])
+        lifetimes, ends = [network.lifetimes[node] for node in nodes], timing.noise.ends
         # Storage that the fidelity has to spare is shared out, so that no delay can take a pair below its minimum.
-        spare = int(max(min(timing.spare_storage, 4.0 * len(hops) * network.lifetime), 0.0))
+        spare = int(max(min(timing.spare_storage, 4.0 * len(hops) * max(lifetimes)), 0.0))
         if requirements.grade == MEASURED:
             expires, leeway = timing.opens + network.base_timeout, spare // (len(hops) + 1)
         else:
             expires = min(
-                min(loads[0], loads[-1]) + network.lifetime - 3 * network.clock_error - 1,
-                timing.opens + requirements.hold + network.clock_error + spare // 4,
+                min(loads[0] + lifetimes[0], loads[-1] + lifetimes[-1]) - 3 * network.clock_error - 1,
+                timing.opens + requirements.hold + network.clock_error + unweighed(spare // 2, ends),
             )
             tail = max(expires - timing.opens - requirements.hold - network.clock_error, 0)
-            leeway = (spare - 2 * tail) // max(len(hops) - 1, 1)
-        nodes = (hops[0].span.near, *[hop.span.far for hop in hops])
+            leeway = (spare - weighed(tail, ends)) // max(len(hops) - 1, 1)
         self.lead = 0  # a booking must leave this long before the start
         arrival = 0
         for i, hop in enumerate(hops):
             arrival += hop.forward
             self.lead = max(self.lead, arrival + 2 * network.clock_error + network.margin - loads[i])
         # A request often travels with its first booking, and the far end leases only once it is on its disk.
-        self.lead = max(self.lead, arrival + network.commit_gap + network.disk - timing.ready[-1])
-        self.lead = max(self.lead, network.commit_gap + network.disk - timing.ready[0])
+        self.lead = max(self.lead, arrival + (WRITE_GAP + 1) * network.disks[nodes[-1]] - timing.ready[-1])
+        self.lead = max(self.lead, (WRITE_GAP + 1) * network.disks[nodes[0]] - timing.ready[0])
         unneeded = expires - timing.opens - requirements.hold - network.clock_error - network.margin
         tries, delay = with_late_rounds(network, timing, unneeded, leeway)
         self.table = Timetable(
             nodes, tuple(tries), tuple(loads), tuple(timing.ready),
             timing.schedule.swaps is not None, timing.commit_points, requirements.grade, timing.opens,
-            requirements.hold, expires,
-            timing.werner, leeway, self.lead, delay, strict=requirements.strict,
+            requirements.hold, expires, leeway, self.lead, delay, strict=requirements.strict,
         )  # fmt: skip
         self.encoded_table: bytes = encode(self.table)
         self.requirements = requirements
+        self.noise = timing.noise
         self.linked = links_chance(network, self.table)
-        self.chance: float = self.linked * network.swap_success ** (len(hops) - 1)
+        self.chance: float = self.linked * network.swap_chance(nodes[1:-1])
         self.cost = timing.cost  # memory time of one chain; each node's counts as a share of all its memories
         self.cost_per_pair = self.cost / max(timing.chance, 1e-12)
         self.utility = timing.utility
         self.cost_per_utility = timing.cost_per_utility()
         self.storage_utility: float = timing.decay**UTILITY_EXPONENT  # the share that storage leaves
         self.slack = timing.slack
-        self.needed = network.lifetime - timing.slack  # the longest that any half must last
+        self.needed = timing.needed  # by the half that has the least to spare
         self.fidelity = timing.fidelity
         self.round_trip = sum([hop.forward + hop.backward for hop in hops])
         self._nodes: Final = nodes

@@ -4,7 +4,7 @@ from math import sqrt
 from typing import Final
 
 from swapchain.formats.entries import MEASURED
-from swapchain.planning.network import Network, Path
+from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
 from swapchain.planning.orders import Order, natural_head_start, tilted
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.timing import Requirements, Timing
@@ -31,6 +31,9 @@ class TimetableSearch:
         self.aligned = aligned
         self.requirements = requirements
         self.spans = network.along(path, prices)
+        self.noise = network.route_noise(path)
+        # What a microsecond more in one memory takes from the logarithm of a pair's utility.
+        self._storage_loss = UTILITY_EXPONENT * self.noise.decay_rate()
         self._priced = prices is not None
 
     def best(self) -> Timing:
@@ -46,7 +49,7 @@ class TimetableSearch:
         if not best.clean:
             best = self._cleaned(plain)
         for share in (0.5, 0.25, 1 / len(self.spans), 0.0):
-            timing = self._fill(plain, share, self.network.storage_loss)
+            timing = self._fill(plain, share, self._storage_loss)
             best = timing if timing.beats(best) else best
         return self._descend(best if best.fits else plain)
 
@@ -54,15 +57,15 @@ class TimetableSearch:
         """The best of the order's schedules for these tries."""
         network, requirements = self.network, self.requirements
         schedules = self._order(hops)
-        best = Timing(network, requirements, hops, schedules[0])
+        best = Timing(network, requirements, self.noise, hops, schedules[0])
         head_start = requirements.confirms[0] - requirements.confirms[1]
         # A tilt also shortens one end's wait at a relay's expense, which may pay where that end is dear.
         if self.aligned and (self._priced or not best.fits) and self._tiltable(hops):
             schedules.append(tilted(hops, head_start))
-            needs = Timing(network, requirements, hops, schedules[-1]).needs
-            schedules.append(tilted(hops, head_start + needs[0] - needs[-1]))  # evens out the two ends
+            spares = Timing(network, requirements, self.noise, hops, schedules[-1]).spares
+            schedules.append(tilted(hops, head_start + spares[-1] - spares[0]))  # evens out the two ends
         for schedule in schedules[1:]:
-            timing = Timing(network, requirements, hops, schedule)
+            timing = Timing(network, requirements, self.noise, hops, schedule)
             best = timing if timing.beats(best) else best
         return best
 
@@ -78,18 +81,18 @@ class TimetableSearch:
             cheapest = self._fill(plain, 1.0, 0.0)
             if cheapest.utility > 0.9 * plain.utility:
                 return cheapest
-        return self._fill(plain, 1.0, self.network.storage_loss)
+        return self._fill(plain, 1.0, self._storage_loss)
 
     def _fill(self, plain: Timing, share: float, storage_loss: float) -> Timing:
         """Let each link's rounds take up to this share of the time that its halves have to spare."""
         network = self.network
-        spare = [int(share * (network.lifetime - self.requirements.slack - need)) for need in plain.needs]
+        spare = [int(share * (time - self.requirements.slack)) for time in plain.spares]
         return self.time(choose_hops(network, plain.hops, plain.overhead, spare, storage_loss))
 
     def _cleaned(self, plain: Timing) -> Timing:
         """Make rounds dearer until the pair has its fidelity, so that the links that gain least give up theirs."""
         best = plain
-        low = self.network.storage_loss
+        low = self._storage_loss
         high = low + 1 / min([hop.period for hop in plain.hops])  # no second round is worth this
         for _ in range(_BISECTIONS):
             middle = sqrt(low * high)

@@ -10,6 +10,7 @@ from typing import Final
 from librt.vecs import vec
 
 from swapchain.formats.entries import MEASURED
+from swapchain.noise import unweighed
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.table import Timetable, Tries
 from swapchain.planning.tries import link_chance
@@ -40,6 +41,11 @@ def planned_storage(table: Timetable, place: int) -> int:
     # A relay that swaps as soon as it can keeps one half waiting for the other's last round, never both.
     left, right = table.tries[place - 1], table.tries[place]
     return stored - min((left.rounds - 1) * left.period, (right.rounds - 1) * right.period)
+
+
+def most_storage(table: Timetable, place: int, weight: float) -> int:
+    """A node whose halves were stored for longer, added up, could leave the pair below the fidelity asked for."""
+    return planned_storage(table, place) + unweighed(table.leeway, weight)
 
 
 class LinkUse:
@@ -89,7 +95,7 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
         inward = network.crossing(table.nodes if place else table.nodes[::-1])
         heard = min(links[0].heralded + inward // 2, table.opens)  # of an abort, on average
         stays.append((links[0].heralded, heard, 1.0))
-        chance: float = links_chance(network, table) * network.swap_success ** (len(table.tries) - 1)
+        chance: float = links_chance(network, table) * network.swap_chance(table.nodes[1:-1])
         stays.append((heard, table.opens + table.hold, 1 - trust * (1 - chance)))
     return stays
 

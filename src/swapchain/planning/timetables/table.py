@@ -30,8 +30,9 @@ class Timetable(Struct, array_like=True, frozen=True):
     opens: int
     hold: int
     expires: int
-    werner: float  # of the links alone, before any storage
-    leeway: int  # how far a node may exceed `planned_storage` without costing the fidelity asked for
+    leeway: (
+        int  # how far a node may exceed `planned_storage`, weighed, without costing the fidelity asked for
+    )
     lead: int = 0  # a booking must leave this long before the start
     delay: int = 0  # late rounds can make the pair open this much after `opens`
     second_routes: tuple[tuple[int, ...], ...] = ()  # for the commit, each from a relay to an end

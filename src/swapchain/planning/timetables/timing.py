@@ -1,9 +1,9 @@
 """What follows from one route, its tries and its schedule: when the pair opens, what it costs, whether it fits."""
 
-from math import exp, inf, log
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.noise import RouteNoise, fidelity_of, werner_of
 from swapchain.planning.network import UTILITY_EXPONENT, Network
 from swapchain.planning.orders import Schedule
 from swapchain.planning.tries import Hop
@@ -25,19 +25,25 @@ class Requirements:
         self.confirms = confirms if grade == CONFIRMED else (0, 0)
         self.slack = slack  # of a memory's lifetime, to be left unused
         self.min_fidelity = min_fidelity  # a pair's must be above it
-        self.min_werner = (4 * min_fidelity - 1) / 3 + 1e-9  # and by more than a rounding error
+        self.min_werner = werner_of(min_fidelity) + 1e-9  # and by more than a rounding error
 
 
 class Timing:
     """Times count from the first load. They are the latest: those of a chain that needs its last tries."""
 
     def __init__(
-        self, network: Network, requirements: Requirements, hops: list[Hop], schedule: Schedule
+        self,
+        network: Network,
+        requirements: Requirements,
+        noise: RouteNoise,
+        hops: list[Hop],
+        schedule: Schedule,
     ) -> None:
         self.requirements = requirements
+        self.noise = noise
         self.hops = hops
         self.schedule = schedule
-        loads, swaps = _on_ticks(network, schedule) if network.attempt else schedule
+        loads, swaps = _on_ticks(hops, schedule) if network.attempt else schedule
         origin = min(loads)
         self.loads = [load - origin for load in loads]
         self.ready = [0] * (len(hops) + 1) if swaps is None else [0, *[at - origin for at in swaps], 0]
@@ -53,25 +59,27 @@ class Timing:
         self.opens = heard + 2 * network.clock_error
 
         self.chance = 1.0
-        self.werner = 1.0  # of the links alone
         self.cost = 0.0  # memory time of one chain; each node's counts as a share of all its memories
-        self.needs: list[int] = []  # for each link, the longest that one of its halves must last
-        # The most that all halves are stored, added up. See `stays.planned_storage` for a relay's share.
-        stored = 0 if requirements.grade == MEASURED else 2 * network.clock_error
+        self.spares: list[int] = []  # for each link, how much longer than needed both its halves last
+        self.slack, self.needed = 1 << 60, 0  # the least of those, and how long that half must last
+        # The most that all halves are stored, weighed and added up. See `stays.planned_storage` for a relay's share.
+        stored = 0.0 if requirements.grade == MEASURED else 2.0 * network.clock_error
         for i, hop in enumerate(hops):
             left, right = self.kept(i, i), self.kept(i, i + 1)
-            stored += left + right - (min(hops[i - 1].retrying, hop.retrying) if i and swaps is None else 0)
-            self.chance *= hop.chance * (network.swap_success if i else 1.0)
-            self.werner *= hop.span.werner
+            overlap = min(hops[i - 1].retrying, hop.retrying) if i and swaps is None else 0
+            stored += (left - overlap) * noise.weights[i] + right * noise.weights[i + 1]
+            self.chance *= hop.chance * (network.noise[hop.span.near].swap_success if i else 1.0)
             self.cost += hop.cost + (left - hop.left) * hop.span.near_price
             self.cost += (right - hop.right) * hop.span.far_price
             guard = 4 * network.clock_error
-            self.needs.append(1 + max(left + guard * self._keeps(i), right + guard * self._keeps(i + 1)))
-        self.slack = network.lifetime - max(self.needs)
-        self.decay = exp(-stored / network.coherence)
-        self.fidelity = (1 + 3 * self.werner * self.decay) / 4  # the lowest, at the end of the hold
-        self.utility: float = max(self.werner * self.decay, _NOISIEST) ** UTILITY_EXPONENT
-        self.spare_storage = most_storage(network, self.werner, requirements) - stored
+            near = self._spare(network.lifetimes[hop.span.near], 1 + left + guard * self._keeps(i))
+            far = self._spare(network.lifetimes[hop.span.far], 1 + right + guard * self._keeps(i + 1))
+            self.spares.append(min(near, far))
+        self.decay = noise.decay(stored)
+        werner = noise.state.werner() * self.decay
+        self.fidelity = fidelity_of(werner)  # the lowest, at the end of the hold
+        self.utility: float = max(werner, _NOISIEST) ** UTILITY_EXPONENT
+        self.spare_storage = noise.most_stored(requirements.min_werner) - stored
         self.clean = self.spare_storage > 0
         self.fits = self.slack >= requirements.slack and self.clean
         # A chain also takes up a client's time, which counts as much as one of its end's memories would.
@@ -97,25 +105,23 @@ class Timing:
             return self.fidelity > other.fidelity
         return self.slack > other.slack
 
+    def _spare(self, lifetime: int, need: int) -> int:
+        if lifetime - need < self.slack:
+            self.slack, self.needed = lifetime - need, need
+        return lifetime - need
+
     def _keeps(self, node: int) -> bool:
         return self.requirements.grade != MEASURED and (node == 0 or node == len(self.hops))
 
 
-def _on_ticks(network: Network, schedule: Schedule) -> Schedule:
+def _on_ticks(hops: list[Hop], schedule: Schedule) -> Schedule:
     """Each load moves to the nearest tick. The swaps all wait for the load that moves furthest on."""
     origin = min(schedule.loads)
-    loads = [origin + network.on_tick(load - origin - network.attempt // 2) for load in schedule.loads]
+    loads = [
+        origin + hop.span.on_tick(schedule.loads[i] - origin - hop.attempt // 2) for i, hop in enumerate(hops)
+    ]
     later = max([loads[i] - load for i, load in enumerate(schedule.loads)])
     return Schedule(loads, None if schedule.swaps is None else [at + later for at in schedule.swaps])
-
-
-def most_storage(network: Network, werner: float, requirements: Requirements) -> float:
-    """The storage, over all halves, that would bring a pair from links of this Werner value down to its minimum."""
-    if requirements.min_werner <= 0:
-        return inf
-    return (
-        network.coherence * log(werner / requirements.min_werner) if werner > requirements.min_werner else 0.0
-    )
 
 
 def _commit(

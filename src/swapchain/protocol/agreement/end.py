@@ -10,7 +10,6 @@ An end asks for what is overdue, for as long as that can help: with a query if i
 its own confirm. An end that has the commit answers until the lease expires, even if it has used the pair.
 """
 
-from math import exp
 from typing import Final
 
 from mypy_extensions import i64
@@ -282,8 +281,10 @@ class PairEnd(Timer):
         if job is None or terms is None:
             return
         self._move(states.OPENING)
-        stored = terms.stored if terms.grade == MEASURED else terms.stored + 2 * (now + network.clock_error)
-        self.fidelity = (1 + 3 * self.place.werner * exp(-float(stored) / network.coherence)) / 4
+        noise, measured = self.place.noise, terms.grade == MEASURED
+        self.fidelity = noise.fidelity(
+            float(terms.stored) if measured else noise.kept_until(terms.stored, now, network.clock_error)
+        )
         if terms.grade == CONFIRMED and not self._confirmed:
             self.grade = LEASED
         if terms.grade == MEASURED:

@@ -13,5 +13,5 @@ class Terms:
         self.grade: Final = grade
         self.expiry: Final = expiry
         self.correction: Final = correction
-        # Storage time, for the fidelity. A kept half counts as minus its load time, so opening adds the present.
+        # Weighed storage, for the fidelity. A kept half counts as minus its load time, so opening adds the present.
         self.stored: Final = stored

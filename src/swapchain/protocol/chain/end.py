@@ -13,6 +13,7 @@ from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import BASES, MEASURED
+from swapchain.noise import weighed
 from swapchain.protocol.agreement.end import PairEnd, PairOwner
 from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.chain.role import ChainRole
@@ -90,7 +91,7 @@ class EndRole(ChainRole):
         while batch >= 0:
             self._record_lease(batch, pool.device.attempt(batch))
             batch = pool.loaded_before(batch)
-        self._own_stored = self.start - now
+        self._own_stored = weighed(self.start - now, self.node_plan.storage_weight)
         self._on_leased(now, job)
         return True
 
@@ -168,9 +169,9 @@ class EndRole(ChainRole):
             assert bases is not None
             end.basis = BASES[bases[context.pool.device.pick(memory, len(bases))]]
             end.bit = context.pool.measure(side.take(), self.chain, end.basis, context.me > end.peer)
-            self._own_stored = now - side.loaded
+            self._own_stored = weighed(now - side.loaded, self.node_plan.storage_weight)
         else:
-            self._own_stored = self.start - side.loaded
+            self._own_stored = weighed(self.start - side.loaded, self.node_plan.storage_weight)
         self._record_lease(memory, side.attempt)
         side.link_plan.port.send(
             Lease(self.chain, side.attempt, 0, self._own_stored, side.attempt), side.link_plan.decisive

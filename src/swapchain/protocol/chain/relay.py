@@ -3,6 +3,7 @@
 from mypy_extensions import i64
 
 from swapchain.formats import records
+from swapchain.noise import weighed
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.chain.role import ChainRole
 from swapchain.protocol.context import NodeContext
@@ -47,6 +48,7 @@ class RelayRole(ChainRole):
         if faded or self._stored > self.node_plan.most_stored:
             self.fail(now, records.TOO_LATE)
             return
+        self._stored = weighed(self._stored, self.node_plan.storage_weight)
         self._outcome = self.context.pool.swap(upstream.take(), downstream.take(), self.chain)
         self.give_back(now)
         if self._outcome < 0:

@@ -6,6 +6,7 @@ from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.formats.entries import MEASURED
+from swapchain.noise import weighed
 from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.chain.link_side import LinkListener, LinkSide
 from swapchain.protocol.context import NodeContext
@@ -54,7 +55,9 @@ class ChainRole(LinkListener):
     def terms(self, correction: i64, stored: i64) -> Terms:
         """Of the pair that two leases make. In those, a kept half's load time counts from the start."""
         grade = self.node_plan.grade
-        return Terms(grade, self.expiry, correction, stored if grade == MEASURED else stored - 2 * self.start)
+        if grade != MEASURED:
+            stored += weighed(-self.start, self.node_plan.noise.ends)
+        return Terms(grade, self.expiry, correction, stored)
 
     def may_run_late(self) -> bool:
         """Whether the window has the time for late rounds that the timetable gave it. A deadline may have cut it."""

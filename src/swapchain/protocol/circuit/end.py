@@ -39,7 +39,7 @@ class CircuitEnd(CircuitRole):
     def on_linked(self, now: i64, side: CircuitSide, link_try: Try) -> None:
         half = EndHalf(self.context, self.plan, side, self.circuit, link_try, self._owner)
         self.halves[half.attempt] = self.unleased[half.attempt] = half
-        if now - half.start >= self.context.network.lifetime:
+        if now - half.start >= self.plan.lifetime:
             self.discard(now, half, records.TOO_LATE)
         elif self.plan.measured:
             half.measure(now, self._bases)

@@ -8,6 +8,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats import records
+from swapchain.noise import weighed
 from swapchain.protocol.agreement.end import PairEnd, PairOwner
 from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.circuit.plan import CircuitNodePlan
@@ -51,7 +52,11 @@ class EndHalf(PairEnd):
         pool = self.context.pool
         self.basis = bases[pool.device.pick(self.memory, len(bases))]
         self.bit = pool.measure(self.memory, self.holder, self.basis, self.plan.last)
-        self.memory, self._measured, self._stored = -1, True, now - self.start
+        self.memory, self._measured, self._stored = (
+            -1,
+            True,
+            weighed(now - self.start, self.plan.storage_weight),
+        )
         self._side.on_freed(now)
 
     def offer(self, now: int, expiry: int, pair: int, request: int) -> SwapResult:

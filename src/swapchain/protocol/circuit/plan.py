@@ -5,6 +5,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.noise import PairState, swapped
 from swapchain.planning.circuits.limits import Limits
 from swapchain.planning.circuits.plan import circuit_stays
 from swapchain.planning.circuits.table import CircuitTable
@@ -31,10 +32,11 @@ class SidePlan:
         )
         self.silence: i64 = network.base_timeout // 2  # without a herald, before the link is suspected
         self.retry: i64 = max(link.period // 2, network.margin // 2, 1)  # between two looks for a free memory
-        # By the number of links, less one: the Werner value of a segment on this side, before any storage.
-        self.werners: Final[list[float]] = []
+        # By the number of links, less one: a segment on this side, before any storage.
+        self.states: Final[list[PairState]] = []
         for span in network.along(table.nodes[place:] if place < far else table.nodes[place::-1]):
-            self.werners.append(span.werner * (self.werners[-1] if self.werners else 1.0))
+            relay = [network.noise[span.near]] if self.states else []
+            self.states.append(swapped([*self.states[-1:], span.state], relay))
 
 
 class CircuitNodePlan(RoutePlace):
@@ -43,7 +45,8 @@ class CircuitNodePlan(RoutePlace):
     def __init__(self, context: NodeContext, table: CircuitTable) -> None:
         network, nodes = context.network, table.nodes
         place = nodes.index(context.me)
-        super().__init__(context, nodes, table.lead, [] if network.greedy else circuit_stays(table, place))
+        limits, stays = Limits(network, table, place), [] if network.greedy else circuit_stays(table, place)
+        super().__init__(context, nodes, table.lead, stays, limits.noise)
         self.hops: Final[i64] = len(nodes) - 1
         self.sides: Final = [
             SidePlan(context, table, place, far) for far in (place - 1, place + 1) if 0 <= far <= self.hops
@@ -58,10 +61,9 @@ class CircuitNodePlan(RoutePlace):
         self.grade: int = table.grade
         self.measured: bool = table.grade == MEASURED
         self.strict: bool = table.strict
-        limits = Limits(network, table, place)
         self.hold: int = limits.hold
         self.confirms: tuple[int, int] = table.confirms
-        self.werner: float = table.werner
+        self.lifetime: i64 = limits.lifetime
         self.most_stored: i64 = limits.most_stored
         self.longest_lease: i64 = limits.longest_lease
         self.to_sequencer: i64 = limits.to_sequencer

@@ -4,7 +4,6 @@ The policy only chooses among acts that are safe. It is never shown a half that 
 discard a segment whose lease this relay has passed on, nor one that could have faded.
 """
 
-from math import exp
 from typing import Final
 
 from librt.vecs import append, remove, vec
@@ -12,6 +11,7 @@ from mypy_extensions import i64, mypyc_attr
 
 from swapchain.formats import records
 from swapchain.hardware.rng import hash32, hash_wide, seed_hash
+from swapchain.noise import weighed
 from swapchain.policies.actions import Action, Clear, Discard, Pause, Policy, Swap, Wait
 from swapchain.policies.loading import least_reach
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
@@ -219,9 +219,9 @@ class CircuitRelay(CircuitRole):
         """Until the cut-off, unless the half could fade or no pair could come of it in time."""
         plan = self.plan
         at_end = half.far == 0 or half.far == plan.hops
-        spare = plan.most_stored - half.stored + half.loaded
-        last = min(half.oldest + plan.cutoff, half.loaded + i64(self.context.network.lifetime) - 1)
-        last = min(last, spare if at_end and plan.measured else (spare + half.far_loaded) // 2)
+        spare, far = plan.most_stored - half.stored, -1 if at_end and plan.measured else int(half.far)
+        last = min(half.oldest + plan.cutoff, half.loaded + plan.lifetime - 1)
+        last = min(last, plan.noise.last_use(spare, plan.place, half.loaded, far, half.far_loaded))
         if half.lease is not None:
             return min(last, half.lease.expiry - plan.notice)
         if at_end and not plan.measured:
@@ -230,18 +230,17 @@ class CircuitRelay(CircuitRole):
 
     def _segments(self, now: i64, index: i64) -> list[Segment]:
         plan, segments = self.plan, list[Segment]()
-        werners, coherence = self.sides[index].plan.werners, self.context.network.coherence
+        states, noise = self.sides[index].plan.states, plan.noise
         for half in self._halves[index].held:
             if not self._shows(half):
                 continue
-            links, stored = abs(int(half.far) - plan.place), half.stored + now - half.loaded
+            links = abs(int(half.far) - plan.place)
+            stored = half.stored + weighed(now - half.loaded, plan.storage_weight)
             if not (plan.measured and (half.far == 0 or half.far == plan.hops)):
-                stored += now - half.far_loaded
-            werner = werners[links - 1] * exp(-max(float(stored), 0.0) / coherence)
+                stored += weighed(now - half.far_loaded, noise.weights[half.far])
+            fidelity = noise.segment_fidelity(states[links - 1], max(float(stored), 0.0))
             age = max(now - half.oldest, i64(0))
-            segments.append(
-                Segment(half.attempt, index, half.far, links, age, now - half.grown, (1 + 3 * werner) / 4)
-            )
+            segments.append(Segment(half.attempt, index, half.far, links, age, now - half.grown, fidelity))
         return segments
 
     def _carry_out(self, now: i64, action: Action) -> i64:
@@ -283,7 +282,8 @@ class CircuitRelay(CircuitRole):
 
     def _pass_on(self, index: i64, half: _Half) -> None:
         """Tell the other side what is known of this one, with the relay's own swap."""
-        plan, stored = self.plan, 2 * half.swapped - half.loaded - half.other_loaded
+        plan = self.plan
+        stored = weighed(2 * half.swapped - half.loaded - half.other_loaded, plan.storage_weight)
         result = SwapResult(
             self.circuit, half.other_attempt, half.far, half.correction ^ half.outcome, half.stored + stored,
             min(half.oldest, half.other_loaded), half.far_loaded,

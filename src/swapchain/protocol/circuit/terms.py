@@ -5,6 +5,7 @@ the two leases, and the times and storage of the swaps between them. So they agr
 """
 
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
+from swapchain.noise import unweighed
 from swapchain.planning.network import Network
 from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.circuit.plan import CircuitNodePlan
@@ -29,8 +30,9 @@ def terms_of(network: Network, plan: CircuitNodePlan, own: SwapResult, far: Swap
             return None
         grade, tail = MEASURED, network.base_timeout
     else:
-        stored -= own.far_loaded + far.far_loaded
-        expiry = min(expiry, (plan.most_stored - stored) // 2 - 2 * error - 1)
+        first, last = (far, own) if plan.last else (own, far)
+        stored += plan.noise.ends_loaded(first.far_loaded, last.far_loaded)
+        expiry = min(expiry, unweighed(plan.most_stored - stored, plan.noise.ends) - 2 * error - 1)
         confirmed = max(at_sequencer + plan.confirms[0], at_follower + plan.confirms[1])
         grade, tail = LEASED, network.longest_tail
         if plan.grade == CONFIRMED and (plan.strict or confirmed + plan.hold + error <= expiry):

@@ -8,6 +8,7 @@ from msgspec import msgpack
 
 from swapchain.formats import records
 from swapchain.formats.entries import SUMMARIES
+from swapchain.planning.network import WRITE_GAP
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.ledger.peer_state import PeerState
@@ -23,6 +24,7 @@ class WriteBatcher(Timer):
         self._waiting = vec[PeerState]()
         self._in_flight = vec[PeerState]()
         self._next_write = 0
+        self._disk: Final = context.network.disks[context.me]
 
     def add(self, peer_state: PeerState) -> None:
         if peer_state.ledger.unwritten_frames() or peer_state.summary_owed:
@@ -38,7 +40,7 @@ class WriteBatcher(Timer):
     def flush(self, now: int) -> None:
         if not len(self._waiting) or len(self._in_flight):
             return
-        due = self._next_write - (self._context.network.disk if len(self._waiting) >= _LARGE_GROUP else 0)
+        due = self._next_write - (self._disk if len(self._waiting) >= _LARGE_GROUP else 0)
         if now < due:
             self._context.runtime.set_timer_by(self, due)
             return
@@ -57,7 +59,7 @@ class WriteBatcher(Timer):
             ledger = peer_state.ledger
             ledger.write_frames(frames)
             peer_state.unwritten, peer_state.writing = False, (ledger.own.length, ledger.copy.length)
-        self._next_write = now + self._context.network.commit_gap
+        self._next_write = now + WRITE_GAP * self._disk
         self._context.runtime.write(frames.getvalue())
 
     def on_stored(self, now: int) -> None:

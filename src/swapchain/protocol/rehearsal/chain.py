@@ -5,7 +5,7 @@ from typing import Final
 
 from swapchain.formats.entries import MEASURED
 from swapchain.planning.timetables.expected import storage, usable_at
-from swapchain.planning.timetables.stays import LinkUse, first_width, planned_storage
+from swapchain.planning.timetables.stays import LinkUse, first_width, most_storage
 from swapchain.planning.tries import link_chance
 from swapchain.protocol.rehearsal.stage import Stage
 
@@ -108,9 +108,9 @@ class Chain:
         stage, left, right = self._stage, self._loaded[at - 1], self._loaded[at]
         now, table = stage.now - self.start, stage.table
         self._leave(at)
-        faded = now >= min(left, right) + stage.network.lifetime
-        stale = 2 * now - left - right > planned_storage(table, at) + table.leeway
-        if faded or stale or stage.draws.next() >= stage.network.swap_success:
+        faded = now >= min(left, right) + stage.network.lifetimes[table.nodes[at]]
+        stale = 2 * now - left - right > most_storage(table, at, stage.plan.noise.weights[at])
+        if faded or stale or stage.draws.next() >= stage.network.noise[table.nodes[at]].swap_success:
             self._abort(at)
         else:
             self._on_ready(at)

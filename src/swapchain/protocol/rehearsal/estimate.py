@@ -1,7 +1,6 @@
 """Books rehearsed chains as a site would that always wants pairs, and counts what they give."""
 
 from functools import partial
-from math import exp
 from typing import Final
 
 from swapchain.planning.estimate import Estimate
@@ -31,17 +30,14 @@ def estimate(network: Network, offer: PlanSet) -> Estimate:
     plan = offer.plans[0]
     site = _Site(network, plan)
     site.play(site.window, _EVENTS // 4)  # until the calendars have filled
-    began, site.chains, site.pairs, site.decay = site.stage.now, 0, 0, 0.0
+    began, site.chains, site.pairs, site.fidelities = site.stage.now, 0, 0, 0.0
     site.play(_PAIRS + 4 * site.window, _EVENTS)
     if site.chains < 4 * site.window:  # each has thousands of rounds
         return Estimate(timetable_rate(network, plan), mean_fidelity(network, plan, _CHAINS))
     chance = plan.chance * (site.pairs + _TRUST) / (site.chains * plan.chance + _TRUST)
-    werner: float = plan.table.werner
     return Estimate(
         chance * below_floor(network, plan.table.nodes) * site.chains / (site.stage.now - began),
-        (1 + 3 * werner * site.decay / site.pairs) / 4
-        if site.pairs > _CHAINS // 8
-        else mean_fidelity(network, plan, _CHAINS),
+        site.fidelities / site.pairs if site.pairs > _CHAINS // 8 else mean_fidelity(network, plan, _CHAINS),
     )
 
 
@@ -54,7 +50,7 @@ class _Site:
         self.again: Final[list[_Booking]] = []  # these go before new pairs
         self.chains = 0
         self.pairs = 0
-        self.decay = 0.0  # summed over the pairs
+        self.fidelities = 0.0  # summed over the pairs
         self._wanted = self.window
         self._resume = 0
         self._serial = 0
@@ -169,6 +165,6 @@ class _Booking:
             site.book(0)
             return
         site.pairs += 1
-        site.decay += exp(-stored / network.coherence)
+        site.fidelities += stage.plan.noise.fidelity(float(stored))
         verdict = stage.plan.round_trip + network.commit_gap + 2 * network.disk
         stage.at(stage.now + verdict, site.want, 1)
