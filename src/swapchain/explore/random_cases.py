@@ -16,6 +16,7 @@ from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
 from swapchain.explore.random_circuits import may_give_no_pair, with_circuits
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
+from swapchain.explore.random_hardware import with_real_hardware
 from swapchain.explore.random_networks import draw_load, draw_network, round_ms, time_scale, usually
 from swapchain.formats.scenario_model import Fault, Scenario
 from swapchain.scenario.load import with_overrides
@@ -49,6 +50,7 @@ def draw_case(seed: int) -> Case:
         base = with_long_leases(rng, base)
     elif kind == "held pairs":
         base = replace(with_long_leases(rng, base), channel=base.channel)
+    base = with_real_hardware(Random(f"hardware {seed}"), base)
     duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
     demand, arrivals = draw_load(rng, base, duration)
     faults: tuple[Fault, ...] = ()

@@ -60,6 +60,9 @@ def _simpler(scenario: Scenario) -> Iterator[Scenario]:
         values = getattr(scenario, section)
         for key, usual in asdict(type(values)()).items():
             yield replace(scenario, **{section: replace(values, **{key: usual})})
+    for place, own in enumerate(scenario.nodes):
+        for fewer in _fewer(own.hardware):
+            yield replace(scenario, nodes=_with(scenario.nodes, place, replace(own, hardware=fewer)))
     for place, row in enumerate(scenario.demand):
         for plainer in (replace(row, clients=1), replace(row, ask=replace(row.ask, pairs=1))):
             yield replace(scenario, demand=_with(scenario.demand, place, plainer))

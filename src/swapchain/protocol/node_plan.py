@@ -5,6 +5,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats.entries import LEASED, MEASURED
+from swapchain.noise import RouteNoise
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.stays import (
     LinkUse,
@@ -21,7 +22,9 @@ from swapchain.protocol.route_place import RoutePlace
 class LinkPlan:
     """What the timetable asks of the node on one link."""
 
-    def __init__(self, context: NodeContext, table: Timetable, place: int, use: LinkUse) -> None:
+    def __init__(
+        self, context: NodeContext, table: Timetable, place: int, use: LinkUse, noise: RouteNoise
+    ) -> None:
         network, link, tries = context.network, use.link, table.tries[use.link]
         neighbour = use.span.far
         self.port: Final = context.ports[neighbour]
@@ -36,6 +39,9 @@ class LinkPlan:
         self.herald: i64 = use.herald
         self.timeout = self.herald + network.late_after
         self.lifetime: i64 = network.lifetimes[context.me]
+        self.far_weight: float = noise.weights[
+            link if link < place else link + 1
+        ]  # of the neighbour's storage
         # A `measure` pair's end leases the bit that it has measured, so it waits for the herald.
         self.may_ride: bool = place in (0, len(table.tries)) and table.grade != MEASURED
         self.commit_point: bool = place == table.commit_points[0 if link < place else 1]
@@ -57,7 +63,7 @@ class NodePlan(RoutePlace):
         uses = link_uses(context.network, table, place)
         stays = expected_stays(context.network, table, place, uses)
         super().__init__(context, table.nodes, table.lead, stays, context.network.route_noise(table.nodes))
-        link_plans = [LinkPlan(context, table, place, use) for use in uses]
+        link_plans = [LinkPlan(context, table, place, use, self.noise) for use in uses]
         self.upstream: Final = link_plans[0]
         self.downstream: Final = link_plans[-1]
         self.first_load = min(self.upstream.load, self.downstream.load)

@@ -5,6 +5,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats import records
+from swapchain.noise import weighed
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import Timer
 from swapchain.protocol.messages import Herald, Lease
@@ -131,7 +132,8 @@ class LinkSide(Timer):
         self._round += 1
         if self.memory >= 0:
             if self._heard_lease:
-                self.lease = Lease(owner.chain, self.attempt, 0, owner.start - self.loaded, self.attempt)
+                stored = weighed(owner.start - self.loaded, link_plan.far_weight)
+                self.lease = Lease(owner.chain, self.attempt, 0, stored, self.attempt)
             owner.on_linked(now)
             return
         if link_plan.may_ride:

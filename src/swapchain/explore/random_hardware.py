@@ -1,0 +1,53 @@
+"""Draws T1 and T2, swap and readout errors, and nodes and links with hardware of their own.
+
+Own times are no longer than the scenario's, which therefore still set a case's time scale.
+"""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from swapchain.explore.random_networks import round_ms, usually
+from swapchain.formats.scenario_model import Hardware, Scenario, micros
+
+
+def with_real_hardware(rng: Random, scenario: Scenario) -> Scenario:
+    """About one case in three has some of it."""
+    if rng.random() < 0.2:
+        plain = replace(scenario.hardware, coherence_ms=Hardware().coherence_ms)
+        scenario = replace(scenario, hardware=replace(plain, **_noise(rng, scenario.hardware)))
+    if rng.random() < 0.8:
+        return scenario
+    hardware = scenario.hardware
+    nodes = [
+        replace(node, hardware=_own(rng, hardware)) if rng.random() < 0.5 else node for node in scenario.nodes
+    ]
+    links = scenario.links
+    if part := micros(hardware.attempt_ms) // 6:
+        links = tuple(replace(link, attempt_ms=part * rng.choice((0, 2, 3, 6)) / 1000) for link in links)
+    return replace(scenario, nodes=tuple(nodes), links=links)
+
+
+def _noise(rng: Random, hardware: Hardware) -> dict[str, float]:
+    t2 = round_ms(hardware.memory_times_ms()[1] * rng.choice((0.1, 1, 1, 10)))
+    times: dict[str, float] = rng.choice(
+        ({"coherence_ms": t2}, {"t2_ms": t2}, {"t1_ms": t2, "t2_ms": 2 * t2}, {"t1_ms": 10 * t2, "t2_ms": t2})
+    )
+    if "t1_ms" not in times and hardware.t1_ms is not None:
+        times = {"coherence_ms": t2}  # a T2 alone could be more than twice the scenario's T1
+    return times | {
+        "swap_error": usually(rng, 0.01, 0, 0.1, 1),
+        "readout_error": usually(rng, 0.002, 0, 0.05, 0.5),
+    }
+
+
+def _own(rng: Random, hardware: Hardware) -> tuple[tuple[str, float], ...]:
+    own = _noise(rng, hardware) if rng.random() < 0.7 else {}
+    if rng.random() < 0.3:
+        own["swap_success"] = rng.choice((1, 0.9, 0.5))
+    if rng.random() < 0.3:
+        own |= {"fade_ms": round_ms(hardware.fade_ms * rng.choice((0.2, 0.5, 0.8))), "fade_spread_ms": 0}
+    for key in ("clock_error_ms", "disk_ms"):
+        if rng.random() < 0.3:
+            own[key] = round(getattr(hardware, key) * rng.choice((0, 0.3)), 3)
+    return tuple(own.items())
