@@ -32,8 +32,8 @@ from msgspec import Struct
 _PACKAGES: Final = tuple(
     f"swapchain.{name}."
     for name in (
-        "cluster.net", "cluster.node", "formats", "hardware", "planning", "policies", "protocol", "runtime", "sim",
-        "storage",
+        "cluster.net", "cluster.node", "formats", "hardware", "noise", "planning", "policies", "protocol",
+        "runtime", "sim", "storage",
     )
 )  # fmt: skip
 _VALUES: Final = (type(None), int, float, str, bytes, type, ModuleType)  # whose identity cannot matter
@@ -168,14 +168,18 @@ class _Loader(pickle.Unpickler):
         return found
 
 
+def _holds_ours(module: str) -> bool:
+    return f"{module}.".startswith(_PACKAGES)
+
+
 def _module(name: str) -> ModuleType:
-    if not name.startswith(_PACKAGES):
+    if not _holds_ours(name):
         raise pickle.UnpicklingError(f"{name} holds none of swapchain's classes")
     return import_module(name)
 
 
 def _modules() -> list[ModuleType]:
-    return [module for name, module in sorted(sys.modules.items()) if name.startswith(_PACKAGES)]
+    return [module for name, module in sorted(sys.modules.items()) if _holds_ours(name)]
 
 
 @cache
@@ -190,7 +194,7 @@ def _classes() -> dict[str, list[type]]:
 
 
 def _is_ours(kind: object) -> bool:
-    return isinstance(kind, type) and kind.__module__.startswith(_PACKAGES)
+    return isinstance(kind, type) and _holds_ours(kind.__module__)
 
 
 @cache
