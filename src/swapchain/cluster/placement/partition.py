@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 from statistics import mean, median
-from typing import Final
+from typing import Final, NamedTuple
 
 import pymetis
 
@@ -24,6 +24,13 @@ _IDLE: Final = 0.05
 _SPEED_POWER: Final = 1.5
 _NOISE: Final = 1.1  # machines whose measured speeds all lie within this factor count as equal
 _MOST_FACTOR: Final = 3.0  # between a core's share and that of a core of the median speed
+
+
+class Weights(NamedTuple):
+    """By node."""
+
+    loads: list[int]
+    links: list[dict[int, int]]  # for each neighbour, what it costs to have that on another machine
 
 
 def shares(given: list[float], offers: list[HostOffer]) -> list[float]:
@@ -54,31 +61,45 @@ def keep_held(placement: list[int], held: list[list[int]]) -> list[int]:
 
 def place(network: Network, cores: list[float]) -> list[int]:
     """Each node's machine. The same input always gives the same answer, so each host works it out for itself."""
-    if len(cores) == 1:
-        return [0] * len(network.names)
-    if len(cores) > len(network.names):
-        raise BadInput(f"there are more machines, {len(cores)}, than the scenario has nodes")
+    return [0] * len(network.names) if len(cores) == 1 else divide(weigh(network), cores)
+
+
+def weigh(network: Network) -> Weights:
     visits, crossings = _traffic(network)
     usual_crossings = mean(crossings.values()) if crossings else 1
     # A link's injected delay hides the real network's. The quickest link that is cut sets the pace for all.
     edges = [
-        (1 + 0.3 * crossings[min(s.near, s.far), max(s.near, s.far)] / usual_crossings)
-        / (s.out + s.back) ** 4
+        {
+            far: (1 + 0.3 * crossings[min(s.near, far), max(s.near, far)] / usual_crossings)
+            / (s.out + s.back) ** 4
+            for far, s in spans.items()
+        }
         for spans in network.spans
-        for s in spans.values()
     ]
-    high_cost = (
-        sorted(edges)[len(edges) * 99 // 100] if edges else 1
-    )  # a few far quicker links must not hide the rest
-    starts = list(accumulate(map(len, network.spans), initial=0))
+    costs = sorted(edge for its in edges for edge in its.values())
+    high = costs[len(costs) * 99 // 100] if costs else 1  # a few far quicker links must not hide the rest
+    return Weights(
+        [1 + round(_UNIT * load) for load in _loads(network, visits)],
+        [{far: 1 + round(_HIGH_COST * min(edge / high, 10)) for far, edge in its.items()} for its in edges],
+    )
+
+
+def divide(weights: Weights, shares: list[float], slack: int = 30) -> list[int]:
+    """Each node's place in `shares`. A part may be too heavy by so many thousandths of `slack`."""
+    loads, links = weights
+    if len(shares) > len(loads):
+        raise BadInput(f"there are more machines, {len(shares)}, than the scenario has nodes")
+    if len(shares) == 1:
+        return [0] * len(loads)
+    starts = list(accumulate(map(len, links), initial=0))
     parts = pymetis.part_graph(
-        len(cores),
-        pymetis.CSRAdjacency(starts, [far for spans in network.spans for far in spans]),
-        vweights=[1 + round(_UNIT * load) for load in _loads(network, visits)],
-        eweights=[1 + round(_HIGH_COST * min(edge / high_cost, 10)) for edge in edges],
-        tpwgts=_fractions(cores),
+        len(shares),
+        pymetis.CSRAdjacency(starts, [far for its in links for far in its]),
+        vweights=loads,
+        eweights=[cost for its in links for cost in its.values()],
+        tpwgts=_fractions(shares),
         recursive=True,
-        options=pymetis.Options(seed=1, ncuts=8, ufactor=30),
+        options=pymetis.Options(seed=1, ncuts=8, ufactor=slack),
     )
     return list(parts.vertex_part)
 
