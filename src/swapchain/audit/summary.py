@@ -20,7 +20,7 @@ from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
 from swapchain.errors import RunFailed
 from swapchain.files.durable import sync
-from swapchain.formats.folder import EngineFacts, RunFolder
+from swapchain.formats.folder import EngineFacts, RunFolder, Setback
 from swapchain.formats.scenario_model import micros
 from swapchain.plugins.mistakes import describe_mistakes
 
@@ -107,6 +107,7 @@ class Summary(Struct, kw_only=True):
     real_faults: int = 0  # crashes, stops and silent machines that nobody injected
     node_crashes: int = 0
     recoveries: int = 0
+    setbacks_wall_s: list[Setback] = []
     node_errors: list[str] | None = None
     policy_errors: int = 0
     first_policy_error: str | None = None
@@ -212,6 +213,7 @@ def summarise(
         faults_fired=len({event.fault for event in context.faults if event.fault >= 0 and not event.undone}),
         node_crashes=facts.node_crashes,
         recoveries=facts.recoveries,
+        setbacks_wall_s=facts.setbacks,
         node_errors=facts.node_errors or None,
         policy_errors=facts.policy_errors,
         first_policy_error=facts.first_policy_error,

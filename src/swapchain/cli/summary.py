@@ -158,6 +158,11 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
             "Went back",
             f"to a checkpoint {s.recoveries:,} time{'s' * (s.recoveries > 1)}, which cost only wall time",
         )
+    for setback in s.setbacks_wall_s:
+        yield (
+            setback.cause.title(),
+            f"stopped for {setback.stopped:g} s, and {setback.redone:g} s were done again",
+        )
     if s.node_crashes:
         yield "Crashes", f"{s.node_crashes:,} death{'s' * (s.node_crashes > 1)} of nodes that no fault caused"
     if s.processes:

@@ -2,9 +2,10 @@
 
 from collections.abc import Iterable
 
-from msgspec import Raw, Struct
+from msgspec import Raw, Struct, field
 
 from swapchain.errors import BadInput
+from swapchain.formats.folder import Setback
 from swapchain.formats.scenario_model import Scenario
 
 
@@ -54,6 +55,18 @@ class Generation(Struct, frozen=True):
     placement: list[int] = []  # empty if its hosts are to work it out
     time: int = 0  # of the checkpoint that it goes on from; 0 is the start
     recoveries: int = 0
+    moves: bool = False  # its only reason is a better placement
+
+
+class Past(Struct):
+    """What a machine's hosts have measured in earlier generations. Moments are on its monotonic clock."""
+
+    startup_wall_s: float = 0.0
+    opened: tuple[int, float] | None = None  # the start of the measurement window, and its moment
+    setbacks: list[Setback] = []
+    moved_at: list[float] = []
+    pending: Setback | None = None  # which lasts until the nodes run again
+    stopped_at: float = 0.0  # when that began
 
 
 class HostConfig(Struct):
@@ -67,6 +80,7 @@ class HostConfig(Struct):
     elapsed: float = 0.0  # wall seconds that the command has taken so far
     generation: Generation | None = None  # given by a keeper, which holds the folder
     resume_at: int | None = None  # the time of the checkpoint to go on from; 0 starts a used folder again
+    past: Past = field(default_factory=Past)
 
     def __post_init__(self) -> None:
         """A node's process may run ahead of its neighbour's only by their link's delay, so none may be 0."""
@@ -94,6 +108,21 @@ class Running(Struct, tag=True):
     """The nodes are up and the clock runs."""
 
 
+class Move(Struct):
+    """Once there is a checkpoint from this time on, the machines' shares should change by these factors."""
+
+    time: int
+    factors: dict[int, float]
+
+
+class Beat(Struct, tag=True):
+    """Only a keeper hears these."""
+
+    reached: int
+    past: Past
+    move: Move | None
+
+
 class Finished(Struct, tag=True):
     summary: Raw
     shown_by: int = 0  # the rank whose command prints it
@@ -105,4 +134,4 @@ class Failed(Struct, tag=True):
     lost: bool = False  # another machine of the generation is
 
 
-HostEvent = Starting | Listening | Running | Finished | Failed
+HostEvent = Starting | Listening | Running | Beat | Finished | Failed

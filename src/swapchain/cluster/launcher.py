@@ -144,7 +144,7 @@ class Launcher:
             self._handle_event(rank, event.message)
         elif isinstance(event, Failed):
             self._fail(rank, event.message, event.bad_input)
-        else:  # a machine that is lost in mid-run costs time, and the others go on
+        elif isinstance(event, str):  # a machine that is lost in mid-run costs time, and the others go on
             self._ended[rank] = event
             if rank not in self._running or self._ended.keys() == self._processes.keys():
                 self._fail(rank, event, False)

@@ -39,6 +39,14 @@ class FaultEvent(Struct):
     links: tuple[tuple[int, int], ...] = ()
 
 
+class Setback(Struct):
+    """What it cost to start a run's nodes anew, in wall seconds."""
+
+    cause: Literal["recovery", "move"]
+    stopped: float  # time stood still for so long
+    redone: float
+
+
 class EngineFacts(Struct):
     """`engine.json`: what only the engine can know. Written when the nodes have stopped."""
 
@@ -60,6 +68,7 @@ class EngineFacts(Struct):
     first_policy_error: str | None = None
     machines: int = 1
     recoveries: int = 0  # times that the run went back to a checkpoint
+    setbacks: list[Setback] = []
     disk_full: bool = False  # when the nodes were stopped
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
 

@@ -106,7 +106,8 @@ def _ask(context: HostContext, rank: int, request: object, kind: Any) -> Any:
 
 def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts:
     return replace(
-        max(parts, key=lambda part: part.wall_s),  # the speed is from a machine that was there throughout
+        # The speed is from a machine that was there throughout.
+        max(parts, key=lambda part: (len(part.setbacks), part.wall_s)),
         processes=nodes,
         machines=machines,
         compiled=all(part.compiled for part in parts),

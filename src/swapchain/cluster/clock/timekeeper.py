@@ -161,6 +161,15 @@ class Timekeeper:
         self.reserve(self.mark.time)
         return end
 
+    def opened(self) -> tuple[int, float] | None:
+        """The simulated and the wall time at which the measurement window began."""
+        return self._passed[0] if self._passed else None
+
+    def carry_on(self, opened: tuple[int, float] | None, origin: int) -> None:
+        """The window of an earlier host goes on, unless it is over by then. So a setback counts against the speed."""
+        if opened is not None and origin < self._edges[1]:
+            self._passed = [opened]
+
     def measured_speed(self) -> float:
         """Over the measurement window."""
         (first, opened), (last, closed) = self._passed if len(self._passed) == 2 else [(0, 0.0)] * 2

@@ -50,6 +50,7 @@ class HostState(Struct, array_like=True):
     left_behind: int = 0  # how many machines it goes on without
     held_up: bool = False  # it cannot join until it hears from some machine
     reservation: Reservation | None = None  # what it asks the others to record
+    busy: tuple[float, float] = (0.0, 0.0)  # a `Tally`
 
 
 class Heartbeat(Struct, array_like=True):

@@ -42,6 +42,7 @@ from swapchain.runtime.trace_files import trace_length
 _PATIENCE: Final = 60.0
 _LAST_PATIENCE: Final = 15.0  # a batch system kills soon after it has warned
 _POLL_EVERY: Final = 0.002
+_LOOK_EVERY: Final = 0.1
 _COST_A_NODE: Final = 0.008  # of one core, as for the first checkpoint of `continental`
 
 
@@ -66,6 +67,9 @@ class Checkpointer:
         self.kept = self._newest  # the checkpoint that counts. Among several machines, the keeper says which
         for earlier in self.files.manifests(self.kept, context.config.scenario) if self.kept else ():
             time.earlier_speed = max(time.earlier_speed, earlier.facts.speed if earlier.facts else 0.0)
+        self.wanted_from: int | None = (
+            None  # the next one is due at once, unless there is one from this time on
+        )
         self._one_at_a_time = Lock()
         self._stop_by: float | None = None
         self._stopping = Event()
@@ -78,6 +82,7 @@ class Checkpointer:
             pace = Pace(
                 options.checkpoint_s if leads else 0,
                 _COST_A_NODE * len(self._context.places) / usable_cores(),
+                len(self._context.ranks) > 1,
             )
             Thread(target=self._lead, args=(addresses, pace), daemon=True).start()
 
@@ -106,7 +111,9 @@ class Checkpointer:
 
     def _lead(self, addresses: list[Address], pace: Pace) -> None:
         while self._state.phase == "running" and not self._state.interrupted:
-            last = self._stopping.wait(min(max(pace.due - monotonic(), 0), _PATIENCE))
+            last = self._stopping.wait(min(max(pace.due - monotonic(), 0), _LOOK_EVERY))
+            if (wanted := self.wanted_from) is not None and self.kept >= self._newest:
+                self.wanted_from, pace.due = None, 0.0 if self._newest < wanted else pace.due
             if last or monotonic() >= pace.due:
                 copying = self._context.config.generation is not None and self.kept < self._newest
                 cost = None if copying and not last else self._take(addresses, last)

@@ -31,6 +31,7 @@ from swapchain.cluster.host.grants import Grants
 from swapchain.cluster.host.join import Joining, RunIsOver, identity, recover_folder
 from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.node_processes import NodeProcesses
+from swapchain.cluster.host.pulse import Pulse
 from swapchain.cluster.host.resume import go_back
 from swapchain.cluster.host.run_control import RunController
 from swapchain.cluster.host.space_monitor import SpaceMonitor
@@ -83,6 +84,7 @@ class Host:
         self._time = time = Timekeeper(
             context.folder.path, context.bounds, base_timeout, edges, config.options.stay_up
         )
+        time.carry_on(config.past.opened, config.resume_at or 0)
         self._fork_server = ForkServer(partial(run_child, context))
         context.open_inboxes()
         self._bridge = BridgeService(context, self._fork_server)
@@ -129,6 +131,9 @@ class Host:
             self._audit_coordinator,
             self._bridge,
             self._checkpointer,
+        )
+        self._pulse = Pulse(
+            context, time, self._membership, self._checkpointer, announce, self._started + config.elapsed
         )
         self._facts = EngineFacts(len(context.places), 0.0, 0)
 
@@ -265,8 +270,12 @@ class Host:
         if membership.peers and self._config.options.stay_up:
             self._grants.start()
         membership.state.phase = "running"
-        self._facts.startup_wall_s = monotonic() - self._started
+        past = self._config.past
+        self._facts.startup_wall_s = past.startup_wall_s = past.startup_wall_s or monotonic() - self._started
+        self._facts.setbacks = past.setbacks
         self._checkpointer.start(self._addresses)
+        if self._config.generation:
+            self._pulse.start()
         self._announce(Running())
 
     def _poll(self, seconds: float) -> None:

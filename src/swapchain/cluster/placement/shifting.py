@@ -1,19 +1,21 @@
 """Gives the machines new shares by shifting their borders, so that most nodes stay where their files are.
 
 The load flows from machine to machine as a current would, with each border conducting as well as it is long.
-Each border then gives way by that much, at the nodes that are tied most strongly to the other side.
+METIS then draws each border anew, through the nodes that lie near it.
 """
 
 from collections import Counter
-from heapq import heapify, heappop, heappush
 from typing import Final
 
 import numpy as np
 
-from swapchain.cluster.placement.partition import Weights
+from swapchain.cluster.placement.partition import Weights, divide
 
-_ROUNDS: Final = 8
-_TOLERANCE: Final = 0.02  # of a machine's load
+_ROUNDS: Final = 6
+_TOLERANCE: Final = 0.03  # of a machine's load
+_CORE: Final = (
+    0.4  # of a machine's load, the part that lies farthest from a border stays out of its redrawing
+)
 _FAINT: Final = 1e-6  # joins machines that no chain of borders does
 
 
@@ -26,87 +28,80 @@ def loads_of(weights: Weights, placement: list[int]) -> Counter[int]:
 
 
 def shift(weights: Weights, placement: list[int], shares: dict[int, float]) -> list[int]:
-    """A rank that has no share loses all its nodes."""
-    unit = sum(weights.loads) / sum(shares.values())
-    borders = _Borders(weights, placement.copy(), {rank: unit * share for rank, share in shares.items()})
+    """A rank that has no share loses all its nodes, and one that has no nodes starts from where borders meet."""
+    unit, placement = sum(weights.loads) / sum(shares.values()), placement.copy()
+    targets, old = {rank: unit * share for rank, share in shares.items()}, set(placement)
+    for rank in sorted(shares.keys() - old):
+        near = [{placement[node], *(placement[far] for far in its)} for node, its in enumerate(weights.links)]
+        placement[max(range(len(near)), key=lambda node: (near[node] <= old, len(near[node])))] = rank
     for _ in range(_ROUNDS):
-        if borders.are_right():
+        loads = loads_of(weights, placement)
+        excess = {rank: loads[rank] - targets.get(rank, 0) for rank in sorted({*loads, *targets})}
+        if all(abs(load) <= _TOLERANCE * targets.get(rank, 0) for rank, load in excess.items()):
             break
-        for giver, taker, load in borders.flows():
-            borders.give(giver, taker, load)
-        borders.adopt_the_rest()
-    return borders.placement
+        flows = _flows(weights, placement, excess)
+        last = {giver: taker for giver, taker, _ in flows if giver not in targets}
+        for giver, taker, load in flows:
+            if last.get(giver) == taker:
+                placement = [taker if rank == giver else rank for rank in placement]
+            else:
+                _redraw(weights, placement, giver, taker, load)
+    if set(placement) == shares.keys():
+        return placement
+    ranks = list(shares)  # there are too few nodes for borders
+    return [ranks[part] for part in divide(weights, list(shares.values()))]
 
 
-class _Borders:
-    def __init__(self, weights: Weights, placement: list[int], targets: dict[int, float]) -> None:
-        self.placement = placement
-        self._weights = weights
-        self._targets = targets
-        self._nodes: dict[int, set[int]] = {rank: set() for rank in {*placement, *targets}}
-        for node, rank in enumerate(placement):
-            self._nodes[rank].add(node)
+def _flows(weights: Weights, placement: list[int], excess: dict[int, float]) -> list[tuple[int, int, float]]:
+    """Who gives how much to whom. A machine takes before it gives."""
+    ranks, loads = list(excess), np.array(list(excess.values()))
+    cut = Counter((placement[node], placement[far]) for node, its in enumerate(weights.links) for far in its)
+    lengths = np.array([[cut[a, b] for b in ranks] for a in ranks], float)
+    lengths[loads.argmax()] += _FAINT
+    lengths[:, loads.argmax()] += _FAINT
+    levels = np.linalg.lstsq(np.diag(lengths.sum(1)) - lengths, loads, rcond=None)[0]
+    flows = lengths * (levels[:, None] - levels)
+    return [
+        (ranks[a], ranks[b], float(flows[a, b]))
+        for a in np.argsort(-levels)
+        for b in np.argsort(flows[a])
+        if 0 < flows[a, b] >= min(flows[a].max(), 1)
+    ]
 
-    def are_right(self) -> bool:
-        loads = loads_of(self._weights, self.placement)
-        return loads.keys() <= self._targets.keys() and all(
-            abs(loads[rank] - target) <= _TOLERANCE * target for rank, target in self._targets.items()
-        )
 
-    def flows(self) -> list[tuple[int, int, float]]:
-        """Who gives how much to whom. A machine takes before it gives."""
-        placement, loads = self.placement, loads_of(self._weights, self.placement)
-        ranks = sorted({*loads, *self._targets})
-        lengths = Counter(
-            (placement[node], placement[far]) for node, its in enumerate(self._weights.links) for far in its
-        )
-        excess = np.array([loads[rank] - self._targets.get(rank, 0) for rank in ranks])
-        widths = np.array([[lengths[a, b] for b in ranks] for a in ranks], float)
-        widths[excess.argmax()] += _FAINT
-        widths[:, excess.argmax()] += _FAINT
-        levels = np.linalg.lstsq(np.diag(widths.sum(1)) - widths, excess, rcond=None)[0]
-        flows = widths * (levels[:, None] - levels)
-        return [
-            (ranks[a], ranks[b], float(flows[a, b]))
-            for a in np.argsort(-levels)
-            for b in np.flatnonzero(flows[a] >= 1)
-        ]
+def _redraw(weights: Weights, placement: list[int], giver: int, taker: int, load: float) -> None:
+    """Each side's core becomes one vertex, so heavy that the two sides come out equal if they are right."""
+    given, taken = ({n for n, rank in enumerate(placement) if rank == side} for side in (giver, taker))
+    before = [sum(weights.loads[node] for node in side) for side in (given, taken)]
+    after = max(before[0] - load, 0), before[1] + min(load, before[0])
+    cores = _core(weights, given, taken, _CORE * after[0]), _core(weights, taken, given, _CORE * before[1])
+    free = sorted((given | taken).difference(*cores))
+    vertices = {node: number for number, core in enumerate(cores) for node in core}
+    vertices |= {node: number for number, node in enumerate(free, 2)}
+    links: list[dict[int, int]] = [{} for _ in range(len(free) + 2)]
+    for node, near in vertices.items():
+        for neighbour, cost in weights.links[node].items():
+            if (far := vertices.get(neighbour, near)) != near:
+                links[near][far] = links[near].get(far, 0) + cost
+    wanted = [its - sum(weights.loads[node] for node in core) for its, core in zip(after, cores, strict=True)]
+    loads = [max(round(1.1 * sum(wanted) - its), 1) for its in wanted] + [
+        weights.loads[node] for node in free
+    ]
+    sides = divide(Weights(loads, links), [1, 1], 5)
+    for node in free if sides[0] != sides[1] else ():
+        placement[node] = giver if sides[vertices[node]] == sides[0] else taker
 
-    def give(self, giver: int, taker: int, load: float) -> None:
-        """Of the borders that come close enough to that load, it takes the cheapest."""
-        loads, links = self._weights
-        own, slack = self._nodes[giver], _TOLERANCE * self._targets.get(taker, 0) / 2
-        queue = [self._entry(n, taker) for n in own if not self._nodes[taker].isdisjoint(links[n])]
-        heapify(queue)
-        moved: list[int] = []
-        cost, best = 0, (max(load, slack), 0, 0)
-        while own and load > -slack:
-            entry = heappop(queue) if queue else min(self._entry(n, taker) for n in own)
-            if (node := entry[1]) in own and entry == self._entry(node, taker):
-                self._move(node, taker)
-                moved.append(node)
-                cost, load = cost + entry[0], load - loads[node]
-                best = min(best, (max(abs(load), slack), cost, len(moved)))
-                for near in own.intersection(links[node]):
-                    heappush(queue, self._entry(near, taker))
-        for node in moved[best[2] :]:
-            self._move(node, giver)
 
-    def adopt_the_rest(self) -> None:
-        """What is left on ranks without a share goes wherever that costs least."""
-        for rank in self._nodes.keys() - self._targets.keys():
-            while left := self._nodes[rank]:
-                (_, node), taker = min((self._entry(n, r), r) for n in left for r in self._targets)
-                self._move(node, taker)
-
-    def _entry(self, node: int, taker: int) -> tuple[int, int]:
-        """By how much the cut links would cost more with the node on that machine, and the node."""
-        placement, cost = self.placement, 0
-        for far, weight in self._weights.links[node].items():
-            cost += weight * ((placement[far] == placement[node]) - (placement[far] == taker))
-        return cost, node
-
-    def _move(self, node: int, rank: int) -> None:
-        self._nodes[self.placement[node]].remove(node)
-        self._nodes[rank].add(node)
-        self.placement[node] = rank
+def _core(weights: Weights, own: set[int], others: set[int], load: float) -> list[int]:
+    """So much load of these nodes, as far from the others as can be."""
+    order, left = sorted(others), own.copy()
+    for node in order:
+        near = sorted(left.intersection(weights.links[node]))
+        left.difference_update(near)
+        order += near
+    core: list[int] = []
+    for node in reversed(order[len(others) :] + sorted(left)):
+        if (load := load - weights.loads[node]) < 0 and core:
+            break
+        core.append(node)
+    return core

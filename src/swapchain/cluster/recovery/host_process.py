@@ -10,7 +10,7 @@ import subprocess
 import sys
 from collections.abc import Callable
 from contextlib import suppress
-from threading import Thread
+from threading import Lock, Thread
 from typing import Final
 
 from msgspec import json
@@ -68,8 +68,10 @@ def main(events: int) -> None:
         signal.signal(number, signal.SIG_IGN)
     from swapchain.cluster.host.main import Host
 
+    writing = Lock()
+
     def announce(event: HostEvent) -> None:
-        with suppress(OSError), open(events, "wb", closefd=False) as out:
+        with writing, suppress(OSError), open(events, "wb", closefd=False) as out:
             out.write(json.format(json.encode(event), indent=-1) + b"\n")
 
     def pass_on_checkpoints() -> None:

@@ -132,7 +132,7 @@ class Keeper:
             return final
         self._tend_host(plan)
         if not self._signalled:
-            self._proposer.step({rank: reports[rank] for rank in group}, plan)
+            self._proposer.step({rank: reports[rank] for rank in group}, plan, self._host.move)
         self._server.waiting_for = self._proposer.waiting_for
         return None
 

@@ -7,9 +7,11 @@ from time import monotonic, sleep
 from typing import Final
 
 from msgspec import Struct, json
+from msgspec.structs import replace
 
-from swapchain.cluster.config import Failed, Finished, HostConfig, HostEvent, Running
+from swapchain.cluster.config import Beat, Failed, Finished, HostConfig, HostEvent, Move, Running
 from swapchain.cluster.recovery.host_process import HostProcess
+from swapchain.cluster.recovery.timeline import Timeline
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.space import log
 
@@ -32,6 +34,8 @@ class LocalHost:
         self.lost = False  # it has died, or missed another
         self.summary = b""
         self.finished_at = 0.0
+        self.move: Move | None = None  # that it asks for
+        self._timeline = Timeline()
         self._lock = lock
         self._announce = announce
         self._news = news
@@ -50,12 +54,13 @@ class LocalHost:
         self.prepare()
         assert self._process is not None and config.generation is not None
         self.generation, self._kept = config.generation.number, config.generation.time
-        self._process.begin(config)
+        self._process.begin(replace(config, past=self._timeline.before(config.generation)))
 
     def keep(self, time: int) -> None:
         if self._process is not None and time > self._kept:
             self._kept, self._failures = time, 0
             self._process.tell(time)
+            self._timeline.forget(time)
 
     def interrupt(self, number: int) -> None:
         if self._process is not None and not self._signalled:
@@ -73,6 +78,7 @@ class LocalHost:
         if self._process is not None:
             self._process.end()
         self._process, self.generation, self.running, self.lost, self.summary = None, 0, False, False, b""
+        self.move = None
 
     def take_events(self) -> None:
         """Raises what has made the host fail, unless another generation may do better."""
@@ -89,6 +95,9 @@ class LocalHost:
         if isinstance(event, Running):
             self.running = True
             self._announce(event)
+        elif isinstance(event, Beat):
+            self.move = event.move
+            self._timeline.take(self.generation, event)
         elif isinstance(event, Finished):
             if json.decode(event.summary, type=Ending).bad_input is not None:
                 raise RunFailed(json.decode(event.summary, type=Failed).message)

@@ -1,13 +1,12 @@
 """Works out the next generation, and has it accepted."""
 
-from collections import Counter
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
 from swapchain.cluster.config import Generation, HostConfig
-from swapchain.cluster.recovery.messages import Accept, Holdings, Plan, Promise, Report, Saved
+from swapchain.cluster.recovery.messages import Accept, Holdings, Plan, Promise, Report
 from swapchain.cluster.recovery.peers import Peers, Unavailable
 
 
@@ -23,20 +22,28 @@ def is_quorum(reports: Collection[Report], machines: int) -> bool:
     return any(r.known for r in reports) and 2 * len(reports) > machines and 2 * trusted >= machines
 
 
-def propose(config: HostConfig, peers: Peers, number: int, reports: dict[int, Report]) -> None:
-    """A generation of the machines of these reports. Raises `Unavailable` if one does not go along."""
+def propose(
+    config: HostConfig, peers: Peers, number: int, reports: dict[int, Report], factors: dict[int, float]
+) -> None:
+    """A generation of the machines of these reports, with their shares changed by these factors, if any.
+
+    Raises `Unavailable` if one does not go along.
+    """
     ranks = sorted(reports)
     with ThreadPoolExecutor(len(ranks)) as pool:
         answers = pool.map(lambda rank: peers.ask(rank, Promise(number), Holdings | None), ranks)
         held = dict(zip(ranks, answers, strict=True))
         if any(held[rank] is None or held[rank].life != reports[rank].life for rank in ranks):
             raise Unavailable
-        plan = _plan(config, number, reports, held)
+        plan = _plan(config, number, reports, held, factors)
         if not all(list(pool.map(lambda rank: peers.ask(rank, Accept(plan), bool), ranks))):
             raise Unavailable
 
 
-def _plan(config: HostConfig, number: int, reports: dict[int, Report], held: dict[int, Holdings]) -> Plan:
+def _plan(
+    config: HostConfig, number: int, reports: dict[int, Report], held: dict[int, Holdings],
+    factors: dict[int, float],
+) -> Plan:  # fmt: skip
     ranks, votes = sorted(held), [holdings.votes for holdings in held.values()]
     latest = max(votes, key=lambda one: one.age())
     same = [one for one in votes if one.age()[0] == latest.age()[0]]
@@ -59,31 +66,32 @@ def _plan(config: HostConfig, number: int, reports: dict[int, Report], held: dic
             f"at {start.time / 1000:,.0f} ms"
         )
     ran = any(holdings.ran for holdings in held.values()) or not any(r.sure for r in reports.values())
-    recoveries = last.generation.recoveries + ran
-    placement = _place(config, reports, start, nodes, plan.holders)
-    return replace(
-        plan, generation=Generation(number, ranks, placement, start.time if start else 0, recoveries)
-    )
+    recoveries = last.generation.recoveries + (ran and not factors)
+    before = [origin for _, origin in sorted((node, origin) for origin, its in nodes.items() for node in its)]
+    # On other machines, what was learnt of their speeds no longer holds.
+    alike = last.hosts_file == hosts_file
+    placement = _place(config, reports, before if alike else [], factors)
+    time = start.time if start else 0
+    return replace(plan, generation=Generation(number, ranks, placement, time, recoveries, bool(factors)))
 
 
 def _place(
-    config: HostConfig, reports: dict[int, Report], start: Saved | None, nodes: dict[int, list[int]],
-    holders: dict[int, list[int]],
-) -> list[int]:  # fmt: skip
-    """The map is divided anew. Of machines with equal shares, each gets the part whose files it has most of."""
-    from swapchain.cluster.placement.partition import place  # with NumPy
+    config: HostConfig, reports: dict[int, Report], before: list[int], factors: dict[int, float]
+) -> list[int]:
+    """The machines keep their shares from `before`. One that had none gets the mean for each of its cores."""
+    from swapchain.cluster.placement.partition import divide, weigh  # with NumPy
+    from swapchain.cluster.placement.shifting import loads_of, shift
     from swapchain.planning.network import Network
 
-    ranks, before = sorted(reports), {node: origin for origin, its in nodes.items() for node in its}
-    if start and list(start.ranks) == ranks:
-        return [before[node] for node in sorted(before)]
+    ranks = sorted(reports)
+    if set(before) == set(ranks) and not factors:
+        return before
     given = any(machine.cores != 1 for machine in config.machines)
-    shares = [config.machines[rank].cores if given else float(reports[rank].cores) for rank in ranks]
-    parts = place(Network(config.scenario), shares)
-    pairs = Counter({(part, rank): 0 for part in range(len(ranks)) for rank in ranks})
-    pairs.update((parts[node], rank) for node, origin in before.items() for rank in holders[origin])
-    owners: dict[int, int] = {}
-    for (part, rank), _ in pairs.most_common():
-        if part not in owners and rank not in owners.values() and shares[part] == shares[ranks.index(rank)]:
-            owners[part] = rank
-    return [owners[part] for part in parts]
+    cores = {rank: config.machines[rank].cores if given else float(reports[rank].cores) for rank in ranks}
+    weights = weigh(Network(config.scenario))
+    if staying := set(before).intersection(ranks):
+        loads = loads_of(weights, before)
+        mean = sum(loads[rank] for rank in staying) / sum(cores[rank] for rank in staying)
+        shares = {rank: (loads[rank] or mean * cores[rank]) * factors.get(rank, 1) for rank in ranks}
+        return shift(weights, before, shares)
+    return [ranks[part] for part in divide(weights, list(cores.values()))]

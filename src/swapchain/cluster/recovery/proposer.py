@@ -6,7 +6,7 @@ from threading import Thread
 from time import monotonic, sleep
 from typing import Final
 
-from swapchain.cluster.config import HostConfig
+from swapchain.cluster.config import HostConfig, Move
 from swapchain.cluster.recovery.messages import Plan, Report
 from swapchain.cluster.recovery.peers import Peers, Unavailable
 from swapchain.cluster.recovery.proposal import Incomplete, is_quorum, propose
@@ -34,11 +34,12 @@ class Proposer:
         self._members: set[int] = set()
         self._losses: Counter[int] = Counter()
         self._considered = 0  # the checkpoint at which newcomers last were
+        self._moved = 0  # the last generation whose move it has proposed
         self._attempt: tuple[int, Future[None]] | None = None
         self._obstacle = ""
 
-    def step(self, group: dict[int, Report], plan: Plan | None) -> None:
-        """`plan` is this machine's generation, if all is well with it."""
+    def step(self, group: dict[int, Report], plan: Plan | None, move: Move | None) -> None:
+        """`plan` is this machine's generation, if all is well with it, and `move` what its host asks for."""
         now, seen = monotonic(), (sorted(group), group[self._config.rank].promised)
         self._heard_since = {rank: self._heard_since.get(rank, now) for rank in group}
         if seen != self._seen:
@@ -53,6 +54,8 @@ class Proposer:
             self._losses.update(self._members - plan.lives.keys())
             self._members = set(plan.lives)
             self._take_in_newcomers(group, plan)
+            if move and self._attempt is None and self._moved != plan.generation.number:
+                self._move(group, plan, move)
 
     def _busy(self) -> bool:
         if self._attempt is not None and self._attempt[1].done():
@@ -97,7 +100,12 @@ class Proposer:
         if steady - self._members and 2 * kept - before < asking_ends(self._config.scenario):
             self._propose({rank: group[rank] for rank in steady | self._members})
 
-    def _propose(self, group: dict[int, Report]) -> None:
+    def _move(self, group: dict[int, Report], plan: Plan, move: Move) -> None:
+        if group[self._config.rank].kept >= move.time:
+            self._moved = plan.generation.number
+            self._propose({rank: group[rank] for rank in plan.lives}, move.factors)
+
+    def _propose(self, group: dict[int, Report], factors: dict[int, float] | None = None) -> None:
         """No two machines use the same number."""
         config, attempt = self._config, Future[None]()
         latest = max(max(report.promised, report.failed) for report in self._peers.reports().values())
@@ -105,7 +113,7 @@ class Proposer:
 
         def work() -> None:
             try:
-                propose(config, self._peers, number, group)
+                propose(config, self._peers, number, group, factors or {})
                 attempt.set_result(None)
             except Exception as error:
                 attempt.set_exception(error)

@@ -1,0 +1,36 @@
+"""A keeper's record of the wall time: what its hosts have told it, for the next one to carry on."""
+
+from time import monotonic
+
+from msgspec.structs import replace
+
+from swapchain.cluster.config import Beat, Generation, Past
+from swapchain.formats.folder import Setback
+
+
+class Timeline:
+    def __init__(self) -> None:
+        self._past = Past()
+        self._generation = 0
+        self._readings: list[
+            tuple[int, float]
+        ] = []  # each time that was reached, and when that was first said
+
+    def take(self, generation: int, beat: Beat) -> None:
+        if generation != self._generation:
+            self._generation, self._readings = generation, []
+        if not self._readings or beat.reached > self._readings[-1][0]:
+            self._readings.append((beat.reached, monotonic()))
+        self._past = beat.past
+
+    def forget(self, kept: int) -> None:
+        """The run will not go back beyond this time."""
+        self._readings[:-1] = [reading for reading in self._readings[:-1] if reading[0] >= kept]
+
+    def before(self, generation: Generation) -> Past:
+        if not self._readings:
+            return self._past
+        stopped_at = self._readings[-1][1]
+        passed = min((wall for time, wall in self._readings if time > generation.time), default=stopped_at)
+        setback = Setback("move" if generation.moves else "recovery", 0.0, round(stopped_at - passed, 1))
+        return replace(self._past, pending=setback, stopped_at=stopped_at)

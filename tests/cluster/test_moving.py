@@ -1,0 +1,89 @@
+"""Nodes are moved away from a machine that holds the others up."""
+
+import pytest
+from cluster.rig import until
+from cluster.test_recovery import Run, sim  # noqa: F401
+
+from swapchain.cluster.host.balance import Balance
+from swapchain.cluster.placement.partition import Weights, divide, weigh
+from swapchain.cluster.placement.shifting import loads_of, shift
+from swapchain.planning.network import Network
+from swapchain.scenario.load import load_scenario
+
+NODES = dict.fromkeys(range(16), 230)
+ASK_FOR_ONE_MOVE = """
+from swapchain.cluster.host.balance import Balance
+
+def ask_once(self, nodes, cost, moves):
+    self.weigh = lambda tallies, left: {} if moves else {0: 1.0, 1: 0.3, 2: 1.0}
+
+Balance.__init__ = ask_once
+"""
+
+
+def first_move(busy, moves=0, left=1000, nodes=NODES):
+    """`busy` gives a rank's share at a second. Returns the second and the factors, if there is a move in 200."""
+    balance, worked = Balance(nodes, 6.0, moves), dict.fromkeys(nodes, 0.0)
+    for beat in range(1, 800):
+        worked = {rank: so_far + busy(rank, beat / 4) / 4 for rank, so_far in worked.items()}
+        if factors := balance.weigh({rank: (its, beat / 4) for rank, its in worked.items()}, left):
+            return beat / 4, factors
+    return None
+
+
+def slow_between(start, end):
+    return lambda rank, second: (1.0 if rank == 3 else 0.5) if start < second <= end else 0.9
+
+
+def test_a_machine_that_turns_slow_soon_gets_half_as_much():
+    second, factors = first_move(slow_between(60, 1000))
+    assert 65 < second < 70
+    assert factors[3] / factors[0] == pytest.approx(0.5, abs=0.1)
+    assert first_move(slow_between(60, 1000), moves=1)[0] > second + 10
+
+
+def test_no_move_is_made_that_would_not_pay():
+    assert first_move(slow_between(60, 64)) is None
+    assert first_move(slow_between(60, 1000), left=15) is None
+    assert first_move(slow_between(60, 1000), nodes=dict.fromkeys(range(4), 5)) is None
+    assert first_move(lambda rank, second: 0.9 - 0.05 * (rank % 2)) is None
+    assert first_move(lambda rank, second: 1.0 if rank == int(second) % 16 else 0.5) is None
+    assert first_move(lambda rank, second: 0.0) is None
+
+
+def cut(weights, placement):
+    return sum(placement[a] != placement[b] for a, its in enumerate(weights.links) for b in its)
+
+
+@pytest.mark.parametrize(
+    "shares",
+    [{0: 2, 1: 1, 2: 2, 3: 2}, {0: 1, 2: 1, 3: 1}, dict.fromkeys(range(5), 1), {0: 1, 1: 1, 3: 1, 7: 1}],
+)
+def test_shifted_borders_give_the_new_shares_and_stay_short(shares):
+    weights = weigh(Network(load_scenario("continental")))
+    before = divide(weights, [1] * 4)
+    after = shift(weights, before, shares)
+    unit = sum(weights.loads) / sum(shares.values())
+    assert loads_of(weights, after) == pytest.approx({r: unit * s for r, s in shares.items()}, rel=0.05)
+    assert cut(weights, after) < 2 * cut(weights, divide(weights, list(shares.values())))
+    stay = [old == new for old, new in zip(before, after, strict=True) if old in shares]
+    assert sum(stay) > 0.55 * len(stay)
+
+
+@pytest.mark.parametrize("shares", [{0: 1, 2: 1}, {0: 1, 1: 0.3, 2: 1}, {2: 1}, {0: 1, 5: 1, 6: 1}])
+def test_a_network_in_pieces_is_shared_out_too(shares):
+    rings = Weights([100] * 60, [{n // 20 * 20 + (n + step) % 20: 5 for step in (1, -1)} for n in range(60)])
+    after = shift(rings, [node // 20 for node in range(60)], shares)
+    unit = 6000 / sum(shares.values())
+    assert loads_of(rings, after) == pytest.approx({r: unit * s for r, s in shares.items()}, abs=400)
+
+
+def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):  # noqa: F811
+    rig.run_first(ASK_FOR_ONE_MOVE)
+    run = Run(rig, 3, "--checkpoint-s", "1000")
+    run.begin()
+    plan = until(lambda: (plan := run.votes(0).plan) and plan.generation.moves and plan, "they agree to move")
+    summary = run.finishes_as(sim, 0, 1, 2)
+    assert plan.generation.placement.count(1) < min(map(plan.generation.placement.count, (0, 2)))
+    causes = [setback["cause"] for setback in summary["setbacks_wall_s"]]
+    assert "move" in causes and causes.count("recovery") <= summary["recoveries"]
