@@ -14,6 +14,9 @@ from swapchain.audit.check import audit, audit_tables, last_round
 from swapchain.audit.pipeline import waits
 from swapchain.audit.rows import REQUEST
 from swapchain.audit.saved import conclude
+from swapchain.client_protocol.messages import Cancel, Submit
+from swapchain.explore.case import Case, ClientStep, Script
+from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
 from swapchain.scenario.load import load_scenario
@@ -199,6 +202,72 @@ def test_what_a_round_keeps_does_not_grow_with_the_run(tmp_path, monkeypatch):
     assert (
         sum(file.stat().st_size for file in run.path.glob("audit/*/**/*") if file.is_file()) < sizes[-1] / 5
     )
+
+
+def serve_outside_clients(path, drop_traces):
+    """Sites that restart, one of them with an empty disk, are told of old requests again. An old one is cancelled."""
+    faults = '{at_ms=1500, do="kill", nodes=["clover"], for_ms=20}, {at_ms=2000, do="wipe", nodes=["beech"], for_ms=20}'
+    settings = ["duration_ms=3000", "hardware.fade_ms=30", "load.deadline_ms=300", f"fault=[{faults}]"]
+    asks = [Submit("clover", f"k{n}", ("keep", "measure")[n % 2], 2, 300, 1) for n in range(60)]
+    steps = [ClientStep(50 * n, "beech", ask) for n, ask in enumerate(asks)]
+    steps += [ClientStep(2960, "beech", Cancel("clover", "k1")), ClientStep(2970, "beech", asks[2])]
+    simulation = ScriptedSimulation(Case(load_scenario(None, settings), Script(tuple(steps))), path)
+    simulation.run(None, drop_traces)
+    simulation.close_sockets()
+    return Run(path)
+
+
+def test_outside_clients_requests_are_let_go_too(tmp_path, monkeypatch):
+    expected = result(whole := serve_outside_clients(tmp_path / "whole", False))
+    told = whole.read("clover")
+    ended = told["id"][told["kind"] == r.OUTCOME]
+    assert len(np.unique(ended)) < len(ended) and r.CANCEL in whole.read("beech")["kind"]
+    with_rounds(monkeypatch, 170_000)
+    streamed = serve_outside_clients(tmp_path / "streamed", None)
+    assert not any(expected[0]["violations"].values()) and result(streamed) == expected
+    left = np.frombuffer(b"".join(last_round(streamed, 1, True).requests), REQUEST)
+    assert np.count_nonzero(left["client"] == r.OUTSIDE) < 20
+
+
+def first_outside_request(run):
+    records = run.read("beech")
+    return records["id"][(records["kind"] == r.SUBMIT) & (records["value"] == r.OUTSIDE)][0]
+
+
+@pytest.mark.parametrize(
+    ("kind", "time", "changes", "broken"),
+    [
+        (r.OUTCOME, 2_500_000, {}, False),
+        (r.OUTCOME, 1_300_000, {}, True),  # with no restart since
+        (r.OUTCOME, 2_500_000, {"flags": 1}, True),
+        (r.ACCEPT, 2_500_000, {"id": 1 << 16}, True),
+        (r.VOID, 2_500_000, {}, True),
+    ],
+)
+def test_what_is_told_again_of_an_outside_request_is_held_against_its_entries(
+    tmp_path, kind, time, changes, broken
+):
+    run = serve_outside_clients(tmp_path / "run", False)
+    records, request = run.read("clover"), first_outside_request(run)
+    again = records[
+        (records["kind"] == (r.OUTCOME if kind == r.VOID else kind)) & (records["id"] == request)
+    ][:1].copy()
+    again["time"], again["kind"], again["value"] = time, kind, request * (kind == r.VOID)
+    for field, more in changes.items():
+        again[field] += more
+    retold = (records["kind"] == r.OUTCOME) & (records["id"] == request) & (records["time"] > 1_500_000)
+    records = records[~retold]
+    run.write("clover", np.insert(records, np.searchsorted(records["time"], time), again))
+    assert bool(audit(run).findings) == broken
+    in_rounds(run, 2_900_000)
+    assert bool(audit(run).findings) == broken
+
+
+def test_a_key_that_comes_again_long_after_its_request_was_let_go_is_a_violation(tmp_path, monkeypatch):
+    monkeypatch.setattr("swapchain.gateway.request_index.RequestIndex.find", lambda *_: None)
+    with_rounds(monkeypatch, 170_000)
+    findings = audit(serve_outside_clients(tmp_path / "run", None)).findings
+    assert any("share the key" in finding for finding in findings["outcome"])
 
 
 def test_many_waits_are_rounded_alike_however_they_are_gathered(monkeypatch):

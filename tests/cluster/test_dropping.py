@@ -2,7 +2,6 @@
 
 import errno
 import fcntl
-import mmap
 import os
 
 import pytest
@@ -50,11 +49,10 @@ def test_a_live_cluster_drops_traces_on_ramfs(ramfs):
 
 
 def test_traces_are_dropped_where_no_hole_can_be_punched(folder, monkeypatch):
-    class WithoutHoles(mmap.mmap):
-        def madvise(self, *_):
-            raise OSError(errno.EOPNOTSUPP, os.strerror(errno.EOPNOTSUPP))
+    def refuse(*_):
+        raise OSError(errno.EOPNOTSUPP, os.strerror(errno.EOPNOTSUPP))
 
-    monkeypatch.setattr(mmap, "mmap", WithoutHoles)
+    monkeypatch.setattr("swapchain.files.holes._punch", refuse)
     assert_dropped(folder)
 
 

@@ -7,7 +7,7 @@ import pytest
 
 import swapchain
 from swapchain.audit import live, saved
-from swapchain.report import results, select_pairs
+from swapchain.report import fault_costs, results, select_pairs
 from swapchain.report.chart_tables import hops_table, time_table, waits_table
 
 
@@ -47,6 +47,39 @@ def test_a_large_runs_report_takes_rounded_tallies_and_can_still_draw_its_last_p
             each.select(pl.col(pl.Float64)).fill_null(0).to_numpy() for each in (table(dropped), expected)
         )
         assert found == pytest.approx(expected, rel=0.004)
+
+
+def test_a_fault_has_its_cost_although_its_traces_were_dropped(rough, dropped):
+    assert dropped.summary.audited_live_until_ms > dropped.faults["from_ms"].item()
+    assert dropped.faults.equals(rough.faults) and rough.faults["site_pairs_hit"].item() > 0
+
+
+def test_a_cost_is_unknown_if_the_rounds_kept_no_crossings(dropped, monkeypatch):
+    monkeypatch.setattr(results, "last_round", saved.last_round, raising=False)
+    for file in dropped.path.glob("results/crossings-*-*"):
+        file.unlink()
+    assert swapchain.Run(dropped.path).faults["site_pairs_hit"].item() is None
+
+
+@pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
+def test_a_large_run_that_is_read_in_stretches_gives_the_same_costs(monkeypatch, scheduler):
+    blows = [("kill", "n3", 40), ("pause", "n4", 20), ("kill", "aspen", 900), ("partition", "n1", 60)] * 2
+    blows[-1] = "partition", "aspen", 1500  # so that it is served again long after the kill has ended
+    faults = [
+        {"at_ms": 600 * n, "do": do, "nodes": [name], "for_ms": for_ms}
+        for n, (do, name, for_ms) in enumerate(blows, 1)
+    ]
+    settings = {
+        "duration_ms": 7000,
+        "load.deadline_ms": 300,
+        "protocol.scheduler": scheduler,
+        "fault": faults,
+    }
+    run = swapchain.simulate(None, settings)
+    assert run.faults["site_pairs_hit"].min() > 0
+    monkeypatch.setattr(results, "MOST_EXACT", 100)
+    monkeypatch.setattr(fault_costs, "_NEAR_MS", 800)
+    assert swapchain.Run(run.path).faults.equals(run.faults)
 
 
 def test_a_report_says_when_rows_are_missing(dropped, monkeypatch):

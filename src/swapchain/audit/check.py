@@ -38,6 +38,7 @@ class LastRound:
     summary: Summary
     requests: list[bytes]
     pairs: list[bytes]
+    crossings: list[bytes]
     busy: list[int]
     earlier_rounds: int
 
@@ -98,7 +99,12 @@ def last_round(
     summary = summarise(context, trace_states, totals, monotonic() - started)
     summary.audited_live_until_ms = earlier.dropped_until_ms
     return LastRound(
-        summary, totals.requests, totals.pairs, [state.busy for state in trace_states], earlier.rounds
+        summary,
+        totals.requests,
+        totals.pairs,
+        totals.crossings,
+        [state.busy for state in trace_states],
+        earlier.rounds,
     )
 
 

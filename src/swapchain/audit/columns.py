@@ -1,9 +1,9 @@
-"""The tables of requests and pairs as Parquet files, in parts, under `DIR/results/`.
+"""The tables of requests, pairs and crossings as Parquet files, in parts, under `DIR/results/`.
 
-A part is `requests-NAME.parquet` and `pairs-NAME.parquet`. The name of a live round's is its number and its
-machine's rank, and the rest of the rows are in the part `last`. The columns are the fields of `rows.REQUEST` and
-`rows.PAIR`, with `_a` and `_b` for the two ends', and null for what did not happen. To take half the room, times are
-stored as differences, which `scan` undoes.
+A part has a file `TABLE-NAME.parquet` for each. The name of a live round's is its number and its machine's rank, and
+the rest of the rows are in the part `last`. The columns are the fields of `rows.REQUEST`, `rows.PAIR` and
+`rows.CROSSING`, with `_a` and `_b` for the two ends', and null for what did not happen. To take half the room,
+times are stored as differences, which `scan` undoes.
 """
 
 import os
@@ -15,12 +15,12 @@ from typing import Final, Literal
 import numpy as np
 import polars as pl
 
-from swapchain.audit.rows import NONE, PAIR, REQUEST, Rows
+from swapchain.audit.rows import CROSSING, NONE, PAIR, REQUEST, Rows
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 
-Table = Literal["requests", "pairs"]
-KINDS: Final[dict[Table, np.dtype[np.void]]] = {"requests": REQUEST, "pairs": PAIR}
+Table = Literal["requests", "pairs", "crossings"]
+KINDS: Final[dict[Table, np.dtype[np.void]]] = {"requests": REQUEST, "pairs": PAIR, "crossings": CROSSING}
 
 _PLANNED: Final = pl.col("chain") // ID_NODES
 _LOADED: Final = pl.col("loaded_a").fill_null(_PLANNED)
@@ -31,6 +31,7 @@ _STEPS: Final[dict[Table, list[dict[str, pl.Expr]]]] = {
         {"loaded_a": _PLANNED, "request": pl.col("chain")},
         dict.fromkeys(("loaded_b", "opened_a", "opened_b", "expiry", "delivered"), _LOADED),
     ],
+    "crossings": [],
 }
 _MAY_LACK: Final = ("submitted", "accepted", "ended", "loaded", "opened", "expiry", "delivered", "position")
 
@@ -46,9 +47,10 @@ def round_files(folder: RunFolder, table: Table, rounds: int) -> list[Path]:
     return [files[name] for number, name in numbered if number < rounds]
 
 
-def write_part(folder: Path, name: str, requests: list[bytes], pairs: list[bytes]) -> list[Path]:
+def write_part(folder: Path, name: str, *tables: list[bytes]) -> list[Path]:
+    """The tables are in the order of `KINDS`."""
     folder.mkdir(exist_ok=True)
-    for (table, kind), parts in zip(KINDS.items(), (requests, pairs), strict=True):
+    for (table, kind), parts in zip(KINDS.items(), tables, strict=True):
         columns = _columns(np.frombuffer(b"".join(parts), kind))
         frame = pl.LazyFrame(
             {key: np.ascontiguousarray(values) for key, values in columns.items() if key != "wait"}

@@ -23,12 +23,12 @@ from swapchain.audit.pipeline.checkpoint import (
     pack,
 )
 from swapchain.audit.pipeline.exchange import FileExchange
-from swapchain.audit.pipeline.ledger_bucket import TABLES
+from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.traces import TraceState, count_before
 from swapchain.files.durable import sync, write_durably
-from swapchain.files.holes import free_start, shed
+from swapchain.files.holes import free_starts, shed
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
 
@@ -113,12 +113,13 @@ def load_columns() -> None:
 
 
 def write_results(folder: RunFolder, totals: PartialResult, number: int, rank: int) -> None:
-    """Takes the rows of requests and pairs out of `totals`."""
+    """Takes the rows of requests, pairs and crossings out of `totals`."""
     from swapchain.audit.columns import write_part
 
     home = folder.path / "results"
-    _sync_all([*write_part(home, f"{number}-{rank}", totals.requests, totals.pairs), home, folder.path])
-    totals.requests, totals.pairs = [], []
+    files = write_part(home, f"{number}-{rank}", totals.requests, totals.pairs, totals.crossings)
+    _sync_all([*files, home, folder.path])
+    totals.requests, totals.pairs, totals.crossings = [], [], []
 
 
 @contextmanager
@@ -132,11 +133,9 @@ def next_round(context: RunContext, checkpoint: Checkpoint, source: str, nodes: 
     path.mkdir(parents=True)
     try:
         yield path
-        for name, bucket in product(TABLES, range(checkpoint.buckets.ledgers)):
+        for name, bucket in product(SHELVES, range(checkpoint.buckets.ledgers)):
             pack(FileExchange(path), name, bucket, source)
-        for table in path.glob("*/"):
-            if not table.name.endswith(("-packed", "-waiting")):
-                rmtree(table)
+        _remove([table for table in path.glob("*/") if not table.name.endswith(("-packed", "-waiting"))])
         traces = filter(Path.exists, map(context.folder.trace, nodes))
         _sync_all([*traces, *path.rglob("*"), path, path.parent, path.parent.parent])
     except OSError:  # such as a full disk, which needs the room back
@@ -147,6 +146,15 @@ def next_round(context: RunContext, checkpoint: Checkpoint, source: str, nodes: 
 def _sync_all(paths: list[Path]) -> None:
     with ThreadPoolExecutor(_SYNCS_AT_ONCE) as pool:
         list(pool.map(sync, paths))
+
+
+def _remove(parts: list[Path]) -> None:
+    """Files and whole folders. Freeing their pages and blocks goes several times faster side by side."""
+    files = [file for part in parts for file in (part, *part.rglob("*")) if file.is_file()]
+    with ThreadPoolExecutor(_SYNCS_AT_ONCE) as pool:
+        list(pool.map(Path.unlink, files))
+    for part in filter(Path.is_dir, parts):
+        rmtree(part)
 
 
 def save(folder: RunFolder, checkpoint: Checkpoint) -> None:
@@ -162,17 +170,12 @@ def let_go(folder: RunFolder, rounds: int, trace_states: list[TraceState]) -> di
     """
     for home in (folder.path / "audit").glob("*/"):
         if home.name.isdecimal() and int(home.name) < rounds - 1:
-            for part in home.iterdir():
-                if not part.name.endswith("-packed"):
-                    rmtree(part) if part.is_dir() else part.unlink()
+            _remove([part for part in home.iterdir() if not part.name.endswith("-packed")])
             if not any(home.iterdir()):
                 home.rmdir()
-    running, lost = in_use(folder), {}
-    for trace_state in trace_states:
-        trace = folder.trace(trace_state.node)
-        if (length := (trace_state.read - 1) * SIZE // mmap.PAGESIZE * mmap.PAGESIZE) > 0:
-            lost[trace_state.node] = length
-            free_start(trace, length)
-            if not running:
-                shed(trace)
+    lengths = {state.node: (state.read - 1) * SIZE // mmap.PAGESIZE * mmap.PAGESIZE for state in trace_states}
+    running, lost = in_use(folder), {node: length for node, length in lengths.items() if length > 0}
+    free_starts({folder.trace(node): length for node, length in lost.items()})
+    for node in () if running else lost:
+        shed(folder.trace(node))
     return lost

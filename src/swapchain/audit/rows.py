@@ -163,6 +163,9 @@ PAIR: Final = np.dtype(
     ]
 )
 
+# A try that could succeed, for this chain or circuit's pair, at a fault's target. It shows whose routes the fault hit.
+CROSSING: Final = np.dtype([("chain", "<i8"), ("node", "<u2"), ("peer", "<u2")])
+
 
 def one_of(*kinds: int) -> Rows:
     """A table to index with record kinds: true for these."""

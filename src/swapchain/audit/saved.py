@@ -54,7 +54,7 @@ def save(path: Path, last: LastRound, evidence: str) -> Saved:
     """Into this folder's `results`."""
     from swapchain.audit.columns import write_part
 
-    files = write_part((path / FILE).parent, "last", last.requests, last.pairs)
+    files = write_part((path / FILE).parent, "last", last.requests, last.pairs, last.crossings)
     saved = Saved(
         evidence, last.summary, last.busy, last.earlier_rounds, [file.stat().st_size for file in files]
     )

@@ -9,6 +9,9 @@ from time import monotonic
 from typing import Final
 
 MOST_BYTES: Final = 2_000_000_000  # of traces that a run keeps unasked
+_BETWEEN_ROUNDS: Final = (
+    0.25  # of that, once they have begun. What no round has read is left to the last audit
+)
 _MOST_OF_ONE: Final = 200_000_000  # in one trace: a ledger may take ten times that to check at once
 LEAST_BYTES: Final = 50_000_000  # that are worth dropping, however full the disk
 _SHARE: Final = 0.2  # of the room that the traces could have. A round needs as much again.
@@ -38,7 +41,8 @@ class RoundSchedule:
         sizes = self._sizes()
         new = list(map(sub, sizes, self._audited))
         room = max(_SHARE * (disk_usage(self._folder).free + sum(new)), LEAST_BYTES)
-        large = sum(new) >= min(MOST_BYTES / self._machines, room) or max(new, default=0) >= _MOST_OF_ONE
+        most = MOST_BYTES * (_BETWEEN_ROUNDS if any(self._audited) else 1) / self._machines
+        large = sum(new) >= min(most, room) or max(new, default=0) >= _MOST_OF_ONE
         if not large and not (self._asked and now >= self._next_round):
             return False
         self._began, self._audited, self._until = now, sizes, until

@@ -6,25 +6,23 @@ older one may get through before the fault is felt. Time in which all their requ
 does not count.
 """
 
-from collections.abc import Sequence
-from functools import cache
+from collections.abc import Iterator, Sequence
+from itertools import groupby
 from typing import Any, Final
 
 import numpy as np
 import polars as pl
 
-from swapchain.audit.rows import RECORD, Rows, join, pick
-from swapchain.audit.traces import read_chunks
-from swapchain.formats import records
+from swapchain.audit.pipeline.checkpoint import NEAR_FAULT
+from swapchain.formats.entries import DELIVERED as ALL_DELIVERED
+from swapchain.formats.entries import ID_NODES, PERMANENT
 from swapchain.report.fault_intervals import FaultInterval
-from swapchain.report.frames import percentile
+from swapchain.report.frames import DELIVERED, VOID, percentile
 from swapchain.report.results import RunResults
-from swapchain.report.site_pairs import with_sites
 from swapchain.report.tallies import collected
 
 USUAL_PAIRS: Final = 5  # the routes of two sites' last so many pairs are their usual ones
-_LOOK_BACK_MS: Final = 10_000  # for them, in a large run
-_PERMANENT: Final = ("too_far", "no_route", "low_fidelity")  # refusals that no fault causes
+_NEAR_MS: Final = NEAR_FAULT / 1000  # how far from a fault a large run's rows are read at first
 _SCHEMA: Final = {
     "fault": pl.Int64,
     "kind": pl.String,
@@ -41,10 +39,10 @@ _SCHEMA: Final = {
 
 
 def fault_cost_frame(run: RunResults, faults: Sequence[FaultInterval]) -> pl.DataFrame:
-    """A fault's costs are null if a trace that would show whom it hit is missing or was dropped, or a ledger is."""
-    names, dropped_until = [node.name for node in run.scenario.nodes], run.summary.audited_live_until_ms or 0
-    known = [interval.start_ms for interval in faults if interval.start_ms >= dropped_until]
-    costs = _Costs(run, min(known) - _LOOK_BACK_MS if run.large else 0) if known else None
+    """A fault's costs are null if a trace that would show whom it hit is missing, or a ledger is."""
+    names = [node.name for node in run.scenario.nodes]
+    known = {number: interval for number, interval in enumerate(faults, 1) if _is_known(run, interval)}
+    costs = dict(zip(known, _costs(run, list(known.values())), strict=True)) if known else {}
     rows = [
         {
             "fault": number,
@@ -52,32 +50,107 @@ def fault_cost_frame(run: RunResults, faults: Sequence[FaultInterval]) -> pl.Dat
             "targets": interval.targets(names, most=None),
             "from_ms": interval.start_ms,
             "until_ms": interval.stop_ms if interval.stop_ms <= run.end_ms else None,
-            **(costs.of(interval) if costs and interval.start_ms >= dropped_until else {}),
+            **costs.get(number, {}),
         }
         for number, interval in enumerate(faults, 1)
     ]
     return pl.DataFrame(rows, _SCHEMA)
 
 
+def _is_known(run: RunResults, interval: FaultInterval) -> bool:
+    event, summary = interval.event, run.summary
+    traced = {a for a, _ in event.links} or set(event.nodes)
+    return (
+        summary.pairs_delivered >= summary.delivered
+        and all(run.folder.trace(node).exists() for node in traced)
+        and interval.start_ms >= run.crossings_from_ms
+    )
+
+
+def _costs(run: RunResults, faults: list[FaultInterval]) -> Iterator[dict[str, Any]]:
+    """A large run is read a stretch at a time, and further on only for sites that have not been served again."""
+    if not run.large:
+        yield from map(_Costs(run, faults, -np.inf, np.inf, 0).of, faults)
+        return
+    open_for = pl.col("ended").fill_null(1000 * run.end_ms) - pl.col("id") // ID_NODES
+    longest_ms = collected(run.rows("requests").select(open_for.max())).item() / 1000
+    for _, group in groupby(faults, lambda interval: interval.start_ms // (6 * _NEAR_MS)):
+        some = list(group)
+        since, ahead = min(interval.start_ms for interval in some) - _NEAR_MS, _NEAR_MS
+        found: dict[int, dict[str, Any]] = {}
+        left = dict(enumerate(some))
+        while left:
+            until = max(interval.stop_ms for interval in left.values()) + ahead
+            costs = _Costs(run, list(left.values()), since, until, longest_ms)
+            found |= {place: costs.of(interval) for place, interval in left.items()}
+            left = {
+                n: each for n, each in left.items() if found[n]["never_served_again"] and until < run.end_ms
+            }
+            ahead *= 8
+        yield from found.values()
+
+
+def _made_within(identity: str, since_ms: float, until_ms: float) -> pl.Expr:
+    """As a range of identities, so that most files stay unread."""
+    first, last = (int(np.clip(1000 * ms, 0, 1 << 46)) * ID_NODES for ms in (since_ms, until_ms))
+    return pl.col(identity).is_between(first, last)
+
+
+def _sites(one: str, other: str) -> pl.Expr:
+    """One number for two sites."""
+    low, high = pl.min_horizontal(one, other), pl.max_horizontal(one, other)
+    return (low.cast(pl.Int64) * ID_NODES + high).alias("sites")
+
+
+def _include(nodes: Sequence[int]) -> pl.Expr:
+    return (pl.col("sites") // ID_NODES).is_in(nodes) | (pl.col("sites") % ID_NODES).is_in(nodes)
+
+
+def _at_target(interval: FaultInterval) -> pl.Expr:
+    """Of crossings."""
+    node, event = pl.col("node").cast(pl.Int64), interval.event
+    if event.links:
+        return (node * ID_NODES + pl.col("peer")).is_in([a * ID_NODES + b for a, b in event.links])
+    return node.is_in(event.nodes)
+
+
+def _in_ms(*columns: str) -> list[pl.Expr]:
+    return [(pl.col(column) / 1000).alias(f"{column}_ms") for column in columns]
+
+
 class _Costs:
-    def __init__(self, run: RunResults, since_ms: float) -> None:
-        self._run = run
-        self._loads = cache(self._read_loads)
-        recent = collected(run.scan_requests().filter(pl.col("ended_ms").fill_null(np.inf) >= since_ms))
-        requests = with_sites(recent).filter(~pl.col("reason").is_in(_PERMANENT).fill_null(False))
-        self._sites = requests.select("a", "b").unique().with_row_index("sites")
-        pairs = (
-            with_sites(
-                collected(run.scan_pairs().filter(pl.col("expiry_ms").fill_null(np.inf) >= since_ms)),
-                "a",
-                "b",
-            )
-            .join(self._sites, on=["a", "b"])
-            .with_columns(begun_ms=pl.min_horizontal("loaded_a_ms", "loaded_b_ms"))
+    """It holds what happened in that time to the sites that these faults may have hit."""
+
+    def __init__(
+        self,
+        run: RunResults,
+        faults: list[FaultInterval],
+        since_ms: float,
+        until_ms: float,
+        longest_ms: float,
+    ) -> None:
+        in_time = _made_within("chain", since_ms, until_ms)
+        self._crossings = collected(
+            run.rows("crossings").filter(in_time, pl.any_horizontal(map(_at_target, faults)))
         )
-        self._voids = pairs.filter(status="void").select("sites", "begun_ms", "expiry_ms")
+        rows = run.rows("pairs").filter(in_time).with_columns(_sites("ends_a", "ends_b"))
+        crossed = rows.filter(pl.col("chain").is_in(self._crossings["chain"].implode())).select("sites")
+        near = pl.col("sites").is_in(collected(crossed.unique())["sites"].implode()) | _include(
+            [node for interval in faults if not interval.event.links for node in interval.event.nodes]
+        )
+        pairs = collected(
+            rows.filter(near, ~(pl.col("delivered") / 1000 > until_ms).fill_null(False)).select(
+                "sites",
+                *_in_ms("expiry", "delivered"),
+                pair="chain",
+                begun_ms=pl.min_horizontal("loaded_a", "loaded_b") / 1000,
+                is_delivered=DELIVERED,
+                is_void=VOID,
+            )
+        )
+        self._voids = pairs.filter("is_void").select("sites", "begun_ms", "expiry_ms")
         self._delivered = (
-            pairs.filter(status="delivered")
+            pairs.filter("is_delivered")
             .select("sites", "pair", "begun_ms", "delivered_ms")
             .drop_nulls("begun_ms")
             .sort("begun_ms")
@@ -86,28 +159,19 @@ class _Costs:
                 usual_until_ms=pl.col("begun_ms").shift(-USUAL_PAIRS, fill_value=np.inf).over("sites"),
             )
         )
-        self._requests = (
-            requests.join(self._sites, on=["a", "b"])
-            .select(
-                "sites",
-                "submitted_ms",
-                pl.col("ended_ms").fill_null(run.end_ms),
-                lost=pl.col("outcome") != "delivered",
-            )
+        requests = run.rows("requests").filter(_made_within("id", since_ms - longest_ms, until_ms))
+        self._requests = collected(
+            requests.with_columns(_sites("src", "dst"))
+            .filter(near, ~pl.col("reason").is_in(PERMANENT))  # no fault causes such a refusal
+            .select("sites", *_in_ms("submitted", "ended"), lost=pl.col("outcome") != ALL_DELIVERED)
+            .with_columns(pl.col("ended_ms").fill_null(run.end_ms))
+            .filter(pl.col("ended_ms") >= since_ms)
             .drop_nulls("submitted_ms")
-            .sort("submitted_ms")
-        )
+        ).sort("submitted_ms")
 
     def of(self, interval: FaultInterval) -> dict[str, Any]:
-        event, start = interval.event, interval.start_ms
-        traced = {a for a, _ in event.links} or set(event.nodes)
-        summary = self._run.summary
-        ledgers_lost = summary.pairs_delivered < summary.delivered
-        if ledgers_lost or not all(self._run.folder.trace(node).exists() for node in traced):
-            return {}
-        theirs = self._requests.filter(
-            pl.col("ended_ms") >= start, pl.col("sites").is_in(self._exposed(interval).implode())
-        )
+        start = interval.start_ms
+        theirs = self._requests.filter(pl.col("ended_ms") >= start, self._exposed(interval))
         again = (
             self._delivered.filter(
                 pl.col("begun_ms") >= start, pl.col("sites").is_in(theirs["sites"].unique().implode())
@@ -141,25 +205,13 @@ class _Costs:
             pairs_void=voids.height,
         ).row(0, named=True)
 
-    def _exposed(self, interval: FaultInterval) -> pl.Series:
+    def _exposed(self, interval: FaultInterval) -> pl.Expr:
         """The pairs of sites that include a target, or whose usual routes do."""
         event, start, begun = interval.event, interval.start_ms, pl.col("begun_ms")
         before = self._delivered.filter(begun < start, pl.col("usual_until_ms") >= start)
         # Sites that had no pair yet show their usual routes once the fault is over.
         after = self._delivered.filter(pl.col("first_ms") >= start, begun >= interval.stop_ms)
         usual = pl.concat([before, after.group_by("sites").head(USUAL_PAIRS)])
-        if event.links:
-            through = [self._loads(a)["id"][self._loads(a)["b"] == b] for a, b in event.links]
-            names = []
-        else:
-            through = [self._loads(node)["id"] for node in event.nodes]
-            names = [self._run.scenario.nodes[node].name for node in event.nodes]
-        crossed = usual.filter(pl.col("pair").is_in(pl.Series(np.concatenate([[0], *through])).implode()))
-        own = self._sites.filter(pl.col("a").is_in(names) | pl.col("b").is_in(names))
-        return pl.concat([crossed["sites"], own["sites"]]).unique()
-
-    def _read_loads(self, node: int) -> Rows:
-        """The chain, as `id`, and the neighbour, as `b`, of each try that the node loaded and that could succeed."""
-        chunks = (chunk for _, chunk in read_chunks(self._run.folder.trace(node)))
-        loads = (pick(chunk, (chunk["kind"] == records.LOAD) & (chunk["flags"] & 1 > 0)) for chunk in chunks)
-        return join([np.zeros(0, RECORD), *loads])[["id", "b"]].astype([("id", "<i8"), ("b", "<u2")])
+        through = self._crossings.filter(_at_target(interval))["chain"]
+        crossed = usual.filter(pl.col("pair").is_in(through.implode()))["sites"].unique()
+        return pl.col("sites").is_in(crossed.implode()) | _include(() if event.links else event.nodes)

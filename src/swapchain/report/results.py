@@ -87,6 +87,12 @@ class RunResults:
             )
         return files
 
+    @cached_property
+    def crossings_from_ms(self) -> float:
+        """The rounds of release 0.1.0 kept no crossings."""
+        whole = len(self._files["crossings"]) >= len(self._files["pairs"])
+        return 0.0 if whole else self.summary.audited_live_until_ms or 0.0
+
     def scan_requests(self) -> pl.LazyFrame:
         """`requests`, in no order, for a run that is too large to hold in memory."""
         return request_frame(self.scenario, self.rows("requests"))

@@ -31,3 +31,4 @@ class LedgerState(Struct, array_like=True):
     heard: tuple[int, int] = (-NEVER, -NEVER)  # when the last outcome that each end was told was agreed
     lost_at: int = -NEVER  # when both disks were last lost together
     shelved: bool = False  # its rows are put by for the last round
+    outside_until: int = -NEVER  # the `until` of the last round that let outside clients' requests go

@@ -55,7 +55,9 @@ class RequestHistories:
         self.accepted = self.entry["agreed"].copy()  # when it was on both disks
         by_identity = self.id % e.ID_NODES == ledgers.nodes[self.ledger, 1]
         self.origin = np.where(self.entered, self.entry["stream"], by_identity).astype(np.int64)
-        self._check_requests(made, first.take(numbers) == np.arange(len(made)))
+        again = first.take(numbers) != np.arange(len(made))
+        self._flag("outcome", again, made, lambda i: f"request {made['request'][i]} is entered twice")
+        self.made = pick(made, ~again)  # each request's entry
 
         cancels = pick(entries, tags == e.CANCEL_TAG)
         self.cancelled = least(self._named_by(cancels), cancels["agreed"], self.size)
@@ -79,18 +81,6 @@ class RequestHistories:
     def _flag(self, heading: Heading, wrong: Rows, entries: Rows, message: Message) -> None:
         if wrong.any():
             self.ledgers.flag(heading, wrong, self.ledgers.of(entries, "peer")[0], entries["agreed"], message)
-
-    def _check_requests(self, made: Rows, first: Rows) -> None:
-        self._flag("outcome", ~first, made, lambda i: f"request {made['request'][i]} is entered twice")
-        keyed = pick(made, first & (made["chain"] != 0))
-        keys = Numbering(self.ledgers.of(keyed, "peer")[0], keyed["stream"], keyed["chain"], keyed["serial"])
-        ids, earliest = keyed["request"], first_of(keys.numbers, keys.size).take(keys.numbers)
-        self._flag(
-            "outcome",
-            ids.take(earliest) != ids,
-            keyed,
-            lambda i: f"requests {ids[earliest[i]]} and {ids[i]} share the key",
-        )
 
     def _check_pairs(self) -> None:
         delivered, voided = self.delivered.entries, self.voided.entries

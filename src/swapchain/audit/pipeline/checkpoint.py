@@ -1,8 +1,8 @@
 """What the audit of a live run leaves in `DIR/audit/`, and how a later round goes on from it.
 
 A round runs the three phases on the records and writes since the round before. Chains that may still be under way
-wait for the next round, and so do the whole of a circuit and the rows of a request until they are over. The rows of
-a ledger whose requests are never known to be over are *shelved* for the last round.
+wait for the next round, and so do the whole of a circuit and the rows of a request until they are over. The keys
+and entries of outside clients' requests, and all rows of a ledger that has lost both disks, are *shelved* for later.
 
     audit/checkpoint   where each trace and disk has been read to, each ledger's state, and what was found so far
     audit/N/           what round N has shelved, packed, and, for the latest round, its waiting rows
@@ -25,7 +25,7 @@ from msgspec import Struct, field
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline.exchange import FileExchange, Spool
-from swapchain.audit.pipeline.ledger_bucket import TABLES, LedgerBucket
+from swapchain.audit.pipeline.ledger_bucket import SHELVES, TABLES, LedgerBucket
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.rows import ACT, BIAS_BYTES, IDENTITY, NEVER, Rows, find, pick
@@ -39,6 +39,9 @@ from swapchain.formats.scenario_model import micros
 # Up to format 3, which was the shared one, every ledger was shelved. Format 1 has no `misses`, and needs none.
 FORMAT: Final = 4
 _PATIENCE: Final = 100
+NEAR_FAULT: Final = (
+    10_000_000  # microseconds around a fault, for which rounds keep the pairs that crossed its targets
+)
 WAITING: Final = ("halves", "acts", *TABLES)
 
 
@@ -76,7 +79,7 @@ class Checkpoint(Struct):
     def end_round(self, context: RunContext, until: int, stopped: bool = False) -> None:
         """Once the round's results are in `totals`."""
         states = self.totals.ledgers.values()
-        if any(state.shelved for state in states):
+        if any(state.shelved or state.outside_until == until for state in states):
             self.shelves.append(self.rounds)
         self.settled = _settled(context, self, until, stopped)[1]
         self.rounds, self.until = self.rounds + 1, until
@@ -153,7 +156,7 @@ def _lost_trace_state(context: RunContext, node: int, until: int) -> TraceState:
 def pack(exchange: FileExchange, table: str, bucket: int, source: str) -> None:
     """Byte by byte down the columns, rows are much alike and compress well."""
     if rows := exchange.read(f"{table}-shelved", bucket):
-        data = zlib.compress(_transposed(rows, (-1, TABLES[table][0].itemsize)), 1)
+        data = zlib.compress(_transposed(rows, (-1, SHELVES[table][0].itemsize)), 1)
         exchange.write(f"{table}-packed", bucket, source, data)
 
 
@@ -177,6 +180,7 @@ class RoundExchange(FileExchange):
         self._folder, self._werner_rounds = folder, earlier.werner_rounds
         self._latest = [earlier.rounds - 1] * (earlier.rounds > 0)
         self._shelves = earlier.shelves.copy() if last else []
+        self._newest_first = earlier.shelves[::-1]
         # Machines fetch each other's files by bucket. Before any round, no checkpoint says if there are several.
         alone = not earlier.shared and (earlier.rounds > 0 or not last)
         self._spool = Spool(path / "spool") if alone else None
@@ -203,6 +207,11 @@ class RoundExchange(FileExchange):
                 ]
         return b"".join([*parts, *self._files(table, bucket, [])])
 
+    def shelves(self, table: str, bucket: int) -> Iterator[bytes]:
+        for number in self._newest_first:
+            for data in self._files(f"{table}-packed", bucket, [number]):
+                yield _transposed(zlib.decompress(data), (SHELVES[table][0].itemsize, -1))
+
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
         if self._spool and not rounds:
             return [self._spool.read(table, bucket)]
@@ -225,6 +234,7 @@ class Round(Auditor):
     ) -> None:
         super().__init__(context, exchange, checkpoint.buckets)
         self.until, self.number, self.keep_rows = until, checkpoint.rounds, until < NEVER
+        self.near_fault = NEAR_FAULT
         self.faded_by = NEVER if stopped else until - context.fade
         self._settled_before, self._settled_now = _settled(context, checkpoint, until, stopped)
         self._read_before = checkpoint.until - context.fade  # every half loaded by then has been seen
@@ -237,13 +247,14 @@ class Round(Auditor):
         return self._states[bucket]
 
     def check_ledgers(self, ledgers: LedgerBucket, bucket: int) -> None:
+        shelves = self.exchange.shelves("entries", bucket)
         if self.until == NEVER:
-            return ledgers.check_all()
+            return ledgers.check_all(shelves)
         settled, circuits = (
             self.context.made_at(self._settled_now * ID_NODES),
             self.exchange.rows("circuits", bucket, ACT),
         )
-        left = ledgers.check_what_is_over(settled, circuits, self._shelves_all)
+        left = ledgers.check_what_is_over(settled, circuits, self._shelves_all, shelves)
         for tables, suffix in zip(left, ("waiting", "shelved"), strict=True):
             for table, rows in tables.items():
                 if len(rows):

@@ -3,6 +3,7 @@
 import os
 import struct
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final
@@ -30,6 +31,10 @@ class Exchange:
 
     def rows(self, table: str, bucket: int, dtype: np.dtype[np.void]) -> Rows:
         return np.frombuffer(self.read(table, bucket), dtype)
+
+    def shelves(self, table: str, bucket: int) -> Iterator[bytes]:
+        """What each earlier round has shelved, the newest first."""
+        return iter(())
 
 
 class FileExchange(Exchange):

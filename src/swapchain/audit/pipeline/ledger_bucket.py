@@ -1,5 +1,6 @@
 """The third phase, for one bucket of ledgers: in the last round all that is left, and before that what is over."""
 
+from collections.abc import Iterator
 from copy import deepcopy
 from typing import Final
 
@@ -7,6 +8,7 @@ import numpy as np
 
 from swapchain.audit.checks.copies import NO_ROWS, Copies
 from swapchain.audit.checks.disturbances import FaultMap, last_resumed
+from swapchain.audit.checks.keys import KEY, check_keys, keys_of
 from swapchain.audit.checks.ledger_set import LedgerRows, Ledgers, ledger_keys
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.checks.ledgers import MergedLedger
@@ -14,6 +16,7 @@ from swapchain.audit.checks.notifications import Notifications
 from swapchain.audit.checks.order import check_order
 from swapchain.audit.checks.pairs import Pairs
 from swapchain.audit.checks.request_history import RequestHistories, requests_named
+from swapchain.audit.checks.retold import MAY_BE_RETOLD, check_retold, entries_to_shelve
 from swapchain.audit.checks.verdicts import check_verdicts
 from swapchain.audit.context import RunContext
 from swapchain.audit.groups import Numbering
@@ -39,7 +42,14 @@ from swapchain.formats import entries as e
 from swapchain.formats import records as r
 
 # The tables that it reads, each with its rows' type and the field that names the other end.
-TABLES: Final = {"told": (ACT, "b"), "disks": (COPY, "peer"), "ends": (END, "far"), "misses": (MISS, "far")}
+TABLES: Final = {
+    "told": (ACT, "b"),
+    "disks": (COPY, "peer"),
+    "ends": (END, "far"),
+    "misses": (MISS, "far"),
+    "keys": (KEY, "peer"),
+}
+SHELVES: Final = TABLES | {"entries": (ENTRY, "peer")}  # the last is read only if something is told again
 _CHECKED: Final = one_of(e.REQUEST_TAG, e.CANCEL_TAG, e.DELIVERED_TAG, e.VOID_TAG, e.ENDED_TAG)
 
 Tables = dict[str, Rows]
@@ -57,7 +67,7 @@ class LedgerBucket:
         earlier: dict[int, LedgerState],
         until: int,
     ) -> None:
-        self._context, self._trace_states, self._faults = context, trace_states, faults
+        self._context, self._trace_states, self._faults, self._until = context, trace_states, faults, until
         self.totals = totals = PartialResult()
         self._tables = tables = {
             name: self._between_sites(rows, TABLES[name][1]) for name, rows in tables.items()
@@ -96,7 +106,8 @@ class LedgerBucket:
         )
         return pick(rows, ~beyond) if beyond.any() else rows
 
-    def check_all(self) -> None:
+    def check_all(self, shelves: Iterator[bytes]) -> None:
+        """`shelves` are the entries that earlier rounds have shelved, the newest first."""
         context, ledgers, taken = self._context, self._ledgers, []
         if not len(ledgers):
             return
@@ -109,11 +120,15 @@ class LedgerBucket:
                 ledger.check_disks()
             taken += [stream.take(len(stream.rows)) for stream in ledger.streams]
             ledger.state.until = NEVER
-        rows = LedgerRows(self._entries(taken), self._told, self._tables["ends"], self._tables["misses"])
-        self._check(self._without_revived(rows))
+        made, earlier = self._check(self._without_revived(self._rows(taken, shelves))), self._tables["keys"]
+        # A key that was lost with both disks is free again.
+        earlier = pick(earlier, ledgers.lost_at.take(ledgers.of(earlier, "peer")[0]) == -NEVER)
+        check_keys(ledgers, join([earlier, keys_of(ledgers, made)]))
         self.totals.ledgers = {}
 
-    def check_what_is_over(self, settled: int, circuits: Rows, shelve_all: bool) -> tuple[Tables, Tables]:
+    def check_what_is_over(
+        self, settled: int, circuits: Rows, shelve_all: bool, shelves: Iterator[bytes]
+    ) -> tuple[Tables, Tables]:
         """Returns the rows that wait for the next round, and those that are shelved for the last.
 
         Every pair has its `END` rows that was planned before `settled`, and before these `circuits` of its ledger.
@@ -139,12 +154,17 @@ class LedgerBucket:
             self._copies.rows.take(np.concatenate(later)),
             np.array([state.until for state in states]),
         )
-        rows = LedgerRows(self._entries(taken), self._told, self._tables["ends"], self._tables["misses"])
         over, waiting = OpenRequests(
-            ledgers, rows, copies, np.where([s.shelved for s in states], -NEVER, until)
+            ledgers, self._rows(taken, shelves), copies, np.where([s.shelved for s in states], -NEVER, until)
         ).split()
         ledgers.patient = True
-        self._check(over)
+        made = self._check(over)
+        check_keys(ledgers, keys_of(ledgers, pick(made, made["serial"] != 0)))
+        if len(outside := pick(made, made["serial"] == 0)):  # they may be named again at any time
+            shelved["keys"] = keys_of(ledgers, outside)
+            shelved["entries"] = entries_to_shelve(ledgers, over.entries, outside)
+            for number in np.unique(ledgers.of(outside, "peer")[0]).tolist():
+                states[number].outside_until = self._until
         of_entries = ledgers.of(waiting.entries, "peer")[0]
         for number, state in enumerate(states):
             state.entries = pick(waiting.entries, of_entries == number).tobytes()
@@ -153,14 +173,9 @@ class LedgerBucket:
         return {"told": told, "disks": copies, "ends": waiting.ends, "misses": waiting.misses}, shelved
 
     def _shelve(self, everything: bool) -> Tables:
-        """An outside client may ask for any of its requests again, and a ledger that has lost both disks begins anew.
-
-        So the rows of such ledgers are taken out of this round.
-        """
+        """A ledger that has lost both disks begins anew, so its rows are taken out of this round."""
         told, ledgers = self._told, self._ledgers
-        outside = pick(told, (told["kind"] == r.SUBMIT) & (told["value"] == r.OUTSIDE))
         chosen = (ledgers.lost_at > -NEVER) | [state.shelved or everything for state in self._states]
-        chosen[ledgers.of(outside, "b")[0]] = True
         shelved: Tables = {}
         if chosen.any():
             for number in np.flatnonzero(chosen).tolist():
@@ -170,6 +185,20 @@ class LedgerBucket:
                 shelved[name], self._tables[name] = pick(rows, theirs), pick(rows, ~theirs)
             self._told = pick(told, ~chosen.take(ledgers.of(told, "b")[0]))
         return shelved
+
+    def _rows(self, taken: list[tuple[Rows, Rows, Rows]], shelves: Iterator[bytes]) -> LedgerRows:
+        """Without what was told again of outside clients' requests, which is checked here once its order has been."""
+        told, ledgers = self._told, self._ledgers
+        served = np.array([state.outside_until > -NEVER for state in self._states])
+        if (served := served & (ledgers.lost_at == -NEVER)).any():
+            ledger, until = ledgers.of(told, "b")[0], np.array([state.until for state in self._states])
+            again = (
+                served.take(ledger) & MAY_BE_RETOLD.take(told["kind"]) & (told["time"] < until.take(ledger))
+            )
+            again &= self._checked_before(ledger, requests_named(told))
+            again[again] = check_retold(ledgers, pick(told, again), shelves)
+            told = pick(told, ~again)
+        return LedgerRows(self._entries(taken), told, self._tables["ends"], self._tables["misses"])
 
     def _entries(self, taken: list[tuple[Rows, Rows, Rows]]) -> Rows:
         """Those that earlier rounds have left, and then the new ones."""
@@ -220,7 +249,8 @@ class LedgerBucket:
             misses,
         )
 
-    def _check(self, rows: LedgerRows) -> None:
+    def _check(self, rows: LedgerRows) -> Rows:
+        """All but the keys. Returns the entries that have them."""
         ledgers, totals = self._ledgers, self.totals
         histories = RequestHistories(ledgers, rows)
         notifications = Notifications(histories, rows.told)
@@ -235,3 +265,4 @@ class LedgerBucket:
         totals.count_pairs(pair_rows, window)
         totals.count_requests(request_rows := histories.rows(), window)
         totals.requests, totals.pairs = [request_rows.tobytes()], [pair_rows.tobytes()]
+        return histories.made

@@ -27,8 +27,9 @@ class PartialResult(Struct):
     errors: Errors = {}  # of the pairs that were delivered in that window
     stranded: list[tuple[int, int, int]] = []  # a site, and from when until when it held a stranded half
     peak_stranded: int = 0  # sites, among the spans that have been let go
-    requests: list[bytes] = []  # `REQUEST` and `PAIR` rows, if they were asked for
+    requests: list[bytes] = []  # `REQUEST`, `PAIR` and `CROSSING` rows, if they were asked for
     pairs: list[bytes] = []
+    crossings: list[bytes] = []
 
     def add(self, name: str, amount: float) -> None:
         self.sums[name] = self.sums.get(name, 0) + amount
@@ -49,6 +50,7 @@ class PartialResult(Struct):
         self.stranded += other.stranded
         self.requests += other.requests
         self.pairs += other.pairs
+        self.crossings += other.crossings
 
     def condense(self, past: int) -> None:
         """After a round. No half that was loaded before `past` is still to be checked."""

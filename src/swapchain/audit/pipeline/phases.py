@@ -1,8 +1,8 @@
 """The audit's three phases. Within a phase, calls are independent: any process on any machine may make one.
 
     map_nodes       reads some nodes' traces and disks   writes  halves, acts | told, disks | min-delays
-    reduce_chains   reads halves, acts and min-delays    writes  ends, misses
-    reduce_ledgers  reads told, disks, ends and misses
+    reduce_chains   reads halves, acts and min-delays    writes  ends, misses, crossings
+    reduce_ledgers  reads told, disks, ends, misses and crossings
 
 `halves` and `acts` are bucketed by chain, and `told`, `disks`, `ends` and `misses` by ledger. `min-delays` has one
 bucket. A circuit is bucketed whole, as a chain is. An act is a trace record with its node, and `told` has the
@@ -90,7 +90,8 @@ class Auditor:
         self.until = NEVER  # no later record is read; only the audit of a live run sets it
         self.faded_by = NEVER  # a half that nothing has ended is over if it fades before then
         self.number = 0  # of its round
-        self.keep_rows = False  # whether partial results carry the tables of requests and pairs
+        self.keep_rows = False  # whether partial results carry the tables of requests, pairs and crossings
+        self.near_fault = NEVER  # crossings are kept for so long before and after a fault's start or end
 
     def map_nodes(self, trace_states: list[TraceState]) -> tuple[list[TraceState], PartialResult]:
         """Read on from where each trace state stands; `TraceState(node)` starts at the beginning."""
@@ -210,6 +211,8 @@ class Auditor:
         self._to_ledgers("ends", ends.truth())
         if self.context.strict:
             self._to_ledgers("misses", ends.misses(self._faults))
+        if self.keep_rows and self.context.faults:
+            self._to_ledgers("crossings", self._faults.crossings(chains.halves, self.near_fault), "peer")
 
     def _to_ledgers(self, table: str, rows: Rows, peer: str = "far") -> None:
         out = Scatter(self.exchange, table, str(os.getpid()))  # making a file costs more than adding to one
@@ -220,7 +223,7 @@ class Auditor:
         return {}
 
     def check_ledgers(self, ledgers: LedgerBucket, bucket: int) -> None:
-        ledgers.check_all()
+        ledgers.check_all(iter(()))
 
     def reduce_ledgers(self, bucket: int, trace_states: list[TraceState]) -> PartialResult:
         tables = {name: self.exchange.rows(name, bucket, kind) for name, (kind, _) in TABLES.items()}
@@ -230,4 +233,6 @@ class Auditor:
         self.check_ledgers(ledgers, bucket)
         if not self.keep_rows:
             ledgers.totals.requests, ledgers.totals.pairs = [], []
+        elif self.context.faults:
+            ledgers.totals.crossings = [self.exchange.read("crossings", bucket)]
         return ledgers.totals

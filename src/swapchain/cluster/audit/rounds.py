@@ -18,7 +18,7 @@ from swapchain.audit import live
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline.checkpoint import Checkpoint, Round, checkpoint_of, save_trace_states
 from swapchain.audit.pipeline.exchange import FileExchange, Scatter
-from swapchain.audit.pipeline.ledger_bucket import TABLES
+from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.rows import ACT, HALF
@@ -38,7 +38,7 @@ from swapchain.cluster.run_dir import scratch_of
 
 # What a round leaves for later goes to the machine of each row's node. With the field that decides a row's bucket.
 _LEFT: Final = {"halves-waiting": (HALF, "chain"), "acts-waiting": (ACT, "id")} | {
-    f"{table}-{fate}": layout for table, layout in TABLES.items() for fate in ("waiting", "shelved")
+    f"{table}-{fate}": layout for table, layout in SHELVES.items() for fate in ("waiting", "shelved")
 }
 
 
