@@ -54,10 +54,25 @@ def test_memories_lengths_losses_and_delays_carry_over(tmp_path):
     assert (first.km, first.delay_ab_ms, first.delay_ba_ms, first.fidelity) == (50, 0.31, 0.31, 0.97)
     assert (second.km, second.delay_ab_ms, second.delay_ba_ms, second.fidelity) == (40, 0.5, 0.7, 0.93)
     assert (first.success, second.success) == pytest.approx((0.9 * 10**-1, 0.9 * 10**-0.8))
-    assert scenario.hardware.fade_ms == 200
+    fades = {node.name: scenario.hardware.at(node).fade_ms for node in scenario.nodes}
+    assert fades == {"ash": 400, "ash-relay": 400, "birch": 400, "cedar": 200, "cedar-relay": 200}
     used, ignored = said[0].split("Ignored: ")
-    assert "fade_ms = 200" in used
-    assert all(word in ignored for word in ("stop_time", "MemoryArray.efficiency", "shortest"))
+    assert "fade_ms = 400" in used
+    assert all(word in ignored for word in ("stop_time", "MemoryArray.efficiency"))
+
+
+def test_decay_and_gate_errors_carry_over(tmp_path):
+    data = topology() | {"formalism": "bell_diagonal"}
+    data["templates"]["poor"]["MemoryArray"]["decoherence_errors"] = [0.1, 0.1, 0.8]
+    for node in data["nodes"][:3]:
+        node["measurement_fidelity"] = 0.98
+    data["nodes"][1]["gate_fidelity"] = 0.95
+    scenario = imported(tmp_path, data)[0]
+    own = {node.name: scenario.hardware.at(node) for node in scenario.nodes}
+    assert scenario.hardware.readout_error == 0.02
+    assert [own[name].swap_error for name in ("ash", "birch")] == [0, 0.05]
+    assert own["birch"].memory_times_ms() == (300, 300)
+    assert own["cedar"].memory_times_ms() == pytest.approx((1000, 400 / 1.8))
 
 
 def test_a_table_of_round_trips_is_halved(tmp_path):
@@ -73,6 +88,7 @@ def test_a_table_of_round_trips_is_halved(tmp_path):
         ("nodes", 1, {"name": "ash"}, "the same name, 'ash'"),
         ("nodes", 0, {"template": "god"}, "no template 'god'"),
         ("nodes", 0, {"memo_size": 0}, "node 'ash': memo_size: must be at least 1"),
+        ("nodes", 0, {"gate_fidelity": 2}, "node 'ash': gate_fidelity: must be .* at most 1"),
         ("qconnections", 0, {"node2": "elm"}, "'elm' is the end of a link, but no QuantumRouter"),
         ("qconnections", 0, {"distance": -1}, "link 'birch' to 'ash': distance: must be at least 0"),
         ("qchannels", 0, {"destination": "ash"}, "'ash', which is no BSMNode"),

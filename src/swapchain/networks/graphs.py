@@ -5,10 +5,10 @@ from __future__ import annotations
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
 from random import Random
-from typing import Any
+from typing import Any, cast
 
 import networkx as nx
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Hardware, Link, Node, Scenario
@@ -20,12 +20,13 @@ from swapchain.networks.topology import Topology, is_junction
 from swapchain.scenario.load import with_overrides
 from swapchain.scenario.optics import optics_of
 from swapchain.scenario.rules import NodeName, Number, shown
-from swapchain.scenario.schema import LAYOUTS, MEMORIES, SEED, SPAN
+from swapchain.scenario.schema import LAYOUTS, MEMORIES, NODE_KEYS, SEED, SPAN
 
 ACCESS_KM = 5.0  # from a site to the relay in its town
 USUAL_SITES = 10
 CLIENTS_PER_SITE = 4
 _MEMORIES = Quantity(["memories", "num_memories", "n_memories", "memory_count", "memo_size"], MEMORIES)
+_OWN_HARDWARE = {key: Quantity([key], cast(Number, LAYOUTS["nodes"].rules[key])) for key in NODE_KEYS}
 
 Sites = int | str | Iterable[Hashable] | None
 
@@ -92,8 +93,9 @@ def from_networkx(
 def _describe_import(builder: _Builder, added_sites: int) -> list[str]:
     topology = builder.topology
     provenance, link_values = topology.provenance, topology.link_values.values()
-    if topology.hardware != Hardware():
-        provenance.nodes.used["the memories' lifetime"] = f" (fade_ms = {topology.hardware.fade_ms:g})"
+    if changed := sorted(asdict(topology.hardware).items() - asdict(Hardware()).items()):
+        values = ", ".join(f"{key} = {value:g}" for key, value in changed)
+        provenance.nodes.used["the routers' hardware"] = f" ({values})"
     roles = sorted({_role(node) for node in topology.nodes.values()} - {"endpoint", "relay"})
     provenance.dropped += [f"the role {shown(role)} (taken as relay)" for role in roles[:3]]
     if untimed := sum(not values.timed for values in link_values):
@@ -177,14 +179,18 @@ class _Builder:
         self.numbers |= {name: site, renamed: at}
         self.nodes[at] = replace(relay, name=renamed)
         north = None if relay.y_km is None else round(relay.y_km + ACCESS_KM, 1)
-        self.nodes[site] = Node(name, True, self.hardware.endpoint_memories, relay.x_km, north)
+        self.nodes[site] = Node(
+            name, True, self.hardware.endpoint_memories, relay.x_km, north, relay.hardware
+        )
         self.links.append(self._link(at, site, EdgeValues(ACCESS_KM)))
 
     def _node(self, name: str, memories: float | None) -> Node:
         endpoint = _role(self.topology.nodes[name]) == "endpoint"
         usual = self.hardware.endpoint_memories if endpoint else self.hardware.relay_memories
         x_km, y_km = [round(km, 1) for km in self.topology.places.get(name, ())] or (None, None)
-        return Node(name, endpoint, int(memories or usual), x_km, y_km)
+        given = {key: self.topology.nodes[name].number(quantity) for key, quantity in _OWN_HARDWARE.items()}
+        own = tuple((key, value) for key, value in given.items() if value is not None)
+        return Node(name, endpoint, int(memories or usual), x_km, y_km, own)
 
     def _link(self, a: int, b: int, values: EdgeValues) -> Link:
         success = values.success or self.hardware.link_success

@@ -7,17 +7,23 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Final, NamedTuple
 
 import networkx as nx
+from msgspec.structs import replace
 
 from swapchain.formats.scenario_model import Hardware
 from swapchain.networks.attributes import checked
 from swapchain.networks.topology import WHOLE_FILE, WholeFile
 from swapchain.scenario.rules import Number, shown
-from swapchain.scenario.schema import SPAN
+from swapchain.scenario.schema import DECAY_TIME, SPAN
 
 _ROUTER, _STATION = "QuantumRouter", "BSMNode"
 _QUANTUM: Final = ("qconnections", "qchannels")
-_READ: Final = ("nodes", "templates", "cchannels", "cconnections", "cchannels_table", *_QUANTUM)
+_READ: Final = ("nodes", "templates", "cchannels", "cconnections", "cchannels_table", "formalism", *_QUANTUM)
 _AMOUNT: Final = Number(0, 10**19)
+_CHANCE: Final = Number(0, 1)
+_FIDELITIES: Final = {
+    "gate_fidelity": ("swap_error", _CHANCE),
+    "measurement_fidelity": ("readout_error", Number(0.5, 1)),
+}
 _PS_PER_METRE: Final = 5000
 _PS_PER_MESSAGE: Final = 10**7  # what SeQUeNCe adds to a delay that it works out from a distance
 
@@ -39,16 +45,16 @@ def sequence_graph(data: Item) -> nx.Graph[Any]:
     routers = {name: node for name, node in nodes.items() if node["type"] == _ROUTER}
     settings = {name: _template(data, node) for name, node in routers.items()}
     fidelities = {name: own.pop("MemoryArray.fidelity", None) for name, own in settings.items()}
-    lifetimes = [_lifetime_ms(name, own) for name, own in settings.items()]
+    decays = data.get("formalism") == "bell_diagonal"
+    own_hardware = {name: _hardware(node, settings[name], decays) for name, node in routers.items()}
+    shared = _shared(list(own_hardware.values()))
     graph: nx.Graph[Any] = nx.MultiDiGraph(directed=False)
     ignored = [key if key.isidentifier() else shown(key) for key in data if key not in _READ]
-    ignored += ["all but the shortest of the memories' lifetimes"] * (len(set(lifetimes)) > 1)
-    lifetime = min(filter(None, lifetimes), default=None)
-    hardware = Hardware(fade_ms=lifetime, fade_spread_ms=0) if lifetime else Hardware()
-    graph.graph[WHOLE_FILE] = WholeFile(hardware, ignored)
+    graph.graph[WHOLE_FILE] = WholeFile(replace(Hardware(), **shared), ignored)
     for name, node in routers.items():
         graph.add_node(name)
-        graph.nodes[name].update(_others(node, "name", "type", "template") | settings[name])
+        graph.nodes[name].update(_others(node, "name", "type", "template", *_FIDELITIES) | settings[name])
+        graph.nodes[name].update(own_hardware[name].items() - shared.items())
     delays = dict(_delays_ps(data))
     for a, b, fibres, station in _links(data, nodes):
         if stray := [name for name in (a, b) if name not in routers]:
@@ -101,15 +107,51 @@ def _template(data: Item, item: Item) -> dict[str, Any]:
     return settings
 
 
-def _lifetime_ms(name: str, settings: dict[str, Any]) -> float | None:
-    """When a router's memories expire, if ever. The settings that say so are taken out."""
-    place = f"node {name!r}: coherence_time"
-    seconds = checked(place, settings.get("MemoryArray.coherence_time", -1), Number(-(10**19), 10**19))
-    if seconds <= 0 or not settings.get("MemoryArray.cutoff_flag", True):
-        return None
-    del settings["MemoryArray.coherence_time"]
-    ratio = checked(f"node {name!r}: cutoff_ratio", settings.pop("MemoryArray.cutoff_ratio", 1), _AMOUNT)
-    return checked(f"{place}, in ms", min(seconds * ratio, SPAN.high / 1000), SPAN, 1000)
+def _hardware(node: Item, settings: dict[str, Any], decays: bool) -> dict[str, float]:
+    """A router's values for keys of `Hardware`. The settings that give them are taken out."""
+    place = f"node {node['name']!r}"
+    own = {
+        key: round(1 - checked(f"{place}: {given}", node[given], rule), 12)
+        for given, (key, rule) in _FIDELITIES.items()
+        if given in node
+    }
+    given = settings.get("MemoryArray.coherence_time", -1)
+    seconds = checked(f"{place}: coherence_time", given, Number(-(10**19), 10**19))
+    expires = seconds > 0 and settings.get("MemoryArray.cutoff_flag", True)
+    if expires:
+        ratio = checked(f"{place}: cutoff_ratio", settings.pop("MemoryArray.cutoff_ratio", 1), _AMOUNT)
+        lifetime = min(seconds * ratio, SPAN.high / 1000)
+        own["fade_ms"] = checked(f"{place}: coherence_time, in ms", lifetime, SPAN, 1000)
+    if expires or decays:
+        settings.pop("MemoryArray.coherence_time", None)
+    return own | (_decay(place, seconds, settings) if decays else {})
+
+
+def _decay(place: str, seconds: float, settings: dict[str, Any]) -> dict[str, float]:
+    """X, Y and Z errors each strike at their share of one in `seconds`. Here X and Y get the mean of their two."""
+    shares = settings.pop("MemoryArray.decoherence_errors", None) or [1 / 3] * 3
+    if not isinstance(shares, list) or len(shares) != 3:
+        raise ValueError(f"{place}: decoherence_errors must be three shares, of X, Y and Z errors")
+    x, y, z = (checked(f"{place}: decoherence_errors", share, _CHANCE) for share in shares)
+    return {
+        key: float(f"{min(1000 * seconds / rate, DECAY_TIME.high):.12g}")
+        if seconds > 0 < rate
+        else DECAY_TIME.high
+        for key, rate in (("t1_ms", 2 * (x + y)), ("t2_ms", x + y + 2 * z))
+    }
+
+
+def _shared(routers: list[dict[str, float]]) -> dict[str, float]:
+    """The values that all routers have, and the longest lifetime, which those with none get too."""
+    shared = {
+        key: value
+        for own in routers[:1]
+        for key, value in own.items()
+        if all(o.get(key) == value for o in routers)
+    }
+    if lifetimes := [own["fade_ms"] for own in routers if "fade_ms" in own]:
+        shared |= {"fade_ms": max(lifetimes), "fade_spread_ms": 0}
+    return shared
 
 
 def _links(data: Item, nodes: Mapping[str, Item]) -> Iterator[tuple[str, str, list[_Fibre], Item]]:
