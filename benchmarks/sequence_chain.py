@@ -151,8 +151,8 @@ def main():
     parser.add_argument(
         "--min-fidelity", type=float, default=0.85, help="one that needs each link purified once"
     )
-    parser.add_argument("--seconds", type=float, default=2, help="simulated")
-    parser.add_argument("--attempt-ms", type=float, default=0.7, help="the time of a try in SeQUeNCe")
+    parser.add_argument("--seconds", type=float, default=1, help="simulated")
+    parser.add_argument("--attempt-ms", type=float, default=0.55, help="the time of a try in SeQUeNCe")
     options = parser.parse_args()
     names = [f"n{at}" for at in range(options.links + 1)]
     for purify, least in ((False, 0.5), (True, options.min_fidelity)):

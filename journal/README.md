@@ -66,6 +66,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [ticks-and-zero-delays](ticks-and-zero-delays.md): Time in slots, and messages that take no time. *Partly replaced by [published-values](published-values.md).*
 - [published-values](published-values.md): Reproducing waiting times from the literature.
 - [fibre-loss](fibre-loss.md): A link's success from its length.
+- [one-number-for-storage](one-number-for-storage.md): T1, T2 and nodes that differ, without a longer lease.
 - [key-rate](key-rate.md): How the secret-key rate is summed.
 - [hardware-presets](hardware-presets.md): Numbers for real devices.
 

@@ -1,5 +1,8 @@
 # Hardware presets are example scenarios
 
+*Since [one-number-for-storage](one-number-for-storage.md), the presets have their sources' T1, T2, gate and readout errors. The ions then
+give 26.8 pairs a second at 0.775, and the colour centres 0.709. Dephasing alone does less harm than depolarising, but the gates cost more.*
+
 **Problem.** The defaults, 0.9 a try and a fidelity of 0.99, describe no device, and a newcomer had no numbers to start from.
 
 **Choice.** Three scenario files, with one page that gives each number's source and conversion. A `hardware.preset` key was weighed

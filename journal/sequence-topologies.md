@@ -1,5 +1,7 @@
 # Importing SeQUeNCe's topologies
 
+*Since [one-number-for-storage](one-number-for-storage.md), each router keeps its own lifetime, and decay and gate errors are imported too.*
+
 **Problem.** `import` recognised SeQUeNCe's JSON only to refuse it, and researchers who compare simulators have their networks in it.
 
 **Choice.** The reader turns the file into the same graph as every other format, with units in the attributes' names, so the choice
