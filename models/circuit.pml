@@ -20,6 +20,10 @@
  *
  * With one try, the model has time, restarts of every node and the ledger. With -DTRIES=2, it has none of those but
  * for crashes of relays, and only the first relay's outcome varies.
+ *
+ * -DPURIFY adds one step of purification to that. Any node but the follower may lead it, on any side. Its partner is
+ * whichever node the step finds with both halves unswapped, even an end that has leased them. The bits may agree or not,
+ * and a step always flips the correction.
  */
 
 #ifndef TRIES
@@ -92,12 +96,36 @@ bool kept[6 * TRIES];    /* an end's memory holds the leased half */
 bool reloaded[6 * TRIES];
 bool crashed;
 
+#ifdef PURIFY
+#define NOBODY 255
+byte leader = NOBODY, partner = NOBODY;  /* the halves that the two nodes keep */
+byte step_at = NOBODY;                   /* the half that the step has come to */
+bool answered;                           /* the partner has said that the bits agree */
+bool waiting;                            /* the leader has not read that */
+bool agreed;                             /* ground truth */
+#ifdef USE_WHILE_WAITING
+#define READY(h) true
+#else
+#define READY(h) (!waiting || (h) != leader)
+#endif
+#ifdef ONLY_LEADER_TURNS
+#define TURN (me == leader)
+#else
+#define TURN (me == leader || me == partner)
+#endif
+#else
+#define READY(h) true
+#define TURN     0
+#endif
+
 #include "property.pml"
 PROPERTY(really_joined);    /* a pair that is used is made of fresh halves, and both ends mean the same two */
 PROPERTY(right_correction);
 PROPERTY(other_end_has_it);
 PROPERTY(accepted);         /* the request is on both disks */
 PROPERTY(on_its_way);       /* with no crash, the commit reaches the other end too, unless a message is lost or late */
+PROPERTY(rightly_purified); /* a step on the pair's halves was made at both its nodes, and their bits agreed */
+PROPERTY(never_purified);   /* false: a pair is used that a step across a swap has purified */
 PROPERTY(never_used);       /* false, and checked only to show that the others are not true for want of a use */
 PROPERTY(never_rebuilt);    /* false: a pair is used although a try on its middle link was discarded */
 
@@ -132,7 +160,7 @@ inline send_discard(h) { inbox[FACING(h)].discard = half[FACING(h)].state != GON
 #endif
 #define BESIDE(try) AT((UPSTREAM -> PORT(me) + 1 : PORT(me) - 1), try)
 #define PARTNER     BESIDE(H.far)
-#define MAY_SWAP(try) (UPSTREAM && H.state == HELD && half[BESIDE(try)].state == HELD && FRESH)
+#define MAY_SWAP(try) (UPSTREAM && H.state == HELD && half[BESIDE(try)].state == HELD && FRESH && READY(me) && READY(BESIDE(try)))
 
 inline swap(try, outcome, is_late) {
     other = BESIDE(try);
@@ -148,7 +176,7 @@ inline swap(try, outcome, is_late) {
 inline pass_lease() {
     H.passed = true;
     other = FACING(PARTNER);
-    SEND(inbox, other, IN.expiry, IN.far, IN.correction ^ H.correction, IN.late | H.late)
+    SEND(inbox, other, IN.expiry, IN.far, IN.correction ^ H.correction ^ TURN, IN.late | H.late)
 }
 
 inline forget_record() { other = PARTNER; forget(other); forget(me) }
@@ -188,7 +216,7 @@ inline crash_relay() {
 #ifdef LEASE_AFTER_PEER_RESTARTED
 #define MAY_LEASE (END && H.state == HELD && LEDGER_ALLOWS)
 #else
-#define MAY_LEASE (END && H.state == HELD && LEDGER_ALLOWS && !heard[SITE])
+#define MAY_LEASE (END && H.state == HELD && LEDGER_ALLOWS && !heard[SITE] && READY(me))
 #endif
 
 inline lease(until) {
@@ -217,7 +245,14 @@ inline commit(its_expiry, its_far, its_correction, its_late) {
     fi
 }
 
-#define COMMIT(box) commit(box.expiry, box.far, box.correction, box.late)
+#define COMMIT(box, turn) commit(box.expiry, box.far, box.correction ^ turn, box.late)
+
+#define IN_PAIR(h) (h == me || h == FACING(me) || h == first || h == FACING(first) || h == second || h == last)
+#ifdef PURIFY
+#define PURIFIED (IN_PAIR(leader) || IN_PAIR(partner))
+#else
+#define PURIFIED 0
+#endif
 
 /* The half stays, as if the application had only looked: one that it has used counts as kept for good. */
 inline use() {
@@ -225,7 +260,13 @@ inline use() {
     second = (first -> joined[FACING(first)] : 0);
     last = FAR(H.far);
     check(really_joined, second && FACING(second) == last && !reloaded[me] && !reloaded[last]);
-    check(right_correction, H.correction == (pauli[first] ^ pauli[second]));
+    check(right_correction, H.correction == (pauli[first] ^ pauli[second] ^ PURIFIED));
+#ifdef PURIFY
+    check(rightly_purified, !PURIFIED || (agreed && IN_PAIR(leader) && IN_PAIR(partner)));
+#ifdef ONLY
+    check(never_purified, !PURIFIED || partner == FACING(leader));
+#endif
+#endif
     check(other_end_has_it, kept[last]);
     check(accepted, ledger == AGREED);
     check(on_its_way, crashed || half[last].state != LEASED || inbox[last].expiry
@@ -241,6 +282,11 @@ inline use() {
 #else
 #define COUNTED (H.state >= LEASED)
 #endif
+
+#define HOLDS(h)      (half[h].state == HELD || (END && half[h].state == LEASED))
+#define MAY_TAKE_STEP (step_at == me && HOLDS(me) && HOLDS(me ^ 1))
+
+inline take_step() { partner = me; step_at = NOBODY; other = me ^ 1; kept[other] = false; forget(other) }
 
 active [6 * TRIES] proctype Node() {
     do
@@ -284,10 +330,10 @@ active [6 * TRIES] proctype Node() {
 #ifdef DISCARD_NAMES_NO_TRY
     :: d_step { END && H.state != GONE && inbox[AT(PORT(me), 1 - TRY(me))].discard -> release() }
 #endif
-    :: d_step { END && H.state == LEASED && IN.expiry -> COMMIT(IN) }
-    :: d_step { END && H.state == LEASED && confirm[me].expiry -> COMMIT(confirm[me]) }
+    :: d_step { END && H.state == LEASED && IN.expiry -> COMMIT(IN, TURN) }
+    :: d_step { END && H.state == LEASED && confirm[me].expiry -> COMMIT(confirm[me], 0) }
 #ifdef CONFIRM_NAMES_NO_TRY
-    :: d_step { END && H.state == LEASED && confirm[me ^ 1].expiry -> COMMIT(confirm[me ^ 1]) }
+    :: d_step { END && H.state == LEASED && confirm[me ^ 1].expiry -> COMMIT(confirm[me ^ 1], 0) }
 #endif
     :: d_step { END && H.state == COMMITTED && BEFORE_CLOSE(H.expiry) -> use() }
     :: d_step { END && H.state >= LEASED && PAST(H.expiry) -> release() }
@@ -296,6 +342,21 @@ active [6 * TRIES] proctype Node() {
 #endif
 #ifdef DISCARD_AFTER_LEASING
     :: d_step { END && H.state == LEASED -> send_discard(me) }
+#endif
+
+#ifdef PURIFY
+    :: d_step {
+           leader == NOBODY && TRY(me) == 0 && PORT(me) < 5 && H.state == HELD && half[me + 1].state == HELD ->
+           leader = me; waiting = true; step_at = FACING(me); other = me + 1; send_discard(other); forget(other)
+       }
+    :: d_step { step_at == me && !END && H.state == SWAPPED && half[me ^ 1].state == SWAPPED -> step_at = FACING(PARTNER) }
+    :: d_step { MAY_TAKE_STEP -> take_step(); agreed = true; answered = true }
+#ifdef KEEP_AFTER_FAILURE
+    :: d_step { MAY_TAKE_STEP -> take_step(); answered = true }
+#else
+    :: d_step { MAY_TAKE_STEP -> take_step(); send_discard(me); release() }
+#endif
+    :: d_step { leader == me && waiting && answered -> waiting = false }
 #endif
 
 #if TIMED

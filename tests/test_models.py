@@ -118,14 +118,17 @@ def test_each_rule_of_restarts_is_needed(tmp_path, switch, broken):
     assert broken_property(tmp_path, "restart", f"{switch} ONLY={broken}") == broken
 
 
-@pytest.mark.parametrize("tries", [1, 2])
-def test_a_circuit_keeps_every_property_whatever_its_policy_does(tmp_path, tries):
-    assert broken_property(tmp_path, "circuit", f"TRIES={tries}", "-O1") is None
+@pytest.mark.parametrize("bounds", ["TRIES=1", "TRIES=2 PURIFY"])  # the second need not purify
+def test_a_circuit_keeps_every_property_whatever_its_policy_does(tmp_path, bounds):
+    assert broken_property(tmp_path, "circuit", bounds, "-O1") is None
 
 
-@pytest.mark.parametrize(("tries", "reached"), [(1, "never_used"), (2, "never_rebuilt")])
-def test_the_circuit_model_reaches_a_use(tmp_path, tries, reached):
-    assert broken_property(tmp_path, "circuit", f"TRIES={tries} ONLY={reached}") == reached
+@pytest.mark.parametrize(
+    ("bounds", "reached"),
+    [("TRIES=1", "never_used"), ("TRIES=2", "never_rebuilt"), ("TRIES=2 PURIFY", "never_purified")],
+)
+def test_the_circuit_model_reaches_a_use(tmp_path, bounds, reached):
+    assert broken_property(tmp_path, "circuit", f"{bounds} ONLY={reached}") == reached
 
 
 @pytest.mark.parametrize(
@@ -160,6 +163,10 @@ def test_the_circuit_model_reaches_a_use(tmp_path, tries, reached):
         # A sent lease decides.
         ("CLOSE_DROPS_RECORDS", "on_its_way"),
         ("LEASE_PAST_HORIZON", "on_its_way"),
+        # A step of purification waits for its answer.
+        ("TRIES=2 PURIFY USE_WHILE_WAITING", "rightly_purified"),
+        ("TRIES=2 PURIFY KEEP_AFTER_FAILURE", "rightly_purified"),
+        ("TRIES=2 PURIFY ONLY_LEADER_TURNS", "right_correction"),
     ],
 )
 def test_each_rule_of_circuits_is_needed(tmp_path, switches, broken):

@@ -48,7 +48,7 @@ GUARDS = {
     ),
     "an end measures only a fresh half": seen(
         "a_circuit_measures_no_faded_half",
-        CircuitEnd.on_linked,
+        CircuitEnd._take_up,
         "now - half.start >= self.plan.lifetime",
         "False",
     ),

@@ -13,7 +13,7 @@ class Noise:
     def __init__(self, scenario: Scenario) -> None:
         nodes = scenario.node_hardware()
         t1, t2 = np.array([hardware.memory_times_ms() for hardware in nodes], float).T * 1000
-        self._rates = np.column_stack([1 / t2, 1 / t2, 1 / t1])
+        self.rates = np.column_stack([1 / t2, 1 / t2, 1 / t1])
         # By node: the chance that a gate does not depolarise, and what a measured bit keeps of an eigenvalue.
         self.gate = np.array([1 - hardware.swap_error for hardware in nodes], float)
         self.readout = np.array([1 - 2 * hardware.readout_error for hardware in nodes], float)
@@ -25,7 +25,7 @@ class Noise:
         return states
 
     def storage(self, nodes: Rows, times: Rows) -> Rows:
-        error: Rows = np.exp(self._rates.take(nodes, axis=0) * -times[:, None])
+        error: Rows = np.exp(self.rates.take(nodes, axis=0) * -times[:, None])
         return error
 
     def swap(self, nodes: Rows) -> Rows:

@@ -17,7 +17,7 @@ from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 
 CHUNK: Final = 1 << 18  # records
-_NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID, r.PAIR, r.CIRCUIT)
+_NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID, r.PAIR, r.CIRCUIT, r.PURIFY)
 
 
 class TraceState(Struct):

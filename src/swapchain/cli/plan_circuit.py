@@ -21,6 +21,8 @@ def show_circuit(network: Network, offer: PlanSet, pairs: int, console: Console)
 
 
 def _why(network: Network, offer: PlanSet, pairs: int) -> str:
+    if offer.purifies():
+        return "The route reaches min_fidelity only with purification, so it has a circuit."
     if network.greedy:
         return "Under the greedy scheduler every route has a circuit."
     if is_prescribed(network):
@@ -35,6 +37,13 @@ def _facts(network: Network, offer: PlanSet) -> Table:
     facts = route_facts(network, "Route", route.nodes)
     facts.add_row("Policy", protocol.policy or protocol.order)
     facts.add_row("Nesting", route.timing.nest.describe())
+    for number, (low, high, rounds) in enumerate(
+        stage for stage in busy.table.stages if stage[1] > stage[0] + 1
+    ):
+        ends = " - ".join(network.names[route.nodes[place]] for place in (low, high))
+        facts.add_row(
+            "" if number else "Purifies", f"{ends}, {high - low} links: {rounds} round{'s' * (rounds > 1)}"
+        )
     cutoff = busy.table.cutoff
     facts.add_row("Cut-off", f"{ms(cutoff)} ms" if cutoff < FOREVER else "none")
     guess = "under doubling, " if protocol.policy else ""
@@ -46,10 +55,12 @@ def _facts(network: Network, offer: PlanSet) -> Table:
 
 
 def _links(network: Network, plan: CircuitPlan) -> Table:
-    table = columns("Link", "Out, ms", "Back, ms", "Starts at", "Period", "Memories", "Link pairs a pair")
-    timing = plan.size.timing
-    for hop, link, used in zip(timing.hops, plan.table.links, timing.used, strict=True):
+    timing, rounds = plan.size.timing, {(low, high): rounds for low, high, rounds in plan.table.stages}
+    third = "Purified" if rounds else "Starts at"  # links that are purified all start at once
+    table = columns("Link", "Out, ms", "Back, ms", third, "Period", "Memories", "Link pairs a pair")
+    for i, (hop, link, used) in enumerate(zip(timing.hops, plan.table.links, timing.used, strict=True)):
         name = f"{network.names[hop.span.near]} - {network.names[hop.span.far]}"
-        times = map(ms, (hop.span.out, hop.span.back, link.start, link.period))
+        start = f"{rounds.get((i, i + 1), 0)} x" if rounds else ms(link.start)
+        times = ms(hop.span.out), ms(hop.span.back), start, ms(link.period)
         table.add_row(name, *times, f"{link.left} + {link.right}", f"{used:,.1f}")
     return table

@@ -23,7 +23,7 @@ def show_network(planner: Planner, console: Console) -> None:
         raise BadInput(
             f"{scenario.name} has no load to plan for; name two sites: swapchain plan SCENARIO A B"
         )
-    routed = [stream for stream in asked if stream.offer.plans]
+    routed = [stream for stream in asked if stream.offer.serves()]
     found = ceiling(planner, routed) if routed else None
     crowded = found is not None and found.served < _weight(routed) * (1 - 1e-6)
     served = found.served if found is not None and crowded else _weight(routed)
@@ -36,7 +36,7 @@ def show_network(planner: Planner, console: Console) -> None:
         )
     console.print()
     console.print(_verdicts(planner.network, asked))
-    refused = sorted((stream for stream in asked if not stream.offer.plans), key=lambda s: -_weight([s]))
+    refused = sorted((stream for stream in asked if not stream.offer.serves()), key=lambda s: -_weight([s]))
     if refused:
         console.print("\nThe largest refusals:")
     for note in list(dict.fromkeys(stream.offer.note for stream in refused))[:3]:
@@ -56,8 +56,9 @@ def _weight(group: list[DemandClass]) -> int:
 def _verdicts(network: Network, asked: list[DemandClass]) -> Table:
     groups: dict[str, list[DemandClass]] = defaultdict(list)
     for stream in asked:
-        served = f"{stream.verdict}, by circuit" if stream.offer.circuits else stream.verdict
-        groups[served if stream.offer.plans else f"refused: {stream.verdict}"].append(stream)
+        how = "purified" if stream.offer.purifies() else "by circuit"
+        served = f"{stream.verdict}, {how}" if stream.offer.circuits else stream.verdict
+        groups[served if stream.offer.serves() else f"refused: {stream.verdict}"].append(stream)
     table = columns("Pairs", "Share", "Clients", "Trace rows", "Hops", "Lowest chance", "Mean fidelity")
     for verdict, group in sorted(groups.items()):
         counts = sum(stream.clients for stream in group), sum(stream.arrivals for stream in group)
@@ -66,7 +67,7 @@ def _verdicts(network: Network, asked: list[DemandClass]) -> Table:
             cells += [_hops([route.nodes for route in circuits]), ""]
         elif plans := [plan for stream in group for plan in stream.offer.plans[:1]]:
             cells += [_hops([plan.table.nodes for plan in plans]), f"{min(p.chance for p in plans):.3g}"]
-        if group[0].offer.plans:
+        if group[0].offer.serves():
             total = sum(_weight([stream]) * stream.offer.fidelity(network) for stream in group)
             cells.append(f"{total / _weight(group):.3f}")
         table.add_row(verdict, *cells)

@@ -34,7 +34,7 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     )
     offer = within(network, planner.offer(src, dst, need, pairs), micros(deadline_ms))
     plan = offer.plans[0] if offer.plans else offer.nearest
-    verdict = (GRADES[offer.grade()], "bold green") if offer.plans else ("refused", "bold red")
+    verdict = (GRADES[offer.grade()], "bold green") if offer.serves() else ("refused", "bold red")
     console.print(Text.assemble((f"{network.names[src]} to {network.names[dst]}: ", "bold"), verdict))
     if offer.circuits:
         show_circuit(network, offer, pairs, console)
@@ -85,7 +85,9 @@ def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allow
         if (
             offer.reason == TOO_FAR
             and not need.measure
-            and within(planner.network, planner.offer(src, dst, need._replace(measure=True)), allowed).plans
+            and within(
+                planner.network, planner.offer(src, dst, need._replace(measure=True)), allowed
+            ).serves()
         ):
             message += " A measure request would be served."
         return message
@@ -96,6 +98,8 @@ def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allow
         return "The route leaves time for each end to tell the other that it has the commit."
     assert grade == LEASED
     confirmed = planner.offer(src, dst, need._replace(confirmed=True))
+    if confirmed.purifies():
+        return "A confirmed pair would have to be purified. A request may insist on it."
     if not confirmed.plans:
         return f"It cannot be confirmed as well: for that, {confirmed.note}."
     if planner.network.scenario.protocol.commit == "leased":

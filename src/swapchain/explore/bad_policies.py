@@ -5,7 +5,7 @@ passed the trial that a policy gets when it is loaded, in which every key is 0.
 """
 
 from collections.abc import Iterator
-from itertools import repeat
+from itertools import permutations, repeat
 from math import inf, nan
 from random import Random
 from typing import Any, Final
@@ -17,6 +17,7 @@ from swapchain.policies import (
     Clear,
     Discard,
     Pause,
+    Purify,
     Segment,
     Swap,
     View,
@@ -24,7 +25,7 @@ from swapchain.policies import (
     swap_asap,
 )
 
-NAMES: Final = ("erratic", "raises", "nonsense", "never_swaps", "discards_all")
+NAMES: Final = ("erratic", "raises", "nonsense", "never_swaps", "discards_all", "purifies_at_random")
 
 
 def erratic(view: View) -> Iterator[Action]:
@@ -81,6 +82,19 @@ def never_swaps(view: View) -> list[Action]:
 
 def discards_all(view: View) -> list[Action]:
     return [Discard(segment) for segment in view.left + view.right]
+
+
+def purifies_at_random(view: View) -> Iterator[Action]:
+    """On both sides, and with no regard to what the node at the other end is doing."""
+    rng = _chance(view)
+    for side in (view.left, view.right):
+        for kept, spent in permutations(side[:4], 2):
+            if kept.far == spent.far and kept.purifiable and rng.random() < 0.4:
+                yield Purify(kept, spent)
+    if len(view.left + view.right) > 2 or rng.random() < 0.3:
+        yield from swap_asap.policy(view)
+    elif view.left and view.right:
+        yield Wait(max(view.left[0].age, 1))
 
 
 def _on_trial(view: View) -> bool:

@@ -18,7 +18,7 @@ from swapchain.protocol.identities import stamp_of
 from swapchain.storage.store import Store
 
 _REFUSALS: Final = ("too_far", "low_fidelity", "overloaded", "unreachable", "disk_full")
-_EMPTY_ONE: Final = (records.MEASURE, records.TELEPORT, records.RELEASE)
+_EMPTY_ONE: Final = (records.MEASURE, records.TELEPORT, records.RELEASE, records.PURIFY)
 PATHS: Final = (
     *(f"fault: {action}" for action in get_args(Action)),
     *(f"crash: {moment}" for moment in get_args(Moment)),
@@ -29,6 +29,7 @@ PATHS: Final = (
     "circuit: gave a pair with an attempt period",
     "circuit: gave a pair with a cut-off of the scenario's",
     "circuit: gave a pair after a swap had failed",
+    "circuit: gave a pair after it had purified",
     "circuit: shared a node with timetabled chains",
     "circuit: a node restarted while it held halves",
     "circuit: a pair opened at one end only",
@@ -154,6 +155,9 @@ def _in_circuits(rows: Rows, history: History) -> Iterator[str]:
     failed = rows[["id", "time"]][(kind == records.ABORT) & (rows["c"] == records.SWAP_FAILED)].tolist()
     if any(time < last_commits.get(circuit, 0) for circuit, time in failed):
         yield "circuit: gave a pair after a swap had failed"
+    steps = rows[["id", "time"]][kind == records.PURIFY].tolist()
+    if any(time < last_commits.get(circuit, 0) for circuit, time in steps):
+        yield "circuit: gave a pair after it had purified"
     pairs = (history.pairs.get(str(pair)) for pair in rows["value"][kind == records.PAIR].tolist())
     if any(pair and len(pair.openings) == 1 for pair in pairs):
         yield "circuit: a pair opened at one end only"

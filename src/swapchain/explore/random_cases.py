@@ -18,6 +18,7 @@ from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
 from swapchain.explore.random_hardware import with_real_hardware
 from swapchain.explore.random_networks import draw_load, draw_network, round_ms, time_scale, usually
+from swapchain.explore.random_purification import Purification
 from swapchain.formats.scenario_model import Fault, Scenario
 from swapchain.scenario.load import with_overrides
 
@@ -41,7 +42,8 @@ def recovery_ms(scenario: Scenario) -> float:
 def draw_case(seed: int) -> Case:
     rng = Random(seed)
     base, (kind,) = draw_network(rng), rng.choices(list(_KINDS), list(_KINDS.values()))
-    base = with_circuits(Random(f"circuits {seed}"), base)
+    purification = Purification(seed)
+    base = purification.network(with_circuits(Random(f"circuits {seed}"), base))
     if kind == "no fault":
         # The two ends of a `leased` pair open it at different times, so a cancel can fall between.
         protocol = usually(rng, base.protocol, replace(base.protocol, commit="leased"), share=0.5)
@@ -53,6 +55,7 @@ def draw_case(seed: int) -> Case:
     base = with_real_hardware(Random(f"hardware {seed}"), base)
     duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
     demand, arrivals = draw_load(rng, base, duration)
+    demand, arrivals = purification.load(demand), purification.load(arrivals)
     faults: tuple[Fault, ...] = ()
     steps: list[ClientStep] = []
     script = Script()

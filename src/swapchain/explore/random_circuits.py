@@ -21,7 +21,7 @@ def with_circuits(rng: Random, scenario: Scenario) -> Scenario:
             protocol, cutoff_ms=round_ms(scenario.hardware.fade_ms * 10 ** rng.uniform(-2, 0.3))
         )
     if rng.random() < 0.3:
-        (name,) = rng.choices(bad_policies.NAMES, (4, 2, 3, 1, 1))
+        (name,) = rng.choices(bad_policies.NAMES, (4, 2, 3, 1, 1, 0))
         protocol = replace(protocol, policy=f"{bad_policies.__name__}:{name}")
     return replace(scenario, protocol=protocol)
 

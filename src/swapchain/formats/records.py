@@ -28,10 +28,12 @@ with SEAL is incomplete.
     PAIR       circuit  pair           memory   far end    try       -
     CIRCUIT    circuit  last load      -        far end    -         -
     CANCEL     request  -              -        far end    -         -
+    PURIFY     circuit  -              memory   memory     step      bit
 
-SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. The chain in those records is the one
-that the command named, not necessarily the one that the memory held. After a BOOT, memories hold what the
-node's last incarnation left in them until that fades.
+SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. PURIFY is this node's side of a DEJMPS step: it
+keeps the half in its first memory, whose earlier steps it counts, and measures the one in its second.
+The chain in those records is the one that the command named, not necessarily the one that the memory held.
+After a BOOT, memories hold what the node's last incarnation left in them until that fades.
 
 LEASE: the end sent its lease. Its expiry is a clock reading, the same number at both ends. A lease that rides
 the herald has one record for each try that it covers, at the time of that try's LOAD. DECIDE: the
@@ -84,6 +86,7 @@ SEAL: Final = 19
 PAIR: Final = 20
 CIRCUIT: Final = 21
 CANCEL: Final = 22
+PURIFY: Final = 23
 
 IN_CIRCUIT: Final = 32  # a flag of LOAD and LEASE
 
@@ -101,6 +104,7 @@ CAUSES: Final = (
     "mismatch",
     "unwanted",
     "cut off",
+    "purification failed",
 )
 DECLINED: Final = 1
 LINK_FAILED: Final = 2
@@ -110,3 +114,4 @@ TOO_LATE: Final = 5
 MISMATCH: Final = 6
 UNWANTED: Final = 7
 CUT_OFF: Final = 8
+IMPURE: Final = 9

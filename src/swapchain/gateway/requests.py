@@ -153,7 +153,8 @@ class RequestHandler:
     def _longest_hold(self, peer: int, request: Request) -> int:
         route_set = self._endpoint.scheduler.route_set
         return next(
-            (hold for hold in _HOLDS if route_set(peer, replace(request, hold=hold)).offer.plans), _HOLDS[-1]
+            (hold for hold in _HOLDS if route_set(peer, replace(request, hold=hold)).offer.serves()),
+            _HOLDS[-1],
         )
 
     def _answer(self, now: int, subscription: Subscription, command: Submit | Ask, status: Status) -> None:

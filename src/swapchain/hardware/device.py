@@ -29,6 +29,7 @@ _GAP: Final = 9
 _PHASE: Final = 20
 _GATE: Final = 21
 _READOUT: Final = 22
+_STEP: Final = 23
 
 _LONGEST_GAP: Final = float(1 << 44)
 
@@ -37,6 +38,16 @@ _Y: Final = 3
 
 def parity(bits: i64) -> i64:
     return (bits ^ bits >> 1) & 1
+
+
+def purified_bits(kept: i64, spent: i64) -> i64:
+    """What a DEJMPS step leaves in the kept half. It turns Y into Z in both, and then applies a CNOT."""
+    return (kept ^ spent) & 1 | parity(kept) << 1
+
+
+def tested_bit(kept: i64, spent: i64) -> i64:
+    """What that step measures. Both functions are linear, so they hold for two pairs' corrections too."""
+    return parity(kept ^ spent)
 
 
 @mypyc_attr(acyclic=True)
@@ -79,6 +90,8 @@ class _Memory:
         self.shared: i64 = 0  # a hash that the other side of the link has too
         self.own: i64 = 0  # a hash that it has not
         self.werner = 1.0
+        self.flips: i64 = 0  # what purification has done to its hidden bits
+        self.steps: i64 = 0  # of purification. Each counts as a load, for the noise
         self.loaded: i64 = 0
         self.fades: i64 = 0
 
@@ -116,6 +129,7 @@ class Device:
         )
         half.good, half.attempt, half.shared, half.own = good, attempt, shared, own
         half.werner, half.loaded, half.fades = quantum_link.werner, now, fades
+        half.flips = half.steps = 0
 
     def attempt(self, memory: i64) -> i64:
         return self._memories[memory].attempt
@@ -132,6 +146,21 @@ class Device:
         self._trace.record(records.SWAP, chain, 0, left, right, 1 if worked else 0, outcome)
         self.swaps += 1
         return outcome if worked else i64(-1)
+
+    def purify(self, kept: i64, spent: i64, circuit: i64) -> i64:
+        """This node's side of a DEJMPS step. Returns the bit that it measures in the spent half."""
+        half, other = self._memories[kept], self._memories[spent].own
+        alive = half.good
+        first, second = self._consume(kept), self._consume(spent)
+        # A gate that fails depolarises both halves.
+        failed = hash32(half.own, _GATE) < self._swap_error
+        noise = hash32(other, _GATE) & 7 if failed else i64(0)
+        bit = tested_bit(first, second) ^ noise >> 2 ^ self._misread(other, 1)
+        self._trace.record(records.PURIFY, circuit, 0, kept, spent, half.steps, bit)
+        half.flips = purified_bits(first, second) ^ noise & 3 ^ hash32(half.shared, _BITS) & 3
+        half.good, half.own, half.werner, half.loaded = alive, hash32(half.own, _STEP), 1.0, self._trace.now
+        half.steps += 1
+        return bit
 
     def measure(self, memory: i64, chain: i64, basis: i64, follower: bool) -> i64:
         bit = parity(self._consume(memory) & basis) ^ (1 if follower and basis == _Y else 0)
@@ -163,10 +192,11 @@ class Device:
         alive = half.good and now < half.fades
         half.good = False
         storage, werner = self._noise.storage(float(now - half.loaded)), half.werner if alive else 0.0
-        return hash32(half.shared, _BITS) & 3 ^ _error(half.own, werner * storage.x, werner * storage.z)
+        bits = hash32(half.shared, _BITS) & 3 ^ half.flips
+        return bits ^ _error(half.own, werner * storage.x, werner * storage.z)
 
     def _gate(self, own: i64) -> i64:
-        """The hidden bits that a swap or a purification step flips in the half with this hash."""
+        """The hidden bits that a swap flips in the half with this hash."""
         if not self._swap_error:
             return 0
         draw = hash32(own, _GATE)

@@ -21,11 +21,16 @@ def too_soon(network: Network, offer: PlanSet, plans: list[Plan], allowed: int) 
     times = [plan.lead + plan.table.opens + plan.table.hold for plan in plans]
     for circuits in offer.circuits:
         table = circuits.plan(1).table
-        times.append(table.lead + network.crossing(table.nodes) + table.hold)
-    nodes = offer.plans[0].table.nodes
+        times.append(
+            table.lead
+            + max(network.crossing(table.nodes), circuits.timing.oldest * bool(table.stages))
+            + table.hold
+        )
+    nodes = offer.nodes()
     least = min(times) + max(network.disks[nodes[0]], network.disks[nodes[-1]]) + last_moments(network)
     deadline = f"and the deadline allows {allowed / 1000:,.2f} ms"
-    if offer.plans[0].chance < HOPELESS and allowed * (rate := offer.rough_rate(network)) < HOPELESS:
+    likely = offer.plans and offer.plans[0].chance >= HOPELESS
+    if not likely and allowed * (rate := offer.rough_rate(network)) < HOPELESS:
         mean = min(1 / rate if rate else inf, 1e303) / 1000
         return f"a pair takes about {mean:.2g} ms or more, {deadline}"
     return "" if allowed > least else f"a pair takes at least {least / 1000:,.2f} ms, {deadline}"
@@ -33,5 +38,5 @@ def too_soon(network: Network, offer: PlanSet, plans: list[Plan], allowed: int) 
 
 def within(network: Network, offer: PlanSet, allowed: int) -> PlanSet:
     """The offer, or the refusal that a site gives a request with so much time."""
-    note = too_soon(network, offer, offer.plans, allowed) if offer.plans else ""
+    note = too_soon(network, offer, offer.plans, allowed) if offer.serves() else ""
     return PlanSet([], TOO_FAR, note) if note else offer

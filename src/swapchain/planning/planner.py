@@ -60,6 +60,17 @@ class PlanSet:
         self.nearest = nearest
         self._rough_rate = -1.0
 
+    def serves(self) -> bool:
+        """Where circuits have to purify, there is no timetable."""
+        return bool(self.plans or self.circuits)
+
+    def purifies(self) -> bool:
+        return bool(self.circuits and self.circuits[0].timing.stages)
+
+    def nodes(self) -> Path:
+        """Of its first route."""
+        return self.circuits[0].nodes if self.circuits else self.plans[0].table.nodes
+
     def grade(self) -> int:
         """That most of its pairs should have."""
         return self.circuits[0].timing.grade if self.circuits else self.plans[0].table.grade

@@ -16,6 +16,14 @@ class Swap(Action):
         self.right: Final = right
 
 
+class Purify(Action):
+    """Spend one segment to improve another with the same far end. The kept one is out of view until that has worked."""
+
+    def __init__(self, kept: Segment, spent: Segment) -> None:
+        self.kept: Final = kept
+        self.spent: Final = spent
+
+
 class Discard(Action):
     """Drop a segment. Its other end hears of that, and its links try again."""
 

@@ -9,7 +9,7 @@ from typing import Any, Final
 
 from swapchain.plugins.mistakes import Mistakes
 from swapchain.plugins.plugin import Plugin, Question, WrongAnswer
-from swapchain.policies.actions import Action, Clear, Discard, Pause, Swap, Wait
+from swapchain.policies.actions import Action, Clear, Discard, Pause, Purify, Swap, Wait
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
 
 _MOST_ACTIONS: Final = 10_000  # of one call
@@ -74,6 +74,13 @@ class _WhatNext(Question[list[_Call]]):
             if (left.side, right.side) != (LEFT, RIGHT):
                 raise WrongAnswer("a Swap that is not of a left segment and then a right one")
             return Swap, left, right
+        if isinstance(action, Purify):
+            kept, spent = self._shown(action.kept, "Purify"), self._shown(action.spent, "Purify")
+            if kept is spent or kept.far != spent.far:
+                raise WrongAnswer("a Purify that is not of two segments with the same far end")
+            if not kept.purifiable:
+                raise WrongAnswer("a Purify of segments that are not purifiable")
+            return Purify, kept, spent
         if isinstance(action, Discard):
             return Discard, self._shown(action.segment, "Discard")
         if isinstance(action, Pause):

@@ -17,8 +17,9 @@ class Segment:
     """A half that the relay holds, and the links that it is known to be joined to. It may already reach further."""
 
     def __init__(
-        self, key: int, side: int, far: int, links: int, age: int, waited: int, fidelity: float
-    ) -> None:
+        self, key: int, side: int, far: int, links: int, age: int, waited: int, fidelity: float, rounds: int = 0,
+        purifiable: bool = False,
+    ) -> None:  # fmt: skip
         self.key: Final = key  # tells it from the other halves on its side
         self.side: Final = side
         self.far: Final = far  # the place of its other end
@@ -26,6 +27,10 @@ class Segment:
         self.age: Final = age  # of its oldest link
         self.waited: Final = waited  # since the relay heard that it reaches `far`
         self.fidelity: Final = fidelity  # as expected now
+        self.rounds: Final = rounds  # the purifications that it has come through since it last grew
+        self.purifiable: Final = (
+            purifiable  # not if the scenario forbids it, or if the far half has been measured
+        )
 
     @property
     def level(self) -> int:

@@ -51,6 +51,22 @@ class EndLease:
 
 
 @mypyc_attr(acyclic=True)
+class Losses:
+    """Minus the logarithms of three Pauli eigenvalues, in the units of `circuit/losses.py`."""
+
+    def __init__(self, x: i64, y: i64, z: i64) -> None:
+        self.x: Final = x
+        self.y: Final = y
+        self.z: Final = z
+
+    def plus(self, other: "Losses") -> "Losses":
+        return Losses(self.x + other.x, self.y + other.y, self.z + other.z)
+
+    def minus(self, other: "Losses") -> "Losses":
+        return Losses(self.x - other.x, self.y - other.y, self.z - other.z)
+
+
+@mypyc_attr(acyclic=True)
 class SwapResult(CircuitMessage):
     """The half in this try is entangled with one at the place `far`. If that end has leased it, this is the commit.
 
@@ -59,7 +75,7 @@ class SwapResult(CircuitMessage):
 
     def __init__(
         self, circuit: i64, attempt: i64, far: i64, correction: i64, stored: i64, oldest: i64, far_loaded: i64,
-        at_sequencer: i64, at_follower: i64, lease: EndLease | None,
+        at_sequencer: i64, at_follower: i64, lease: EndLease | None, losses: Losses | None = None,
     ) -> None:  # fmt: skip
         super().__init__(circuit, attempt)
         self.far: Final = far
@@ -71,6 +87,12 @@ class SwapResult(CircuitMessage):
         self.at_sequencer: Final = at_sequencer
         self.at_follower: Final = at_follower
         self.lease: Final = lease
+        self.losses: Final = losses  # from there to the sender, if the circuit may purify
+
+    def reaches_further(self, far: i64, lease: EndLease | None, place: i64) -> bool:
+        """Than a segment that is known to reach from this place to `far`."""
+        beyond = self.far < far if far < place else self.far > far
+        return beyond or (self.lease is not None and lease is None)
 
 
 @mypyc_attr(acyclic=True)
@@ -85,3 +107,45 @@ class ClearRelays(CircuitMessage):
     def __init__(self, circuit: i64, relays: i64) -> None:
         super().__init__(circuit, 0)
         self.relays: Final = relays
+
+
+@mypyc_attr(acyclic=True)
+class PurifyStep(CircuitMessage):
+    """The node at the place `leader` has purified the segment in this try with that in `spent`. Both reach `partner`.
+
+    The partner's bit must be `bit`. The correction then changes by `turn`. The losses lack only the partner's storage.
+    """
+
+    def __init__(
+        self, circuit: i64, attempt: i64, spent: i64, leader: i64, partner: i64, number: i64, bit: i64, turn: i64,
+        kept_losses: Losses, spent_losses: Losses,
+    ) -> None:  # fmt: skip
+        super().__init__(circuit, attempt)
+        self.spent: Final = spent
+        self.leader: Final = leader
+        self.partner: Final = partner
+        self.number: Final = number  # among the steps of the leader's half
+        self.bit: Final = bit
+        self.turn: Final = turn
+        self.kept_losses: Final = kept_losses
+        self.spent_losses: Final = spent_losses
+
+    def on_tries(self, kept: i64, spent: i64) -> "PurifyStep":
+        return PurifyStep(
+            self.circuit, kept, spent, self.leader, self.partner, self.number, self.bit, self.turn, self.kept_losses,
+            self.spent_losses,
+        )  # fmt: skip
+
+
+@mypyc_attr(acyclic=True)
+class Purified(CircuitMessage):
+    """The answer to a `PurifyStep` whose bits agreed, with what it did to the kept segment's losses."""
+
+    def __init__(self, circuit: i64, attempt: i64, leader: i64, number: i64, change: Losses) -> None:
+        super().__init__(circuit, attempt)
+        self.leader: Final = leader
+        self.number: Final = number
+        self.change: Final = change
+
+    def on_try(self, kept: i64) -> "Purified":
+        return Purified(self.circuit, kept, self.leader, self.number, self.change)

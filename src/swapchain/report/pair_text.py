@@ -64,9 +64,21 @@ def _in_circuit(timeline: PairTimeline) -> list[str]:
     loads, swaps = timeline.all(r.LOAD), timeline.all(r.SWAP)
     made = f"Circuit {timeline.circuit} loaded its halves from {loads[0].ms:,.1f} to {loads[-1].ms:,.1f} ms"
     if not swaps:
-        return [f"{made}."]
+        return [f"{made}.", *_purification(timeline)]
     last = f"{timeline.context.names[swaps[-1].node]} made the last swap at {swaps[-1].ms:,.1f} ms"
-    return [f"{made}, and {last}{'' if swaps[-1].c else ', which failed'}."]
+    return [f"{made}, and {last}{'' if swaps[-1].c else ', which failed'}.", *_purification(timeline)]
+
+
+def _purification(timeline: PairTimeline) -> list[str]:
+    """Two nodes make each step."""
+    steps = timeline.all(r.PURIFY)
+    if not steps:
+        return []
+    count, nodes = (len(steps) + 1) // 2, len({step.node for step in steps})
+    return [
+        f"It was purified in {count} step{'s' * (count > 1)} at {nodes} nodes, the last at {steps[-1].ms:,.1f} ms. "
+        "Each step spent another segment, which is not shown."
+    ]
 
 
 def _at_end(timeline: PairTimeline, end: int) -> str:
@@ -108,6 +120,8 @@ def _describe(timeline: PairTimeline, act: Record) -> str:
             return (
                 f"swaps memories {act.a} and {act.b}: {f'result {_PAULI[act.flags]}' if act.c else 'fails'}"
             )
+        case r.PURIFY:
+            return f"purifies memory {act.a} by spending memory {act.b}: {act.flags}"
         case r.MEASURE:
             return f"measures memory {act.a} in {BASIS_NAMES[act.b]}: {act.flags}"
         case r.TELEPORT:

@@ -29,6 +29,7 @@ _STYLES: Final[dict[str, dict[str, Any]]] = {
     "herald": {"lw": 0.7, "color": GREY, "zorder": 2},
     "swap": _MARK | {"marker": "D", "ms": 6.5, "color": INK},
     "failed swap": _MARK | {"marker": "D", "ms": 6.5, "color": RED},
+    "purification": _MARK | {"marker": "h", "ms": 7, "color": PURPLE},
     "lease sent": _MARK | {"marker": ">", "ms": 8, "color": ORANGE},
     "lease and results": {"lw": 1.6, "color": ORANGE, "zorder": 4},
     "lease held": _BAR | {"lw": 15, "color": "#fbe9c0", "zorder": 1.6},
@@ -45,6 +46,7 @@ _STYLES: Final[dict[str, dict[str, Any]]] = {
 }
 _MARKS: Final = {
     r.LOAD: "load",
+    r.PURIFY: "purification",
     r.LEASE: "lease sent",
     r.DECIDE: "commit decided",
     r.COMMIT: "commit learnt",

@@ -14,7 +14,7 @@ from swapchain.audit.rows import NEVER, RowIndex, Rows, distinct, find, firsts, 
 from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
 
-_CONSUMES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT)
+_CONSUMES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT, r.PURIFY)
 
 
 @dataclass

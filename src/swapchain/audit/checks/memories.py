@@ -15,13 +15,15 @@ from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
 from swapchain.formats.entries import MEASURED
 
-_EMPTIES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT, r.RELEASE)
+_EMPTIES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT, r.RELEASE, r.PURIFY)
+_NAMES_TWO: Final = one_of(r.SWAP, r.PURIFY)
 _CLAIMS: Final = one_of(r.LEASE, r.OPEN)
 _NAMES_A_MEMORY: Final = _EMPTIES | _CLAIMS | one_of(r.LOAD)
-_TOUCHES: Final = _NAMES_A_MEMORY.astype(np.intp) + one_of(r.SWAP)
+_TOUCHES: Final = _NAMES_A_MEMORY.astype(np.intp) + _NAMES_TWO
 _VERBS: Final = {
     r.LOAD: "loaded",
     r.SWAP: "swapped",
+    r.PURIFY: "purified with",
     r.MEASURE: "measured",
     r.TELEPORT: "teleported with",
     r.RELEASE: "released",
@@ -59,7 +61,7 @@ class TraceChunk:
 
     def _within_memories(self, chunk: Rows) -> Rows:
         kinds = chunk["kind"].copy()
-        memory = np.maximum(chunk["a"], chunk["b"] * (kinds == r.SWAP))
+        memory = np.maximum(chunk["a"], chunk["b"] * _NAMES_TWO.take(kinds))
         if memory.max(initial=0) < self._count:
             return chunk
         beyond = _NAMES_A_MEMORY.take(kinds) & (memory >= self._count)
@@ -72,7 +74,7 @@ class TraceChunk:
         return pick(chunk, ~beyond)
 
     def _sort(self, rows: Rows) -> None:
-        """A *touch* is a record and one memory that it names. A swap makes two."""
+        """A *touch* is a record and one memory that it names. A swap makes two, and so does a purification."""
         kinds = rows["kind"].copy()
         at = np.repeat(np.arange(len(rows)), _TOUCHES.take(kinds))
         second = np.flatnonzero(at[1:] == at[:-1]) + 1
@@ -81,7 +83,9 @@ class TraceChunk:
         order = np.argsort(memory, kind="stable")
         place = np.empty_like(order)
         place[order] = np.arange(len(order))
-        self._swapped = place[second - 1], place[second]
+        swaps = kinds.take(at[second]) == r.SWAP
+        self._swapped = place[second[swaps] - 1], place[second[swaps]]
+        self._kept, self._spent = place[second[~swaps] - 1], place[second[~swaps]]
         self._at, self._memory = at.take(order), memory.take(order)
         self._touches = rows.take(self._at)
         self._boots = np.flatnonzero(kinds == r.BOOT)
@@ -93,7 +97,9 @@ class TraceChunk:
         self._half = half = np.repeat(np.arange(len(starts)), np.diff(starts, append=len(kind)))
         self._loads = loads = touches.take(starts)
         # Each half is present from its LOAD up to the first touch that empties it.
-        emptying = np.flatnonzero(_EMPTIES.take(kind))
+        empties = _EMPTIES.take(kind)
+        empties[self._kept] = False
+        emptying = np.flatnonzero(empties)
         self._emptied = loads["flags"] & _EMPTIED > 0
         emptied = half.take(emptying)
         self._endings = emptying[firsts(emptied) & ~self._emptied.take(emptied)]
@@ -194,4 +200,8 @@ class TraceChunk:
         for one, other in ((left, right), (right, left)):
             halves["joined_by_swap"][one] = True
             halves["partner_peer"][one], halves["partner_attempt"][one] = loads["b"][other], loads["c"][other]
+        spends = np.flatnonzero(self._present[self._spent])
+        kept, spent = half[self._kept[spends]], half[self._spent[spends]]
+        halves["partner_peer"][spent], halves["partner_attempt"][spent] = loads["b"][kept], loads["c"][kept]
+        halves["basis"][spent] = touches["c"][self._spent[spends]]
         return halves

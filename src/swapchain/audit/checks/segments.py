@@ -7,6 +7,7 @@ pair, and the ends' PAIR records give it the identity that the ledger knows.
 import numpy as np
 
 from swapchain.audit.checks.entanglement import Chains
+from swapchain.audit.checks.purification import PurifiedSegments
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, ms
 from swapchain.audit.rows import IDENTITY, Rows, find, firsts, pick
@@ -56,6 +57,8 @@ def split(
         halves["attempt"][held],
     )
     acts["flags"][acts["kind"] == r.LEASE] &= ~np.uint8(r.IN_CIRCUIT)
+    if (halves["ended_by"] == r.PURIFY).any():
+        return PurifiedSegments(circuits, halves, findings, numbers), pick(acts, ~names)
     return Chains(context, halves, findings, numbers), pick(acts, ~names)
 
 

@@ -20,6 +20,9 @@ from swapchain.protocol.circuit_messages import (
     CircuitHerald,
     ClearRelays,
     EndLease,
+    Losses,
+    Purified,
+    PurifyStep,
     SegmentLost,
     SwapResult,
 )
@@ -51,6 +54,7 @@ _SWAP_RESULT: Final = 9
 _SEGMENT_LOST: Final = 10
 _CLEAR_RELAYS: Final = 11
 _BOOK_CIRCUIT: Final = 12
+_PURIFY: Final = 13  # a step, or its answer
 
 
 def write_head(out: BytesWriter, link: int) -> None:
@@ -89,6 +93,16 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
     elif isinstance(message, BookCircuit):
         _write_booking(out, due, _BOOK_CIRCUIT, message, message.seniority, len(message.bases))
         out.write(message.bases)
+    elif isinstance(message, PurifyStep):
+        _write(out, due, _PURIFY, message.circuit, message.attempt, message.leader)
+        tries = (message.partner << 16 | message.spent) << 8 | message.number
+        write_i64_le(out, tries << 4 | message.turn << 2 | message.bit << 1)
+        _write_losses(out, message.kept_losses)
+        _write_losses(out, message.spent_losses)
+    elif isinstance(message, Purified):
+        _write(out, due, _PURIFY, message.circuit, message.attempt, message.leader)
+        write_i64_le(out, message.number << 4 | 1)
+        _write_losses(out, message.change)
     else:
         out.truncate(len(out) - 8)
         raise TypeError(f"the codec cannot write a {type(message).__name__}")
@@ -106,8 +120,9 @@ def _write_booking(out: BytesWriter, due: i64, kind: i64, book: BookRoute, first
 
 
 def _write_swap_result(out: BytesWriter, result: SwapResult) -> None:
-    lease = result.lease
-    write_i64_le(out, result.stored << 3 | result.correction << 1 | i64(lease is not None))
+    lease, losses = result.lease, result.losses
+    extras = i64(losses is not None) << 1 | i64(lease is not None)
+    write_i64_le(out, result.stored << 4 | result.correction << 2 | extras)
     write_i64_le(out, result.oldest)
     write_i64_le(out, result.far_loaded)
     write_i64_le(out, result.at_sequencer)
@@ -117,6 +132,14 @@ def _write_swap_result(out: BytesWriter, result: SwapResult) -> None:
         write_i64_le(out, lease.expiry)
         write_i64_le(out, lease.pair)
         write_i64_le(out, lease.request)
+    if losses is not None:
+        _write_losses(out, losses)
+
+
+def _write_losses(out: BytesWriter, losses: Losses) -> None:
+    write_i64_le(out, losses.x)
+    write_i64_le(out, losses.y)
+    write_i64_le(out, losses.z)
 
 
 def _write(out: BytesWriter, due: i64, kind: i64, wide: i64, first: i64, second: i64) -> None:
@@ -183,6 +206,8 @@ class BatchReader:
             return BookCircuit(
                 wide, table_id, table, start, seniority, self._bytes(bases), second == 1, payload
             )
+        if kind == _PURIFY:
+            return self._purification(wide, first, second)
         raise ValueError(f"the codec cannot read a message of kind {kind}")
 
     def _swap_result(self, circuit: i64, attempt: i64, far: i64) -> SwapResult:
@@ -193,14 +218,27 @@ class BatchReader:
             circuit,
             attempt,
             far,
-            head >> 1 & 3,
-            head >> 3,
+            head >> 2 & 3,
+            head >> 4,
             oldest,
             far_loaded,
             at_sequencer,
             at_follower,
             lease,
+            self._losses() if head & 2 else None,
         )
+
+    def _purification(self, circuit: i64, attempt: i64, leader: i64) -> LinkMessage:
+        head, losses = self._number(), self._losses()
+        if head & 1:
+            return Purified(circuit, attempt, leader, head >> 4, losses)
+        return PurifyStep(
+            circuit, attempt, head >> 12 & 0xFFFF, leader, head >> 28, head >> 4 & 255, head >> 1 & 1, head >> 2 & 3,
+            losses, self._losses(),
+        )  # fmt: skip
+
+    def _losses(self) -> Losses:
+        return Losses(self._number(), self._number(), self._number())
 
     def _number(self) -> i64:
         self._at += 8

@@ -19,7 +19,7 @@ class DemandClass:
     @property
     def verdict(self) -> str:
         """The grade of its pairs, or the reason for its refusal."""
-        return GRADES[self.offer.grade()] if self.offer.plans else REASONS[self.offer.reason]
+        return GRADES[self.offer.grade()] if self.offer.serves() else REASONS[self.offer.reason]
 
 
 def demand_classes(planner: Planner) -> list[DemandClass]:

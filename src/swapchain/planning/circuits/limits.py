@@ -15,6 +15,10 @@ def table_noise(network: Network, table: CircuitTable) -> RouteNoise:
     return RouteNoise(PairState(x, y, z), [network.noise[node] for node in table.nodes])
 
 
+def storage_limit(noise: RouteNoise, min_werner: float) -> int:
+    return int(min(noise.most_stored(min_werner), _ANY_STORAGE))
+
+
 class Limits:
     """Node 0 is the sequencer."""
 
@@ -23,7 +27,8 @@ class Limits:
         self.hold: Final[int] = 1 if measured else table.hold
         self.noise: Final = table_noise(network, table)
         # A pair's halves may be stored for so long, weighed and added up, before it falls to the fidelity asked for.
-        self.most_stored: Final = int(min(self.noise.most_stored(table.min_werner), _ANY_STORAGE))
+        # Only the ends can tell that of a purified pair.
+        self.most_stored: Final = storage_limit(self.noise, 0.0 if table.stages else table.min_werner)
         self.lifetime: Final = network.lifetimes[nodes[place]]
         ends_last = min(network.lifetimes[nodes[0]], network.lifetimes[nodes[-1]])
         self.longest_lease: Final = ends_last - 3 * network.clock_error - 1  # from the load

@@ -18,6 +18,7 @@ _FAIR_LENGTH: Final = 0.7  # of the time that its pairs should take, whose numbe
 _END_USE: Final = 0.6  # of an end's memories for a circuit, which it books. Relays must book all of theirs
 _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
+_FILLINGS: Final = 3  # times its wait for a first pair, for which a circuit that purifies lasts at least
 _LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for the following
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
@@ -84,6 +85,8 @@ class CircuitPlan:
         for at, node in enumerate(path):
             halves = slice(max(2 * at - 1, 0), 2 * at + 1)
             fair = max(int(FAIR_SHARE * network.memories[node]), len(memories[halves]))
+            if timing.stages:  # it makes no pair with fewer
+                fair = sum(least.memories[halves])
             booked.append(min(min(sum(least.memories[halves]), sum(memories[halves])), fair))
         self.size: Final = size
         self.least: Final = least
@@ -93,7 +96,7 @@ class CircuitPlan:
             path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade, requirements.strict,
             requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
             _lead(timing, links), _length(least, links, pairs, alone),
-            timing.oldest + max([link.period for link in links]), lending, tuple(booked), weight,
+            timing.oldest + max([link.period for link in links]), lending, tuple(booked), weight, timing.stages,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
@@ -103,7 +106,11 @@ class CircuitPlan:
 def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
     """What a circuit books at one node."""
     stays: list[Stay] = []
-    share = table.booked[place] / table.memories(place) * (1.0 if 0 < place < len(table.links) else _END_USE)
+    share = (
+        table.booked[place]
+        / table.memories(place)
+        * (1.0 if 0 < place < len(table.links) or table.stages else _END_USE)
+    )
     for i in range(max(place - 1, 0), min(place + 1, len(table.links))):
         link = table.links[i]
         stays.append(
@@ -128,7 +135,7 @@ def _cutoff(timing: CircuitTiming) -> int:
 def _lending(size: CircuitSize) -> int:
     """Moving memories pays where links are so slow that segments often fade for want of a partner."""
     timing = size.timing
-    if len(timing.hops) < 2 or is_prescribed(timing.network):
+    if len(timing.hops) < 2 or timing.stages or is_prescribed(timing.network):
         return 0
     side = min(size.memories[1:-1])
     made = side * min(timing.lifetime, size.cutoff) / max(timing.cycles[1:-1])
@@ -155,6 +162,8 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
         filling = min(float(size.timing.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
         if size.timing.in_turn:  # each link's wait delays all that follow
             filling += min(size.timing.slack, size.timing.opens)
+        if size.timing.stages:  # its end loses all that is half purified
+            filling += _FILLINGS * size.first_pair
         length = min(
             wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
         )

@@ -35,6 +35,14 @@ class CircuitTable(Struct, array_like=True, frozen=True):
         int, ...
     ] = ()  # at each node. The circuit gets its other memories while nobody has booked them
     weight: float = 1.0  # circuits divide a node's memories in proportion to this
+    stages: tuple[
+        tuple[int, int, int], ...
+    ] = ()  # two places that purify, and their rounds; shorter ones first
+
+    def partners(self, place: int, far: int) -> list[int]:
+        """With whom a node's half on the link to `far` is purified, for each round in turn."""
+        own = [stage for stage in self.stages if stage[0 if place < far else 1] == place]
+        return [low + high - place for low, high, rounds in own for _ in range(rounds)]
 
     def memories(self, place: int) -> int:
         """The most that the circuit takes at a node."""

@@ -5,6 +5,7 @@ Link i has the halves 2i, at its left node, and 2i + 1. Times count from the fir
 """
 
 from itertools import accumulate
+from math import inf
 from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
@@ -73,10 +74,18 @@ class CircuitTiming:
         self.stored: Final[float] = sum(
             [time * self.noise.weights[(half + 1) // 2] for half, time in enumerate(times)]
         )
-        self.spare_storage: Final = self.noise.most_stored(requirements.min_werner) - self.stored
+        self.spare_storage = self.noise.most_stored(requirements.min_werner) - self.stored
         self.fits: Final = self.slack >= 0 and self.spare_storage > 0
+        self.stages: tuple[tuple[int, int, int], ...] = ()  # of purification, as in a table
         # For each half, the time that one memory takes to make a link pair and be free again.
         self.cycles: Final = [self._cycle(half) for half in range(2 * len(hops))]
+
+    def purify(
+        self, stages: tuple[tuple[int, int, int], ...], used: list[float], oldest: int, opens: int
+    ) -> None:
+        """Take over what `planning/purification` has found. Storage alone then says nothing of the fidelity."""
+        self.stages, self.oldest, self.opens, self.spare_storage = stages, oldest, opens, inf
+        self.used[:], self.loads = used, [0] * len(self.hops)
 
     def swap_chance(self, nest: Nest) -> float:
         """That all the swaps work which join this segment's parts."""

@@ -7,7 +7,8 @@ from mypy_extensions import i64
 from swapchain.formats import records
 from swapchain.protocol.circuit.end_half import EndHalf, HalfOwner
 from swapchain.protocol.circuit.plan import CircuitNodePlan
-from swapchain.protocol.circuit.role import CircuitRole, MemorySharing, reaches_further
+from swapchain.protocol.circuit.purifier import Purity
+from swapchain.protocol.circuit.role import CircuitRole, MemorySharing
 from swapchain.protocol.circuit.side import CircuitSide, Try
 from swapchain.protocol.circuit_messages import SegmentLost, SwapResult
 from swapchain.protocol.context import NodeContext
@@ -22,7 +23,7 @@ class EndOwner(HalfOwner):
 
 
 class CircuitEnd(CircuitRole):
-    """A `measure` circuit has `bases`, and its ends measure each half at its herald."""
+    """A `measure` circuit has `bases`, and its ends measure each half at its herald, or once it is purified."""
 
     def __init__(
         self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, seniority: int,
@@ -32,28 +33,42 @@ class CircuitEnd(CircuitRole):
         self.peer: int = plan.onward[-1]
         self.halves: Final[dict[int, EndHalf]] = {}  # by try: all but those whose segments are lost
         self.unleased: Final[dict[int, EndHalf]] = {}
+        self._unready: Final[
+            dict[int, EndHalf]
+        ] = {}  # not `unleased` yet, since they are still to be purified
         self._bases: Final = bases
         self._owner: Final = owner
         self._peer_restarted = False
 
     def on_linked(self, now: i64, side: CircuitSide, link_try: Try) -> None:
         half = EndHalf(self.context, self.plan, side, self.circuit, link_try, self._owner)
-        self.halves[half.attempt] = self.unleased[half.attempt] = half
+        self.halves[half.attempt] = half
+        if self.purifier is not None:
+            half.purity = self.purifier.begin(0, link_try)
+            half.known = half.purity.known()
+        self._take_up(now, half)
+
+    def _take_up(self, now: int, half: EndHalf) -> None:
         if now - half.start >= self.plan.lifetime:
             self.discard(now, half, records.TOO_LATE)
-        elif self.plan.measured:
-            half.measure(now, self._bases)
+        elif half.purity is not None and not half.purity.ready():
+            self._unready[half.attempt] = half
+        else:
+            self._unready.pop(half.attempt, None)
+            self.unleased[half.attempt] = half
+            if self.plan.measured:
+                half.measure(now, self._bases)
 
     def on_result(self, now: int, index: int, result: SwapResult) -> bool:
         half = self.halves.get(result.attempt)
         if half is None:
             self.sides[0].plan.port.send(SegmentLost(self.circuit, result.attempt))
-        elif reaches_further(result, half.known.far, half.known.lease, self.plan.place) and self._listens_for(
+        elif result.reaches_further(half.known.far, half.known.lease, self.plan.place) and self._listens_for(
             half
         ):
             half.known = result
             half.read_commit(now)
-            return result.lease is not None
+            return result.lease is not None or half.attempt in self._unready
         return False
 
     def on_lost(self, now: int, index: int, attempt: int) -> bool:
@@ -78,8 +93,9 @@ class CircuitEnd(CircuitRole):
 
     def shed(self, now: int, index: int, count: int) -> None:
         """Measured halves take no memory, and go only when the circuit closes."""
-        if self.closed or (count > 0 and not self.plan.measured):
-            halves = list(self.unleased.values())
+        if self.closed or count > 0:
+            halves = list(self.unleased.values()) if self.closed or not self.plan.measured else []
+            halves += self._unready.values()
             for half in halves if self.closed else halves[-count:]:
                 self.discard(now, half, records.UNWANTED)
 
@@ -95,12 +111,46 @@ class CircuitEnd(CircuitRole):
                 half.send_lease(now, half.offer(now, self.horizon, 0, 0))
         return NEVER
 
+    def discard_stale(self, now: int) -> int:
+        due = NEVER
+        for half in list(self._unready.values()):
+            last = min(self.last_lease(half), half.start + self.plan.lifetime - 1)
+            if now > last:
+                self.discard(now, half, records.TOO_LATE)
+            else:
+                due = min(due, last + 1)
+        return due
+
+    def purity(self, index: int, attempt: int) -> Purity | None:
+        half = self.halves.get(attempt)
+        return None if half is None else half.purity
+
+    def holds(self, index: int, attempt: int) -> bool:
+        half = self.halves.get(attempt)
+        return half is not None and half.memory >= 0 and half.terms is None
+
+    def unready(self, index: int) -> list[Purity]:
+        return [half.purity for half in self._unready.values() if half.purity]
+
+    def on_spent(self, now: int, index: int, attempt: int) -> None:
+        self.halves[attempt].memory = -1
+        self._forget(now, self.halves[attempt])
+
+    def on_purified(self, now: int, index: int, purity: Purity) -> None:
+        if (half := self.halves.get(purity.attempt)) is not None:
+            half.known = purity.known()
+            if half.attempt in self._unready:
+                self._take_up(now, half)
+
+    def give_up(self, now: int, index: int, attempt: int, cause: int) -> None:
+        self.discard(now, self.halves[attempt], cause)
+
     def last_lease(self, half: EndHalf) -> int:
         """A later lease could not reach the other end in time for a pair."""
         return NEVER if self.plan.measured else half.start + self.plan.longest_lease - self.plan.notice
 
     def discard(self, now: int, half: EndHalf, cause: int) -> None:
-        """Only a half that is not leased."""
+        """Only a half that is not leased, or whose lease the leader of a purification has kept back."""
         self.report_lost(self.sides[0], half.loaded_into, half.attempt, cause)
         self._forget(now, half)
 
@@ -111,5 +161,6 @@ class CircuitEnd(CircuitRole):
     def _forget(self, now: int, half: EndHalf) -> None:
         del self.halves[half.attempt]
         self.unleased.pop(half.attempt, None)
+        self._unready.pop(half.attempt, None)
         if not half.over:
             half.abort(now)

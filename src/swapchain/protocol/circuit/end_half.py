@@ -11,7 +11,9 @@ from swapchain.formats import records
 from swapchain.noise import weighed
 from swapchain.protocol.agreement.end import PairEnd, PairOwner
 from swapchain.protocol.agreement.terms import Terms
+from swapchain.protocol.circuit.losses import storage_losses
 from swapchain.protocol.circuit.plan import CircuitNodePlan
+from swapchain.protocol.circuit.purifier import Purity
 from swapchain.protocol.circuit.side import CircuitSide, Try
 from swapchain.protocol.circuit.terms import heard_at, terms_of
 from swapchain.protocol.circuit_messages import EndLease, SwapResult
@@ -42,6 +44,7 @@ class EndHalf(PairEnd):
         self.plan: Final = plan
         self.known = SwapResult(circuit, self.attempt, side.plan.far, 0, 0, loaded, loaded, 0, 0, None)
         self.loaded_into: Final = link_try.memory
+        self.purity: Purity | None = None
         self._side: Final = side
         self._half_owner: Final = owner
         self._measured = False
@@ -52,11 +55,7 @@ class EndHalf(PairEnd):
         pool = self.context.pool
         self.basis = bases[pool.device.pick(self.memory, len(bases))]
         self.bit = pool.measure(self.memory, self.holder, self.basis, self.plan.last)
-        self.memory, self._measured, self._stored = (
-            -1,
-            True,
-            weighed(now - self.start, self.plan.storage_weight),
-        )
+        self.memory, self._measured, self._stored = -1, True, now - self.start
         self._side.on_freed(now)
 
     def offer(self, now: int, expiry: int, pair: int, request: int) -> SwapResult:
@@ -64,9 +63,15 @@ class EndHalf(PairEnd):
         plan = self.plan
         if not plan.measured:
             expiry = min(expiry, self.start + plan.longest_lease)
+        losses = (
+            storage_losses(self.context.network.noise[self.context.me], self._stored)
+            if plan.purifies
+            else None
+        )
+        stored = weighed(self._stored, plan.storage_weight)
         return SwapResult(
-            self.holder, self.attempt, plan.place, 0, self._stored, self.start, self.start,
-            now + plan.to_sequencer, now + plan.to_follower, EndLease(self.attempt, expiry, pair, request),
+            self.holder, self.attempt, plan.place, 0, stored, self.start, self.start,
+            now + plan.to_sequencer, now + plan.to_follower, EndLease(self.attempt, expiry, pair, request), losses,
         )  # fmt: skip
 
     def send_lease(self, now: int, offer: SwapResult) -> None:

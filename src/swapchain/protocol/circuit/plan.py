@@ -6,9 +6,10 @@ from mypy_extensions import i64
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.noise import PairState, swapped
-from swapchain.planning.circuits.limits import Limits
+from swapchain.planning.circuits.limits import Limits, storage_limit
 from swapchain.planning.circuits.plan import circuit_stays
 from swapchain.planning.circuits.table import CircuitTable
+from swapchain.protocol.circuit.losses import EndNoise
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
 
@@ -26,6 +27,8 @@ class SidePlan:
         self.start: i64 = link.start
         self.end: i64 = link.start + table.length
         self.memories: int = link.left if place < far else link.right
+        self.partners: Final = table.partners(place, far)
+        self.fewest: int = len(self.partners) + 1  # memories, with which it can make a segment
         # How long after a load the other side's herald has come, at the latest.
         self.herald: i64 = (
             network.spans[context.me][neighbour].back + network.jitter + 2 * network.clock_error
@@ -46,7 +49,15 @@ class CircuitNodePlan(RoutePlace):
         network, nodes = context.network, table.nodes
         place = nodes.index(context.me)
         limits, stays = Limits(network, table, place), [] if network.greedy else circuit_stays(table, place)
-        super().__init__(context, nodes, table.lead, stays, limits.noise)
+        protocol, at_end = network.scenario.protocol, place in (0, len(nodes) - 1)
+        # Then its results carry their exact losses, from which the ends take a pair's fidelity.
+        purifies = bool(table.stages) or (bool(protocol.policy) and protocol.purify != "never")
+        end_noise = EndNoise([network.noise[node] for node in nodes]) if purifies and at_end else None
+        super().__init__(
+            context, nodes, table.lead, stays, limits.noise if end_noise is None else end_noise.route
+        )
+        self.purifies: Final = purifies
+        self.end_noise: Final = end_noise
         self.hops: Final[i64] = len(nodes) - 1
         self.sides: Final = [
             SidePlan(context, table, place, far) for far in (place - 1, place + 1) if 0 <= far <= self.hops
@@ -54,6 +65,7 @@ class CircuitNodePlan(RoutePlace):
         # Its memories must be ready before the first tick.
         self.first_load = min([side.start for side in self.sides]) - 1
         self.memories: int = table.memories(place)
+        self.fewest: int = sum([side.fewest for side in self.sides])
         self.booked: int = 0 if network.greedy else table.booked[place]
         self.weight: float = table.weight
         self.reach: tuple[int, int] = table.reaches[place]
@@ -64,7 +76,9 @@ class CircuitNodePlan(RoutePlace):
         self.hold: int = limits.hold
         self.confirms: tuple[int, int] = table.confirms
         self.lifetime: i64 = limits.lifetime
-        self.most_stored: i64 = limits.most_stored
+        self.most_stored: i64 = (
+            limits.most_stored if end_noise is None else storage_limit(self.noise, table.min_werner)
+        )
         self.longest_lease: i64 = limits.longest_lease
         self.to_sequencer: i64 = limits.to_sequencer
         self.to_follower: i64 = limits.to_follower
@@ -73,6 +87,7 @@ class CircuitNodePlan(RoutePlace):
         self.notice: i64 = limits.notice
         # At an end: how long the other end's confirm takes.
         way_back = self.round_trip - self.crossing
+        self.longest_crossing: int = max(self.crossing, way_back)
         self.confirm_delay: int = (
             table.confirms[0 if self.last else 1] if self.grade == CONFIRMED else way_back
         )

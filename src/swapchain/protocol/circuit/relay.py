@@ -12,11 +12,12 @@ from mypy_extensions import i64, mypyc_attr
 from swapchain.formats import records
 from swapchain.hardware.rng import hash32, hash_wide, seed_hash
 from swapchain.noise import weighed
-from swapchain.policies.actions import Action, Clear, Discard, Pause, Policy, Swap, Wait
+from swapchain.policies.actions import Action, Clear, Discard, Pause, Policy, Purify, Swap, Wait
 from swapchain.policies.loading import least_reach
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
 from swapchain.protocol.circuit.plan import CircuitNodePlan
-from swapchain.protocol.circuit.role import CircuitRole, MemorySharing, reaches_further
+from swapchain.protocol.circuit.purifier import Purity
+from swapchain.protocol.circuit.role import CircuitRole, MemorySharing
 from swapchain.protocol.circuit.side import CircuitSide, Try
 from swapchain.protocol.circuit_messages import ClearRelays, EndLease, SegmentLost, SwapResult
 from swapchain.protocol.context import NodeContext
@@ -43,6 +44,7 @@ class _Half:
         self.at_sequencer: i64 = 0
         self.at_follower: i64 = 0
         self.lease: EndLease | None = None
+        self.purity: Purity | None = None
         # Once it has been swapped:
         self.outcome: i64 = -1
         self.swapped: i64 = 0
@@ -107,13 +109,16 @@ class CircuitRelay(CircuitRole):
     def on_linked(self, now: i64, side: CircuitSide, link_try: Try) -> None:
         half = _Half(now, link_try, side.plan.far)
         half.last_use = self._last_use(half)
-        self._halves[LEFT if side is self.sides[LEFT] else RIGHT].add(half)
+        index = LEFT if side is self.sides[LEFT] else RIGHT
+        if self.purifier is not None:
+            half.purity = self.purifier.begin(index, link_try)
+        self._halves[index].add(half)
 
     def on_result(self, now: int, index: int, result: SwapResult) -> bool:
         half = self._halves[index].get(result.attempt)
         if half is None:
             self.sides[index].plan.port.send(SegmentLost(self.circuit, result.attempt))
-        elif reaches_further(result, half.far, half.lease, self.plan.place):
+        elif result.reaches_further(half.far, half.lease, self.plan.place):
             if result.far != half.far:
                 half.grown = now
             half.learn(result)
@@ -169,8 +174,40 @@ class CircuitRelay(CircuitRole):
                 due = min(due, half.last_use + 1)
         return due
 
+    def purity(self, index: int, attempt: int) -> Purity | None:
+        half = self._halves[index].get(attempt)
+        return None if half is None else half.purity
+
+    def holds(self, index: int, attempt: int) -> bool:
+        return self._halves[index].get_held(attempt) is not None
+
+    def unready(self, index: int) -> list[Purity]:
+        return [half.purity for half in self._halves[index].held if half.purity and not half.purity.ready()]
+
+    def on_spent(self, now: int, index: int, attempt: int) -> None:
+        self._forget(now, index, self._held(index, attempt))
+
+    def on_purified(self, now: int, index: int, purity: Purity) -> None:
+        if (half := self._halves[index].get(purity.attempt)) is not None:
+            half.learn(purity.known())
+
+    def give_up(self, now: int, index: int, attempt: int, cause: int) -> None:
+        self._discard(now, index, self._held(index, attempt), cause)
+
+    def _held(self, index: int, attempt: int) -> _Half:
+        half = self._halves[index].get_held(attempt)
+        assert half is not None
+        return half
+
+    def _usable(self, index: int, key: int) -> _Half | None:
+        """The half that an action names, unless an earlier action has used it."""
+        half = self._halves[index].get_held(key)
+        return half if half is not None and self._shows(half) else None
+
     def _shows(self, half: _Half) -> bool:
-        return half.far <= self._low or half.far >= self._high
+        return (half.far <= self._low or half.far >= self._high) and (
+            half.purity is None or half.purity.ready()
+        )
 
     def _shows_any(self, index: i64) -> bool:
         return any(self._shows(half) for half in self._halves[index].held)
@@ -236,24 +273,37 @@ class CircuitRelay(CircuitRole):
                 continue
             links = abs(int(half.far) - plan.place)
             stored = half.stored + weighed(now - half.loaded, plan.storage_weight)
-            if not (plan.measured and (half.far == 0 or half.far == plan.hops)):
+            far_held = not (plan.measured and (half.far == 0 or half.far == plan.hops))
+            if far_held:
                 stored += weighed(now - half.far_loaded, noise.weights[half.far])
             fidelity = noise.segment_fidelity(states[links - 1], max(float(stored), 0.0))
-            age = max(now - half.oldest, i64(0))
-            segments.append(Segment(half.attempt, index, half.far, links, age, now - half.grown, fidelity))
+            age, rounds = max(now - half.oldest, i64(0)), 0
+            if self.purifier is not None and half.purity is not None:
+                fidelity = self.purifier.fidelity(
+                    now, half.purity, now - half.far_loaded if far_held else i64(0)
+                )
+                rounds = half.purity.rounds()
+            segments.append(
+                Segment(
+                    half.attempt, index, half.far, links, age, now - half.grown, fidelity, rounds,
+                    plan.purifies and far_held,
+                )
+            )  # fmt: skip
         return segments
 
     def _carry_out(self, now: i64, action: Action) -> i64:
         """Leaves out an action that names a half that is gone. Returns when the policy wants to be asked again."""
         if isinstance(action, Swap):
-            left, right = (
-                self._halves[LEFT].get_held(action.left.key),
-                self._halves[RIGHT].get_held(action.right.key),
-            )
+            left, right = self._usable(LEFT, action.left.key), self._usable(RIGHT, action.right.key)
             if left is not None and right is not None:
                 self._swap(now, left, right)
+        elif isinstance(action, Purify):
+            index = action.kept.side
+            kept, spent = self._usable(index, action.kept.key), self._usable(index, action.spent.key)
+            if self.purifier and kept and spent and kept.purity and spent.purity:
+                self.purifier.lead(now, self, index, kept.purity, spent.purity)
         elif isinstance(action, Discard):
-            half = self._halves[action.segment.side].get_held(action.segment.key)
+            half = self._usable(action.segment.side, action.segment.key)
             if half is not None:
                 self._discard(now, action.segment.side, half, records.CUT_OFF)
         elif isinstance(action, Pause):
@@ -277,18 +327,21 @@ class CircuitRelay(CircuitRole):
         else:
             half.outcome, half.swapped = outcome, now
             half.other_attempt, half.other_loaded = other.attempt, other.loaded
+            if half.purity is not None:
+                half.purity.swapped_with = other.attempt
             self._pass_on(index, half)
         self.sides[index].on_freed(now)
 
     def _pass_on(self, index: i64, half: _Half) -> None:
         """Tell the other side what is known of this one, with the relay's own swap."""
-        plan = self.plan
-        stored = weighed(2 * half.swapped - half.loaded - half.other_loaded, plan.storage_weight)
+        plan, held = self.plan, 2 * half.swapped - half.loaded - half.other_loaded
+        stored, purifier = weighed(held, plan.storage_weight), self.purifier
+        losses = None if purifier is None or half.purity is None else purifier.across_swap(half.purity, held)
         result = SwapResult(
             self.circuit, half.other_attempt, half.far, half.correction ^ half.outcome, half.stored + stored,
             min(half.oldest, half.other_loaded), half.far_loaded,
             max(half.at_sequencer, half.swapped + plan.to_sequencer),
-            max(half.at_follower, half.swapped + plan.to_follower), half.lease,
+            max(half.at_follower, half.swapped + plan.to_follower), half.lease, losses,
         )  # fmt: skip
         self.sides[1 - index].plan.port.send(result, half.lease is not None)
 
@@ -302,7 +355,10 @@ class CircuitRelay(CircuitRole):
         self._release(now, index, half)
 
     def _release(self, now: int, index: int, half: _Half) -> None:
+        self.context.pool.release(half.memory, self.circuit)
+        self._forget(now, index, half)
+
+    def _forget(self, now: int, index: int, half: _Half) -> None:
         self._halves[index].take(half)
         self._halves[index].forget(half.attempt)
-        self.context.pool.release(half.memory, self.circuit)
         self.sides[index].on_freed(now)

@@ -11,16 +11,17 @@ Until the horizon, a node remembers every try that a commit could name. So any o
 from typing import Final
 
 from librt.vecs import vec
-from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.protocol.circuit.plan import CircuitNodePlan
-from swapchain.protocol.circuit.side import CircuitSide, SideListener
+from swapchain.protocol.circuit.purifier import HalfHolder, Purifier
+from swapchain.protocol.circuit.side import CircuitSide
 from swapchain.protocol.circuit_messages import (
     CircuitHerald,
     CircuitMessage,
     ClearRelays,
-    EndLease,
+    Purified,
+    PurifyStep,
     SegmentLost,
     SwapResult,
 )
@@ -39,7 +40,7 @@ class MemorySharing(Timer):
         raise NotImplementedError
 
 
-class CircuitRole(SideListener):
+class CircuitRole(HalfHolder):
     """Where memories are short, the lowest `seniority` comes first."""
 
     def __init__(
@@ -56,6 +57,7 @@ class CircuitRole(SideListener):
         self.sides: Final = vec[CircuitSide](
             [CircuitSide(self, side, start + side.start, start + side.end) for side in plan.sides]
         )
+        self.purifier: Final = Purifier(context, plan, circuit) if plan.purifies else None
         self._sharing: Final = sharing
         self._trying = False
         context.circuit_calendar.book(plan.demand, start)
@@ -77,9 +79,14 @@ class CircuitRole(SideListener):
             side.on_named(now, message.attempt)
             changed = side.linked != linked
             if isinstance(message, SwapResult):
-                changed = self.on_result(now, index, message) or changed
-            else:
+                result = message if self.purifier is None else self.purifier.amended(self, index, message)
+                changed = self.on_result(now, index, result) or changed
+            elif isinstance(message, SegmentLost):
                 changed = self.on_lost(now, index, message.attempt) or changed
+            elif self.purifier is not None and isinstance(message, PurifyStep):
+                changed = self.purifier.on_step(now, self, index, message) or changed
+            elif self.purifier is not None and isinstance(message, Purified):
+                changed = self.purifier.on_answer(now, self, index, message) or changed
         if changed:
             self.decide(now)
 
@@ -107,7 +114,7 @@ class CircuitRole(SideListener):
 
     def decide(self, now: int) -> None:
         if not self.closed:
-            due = self.act(now) if self._trying or now >= self.end else NEVER
+            due = self._act(now) if self._trying or now >= self.end else NEVER
             if self._trying:
                 due = min(due, self.end)
             elif now < self.end:
@@ -152,6 +159,10 @@ class CircuitRole(SideListener):
         """Do what is due. Returns when to look again."""
         raise NotImplementedError
 
+    def discard_stale(self, now: int) -> int:
+        """Of the halves that are still to be purified, unless `act` sees to them. Returns when to look again."""
+        return NEVER
+
     def on_result(self, now: int, index: int, result: SwapResult) -> bool:
         """`index` is the side's. This and the next two return whether there is something to decide."""
         raise NotImplementedError
@@ -166,17 +177,19 @@ class CircuitRole(SideListener):
         """Discard up to so many of a side's halves, if they are not leased."""
         raise NotImplementedError
 
+    def _act(self, now: int) -> int:
+        if self.purifier is None:
+            return self.act(now)
+        due = self.discard_stale(now)
+        self.purifier.lead_planned(now, self)
+        return min(min(due, self.act(now)), self.purifier.next_due())
+
     def _first_sides_share(self, memories: int) -> int:
-        share = memories * self.sides[0].plan.memories // self.plan.memories
-        return min(max(share, 1), memories - 1) if memories > 1 else 0
+        first, second = self.plan.sides
+        share = memories * first.memories // self.plan.memories
+        return min(max(share, first.fewest), memories - second.fewest) if memories >= self.plan.fewest else 0
 
     def _stop_trying(self, now: int) -> None:
         if self._trying:
             self._trying = False
             self._sharing.leave(now, self)
-
-
-def reaches_further(result: SwapResult, far: i64, lease: EndLease | None, place: i64) -> bool:
-    """Than a segment that is known to reach from this place to `far`."""
-    beyond = result.far < far if far < place else result.far > far
-    return beyond or (result.lease is not None and lease is None)

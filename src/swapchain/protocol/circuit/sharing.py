@@ -50,7 +50,9 @@ class NodeSharing(MemorySharing):
         shares, hungry = dict.fromkeys(roles, 0), roles.copy()
         while hungry:
             role = min(hungry, key=lambda role: _claim(role, shares[role]))
-            more = min(len(role.sides), role.plan.memories - shares[role])
+            more = min(
+                len(role.sides) if shares[role] else role.plan.fewest, role.plan.memories - shares[role]
+            )
             if 0 < more <= free or (role.plan.booked and not shares[role]):
                 shares[role] += more
                 free -= more

@@ -18,10 +18,25 @@ def heard_at(network: Network, own: SwapResult, far: SwapResult, follower: bool)
     return sent + 2 * network.clock_error
 
 
+def _stored(network: Network, plan: CircuitNodePlan, first: SwapResult, last: SwapResult) -> int:
+    """Without that of the halves that the ends keep."""
+    if plan.end_noise is None or first.losses is None or last.losses is None:
+        return first.stored + last.stored
+    losses = first.losses.plus(last.losses)
+    if plan.measured:
+        return plan.end_noise.stored(losses, 0, 0)
+    # The losses are exact up to a time before which neither end can open the pair.
+    heard = min(heard_at(network, first, last, False), heard_at(network, first, last, True))
+    until = heard - plan.longest_crossing - 4 * network.clock_error
+    at_first, at_last = until - first.far_loaded, until - last.far_loaded
+    return plan.end_noise.stored(losses, at_first, at_last) - at_first - at_last
+
+
 def terms_of(network: Network, plan: CircuitNodePlan, own: SwapResult, far: SwapResult) -> Terms | None:
     """`own` is what this end sends with its lease, and `far` the commit. None if they are too late for a pair."""
     assert own.lease is not None and far.lease is not None
-    error, stored = network.clock_error, own.stored + far.stored
+    error, (first, last) = network.clock_error, (far, own) if plan.last else (own, far)
+    stored = _stored(network, plan, first, last)
     at_sequencer, at_follower = heard_at(network, own, far, False), heard_at(network, own, far, True)
     expiry = min(own.lease.expiry, far.lease.expiry)
     opens = max(at_sequencer, at_follower)
@@ -30,7 +45,6 @@ def terms_of(network: Network, plan: CircuitNodePlan, own: SwapResult, far: Swap
             return None
         grade, tail = MEASURED, network.base_timeout
     else:
-        first, last = (far, own) if plan.last else (own, far)
         stored += plan.noise.ends_loaded(first.far_loaded, last.far_loaded)
         expiry = min(expiry, unweighed(plan.most_stored - stored, plan.noise.ends) - 2 * error - 1)
         confirmed = max(at_sequencer + plan.confirms[0], at_follower + plan.confirms[1])

@@ -95,6 +95,7 @@ class CircuitRouteSet(RouteSet):
         """Timetables take over while all circuits rest, unless the scenario asks for circuits."""
         network, routes = self._context.network, self._circuits or self._known
         resting = all([now < route.rests_until for route in routes])
+        resting = resting and bool(self.offer.plans)  # where circuits purify, no timetable will do
         return self._chains if resting and not network.greedy and not is_prescribed(network) else self
 
     def on_delivered(self, now: int, first_booked: int) -> None:
