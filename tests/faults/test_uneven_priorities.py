@@ -3,6 +3,7 @@
 from random import Random
 
 import numpy as np
+import pytest
 from faults.rig import A, B, audited, line, network
 
 from swapchain.formats.scenario_model import Ask
@@ -20,3 +21,30 @@ def test_very_light_requests_that_come_and_go_leave_the_shares_of_the_others_alo
     low, high = tables.requests["id"][tables.requests["submitted"] < 200_000]
     served = tables.pairs["request"]
     assert abs(np.sum(served == high) / np.sum(served == low) - 3) < 0.1
+
+
+@pytest.mark.parametrize("scheduler", ["greedy", "auto"])
+def test_requests_for_other_circuits_leave_the_shares_alone(tmp_path, scheduler):
+    """Pairs of another kind have another queue, and are served there whatever their turns."""
+    draw = Random(2)
+    steady = [(Ask(A, B, "measure", pairs=60_000, deadline_ms=5000, priority=p), 0) for p in (0.5, 1.5)]
+    others = [
+        (
+            Ask(
+                A,
+                B,
+                pairs=draw.choice([1, 8, 40]),
+                deadline_ms=2000,
+                priority=draw.choice([0.001, 0.001, 0.5]),
+            ),
+            at,
+        )
+        for at in range(300, 4500, 40)
+    ]
+    settings = "duration_ms=5000", f"protocol.scheduler={scheduler}", "hardware.swap_success=0.5"
+    tables = audited(network(line(1), *settings, requests=steady + others), tmp_path).tables
+    low, high = np.sort(tables.requests["id"][tables.requests["asked"] == 60_000])
+    served = np.sort(tables.pairs, order="delivered")["request"]
+    heavy = served[np.isin(served, [low, high])][500:] == high
+    assert len(heavy) > 1500
+    assert np.abs(np.convolve(heavy, np.ones(400) / 400, "valid") - 0.75).max() < 0.02

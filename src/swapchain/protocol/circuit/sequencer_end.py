@@ -112,6 +112,7 @@ class SequencerEnd(CircuitEnd):
         expiry = min(self.horizon, job.deadline - 2 * error)
         pair = self._identities.take(now)
         queue.take()
+        booking.on_served()
         job.add_booking(pair, booking)
         job.leases += 1
         half.job = job

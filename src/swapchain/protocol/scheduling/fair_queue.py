@@ -15,8 +15,8 @@ from swapchain.planning.heap import Heap
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.turns import TurnClock
 
-_URGENT_TURNS: Final = -1e15  # before all others
 _URGENT_SHARE: Final = 4  # urgent pairs fill a quarter of a route at most
 _IN_CALENDARS: Final = 1 / 16  # of a lane's claim: so many of its chains may wait in other nodes' calendars
 _ALWAYS_IN_CALENDARS: Final = 2.0  # chains, so that the least claim too can fill a route
@@ -54,14 +54,20 @@ class Lane(Bookings):
         super().__init__()
         self.peer: Final = peer
         self.turn = 0.0  # among the lanes
-        self.clock = 0.0  # the turn that its pairs have reached, as their clients see it
-        self.moved = 0  # when the clock last did
-        self.requests = 0  # open
+        self.clock: Final = TurnClock()  # of its pairs
+        self.requests = 0  # that weigh
         self.weight = 0.0  # their priorities
         self.claim = 0.0  # the same, each times the chains that it may have at once
         self._booked = 0  # when it last booked a new pair
         self._waited = 0  # by recent ones
         self.released = 0  # until when it was last held back
+
+    def discount(self, job: Job) -> None:
+        if job.weighs:
+            job.weighs = False
+            self.requests -= 1
+            self.weight = self.weight - job.priority if self.requests else 0.0
+            self.claim = self.claim - job.priority * job.window if self.requests else 0.0
 
     def on_booked(self, now: int, booking: Booking) -> None:
         self._booked = now
@@ -98,7 +104,7 @@ class FairQueue:
     def open(self, job: Job, window: int, pressed: bool) -> None:
         """A request that is `pressed` for time is urgent, unless too many are."""
         lane = self.lane(job.peer)
-        job.window = min(job.pairs, window)
+        job.window, job.weighs = min(job.pairs, window), True
         lane.requests += 1
         lane.weight += job.priority
         lane.claim += job.priority * job.window
@@ -107,35 +113,21 @@ class FairQueue:
             self._urgent_pairs += job.pairs
 
     def close(self, job: Job) -> None:
-        lane = self.lane(job.peer)
-        lane.requests -= 1
-        lane.weight = lane.weight - job.priority if lane.requests else 0.0
-        lane.claim = lane.claim - job.priority * job.window if lane.requests else 0.0
+        self.lane(job.peer).discount(job)
         if job.urgent:
             self._urgent_pairs -= job.pairs
 
-    def next_turn(self, job: Job, cost: float) -> float:
-        """For a request's next pair."""
-        if job.urgent:
-            return _URGENT_TURNS + job.deadline
-        job.turn = max(job.turn, self.lane(job.peer).clock) + cost / job.priority
-        return job.turn
-
-    def on_delivered(self, now: int, booking: Booking, lag: int) -> None:
-        """The clock trails the verdicts by the time a client needs to ask again, so that it goes on where it was."""
-        lane = self.lane(booking.job.peer)
-        if booking.turn > 0.0:
-            # A light request's turns lie far ahead, and it is served only when the others leave room.
-            share = min(booking.job.priority * lane.requests / lane.weight, 1.0) if lane.requests else 1.0
-            lane.clock += (booking.turn - lane.clock) * share * min((now - lane.moved) / (lag + 1), 1.0)
-            lane.moved = now
-
     def push(self, booking: Booking) -> None:
         job = booking.job
-        if job.urgent or job.waited or booking.first_booked != NEVER or booking.route_set.by_circuit:
+        if booking.first_booked != NEVER or booking.route_set.by_circuit:
             self.urgent.push(booking)
             return
-        lane = self.lane(booking.job.peer)
+        lane = self.lane(job.peer)
+        booking.take_turn(lane.clock)
+        if job.urgent or job.waited:
+            booking.clock = None
+            self.urgent.push(booking)
+            return
         lane.push(booking)
         if len(lane.heap) == 1:
             self._make_ready(lane)
@@ -153,8 +145,14 @@ class FairQueue:
         """Remove the first lane's first booking, and charge the lane for it."""
         self._ready.pop()
         self._clock = lane.turn
+        booking = lane.heap[0]
+        job = booking.job
         if lane.requests:
             lane.turn += cost / lane.weight
+        if booking.turn == job.turn < lane.clock.front and job.chains + job.delivered >= job.pairs:
+            lane.discount(job)  # it has not had to wait, so the others in its lane must not get its share
+        if cost:
+            booking.on_served()
         lane.pop()
         if len(lane.heap):
             self._make_ready(lane)

@@ -9,7 +9,9 @@ from swapchain.formats.entries import ID_NODES, OPEN, Request
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
+from swapchain.protocol.scheduling.turns import TurnClock
 
+_URGENT_TURNS: Final = -1e15  # before all others
 _decode: Final = msgpack.Decoder(Request).decode
 
 
@@ -37,7 +39,9 @@ class Job:
         self.route_set: RouteSet | None = None
         self.chains = 0
         self.window = 0  # the most that it may have at once; 0 until it has a place in the queue
-        self.turn = 0.0  # of its latest pair, in its lane
+        self.turn = 0.0  # of its latest pair
+        self.clock: TurnClock | None = None  # of that pair's queue
+        self.weighs = False  # its priority counts in its lane's weight
         self.waited = False  # for admission, as long as it would have in the site's queue
         self.urgent = False
         self._booked: Booking | None = None  # the first of a linked list
@@ -90,11 +94,12 @@ class Job:
 class Booking:
     """One wanted chain, or one pair of a circuit: first in the queue, then on its way."""
 
-    def __init__(self, job: Job, route_set: RouteSet, queued: int, turn: float = 0.0) -> None:
+    def __init__(self, job: Job, route_set: RouteSet, queued: int) -> None:
         self.job = job
         self.route_set: Final = route_set
         self.queued = queued
-        self.turn = turn
+        self.turn = 0.0
+        self.clock: TurnClock | None = None  # by which it has its turn
         self.first_booked = NEVER
         self.urgent = False
         self.delay = 0  # what the last decline asked for
@@ -105,6 +110,28 @@ class Booking:
         self.next: Booking | None = None  # among its job's
         self.declines = 0  # in a row
         self.not_before = 0
+
+    def take_turn(self, clock: TurnClock) -> None:
+        """It joins a queue. If it has been in that one before, it keeps its turn."""
+        job = self.job
+        if job.urgent:
+            self.turn = _URGENT_TURNS + job.deadline
+        elif clock is not self.clock:
+            start = job.turn if clock is job.clock else clock.trail
+            self.turn = job.turn = start + self.route_set.usual_route().pair_cost / job.priority
+            self.clock = job.clock = clock
+
+    def on_served(self) -> None:
+        """It has left its queue as the first."""
+        if self.clock is not None:
+            self.turn = self.clock.serve(self.turn)
+
+    def on_delivered(self, now: int) -> None:
+        """A request that could not use its share cannot save it up."""
+        job, route = self.job, self.route_set.usual_route()
+        if self.clock is not None and self.clock is job.clock:
+            job.turn = max(job.turn, self.turn)
+            self.clock.on_delivered(now, self.turn, route.lead + route.takes)
 
     def before(self, other: "Booking") -> bool:
         return self.turn < other.turn or (self.turn == other.turn and self.job.id < other.job.id)

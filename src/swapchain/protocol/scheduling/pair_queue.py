@@ -19,6 +19,7 @@ from swapchain.protocol.scheduling.job import Booking
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
+from swapchain.protocol.scheduling.turns import TurnClock
 
 _PATIENCE: Final = 0.4  # of the time that a request has left for each pair
 _FEW: Final = 8  # pairs
@@ -81,12 +82,14 @@ class PairQueue(Timer):
         self._turns: Final = Heap()  # the others, as the numbers that `_ready` has them under
         self._ready: Final[dict[int, Booking]] = {}
         self._count = 0
+        self._clock: Final = TurnClock()
         self._queued: CircuitBooking | None = None  # with the scheduler
         self._open: Final[list[CircuitBooking]] = []
         self._prune_at = 0
         self._changed_at = 0
 
     def add(self, booking: Booking) -> None:
+        booking.take_turn(self._clock)
         self._unagreed.append(booking)
 
     def wanted(self) -> int:
@@ -182,7 +185,7 @@ class PairQueue(Timer):
         """Chains make the waiting pairs, if the circuits have been given up."""
         if not route_set.by_circuit:
             for booking in self._waiting():
-                self._scheduler.schedule(Booking(booking.job, route_set, booking.queued, booking.turn))
+                self._scheduler.schedule(Booking(booking.job, route_set, booking.queued))
             self._unagreed = []
             while self._ready:
                 self.take()

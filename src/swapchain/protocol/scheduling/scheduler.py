@@ -145,7 +145,7 @@ class ChainScheduler(Timer):
                 if job.urgent and job.deadline - stamp_of(job.id) < _PRESSED * route.pair_time:
                     self._short_until = now + _ABOUT * self._context.network.base_timeout
             job.chains += 1
-            self.enqueue(Booking(job, route_set, now, self._queue.next_turn(job, route.pair_cost)))
+            self.enqueue(Booking(job, route_set, now))
 
     def on_ended(self, job: Job) -> None:
         if job.window:
@@ -172,7 +172,7 @@ class ChainScheduler(Timer):
 
     def on_delivered(self, now: int, booking: Booking) -> None:
         booking.route_set.on_delivered(now, booking.first_booked)
-        self._queue.on_delivered(now, booking, booking.route_set.usual_route().takes)
+        booking.on_delivered(now)
         booking.job.chains -= 1
         self.top_up(now, booking.job)
 
