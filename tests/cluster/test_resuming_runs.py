@@ -5,6 +5,7 @@ import signal
 from random import Random
 from time import sleep
 
+import pytest
 from cluster.rig import AMNESIA, assert_clean, until
 
 from swapchain.checkpoints.folder import Checkpoints
@@ -52,8 +53,22 @@ def test_every_process_killed_at_random_moments(rig):
     assert "Going on from the checkpoint" in rig.do("run", "--resume", rig.out, *OFTEN)
     assert_same(rig, rig.out, rig.path / "unbroken")
     messages = [RunFolder(path).facts().messages for path in (rig.out, rig.path / "unbroken")]
-    assert abs(messages[0] / messages[1] - 1) < 0.01
+    assert messages[0] == messages[1]
     assert "only audited" in rig.do("run", "--resume", rig.out)
+
+
+@pytest.mark.parametrize("for_ms", [0.2, 1.5])
+def test_a_node_that_is_back_within_a_links_delay_gives_sims_traces_and_messages(rig, for_ms):
+    faults = ", ".join(
+        f'{{at_ms={100 * n}, do="kill", nodes=["n{n % 5 + 1}"], when="mid_step", nth=9, for_ms={for_ms}}}'
+        for n in range(1, 9)
+    )
+    settings = "duration_ms=1000", "channel.loss=0.02", f"fault=[{faults}]"
+    for engine in ("sim", "run"):
+        rig.do(engine, "demo", *(f"--set={setting}" for setting in settings), "--out", engine)
+    assert_same(rig, rig.path / "run", rig.path / "sim")
+    ours, theirs = RunFolder(rig.path / "run"), RunFolder(rig.path / "sim")
+    assert len(ours.faults()) == 16 and ours.facts().messages == theirs.facts().messages
 
 
 def test_sigterm_to_all_processes_logs_no_crash_and_can_be_resumed(rig):

@@ -1,7 +1,7 @@
 """Which faults are active on which nodes and links, and when. Faults may overlap."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from heapq import heappop, heappush
 
 import rustworkx
@@ -114,6 +114,12 @@ def arm(runtime: NodeRuntime, faults: dict[int, Fault]) -> None:
         assert runtime.crash_point is not None
         waiting[number] = before.get(number, runtime.crash_point)
     runtime.crash_point = runtime.trace.observer = CrashPoints(waiting) if waiting else None
+
+
+def shortest_death(faults: Iterable[Fault]) -> int:
+    """By a `when`. Such a death comes unforeseen, so no neighbour may be further ahead of the node than this."""
+    lengths = [micros(fault.for_ms) for fault in faults if fault.when and fault.for_ms is not None]
+    return max(min(lengths, default=NEVER), 1)
 
 
 def fired_in(runtime: NodeRuntime) -> int:

@@ -99,7 +99,7 @@ class NodeRuntime(Runtime):
         self.skew = offset(
             hash32(seed, _CLOCK), micros(scenario.hardware.at(scenario.nodes[me]).clock_error_ms)
         )
-        self.messages: i64 = 0
+        self.messages: i64 = 0  # sent: how many a dying node has taken in depends on the engine
         self.late_messages: i64 = 0
         self.trace: Final = trace
         self.crash_point: CrashPoint | None = None
@@ -151,7 +151,6 @@ class NodeRuntime(Runtime):
         if self._noisy and self._jitter == 0:
             channel = self.channels[sender]
             if channel.needless(tag):  # `accept` would drop it, so it need not wait its turn
-                self.messages += 1
                 return
         self._events.add_tagged(due, sender, message, tag)
 
@@ -169,7 +168,6 @@ class NodeRuntime(Runtime):
                 channel = self.channels[sender]
                 if channel.drop_incoming:
                     continue
-                self.messages += 1
                 self.late_messages += i64(due < self.now)
                 self.move_to(due)
                 if not channel.accept(self.now + self.skew, event, events.tag):
@@ -223,9 +221,11 @@ class NodeRuntime(Runtime):
     def send(self, channel: ClassicalChannel, message: LinkMessage, tag: i64, after: i64) -> None:
         due = self.now + after + channel.delay + channel.slowed
         if not self._noisy:
+            self.messages += 1
             self.transmit(channel, due, message, tag)
         elif self._draw() >= channel.loss:
             for _ in range(2 if self._draw() < self._duplicate else 1):
+                self.messages += 1
                 self.transmit(channel, due + self._draw() % (self._jitter + 1), message, tag)
 
     def set_timer(self, timer: Timer, at: i64) -> None:

@@ -66,11 +66,12 @@ class SimScheduler:
             self._next_turn[node] = due
             self._turns.add(due, node, None)
 
-    def run(self, until: i64, may_die: bool = False) -> int:
+    def run(self, until: i64, death: i64 = 0) -> int:
         """Handle every event before this time. Returns early with the number of a node that `InjectedCrash`, else -1.
 
-        While one `may_die` there is no horizon, since the others must not pass the time of its restart. Nor is there
-        one while most are idle, because bringing those forward would then be most of the work.
+        If one may die, `death` is the shortest that it can last. There is then no horizon, since the others must not
+        pass the time of its restart. Nor is there one while most are idle, because bringing those forward would then
+        be most of the work.
         """
         turns = self._turns
         while True:
@@ -81,8 +82,9 @@ class SimScheduler:
             turns.take()
             node = turns.sender
             if due == self._next_turn[node]:
-                horizon = i64(0) if may_die or 4 * turns.count() < len(self._done) else self._horizon
-                self._earliest, self._latest = due, min(due + self._lookahead[node] + horizon, until)
+                horizon = i64(0) if death or 4 * turns.count() < len(self._done) else self._horizon
+                ahead = min(self._lookahead[node], death) if death else self._lookahead[node] + horizon
+                self._earliest, self._latest = due, min(due + ahead, until)
                 try:
                     self._bring(node, self._latest)
                 except InjectedCrash:

@@ -26,6 +26,7 @@ from swapchain.runtime.faults import (
     asking_ends,
     disk_kept_until,
     fired_in,
+    shortest_death,
 )
 from swapchain.runtime.trace_files import BufferedTrace, seal
 from swapchain.runtime.workload import Workload, clients_by_site
@@ -201,7 +202,7 @@ class Simulation:
             while self._schedule.next_time() <= self._now:
                 self._apply(*self._schedule.pop()[1:])
             until = self._before_next_fault(min(end, self._step(2 * self._network.base_timeout, end)))
-            while (died := self._scheduler.run(until, any(self._armed.values()))) >= 0:
+            while (died := self._scheduler.run(until, self._shortest_death())) >= 0:
                 number = fired_in(self._runtime(died))
                 del self._armed[died][number]
                 self._fire(number, (died,), self._runtime(died).now)
@@ -214,6 +215,10 @@ class Simulation:
                 )
             if self._draining is None:
                 self._save_if_due()
+
+    def _shortest_death(self) -> int:
+        waiting = [fault for faults in self._armed.values() for fault in faults.values()]
+        return shortest_death(waiting) if waiting else 0
 
     def _step(self, length: int, limit: int) -> int:
         """The end of the next step of this length or, if nothing is due in it, of all such steps in a row."""

@@ -185,7 +185,10 @@ class BridgeLoop:
         for peer in self._peers:
             if peer.rank in group:
                 for link in peer.links:
-                    changed = self._raise_entering(link, time + bounds.leaving[link].back, changed)
+                    span = bounds.leaving[link]
+                    changed = self._raise_entering(
+                        link, time + bounds.lookahead(span.far, span.back), changed
+                    )
         bounds.pass_on(changed)
         return True
 

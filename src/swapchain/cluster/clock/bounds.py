@@ -24,6 +24,7 @@ from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cores import usable_cores
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
+from swapchain.runtime.faults import shortest_death
 
 _fence: Final = _native.fence
 _queue: Final = _dispatch.queue
@@ -79,6 +80,11 @@ class Bounds:
     def __init__(self, network: Network, nodes: list[int]) -> None:
         places = {node: place for place, node in enumerate(nodes)}
         self.bridge: i64 = len(nodes)
+        faults = [fault for fault in network.scenario.faults if fault.when]
+        self._deaths = {
+            node: shortest_death([fault for fault in faults if node in fault.nodes])
+            for node in {node for fault in faults for node in fault.nodes}
+        }
         # The bridge's links are those that leave this machine.
         self.leaving = [s for node in nodes for s in network.spans[node].values() if s.far not in places]
         degrees = [len(network.spans[node]) for node in nodes] + [len(self.leaving)]
@@ -107,13 +113,18 @@ class Bounds:
         self._cells[self._head + _LIMIT] = self._cells[self._head + _HIGHEST] = -1
         self._cells[self._head + _COMPLETE] = -1
 
+    def lookahead(self, sender: int, delay: int) -> int:
+        """How far beyond this node's bound the far end of a link may go."""
+        return min(delay, self._deaths.get(sender, delay))
+
     def _join_links(self, network: Network, places: dict[int, int]) -> None:
         cells = self._cells
         numbers = [{far: number for number, far in enumerate(spans)} for spans in network.spans]
         for node, place in places.items():
             slot, spans = self._slots[place], list(network.spans[node].values())
             # If these added up to more than the delays around some loop, its nodes could all wait for each other.
-            least = min([s.out for s in spans], default=1) + min([s.back for s in spans], default=1)
+            least = self.lookahead(node, min([s.out for s in spans], default=1))
+            least += min([self.lookahead(s.far, s.back) for s in spans], default=1)
             # The real round trip between machines needs a part of those delays too.
             cells[slot + _ENOUGH] = least // (4 if self.leaving else 2)
             for number, span in enumerate(spans):
@@ -123,11 +134,11 @@ class Bounds:
                 if not here:
                     self._entering.append((place, number))
                 outlet = self._outlet(slot, number)
-                cells[outlet + _FAR_PLACE], cells[outlet + _DELAY] = far, span.out
+                cells[outlet + _FAR_PLACE], cells[outlet + _DELAY] = far, self.lookahead(node, span.out)
                 cells[outlet + _FAR_UNTIL] = self._slots[far] + _UNTIL + far_number
                 cells[outlet + _FAR_MAILBOX] = self._mailbox(self._slots[far], far_number)
                 cells[cells[outlet + _FAR_MAILBOX] + _LEAST_DELAY] = cells[cells[outlet + _FAR_UNTIL]] = (
-                    span.out
+                    self.lookahead(node, span.out)
                 )
 
     # What a node does

@@ -58,6 +58,7 @@ class NodeProcesses:
         self._time = time
         self._bounds = context.bounds
         self._held: set[int] = set()  # stopped by `pause`
+        self._died: dict[int, int] = {}  # when, for those that have said so
         self._unsent: dict[int, list[Command]] = {}  # a stopped node would let its pipe fill up
         self._selector = selectors.DefaultSelector()
         self._selector.register(fork_server, selectors.EVENT_READ)
@@ -84,6 +85,7 @@ class NodeProcesses:
         )
         for command, child in zip(commands, children, strict=True):
             self.alive[command.node] = child
+            self._died.pop(command.node, None)
             self._selector.register(child.pipe, selectors.EVENT_READ, command.node)
             self.booting.add(command.node)
             self._became_present(command.node, command.boot)
@@ -145,7 +147,7 @@ class NodeProcesses:
 
     def stopped_at(self, node: int) -> int:
         """An absent node has done nothing at this time or later."""
-        return self._bounds.progress(self._context.places[node]) + 1
+        return self._died.get(node, self._bounds.progress(self._context.places[node])) + 1
 
     def skip_to(self, time: int) -> None:
         """All go on from this time, as after a pause."""
@@ -206,6 +208,7 @@ class NodeProcesses:
             else:
                 if isinstance(report, Dying):  # nobody may go on until it is known when the node is back
                     self._time.hold_at(report.time)
+                    self._died[node] = report.time
                 (code,) = self.kill([node])
                 if code == -signal.SIGPROF:  # the last resort against a policy that does not return
                     self._context.planner.mistakes.give_up()

@@ -72,7 +72,8 @@ class Pulse:
             state.busy = state.busy[0] + busy * seconds, state.busy[1] + seconds
 
     def _consider(self, balance: Balance) -> Move | None:
-        config, reached, speed = self._context.config, self._time.reached(), self._time.speed()
+        config, reached = self._context.config, self._time.reached()
+        speed = (reached - self._time.origin) / 1e6 / self._membership.state.busy[1]
         too_slow = speed > 0 and (config.options.speed is None or speed < 0.9 * config.options.speed)
         left = (asking_ends(config.scenario) - reached) / 1e6 / speed if too_slow else 0.0
         tallies = {rank: state.busy for rank, state in self._membership.present().items()}
