@@ -7,6 +7,7 @@ import pytest
 from msgspec import msgpack
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles
+from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.messages import Saved
 from swapchain.cluster.recovery.parcels import Packer
 from swapchain.formats.entries import Epoch, Frame
@@ -36,7 +37,7 @@ def test_a_disk_is_unpacked_as_it_was_at_each_checkpoint(tmp_path, monkeypatch, 
     """It is rolled back to 50 between the two checkpoints, or after the second and before that is packed."""
     monkeypatch.setattr(store_module, "PACK_SIZE", 200)
     folder, copies = RunFolder.create(tmp_path / "here", load_scenario("demo"), "run"), tmp_path / "copies"
-    packer, parcels = Packer(folder, copies), []
+    packer, parcels, held = Packer(folder, copies), [], Copies(tmp_path)
 
     def pack(time):
         (checkpoints := Checkpoints(folder)).begin(time)
@@ -54,6 +55,6 @@ def test_a_disk_is_unpacked_as_it_was_at_each_checkpoint(tmp_path, monkeypatch, 
     second = [*range(51), *range(150, 200)] if rolled_back == 150 else [*range(200)]
     for parcel, expected in zip(parcels, ([*range(100)], second), strict=True):
         there = RunFolder.create(tmp_path / os.urandom(4).hex(), load_scenario("demo"), "run")
-        Packer(there, copies).unpack(2, [parcel], frozenset([SITE]), set(), set())
+        Packer(there, copies).unpack(2, [parcel], frozenset([SITE]), set(), lambda _, its: held.read(its))
         times, packed = times_on(there)
         assert times == expected and packed > 50

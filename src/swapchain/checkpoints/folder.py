@@ -99,6 +99,9 @@ class Checkpoints:
         files += [*others, self.path]
         for path in (*files, *{file.parent for file in files}):
             sync(path)
+        self.write_manifest(time, rank, manifest)
+
+    def write_manifest(self, time: int, rank: int, manifest: Manifest) -> None:
         write_durably(self.saved(time, f"host-{rank}.json"), json.encode(manifest))
 
     def keep(self, time: int) -> None:

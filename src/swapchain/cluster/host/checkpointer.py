@@ -217,8 +217,10 @@ class Checkpointer:
     def _finish(self, time: int, manifest: Manifest) -> bool:
         context = self._context
         try:
-            self.files.finish(time, context.config.rank, manifest)
-            if len(context.hosts) == 1:  # among several, it counts only once others have copies
+            if len(context.hosts) > 1:  # it counts only once the keepers have their copies on their disks
+                self.files.write_manifest(time, context.config.rank, manifest)
+            else:
+                self.files.finish(time, context.config.rank, manifest)
                 self.files.keep(time)
                 self.kept = time
         except OSError as error:

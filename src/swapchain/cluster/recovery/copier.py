@@ -4,12 +4,13 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import count
 from typing import Final, NamedTuple
 
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster.recovery.copies import Copies
-from swapchain.cluster.recovery.messages import GetParcel, Parcel, Plan, Read, Report, Saved, Spans
-from swapchain.cluster.recovery.parcels import Packer, audit_of
+from swapchain.cluster.recovery.messages import Extent, GetParcel, Parcel, Plan, Read, Report, Saved
+from swapchain.cluster.recovery.parcels import Packer
 from swapchain.cluster.recovery.peers import Peers, Unavailable
 from swapchain.cluster.recovery.voter import Voter
 from swapchain.formats.folder import RunFolder
@@ -37,6 +38,7 @@ class Copier:
         self._voter = voter
         self._peers = peers
         self._packer = Packer(folder, copies.path)
+        self._attempts = count()
         self._pruned: Saved | None = None
         self._rounds = 0  # of the live audit, that the kept checkpoint is known to have
 
@@ -44,23 +46,30 @@ class Copier:
         """Once all its members have accepted it, and no earlier host is left."""
         generation, copies, start = plan.generation, self._copies, plan.start
         mine = frozenset(node for node, rank in enumerate(generation.placement) if rank == self._rank)
-        kept = self._packer.clear(start, mine)
         copies.keep_only(lambda saved: saved == start)
-
         # A share of the audit stays on its machine, or else goes to one that has a copy.
         shares = {o for o, ranks in plan.holders.items() if self._rank == (o if o in ranks else ranks[0])}
+        # Those who take from one parcel share out its holders, and turn to another if one fails them.
+        turn = self._rank + next(self._attempts)
+        holders = {origin: ranks[turn % len(ranks)] for origin, ranks in plan.holders.items()}
 
         def get(origin: int) -> Parcel:
             assert start is not None
-            return copies.held.get((start, origin)) or self._from_any(
-                plan, origin, start, mine, origin in shares
-            )
+            request = GetParcel(start, origin)
+            return copies.held.get((start, origin)) or self._peers.ask(holders[origin], request, Parcel)
+
+        def read(parcel: Parcel, extents: list[Extent]) -> Iterator[bytes]:
+            if (parcel.saved, parcel.rank) in copies.held:
+                return copies.read(extents)
+            return self._read(generation.number, holders[parcel.rank], parcel, extents)
 
         with ThreadPoolExecutor(8) as pool:
-            self._packer.unpack(generation.number, list(pool.map(get, plan.holders)), mine, kept, shares)
+            self._packer.unpack(generation.number, list(pool.map(get, holders)), mine, shares, read)
+        if start and (own := copies.held.get((start, self._rank))):
+            self._packer.carry_on(own, mine)
         if start:
             Checkpoints(self._folder).keep(start.time)
-        self._pruned, self._rounds = start, 0  # not again: what was just fetched is in no parcel here yet
+        self._pruned, self._rounds = start, 0
         self.progress = Progress(generation.number, generation.time, generation.time)
 
     def is_behind(self) -> bool:
@@ -74,7 +83,6 @@ class Copier:
         if (time := self._packer.newest(self._rank)) > saved:
             with suppress(FileNotFoundError):  # the host has finished, and deleted it
                 parcel = self._packer.pack(Saved(number, time, tuple(ranks)), self._rank)
-                copies.sync(list(copies.lacking(parcel.spans())))
                 copies.add(parcel)
                 self.progress = Progress(number, time, copied, parcel.rounds)
             return
@@ -96,7 +104,6 @@ class Copier:
             return
         if kept and kept != self._pruned and all(r.kept >= kept.time for r in reports.values()):
             copies.keep_only(lambda other: other >= kept)
-            copies.free_starts()
             self._packer.let_go(self._rounds)
             with suppress(FileNotFoundError):
                 Checkpoints(self._folder).keep(kept.time)
@@ -104,27 +111,13 @@ class Copier:
 
     def _pull(self, saved: Saved, origin: int) -> Parcel:
         parcel: Parcel = self._peers.ask(origin, GetParcel(saved, origin), Parcel)
-        self._copies.fetch(parcel, parcel.spans(), partial(self._read, saved.generation, origin))
+        self._copies.fetch(parcel, partial(self._read, saved.generation, origin, parcel))
         return parcel
 
-    def _from_any(self, plan: Plan, origin: int, start: Saved, nodes: frozenset[int], share: bool) -> Parcel:
-        """Fetch what these nodes need of a parcel."""
-        holders = plan.holders[origin]
-        for holder in sorted(holders, key=lambda rank: (rank + self._rank) % len(holders)):
-            with suppress(Unavailable):
-                parcel: Parcel = self._peers.ask(holder, GetParcel(start, origin), Parcel)
-                spans = parcel.common | audit_of(parcel, share)
-                spans |= {n: s for node in nodes for n, s in parcel.nodes.get(node, {}).items()}
-                self._copies.fetch(parcel, spans, partial(self._read, plan.generation.number, holder))
-                return parcel
-        raise Unavailable
-
-    def _read(self, number: int, holder: int, parcel: Parcel, spans: Spans) -> Iterator[bytes]:
-        left = sum(end - start for start, end in spans.values())
+    def _read(self, number: int, holder: int, parcel: Parcel, extents: list[Extent]) -> Iterator[bytes]:
         with self._peers.call(holder) as line:
-            line.send(Read(parcel.saved, parcel.rank, spans))
-            while left:
+            line.send(Read(parcel.saved, parcel.rank, extents))
+            for _ in extents:
                 if self._voter.votes.promised != number:
                     raise Unavailable
-                left -= len(piece := line.receive(bytes))
-                yield piece
+                yield line.receive(bytes)

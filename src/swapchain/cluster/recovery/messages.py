@@ -8,7 +8,20 @@ from swapchain.cluster.config import Generation
 from swapchain.cluster.control.api import GetStatus
 
 FileName = Annotated[str, Meta(pattern=r"^\w[\w.-]*(/\w[\w.-]*)*\Z")]  # within a run folder
-Spans = dict[FileName, tuple[int, int]]  # the first byte that counts of each file, and the one after the last
+Extent = tuple[FileName, int, int]  # a bundle, an offset in it and a size
+
+
+class Block(Struct, array_like=True, gc=False):
+    """A compressed part of a file: its extent in a bundle, and its place in the file."""
+
+    bundle: FileName
+    offset: int
+    size: int
+    start: int
+    end: int
+
+
+Files = dict[FileName, list[Block]]
 
 
 class Saved(Struct, frozen=True, order=True):
@@ -24,18 +37,15 @@ class Parcel(Struct):
 
     saved: Saved
     rank: int
-    common: Spans  # which every machine needs
-    nodes: dict[int, Spans]
-    writes: dict[int, tuple[int, int]]  # for each site, how many are in packs, and the time of the last
+    files: Files = {}
+    bundles: dict[FileName, int] = {}  # with their sizes
+    nodes: dict[int, list[FileName]] = {}
+    writes: dict[int, tuple[int, int]] = {}  # for each site, how many are in packs, and the time of the last
     rounds: int = 0  # of the live audit
-    audit: Spans = {}  # its share of those
+    audit: list[FileName] = []  # its share of those
 
-    def spans(self) -> Spans:
-        return (
-            self.common
-            | self.audit
-            | {name: span for spans in self.nodes.values() for name, span in spans.items()}
-        )
+    def name(self) -> str:
+        return f"{self.saved.generation}-{self.saved.time}-{self.rank}"
 
 
 class Plan(Struct):
@@ -116,11 +126,11 @@ class GetParcel(Struct, tag=True):
 
 
 class Read(Struct, tag=True):
-    """Answered with the bytes of these spans of a parcel's files, in pieces."""
+    """Answered with each of these extents of a parcel's bundles."""
 
     saved: Saved
     rank: int
-    spans: Spans
+    extents: list[Extent]
 
 
 Request = Watch | Promise | Accept | GetPlan | GetParcel | Read | GetStatus

@@ -1,12 +1,13 @@
 """Packs a host's files into a parcel, and unpacks parcels into its folder.
 
-Traces and saved nodes are hard links. A disk can be rolled back, so a parcel has a log of its packs instead.
+A parcel refers to the blocks of the one before, and adds what is new. A disk can be rolled back, so a parcel has a log
+of its packs instead.
 """
 
-import os
 import struct
 from collections.abc import Callable, Iterator
-from contextlib import closing, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 from shutil import rmtree
 from typing import Final
@@ -15,7 +16,8 @@ from msgspec import Struct, json, msgpack
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, node_file
 from swapchain.cluster.recovery import audit_share
-from swapchain.cluster.recovery.messages import Parcel, Saved, Spans
+from swapchain.cluster.recovery.bundles import Part, bundle, expand
+from swapchain.cluster.recovery.messages import Extent, Files, Parcel, Saved
 from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
@@ -23,8 +25,10 @@ from swapchain.storage.packing import Write
 from swapchain.storage.store import NumberedWrite, Packs, Store
 
 _LENGTH: Final = struct.Struct("<Q")
+_LOGS: Final = "writes"  # a folder that exists only while a parcel is unpacked
 
-_Block = tuple[Packs, list[Write]]  # with the writes after those packs
+_Entry = tuple[Packs, list[Write]]  # of a disk's log, with the writes after those packs
+Reader = Callable[[Parcel, list[Extent]], Iterator[bytes]]
 
 
 class _InPlace(Struct):
@@ -35,47 +39,54 @@ class _InPlace(Struct):
 
 
 class Packer:
-    """`copies` is where the parcels' files are."""
+    """`copies` is where the bundles are."""
 
     def __init__(self, folder: RunFolder, copies: Path) -> None:
         self._folder = folder
         self._copies = copies
         self._checkpoints = Checkpoints(folder)
         self._marker = folder.path / "in-place.json"
-        self._logs: dict[
-            int, tuple[int, int, int]
-        ] = {}  # by site: bytes, and its last pack's number and time
+        self._last = Parcel(Saved(0, 0, ()), 0)  # as far as it is of the folder's history
         self._dropped: dict[int, int] = {}  # by node, the bytes at its trace's start
+        self._intact = False  # no power cut can have come since the folder was unpacked
 
     def newest(self, rank: int) -> int:
-        """The time of the last checkpoint that this machine's host has made durable."""
+        """The time of the last checkpoint that this machine's host has saved."""
         return max(
             (int(file.parent.name) for file in self._checkpoints.path.glob(f"*/host-{rank}.json")), default=0
         )
 
     def pack(self, saved: Saved, rank: int) -> Parcel:
-        folder, file = self._folder, self._checkpoints.saved(saved.time, f"host-{rank}.json")
-        manifest = json.decode(file.read_bytes(), type=Manifest)
-        parcel, logged = (
-            Parcel(saved, rank, self._link(file), {}, {}),
-            write_log.LogReader(folder.disks).read(),
-        )
-        for node, files in manifest.nodes.items():
-            span = self._dropped.get(node, 0), files.trace
-            spans = parcel.nodes[node] = (
-                dict.fromkeys(self._link(folder.trace(node)), span) if files.trace else {}
-            )
+        folder, last, parcel, parts = self._folder, self._last, Parcel(saved, rank), list[Part]()
+
+        def add(file: Path, start: int = 0, end: int | None = None) -> str:
+            name = self._name(file)
+            blocks = parcel.files[name] = [block for block in last.files.get(name, ()) if block.end > start]
+            parts.append(Part(name, blocks[-1].end if blocks else start, end or file.stat().st_size))
+            return name
+
+        manifest = json.decode((folder.path / add(self._manifest(parcel))).read_bytes(), type=Manifest)
+        logged = write_log.LogReader(folder.disks).read()
+        for node, its in manifest.nodes.items():
+            names = parcel.nodes[node] = []
+            if its.trace:
+                names.append(add(folder.trace(node), self._dropped.get(node, 0), its.trace))
             if node_file(node) in manifest.checksums:
-                spans |= self._link(self._checkpoints.saved(saved.time, node_file(node)))
+                names.append(add(self._checkpoints.saved(saved.time, node_file(node))))
             if folder.disk(node).exists():
-                size, count, time = self._log_writes(node, saved.time, logged.get(node, []))
-                spans[_log_of(node)], parcel.writes[node] = (0, size), (count, time)
-                for aside in self._asides(node, lambda until: until < saved.time):
-                    spans |= self._link(aside)
-        self._pack_audit(parcel)
-        self._logs = {
-            site: (parcel.nodes[site][_log_of(site)][1], *its) for site, its in parcel.writes.items()
-        }
+                entry, parcel.writes[node] = self._log_entry(node, saved.time, logged.get(node, []))
+                blocks = parcel.files[_log_of(node)] = last.files.get(_log_of(node), [])
+                size = blocks[-1].end if blocks else 0
+                parts.append(Part(_log_of(node), size, size + len(entry), entry))
+                names += [_log_of(node), *map(add, self._asides(node, lambda until: until < saved.time))]
+        parcel.rounds, content = audit_share.read_checkpoint(folder)
+        parts.append(Part(audit_share.CHECKPOINT, 0, len(content), content))
+        parcel.audit = list(map(add, audit_share.files(folder, parcel.rounds)))
+        for name, blocks in bundle(folder.path, parts, self._copies, parcel.name()).items():
+            parcel.files[name] = parcel.files.get(name, []) + blocks
+        for name in {block.bundle for blocks in parcel.files.values() for block in blocks}:
+            parcel.bundles[name] = (self._copies / name).stat().st_size
+        self._last = parcel
         return parcel
 
     def let_go(self, rounds: int) -> None:
@@ -83,92 +94,109 @@ class Packer:
         if rounds:
             self._dropped = audit_share.let_go(self._folder, rounds)
 
-    def clear(self, start: Saved | None = None, nodes: frozenset[int] = frozenset()) -> set[int]:
-        """Delete what the last generation left, but for those of these nodes' disks that can go back to `start`."""
-        folder, kept = self._folder, set[int]()
-        if start and self._marker.exists():
-            before = json.decode(self._marker.read_bytes(), type=_InPlace)
-            if start.generation == before.generation or start == before.start:
-                kept = {node for node in nodes if folder.disk(node).exists()}
+    def clear(self, keep: Callable[[str], bool] = lambda name: False) -> None:
+        """Delete what the last generation left."""
+        folder, self._intact = self._folder, False
         self._marker.unlink(missing_ok=True)
         sync(folder.path)
-        if kept:
-            write_log.remove(folder.disks, folder.disk)
-        for file in (
-            *folder.path.glob("traces/*"),
-            *folder.path.glob("faults/*.jsonl"),
-            *folder.disks.glob("*"),
+        for home in ("checkpoints", "audit", "results", _LOGS):
+            for path in sorted([folder.path / home, *folder.path.glob(f"{home}/**/*")], reverse=True):
+                if path.is_dir() and not any(path.iterdir()):
+                    path.rmdir()
+                elif path.is_file() and not keep(self._name(path)):
+                    path.unlink()
+        for pattern in (
+            "traces/*",
+            "faults/*.jsonl",
+            "disks/*",
+            "placement.json",
+            "summary.json",
+            "engine.json",
         ):
-            node = file.name.partition(".")[0]
-            if not (file.parent == folder.disks and node.isdecimal() and int(node) in kept):
-                file.unlink()
-        for name in ("placement.json", "summary.json", "engine.json"):
-            (folder.path / name).unlink(missing_ok=True)
-        for name in ("checkpoints", "audit", "results"):
-            rmtree(folder.path / name, ignore_errors=True)
-        return kept
+            for file in folder.path.glob(pattern):
+                if not keep(self._name(file)):
+                    file.unlink()
 
     def unpack(
-        self, generation: int, parcels: list[Parcel], nodes: frozenset[int], kept: set[int], shares: set[int]
+        self, generation: int, parcels: list[Parcel], nodes: frozenset[int], shares: set[int], reader: Reader
     ) -> None:
-        """The disks that are `kept` are in place already. These ranks' `shares` of the audit come here."""
-        folder, self._logs, self._dropped = self._folder, {}, {}
-        self._unpack_audit(parcels, shares)
-        for parcel in parcels:
-            names = list(parcel.common)
-            for node in nodes & parcel.nodes.keys():
-                names += [name for name in parcel.nodes[node] if name != _log_of(node)]
-                self._dropped[node] = parcel.nodes[node].get(
-                    str(folder.trace(node).relative_to(folder.path)), (0, 0)
-                )[0]
-                if node in parcel.writes:
-                    size = parcel.nodes[node][_log_of(node)][1]
-                    self._logs[node] = size, *parcel.writes[node]
-                    if node not in kept:
-                        self._replay_writes(node, size)
-            for name in names:
-                _link(self._copies / name, folder.path / name)
-        for made in (folder.disks, folder.trace(0).parent):
-            sync(made)
-        start = parcels[0].saved if parcels else None
-        write_durably(self._marker, json.encode(_InPlace(generation, start)))
-
-    def _link(self, file: Path, prefix: str = "") -> Spans:
-        name = prefix + str(file.relative_to(self._folder.path))
-        _link(file, self._copies / name)
-        return {name: (0, file.stat().st_size)}
-
-    def _pack_audit(self, parcel: Parcel) -> None:
-        """Another generation may do a round again, so the files' names get a prefix."""
-        parcel.rounds, content = audit_share.read_checkpoint(self._folder)
-        if parcel.rounds:
-            file = self._checkpoints.saved(parcel.saved.time, f"audit-{parcel.rank}")
-            file.write_bytes(content)
-            parcel.common |= self._link(file)
-        for file in audit_share.files(self._folder, parcel.rounds):
-            parcel.audit |= self._link(file, f"{parcel.saved.generation}/")
-
-    def _unpack_audit(self, parcels: list[Parcel], shares: set[int]) -> None:
+        """Make the folder ready for these nodes. These ranks' `shares` of the audit come here too."""
+        folder, start = self._folder, parcels[0].saved if parcels else None
         earliest = min(parcels, key=lambda parcel: parcel.rounds, default=None)
-        if earliest is None or not earliest.rounds:
-            return
-        for parcel in parcels:
-            for name in audit_of(parcel, parcel.rank in shares):
-                if audit_share.round_of(path := Path(name.partition("/")[2])) < earliest.rounds:
-                    _link(self._copies / name, self._folder.path / path)
-        file = self._checkpoints.saved(earliest.saved.time, f"audit-{earliest.rank}")
-        _link(self._copies / file.relative_to(self._folder.path), self._folder.path / audit_share.CHECKPOINT)
+        wanted = [
+            self._wanted(parcel, nodes, parcel.rank in shares, earliest or parcel) for parcel in parcels
+        ]
+        before = json.decode(self._marker.read_bytes(), type=_InPlace) if self._marker.exists() else None
+        goes_back = start and before and (start.generation == before.generation or start == before.start)
+        disks = {node for node in nodes if goes_back and folder.disk(node).exists()}
+        of_disks = tuple(f"disks/{site}." for site in disks)
+        trusted = {name for files in wanted for name in files if goes_back and self._intact}
+        trusted -= {audit_share.CHECKPOINT, *(name for name in trusted if name.startswith("disks/"))}
+        if disks:
+            write_log.remove(folder.disks, folder.disk)
+        self.clear(lambda name: name in trusted or name.startswith(of_disks))
+        taken = {_log_of(site) for site in disks}
+        jobs = []
+        for parcel, files in zip(parcels, wanted, strict=True):
+            lacking = {n: b for n, b in files.items() if n not in taken and not (folder.path / n).exists()}
+            jobs.append((parcel, lacking))
+            taken.update(lacking)
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda job: self._expand(job[0], job[1], reader), jobs))
+            sites = [site for parcel in parcels for site in nodes & parcel.writes.keys() - disks]
+            list(pool.map(self._replay_writes, sites))
+        rmtree(folder.path / _LOGS, ignore_errors=True)
+        sync(folder.disks)
+        write_durably(self._marker, json.encode(_InPlace(generation, start)))
+        self._last, self._intact = Parcel(Saved(0, 0, ()), 0), True
+        self._dropped = {
+            node: blocks[0].start
+            for files in wanted
+            for node in nodes
+            if (blocks := files.get(self._name(folder.trace(node))))
+        }
+
+    def carry_on(self, parcel: Parcel, nodes: frozenset[int]) -> None:
+        """After `unpack`: the next parcel may refer to this one's blocks, as far as their files are still here."""
+        writes = {site: its for site, its in parcel.writes.items() if site in nodes}
+        names = [name for name in parcel.files if (self._folder.path / name).exists()]
+        files = {name: parcel.files[name] for name in (*names, *map(_log_of, writes))}
+        self._last = Parcel(parcel.saved, parcel.rank, files, writes=writes)
+
+    def _wanted(self, parcel: Parcel, nodes: frozenset[int], share: bool, earliest: Parcel) -> Files:
+        names = [self._name(self._manifest(parcel))]
+        names += [name for node in nodes & parcel.nodes.keys() for name in parcel.nodes[node]]
+        names += [audit_share.CHECKPOINT] * (parcel is earliest and parcel.rounds > 0)
+        for name in parcel.audit:
+            if audit_share.round_of(Path(name)) < earliest.rounds and (
+                share or audit_share.is_for_all(Path(name))
+            ):
+                names.append(name)
+        return {name: parcel.files[name] for name in names}
+
+    def _expand(self, parcel: Parcel, files: Files, reader: Reader) -> None:
+        extents = [(block.bundle, block.offset, block.size) for blocks in files.values() for block in blocks]
+        expand(self._folder.path, files, reader(parcel, extents))
+        for name in files:  # the host sees to its traces
+            if name.startswith(("disks/", "audit/", "results/")):
+                sync(self._folder.path / name)
+
+    def _name(self, file: Path) -> str:
+        return str(file).removeprefix(f"{self._folder.path}/")
+
+    def _manifest(self, parcel: Parcel) -> Path:
+        return self._checkpoints.saved(parcel.saved.time, f"host-{parcel.rank}.json")
 
     def _asides(self, site: int, wanted: Callable[[int], bool]) -> list[Path]:
         """What rollbacks have set aside, oldest first."""
         found = {int(f.name.rpartition("-")[2]): f for f in self._folder.disks.glob(f"{site}.until-*[0-9]")}
         return [found[until] for until in sorted(found) if wanted(until)]
 
-    def _log_writes(self, site: int, time: int, logged: list[NumberedWrite]) -> tuple[int, int, int]:
-        """Bring a site's log up to its disk as it was at that time."""
-        size, count, last = self._logs.get(site, (0, 0, -1))
+    def _log_entry(self, site: int, time: int, logged: list[NumberedWrite]) -> tuple[bytes, tuple[int, int]]:
+        """What brings a site's log up to its disk as it was at that time. With its last pack's number and time."""
+        count, last = self._last.writes.get(site, (0, -1))
 
-        def read(store: Store) -> _Block:
+        def read(store: Store) -> _Entry:
             with closing(store):
                 packs = store.packs_after(count, last, time - 1)
                 rest = store.writes(packs.rows[-1][0] if packs.rows else packs.after, 1 << 62)
@@ -177,44 +205,20 @@ class Packer:
         packs, writes = read(Store(self._folder.disk(site), logged=logged))
         for aside in self._asides(site, lambda until: until >= time)[:1]:  # it has been rolled back since
             packs, writes = read(Store(aside, read_only=True))
-        count, last = packs.rows[-1][:2] if packs.rows else (packs.after, last)
-        (path := self._copies / _log_of(site)).parent.mkdir(parents=True, exist_ok=True)
-        with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644), "wb") as log:
-            log.seek(size)
-            block = msgpack.encode((packs, writes))
-            log.write(_LENGTH.pack(len(block)) + block)
-            return log.tell(), count, last
+        entry = msgpack.encode((packs, writes))
+        return _LENGTH.pack(len(entry)) + entry, packs.rows[-1][:2] if packs.rows else (packs.after, last)
 
-    def _replay_writes(self, site: int, size: int) -> None:
-        with closing(Store(self._folder.disk(site))) as store:
+    def _replay_writes(self, site: int) -> None:
+        with (
+            closing(Store(self._folder.disk(site))) as store,
+            (self._folder.path / _log_of(site)).open("rb") as log,
+        ):
             rest: list[Write] = []
-            for packs, writes in _blocks(self._copies / _log_of(site), size):
+            while head := log.read(_LENGTH.size):
+                packs, rest = msgpack.decode(log.read(_LENGTH.unpack(head)[0]), type=_Entry)
                 store.put_packs(packs)
-                rest = writes
             store.overwrite(store.last()[0], rest)
 
 
-def audit_of(parcel: Parcel, whole: bool) -> Spans:
-    """Its `whole` share of the audit, or what every host needs of it."""
-    return {name: span for name, span in parcel.audit.items() if whole or audit_share.is_for_all(Path(name))}
-
-
 def _log_of(site: int) -> str:
-    return f"writes/{site}"
-
-
-def _blocks(path: Path, size: int) -> Iterator[_Block]:
-    with path.open("rb") as log:
-        while log.tell() < size:
-            block = log.read(_LENGTH.unpack(log.read(_LENGTH.size))[0])
-            yield msgpack.decode(block, type=_Block)
-
-
-def _link(file: Path, link: Path) -> None:
-    with suppress(FileNotFoundError):
-        if link.samefile(file):
-            return
-    link.parent.mkdir(parents=True, exist_ok=True)
-    (draft := link.with_name(f"{link.name}.new")).unlink(missing_ok=True)
-    os.link(file, draft)
-    draft.replace(link)
+    return f"{_LOGS}/{site}"

@@ -37,8 +37,6 @@ def _pack(folder: RunFolder, saved: Saved) -> None:
         raise BadInput(f"{folder.path}: has been audited on one machine so far, so only one can resume it")
     copies = Copies(folder.path)
     if not copies.held:
-        parcel = Packer(folder, copies.path).pack(saved, 0)
-        copies.sync(list(parcel.spans()))
-        copies.add(parcel)
+        copies.add(Packer(folder, copies.path).pack(saved, 0))
     plan = Plan(Generation(saved.generation, [0]), "", {}, None, {})
     Voter(folder.path).store(Votes(promised=saved.generation, plan=plan, kept=saved))

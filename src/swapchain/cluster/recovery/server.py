@@ -49,7 +49,7 @@ class KeeperServer:
             if parcel := copies.held.get((request.saved, request.rank)):
                 if isinstance(request, GetParcel):
                     return connection.send(parcel)
-                for piece in copies.read(parcel, request.spans):
+                for piece in copies.read(request.extents):
                     connection.send(piece)
                 return None
         raise ConnectionAbortedError

@@ -1,0 +1,80 @@
+"""Compresses parts of files into *bundles*, which are what keepers store and copy, and expands them again.
+
+A bundle has one checkpoint's new parts of one kind of file. They become needless together, so it is deleted whole.
+"""
+
+import os
+import re
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import BinaryIO, Final, NamedTuple
+
+from swapchain.cluster.recovery.messages import Block, Files
+from swapchain.errors import RunFailed
+
+_BLOCK: Final = 1 << 19  # bytes
+_THREADS: Final = 4
+
+
+class Part(NamedTuple):
+    """Of the file of that name, unless its `content` is given."""
+
+    name: str
+    start: int
+    end: int
+    content: bytes | None = None
+
+
+def bundle(folder: Path, parts: list[Part], copies: Path, prefix: str) -> Files:
+    """The bundles are made in `copies`, with names that start with the prefix."""
+    pieces = [(part, start) for part in parts for start in range(part.start, part.end, _BLOCK)]
+    files: Files = {part.name: [] for part in parts}
+    bundles: dict[str, BinaryIO] = {}
+    copies.mkdir(exist_ok=True)
+    with ExitStack() as stack, ThreadPoolExecutor(_THREADS) as pool:
+        for (part, start), data in zip(pieces, pool.map(partial(_compress, folder), pieces), strict=True):
+            name = prefix + re.sub("[^a-z]+", "-", f"-{part.name}")
+            out = bundles[name] = bundles.get(name) or stack.enter_context((copies / name).open("wb"))
+            files[part.name].append(Block(name, out.tell(), len(data), start, min(start + _BLOCK, part.end)))
+            out.write(data)
+    return files
+
+
+def expand(folder: Path, files: Files, data: Iterator[bytes]) -> None:
+    """`data` has what the bundles hold of each block, in turn."""
+    from zstandard import ZstdDecompressor, ZstdError
+
+    decompress = ZstdDecompressor().decompress
+    for name, blocks in files.items():
+        (path := folder / name).parent.mkdir(parents=True, exist_ok=True)
+        with path.open("wb") as file:
+            for block in blocks:
+                file.seek(block.start)
+                try:
+                    file.write(decompress(next(data)))
+                except ZstdError:
+                    raise RunFailed(
+                        f"the checkpoint's copy of {name}, in copies/{block.bundle}, is damaged"
+                    ) from None
+
+
+def _compress(folder: Path, piece: tuple[Part, int]) -> bytes:
+    from zstandard import ZstdCompressor
+
+    part, start = piece
+    size = min(_BLOCK, part.end - start)
+    if part.content is None:
+        data = read(folder / part.name, start, size)
+    else:
+        data = part.content[start - part.start : start - part.start + size]
+    return ZstdCompressor(1, write_checksum=True).compress(data)
+
+
+def read(path: Path, start: int, size: int) -> bytes:
+    with path.open("rb", buffering=0) as file:
+        if len(data := os.pread(file.fileno(), size, start)) < size:
+            raise FileNotFoundError(f"{path} has lost its end")
+    return data
