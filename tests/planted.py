@@ -21,6 +21,7 @@ from swapchain.protocol.chain.end import EndRole
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.chain.relay import RelayRole, _mismatched
 from swapchain.protocol.circuit.end import CircuitEnd
+from swapchain.protocol.circuit.purifier import Purifier, Purity
 from swapchain.protocol.circuit.relay import CircuitRelay
 from swapchain.protocol.circuit.sequencer_end import SequencerEnd
 from swapchain.protocol.circuit.side import CircuitSide
@@ -36,6 +37,10 @@ from swapchain.protocol.nodes.endpoint import Endpoint
 SHORT = ("duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
 LOSSY = ("channel.loss=0.03", "protocol.link_repair=false")
 CIRCUITS = ("protocol.scheduler=greedy", "hardware.swap_success=0.7", "hardware.link_success=0.5")
+PURIFIES = (
+    "hardware.link_fidelity=0.9", "hardware.fade_ms=2000", "hardware.coherence_ms=20000", "load.min_fidelity=0.9",
+    "load.deadline_ms=1000", "duration_ms=100",
+)  # fmt: skip
 RESTART = ('fault=[{at_ms = 200, do = "wipe", nodes = ["aspen"], for_ms = 100}]',)
 BLINKS = "fault=[{}]".format(
     ", ".join(f'{{at_ms = {at}, do = "kill", nodes = ["beech"], for_ms = 1}}' for at in (100, 237, 371))
@@ -196,6 +201,21 @@ BUGS = {
     ),
     "leave a relay's storage out of a circuit's fidelity": bug(
         "physics", "at most", CircuitRelay._pass_on, "half.stored + stored", "half.stored", CIRCUITS,
+    ),
+    "keep a pair whose purification failed": bug(
+        "use", "was kept after its purification", Purifier.on_step, "if not agree:", "if False:", PURIFIES,
+    ),
+    "purify at one side only": bug(
+        "use", "no other node made that step", Purifier.on_step,
+        "agree = self._context.pool.purify(kept.memory, spent.memory, self._circuit) == step.bit",
+        "agree = self._context.pool.release(spent.memory, self._circuit) is None", PURIFIES,
+    ),
+    "leave a purification out of the correction": bug(
+        "physics", "swaps give", Purity.correction, " ^ self._turn", "", PURIFIES,
+    ),
+    "claim too much of a purification": bug(
+        "physics", "at most", Purifier.on_step, "purified(state_of(before), other,",
+        "purified(state_of(before), state_of(_NO_LOSSES),", PURIFIES,
     ),
     "open a circuit's pair unconfirmed": bug(
         "use", "no commit to confirm", PairEnd.__init__, "self._confirmed = False", "self._confirmed = True", CIRCUITS,

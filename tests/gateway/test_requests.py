@@ -46,7 +46,9 @@ def test_a_key_with_other_terms_is_refused(lab, change):
 
 
 def test_pairs_that_are_not_entangled_are_given_only_to_a_client_that_asks_for_any(make_lab):
-    client = make_lab("hardware.link_fidelity=0.9", scenario="skew12").connect("west")
+    client = make_lab("hardware.link_fidelity=0.9", "protocol.purify=never", scenario="skew12").connect(
+        "west"
+    )
     terms = {"peer": "east", "key": "k", "kind": "measure"}
     assert client.call("submit", **terms)["reason"] == "low_fidelity"
     first = client.call("submit", **terms, min_fidelity=0)

@@ -1,9 +1,11 @@
 """Small networks for the planner's tests."""
 
+from msgspec.structs import replace
+
 from swapchain.audit.check import audit_tables
 from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, Protocol, Scenario
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Need, Planner
+from swapchain.planning.planner import Need, Planner, need_of
 from swapchain.sim.simulation import simulate
 
 KEEP, MEASURE = Need(False, 1000), Need(True, 1000)
@@ -26,6 +28,23 @@ def line(
         protocol=Protocol(**protocol or {}),
         demand=(Demand(Ask(0, last, kind), clients),),
     )
+
+
+def purifying(hops, link, least, kind="measure", pairs=1, duration_ms=1, **options):
+    """A line with links of this fidelity and memories that last, whose four clients ask for more than `least`."""
+    options = {"fade_ms": 2000, "coherence_ms": 20_000} | options
+    scenario = line([(1, 1.2)] * hops, duration_ms=duration_ms, **options)
+    return replace(
+        scenario,
+        links=tuple(replace(each, fidelity=link) for each in scenario.links),
+        demand=(Demand(Ask(0, hops, kind, pairs, 100_000, min_fidelity=least), 4),),
+    )
+
+
+def stages_of(scenario):
+    """What is purified for its first clients."""
+    ask = scenario.demand[0].ask
+    return Planner(Network(scenario)).offer(ask.src, ask.dst, need_of(ask)).circuits[0].timing.stages
 
 
 def offer(scenario, need=KEEP, pairs=1):

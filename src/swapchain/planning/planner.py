@@ -11,7 +11,14 @@ from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.prices import Prices
-from swapchain.planning.refusals import no_circuit, no_route_note, too_far_note, too_noisy_note
+from swapchain.planning.purification.route import may_purify, purified_route
+from swapchain.planning.refusals import (
+    no_circuit,
+    no_route_note,
+    too_far_note,
+    too_noisy_note,
+    with_purification,
+)
 from swapchain.planning.routes.custom_route import CustomRoute
 from swapchain.planning.routes.router import Router
 from swapchain.planning.timetables.custom_order import CustomOrder
@@ -132,18 +139,17 @@ class Planner:
     def detour(self, src: int, dst: int, need: Need, avoid: Avoid, by_circuit: bool = False) -> PlanSet:
         """Plans round the damage."""
         offer = self._timetables(src, dst, need, avoid)
-        return (
-            self._with_circuits(offer, self._circuits(offer, need, avoid))
-            if offer.plans and by_circuit
-            else offer
-        )
+        if not by_circuit:
+            return offer
+        circuits = self._with_circuits(offer, self._circuits(offer, need, avoid)) if offer.plans else offer
+        return self._purified(circuits, offer, need, avoid)
 
     def _first_offer(self, src: int, dst: int, need: Need) -> PlanSet:
         """The timetables, with what is known at once of circuits."""
         network, offer = self.network, self._timetables(src, dst, need, frozenset())
         protocol = network.scenario.protocol
         if not offer.plans or protocol.scheduler == "calendar":
-            return offer
+            return self._purified(offer, offer, need, frozenset())
         if not network.greedy and not is_prescribed(network):
             if protocol.order in ORDERS:  # a researcher's own order makes timetables
                 offer.choice = Choice(network, offer.plans[0])
@@ -159,7 +165,30 @@ class Planner:
         if circuits.circuits:
             offer.circuits_from, offer.by_circuit = 1, circuits
         must = network.greedy or not keeps_to_cutoff(network, offer.plans[0])
-        return circuits if circuits.reason and must else offer
+        return self._purified(circuits, offer, need, frozenset()) if circuits.reason and must else offer
+
+    def _purified(self, offer: PlanSet, timetables: PlanSet, need: Need, avoid: Avoid) -> PlanSet:
+        """The offer or, in place of a refusal for its fidelity, circuits that purify."""
+        nearest = timetables.plans[0] if timetables.plans else timetables.nearest
+        if offer.reason != LOW_FIDELITY or nearest is None or not may_purify(self.network):
+            return offer
+        paths = [nearest.table.nodes]
+        src, dst = paths[0][0], paths[0][-1]
+        if src > dst and not avoid:
+            theirs = self.offer(dst, src, need)
+            return theirs if theirs.reason == LOW_FIDELITY or theirs.purifies() else offer
+        if self._custom_route is None:
+            paths += [self.router.cleanest(src, dst, avoid), self.router.shortest(src, dst, avoid)]
+        paths = [path for path in dict.fromkeys(paths) if path]
+        route, reaches = purified_route(
+            self.network, paths, self._circuit_requirements(src, dst, need, avoid)
+        )
+        if route is None:
+            offer.note = with_purification(offer.note, reaches, nearest.fidelity)
+            return offer
+        purified = PlanSet([], nearest=nearest)
+        purified.circuits, purified.circuits_from = [route], 0
+        return purified
 
     def _chosen_circuits(
         self, offer: PlanSet, choice: Choice, need: Need, pairs: int
@@ -177,18 +206,18 @@ class Planner:
     def _circuits(self, offer: PlanSet, need: Need, avoid: Avoid) -> list[CircuitRoute]:
         """Cheapest first, on the timetables' routes and on the quickest, which leaves segments most time to wait."""
         paths = [plan.table.nodes for plan in offer.plans]
-        src, dst, confirms = paths[0][0], paths[0][-1], (0, 0)
+        src, dst = paths[0][0], paths[0][-1]
         if self._custom_route is None:
             paths.append(self.router.shortest(src, dst, avoid))
-        if not need.measure:
-            confirms = self.router.round_trip(src, dst, avoid)
-        grades = self._grades(need, confirms)
-        requirements = Requirements(
-            grades[0], need.hold, confirms, 0, need.min_fidelity, grades == [CONFIRMED]
-        )
+        requirements = self._circuit_requirements(src, dst, need, avoid)
         routes = [CircuitRoute(self.network, path, requirements) for path in dict.fromkeys(paths) if path]
         routes.sort(key=lambda route: route.cost_per_utility())
         return routes
+
+    def _circuit_requirements(self, src: int, dst: int, need: Need, avoid: Avoid) -> Requirements:
+        confirms = (0, 0) if need.measure else self.router.round_trip(src, dst, avoid)
+        grades = self._grades(need, confirms)
+        return Requirements(grades[0], need.hold, confirms, 0, need.min_fidelity, grades == [CONFIRMED])
 
     def _with_circuits(self, offer: PlanSet, routes: list[CircuitRoute]) -> PlanSet:
         rehearsed: CircuitRoute | None = None  # the first that works
@@ -209,6 +238,8 @@ class Planner:
         self, best: CircuitRoute, known: list[Path], prices: Prices, avoid: Avoid
     ) -> CircuitRoute | None:
         """One on the route that seems cheapest at these prices, if that is new and does cost less."""
+        if best.timing.stages:
+            return None
         cost = best.cost_at(prices)
         # Each node has about an even part of the cost, as it has of a timetable's.
         scale = len(best.nodes) / fsum([prices.of(node) / self.network.memories[node] for node in best.nodes])

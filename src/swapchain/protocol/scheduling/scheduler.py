@@ -126,7 +126,7 @@ class ChainScheduler(Timer):
         network = self._context.network
         offer = route_set.offer
         least = usual.lead + usual.takes + network.disk + last_moments(network)
-        if allowed > least and offer.plans[0].chance >= HOPELESS:
+        if allowed > least and offer.plans and offer.plans[0].chance >= HOPELESS:
             return ""
         return too_soon(network, offer, [route.plan for route in route_set.usual], allowed)
 

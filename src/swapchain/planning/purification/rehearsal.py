@@ -1,0 +1,230 @@
+"""Plays a scheme through with drawn tries, swaps and purification steps.
+
+The formula cannot tell how long segments wait for each other, and so what fidelity they keep. This follows whole
+segments, and not their messages. It takes every pair to be wanted. Link i has the sides 2i and 2i + 1.
+"""
+
+from math import exp, log
+from typing import Final
+
+from swapchain.formats.entries import MEASURED
+from swapchain.noise import PairState, purified
+from swapchain.planning.draws import Draws
+from swapchain.planning.heap import Heap
+from swapchain.planning.purification.schemes import Scheme
+
+_TICK: Final = 0
+_FREE: Final = 1
+_ARRIVE: Final = 2
+_EXPIRE: Final = 3
+
+
+class _End:
+    """An outer half of a segment."""
+
+    def __init__(self, side: int, loaded: int, knows: int) -> None:
+        self.side: Final = side
+        self.loaded: Final = loaded
+        self.knows = knows  # when its node does, of all that the segment is
+        self.since = loaded  # the segment's state has its storage until then
+        self.held = True
+        self.leased = -1  # when, at an end of the route
+
+
+class _Piece:
+    """A segment that is on its way up the tree."""
+
+    def __init__(self, at: int, state: PairState, left: _End, right: _End, oldest: int) -> None:
+        self.at: Final = at
+        self.state = state
+        self.left: Final = left
+        self.right: Final = right
+        self.oldest: Final = oldest
+        self.rounds = 0
+
+
+class SchemeRehearsal:
+    """`memories` are by side. A segment is discarded at the age of `cutoff`."""
+
+    def __init__(self, scheme: Scheme, memories: list[int], cutoff: int) -> None:
+        self.times: Final[list[int]] = []  # at which the pairs open
+        self.fidelities: Final[list[float]] = []  # at that time
+        self.lowest: Final[
+            list[float]
+        ] = []  # at the end of the hold, which is what `min_fidelity` is held against
+        self._scheme: Final = scheme
+        self._tree: Final = scheme.tree
+        self._cutoff: Final = cutoff
+        self._free: Final = memories.copy()
+        self._widths: Final = [min(memories[side], memories[side + 1]) for side in range(0, len(memories), 2)]
+        self._ticking: Final = [False] * len(self._widths)
+        self._links: Final = [i for i, segment in enumerate(self._tree.segments) if not segment.parts]
+        self._queues: Final = [[list[_Piece]() for _ in range(rounds + 1)] for rounds in scheme.rounds]
+        self._draws: Final = Draws(0)
+        self._order: Final = Heap()
+        self._events: Final[list[tuple[int, int, int, _Piece | None]]] = []
+        self._now = -1
+        for link in range(len(self._widths)):
+            self._wake(link)
+
+    def play(self, pairs: int, most_events: int) -> None:
+        while len(self.times) < pairs and len(self._events) < most_events and self._order.size:
+            self._now, kind, which, piece = self._events[self._order.pop()]
+            if kind == _TICK:
+                self._tick(which)
+            elif piece is None:
+                self._free[which] += 1
+                self._wake(which // 2)
+            elif kind == _ARRIVE:
+                self._arrive(piece)
+            elif piece in self._queues[piece.at][which]:
+                self._queues[piece.at][which].remove(piece)
+                self._lose(piece, self._now, self._now)
+
+    def _at(self, time: int, kind: int, which: int, piece: _Piece | None = None) -> None:
+        """A memory that comes free at a tick is too late for it."""
+        time = max(time, self._now)
+        self._order.push(time + (0.0 if kind == _TICK else 0.5), len(self._events))
+        self._events.append((time, kind, which, piece))
+
+    def _slots(self, link: int) -> int:
+        return min(self._free[2 * link], self._free[2 * link + 1])
+
+    def _wake(self, link: int) -> None:
+        """Sleep until the next tick at which one of the link's slots would work."""
+        if not self._ticking[link] and self._slots(link):
+            self._ticking[link], hop = True, self._tree.hops[link]
+            failed = self._failures(hop.span.gain * self._widths[link])
+            self._at((self._now // hop.period + 1 + failed) * hop.period, _TICK, link)
+
+    def _failures(self, gain: float) -> int:
+        return int(min(-log(self._draws.next()) / gain, 1e12))
+
+    def _tick(self, link: int) -> None:
+        hop, now, slots = self._tree.hops[link], self._now, self._slots(link)
+        some = 1 - exp(-hop.span.gain * self._widths[link])
+        slot = int(-log(1 - self._draws.next() * some) / hop.span.gain)
+        while slot < slots:
+            left, right = _End(2 * link, now, now + hop.backward), _End(2 * link + 1, now, now + hop.forward)
+            self._free[left.side] -= 1
+            self._free[right.side] -= 1
+            self._send(_Piece(self._links[link], hop.span.state, left, right, now))
+            slot += 1 + self._failures(hop.span.gain)
+        self._ticking[link] = False
+        self._wake(link)
+
+    def _send(self, piece: _Piece) -> None:
+        """To the node that makes its next step or swap."""
+        segments = self._tree.segments
+        segment, done = segments[piece.at], piece.rounds == self._scheme.rounds[piece.at]
+        if done:
+            for end in (piece.left, piece.right):
+                self._lease(piece, end)
+        on_left = done and segment.parent >= 0 and segments[segment.parent].low == segment.low
+        self._at(piece.right.knows if on_left else piece.left.knows, _ARRIVE, 0, piece)
+
+    def _lease(self, piece: _Piece, end: _End) -> None:
+        """An end of the route leases or measures its half once that has made all its steps."""
+        if end.leased >= 0 or 0 < end.side < len(self._free) - 1:
+            return
+        at = self._tree.segments[piece.at].parent
+        while at >= 0 and not self._scheme.rounds[at]:
+            at = self._tree.segments[at].parent
+        if at < 0:
+            end.leased = end.knows
+            if self._tree.requirements.grade == MEASURED:
+                self._store(piece, end, end.knows)
+                self._release(end, end.knows)
+
+    def _arrive(self, piece: _Piece) -> None:
+        segments, queue = self._tree.segments, self._queues[piece.at][piece.rounds]
+        last = piece.oldest + self._cutoff
+        for end in (piece.left, piece.right):
+            last = min(last, end.loaded + self._tree.lifetimes[(end.side + 1) // 2]) if end.held else last
+        parent, done = segments[piece.at].parent, piece.rounds == self._scheme.rounds[piece.at]
+        if done and parent < 0:
+            self._open(piece)
+            return
+        others = self._queues[sum(segments[parent].parts) - piece.at][-1] if done else queue
+        if self._now >= last:
+            self._lose(piece, self._now, self._now)
+        elif not others:
+            queue.append(piece)
+            self._at(last, _EXPIRE, piece.rounds, piece)
+        elif not done:
+            self._purify(piece, others.pop(0))
+        elif segments[parent].parts[0] == piece.at:
+            self._swap(parent, piece, others.pop(0))
+        else:
+            self._swap(parent, others.pop(0), piece)
+
+    def _purify(self, kept: _Piece, spent: _Piece) -> None:
+        segment, noise = self._tree.segments[kept.at], self._tree.noise
+        there = self._now + segment.out
+        for piece in (kept, spent):
+            self._store(piece, piece.left, self._now)
+            self._store(piece, piece.right, there)
+        self._lose(spent, self._now, there)
+        kept.state, chance = purified(kept.state, spent.state, noise[segment.low], noise[segment.high])
+        if self._draws.next() < chance:
+            kept.rounds, kept.left.knows, kept.right.knows = kept.rounds + 1, there + segment.back, there
+            self._send(kept)
+        else:
+            self._lose(kept, there + segment.back, there)
+
+    def _swap(self, parent: int, left: _Piece, right: _Piece) -> None:
+        segments, now = self._tree.segments, self._now
+        relay = self._tree.noise[segments[left.at].high]
+        for piece, end in ((left, left.right), (right, right.left)):
+            self._store(piece, end, now)
+            self._release(end, now)
+        state = left.state.times(right.state).times(relay.swap)
+        joined = _Piece(parent, state, left.left, right.right, min(left.oldest, right.oldest))
+        joined.left.knows = max(joined.left.knows, now + segments[left.at].back)
+        joined.right.knows = max(joined.right.knows, now + segments[right.at].out)
+        if self._draws.next() < relay.swap_success:
+            self._send(joined)
+        else:
+            self._lose(joined, joined.left.knows, joined.right.knows)
+
+    def _open(self, piece: _Piece) -> None:
+        network, requirements, route = self._tree.network, self._tree.requirements, self._tree.segments[-1]
+        left, right, error = piece.left, piece.right, network.clock_error
+        at_first = max(left.knows, right.leased + route.back)
+        # Where there is time, the first end leases only a half whose far lease has come.
+        lifetime = min(self._tree.lifetimes[0], self._tree.lifetimes[-1])
+        has_time = lifetime >= 2 * (route.out + route.back + requirements.hold)
+        heard = (
+            max(max(at_first, right.knows), (at_first if has_time else left.leased) + route.out) + 2 * error
+        )
+        confirmed = heard + max(requirements.confirms)
+        needed = (confirmed if requirements.strict else heard) + requirements.hold + 3 * error
+        last = min(left.loaded, right.loaded) + lifetime - 3 * error
+        opens = confirmed if confirmed + requirements.hold + error < last else heard
+        if requirements.grade == MEASURED or needed < last:
+            self.times.append(opens)
+            self.fidelities.append(self._fidelity(piece, opens))
+            self.lowest.append(self._fidelity(piece, needed))
+        self._lose(piece, opens, opens)
+
+    def _fidelity(self, piece: _Piece, time: int) -> float:
+        self._store(piece, piece.left, time)
+        self._store(piece, piece.right, time)
+        return piece.state.fidelity()
+
+    def _store(self, piece: _Piece, end: _End, until: int) -> None:
+        if end.held:
+            noise = self._tree.noise[(end.side + 1) // 2]
+            piece.state, end.since = (
+                piece.state.times(noise.storage(max(until - end.since, -100 * noise.t2))),
+                until,
+            )
+
+    def _lose(self, piece: _Piece, left: int, right: int) -> None:
+        self._release(piece.left, left)
+        self._release(piece.right, right)
+
+    def _release(self, end: _End, time: int) -> None:
+        if end.held:
+            end.held = False
+            self._at(time, _FREE, end.side)

@@ -1,0 +1,115 @@
+"""Finds the quickest scheme that reaches a fidelity, and makes a route of circuits of it.
+
+The formula only ranks the schemes. A rehearsal decides, and a scheme works if most of its pairs are good enough, since
+the ends drop the others. journal/purification.md has the measurements.
+"""
+
+from math import fsum
+from statistics import median_low
+from typing import Final
+
+from swapchain.formats.scenario_model import micros
+from swapchain.planning.circuits import nesting
+from swapchain.planning.circuits.plan import CircuitSize
+from swapchain.planning.circuits.route import CircuitRoute
+from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
+from swapchain.planning.estimate import Estimate
+from swapchain.planning.network import Network, Path
+from swapchain.planning.orders import ORDERS
+from swapchain.planning.purification.rehearsal import SchemeRehearsal
+from swapchain.planning.purification.schemes import Scheme, Tree, schemes
+from swapchain.planning.timetables.timing import Requirements
+
+_PAIRS: Final = 64  # after which a planner's rehearsal ends
+_EVENTS: Final = 10_000  # or after so many for each link
+_FEWEST: Final = 8  # pairs, without which a rehearsal shows nothing
+_QUICKEST: Final = 4  # schemes that are rehearsed for their rates
+_CLEANEST: Final = 2  # and for their fidelities
+_ENOUGH: Final = 0.9  # of a scheme's pairs. If so many are good, no slower scheme is tried
+_LONGER: Final = 8  # times, for `estimate`
+
+
+class Trial:
+    """What a rehearsal of a scheme gave, with these memories."""
+
+    def __init__(self, scheme: Scheme, memories: list[int], length: int = 1) -> None:
+        tree, cutoff = scheme.tree, scheme.tree.network.scenario.protocol.cutoff_ms
+        rehearsal = SchemeRehearsal(scheme, memories, FOREVER if cutoff is None else micros(cutoff))
+        rehearsal.play(length * _PAIRS, length * _EVENTS * len(tree.hops))
+        times, least = rehearsal.times or [0], tree.requirements.min_fidelity
+        good = [rehearsal.fidelities[i] for i, lowest in enumerate(rehearsal.lowest) if lowest > least]
+        self.scheme: Final = scheme
+        self.memories: Final = memories
+        self.reaches: Final[float] = median_low(rehearsal.lowest) if len(times) >= _FEWEST else 0.0
+        self.works: Final = self.reaches > max(least, 0.0)
+        self.share: Final = len(good) / len(times)
+        self.rate: Final = len(good) / max(max(times) - scheme.latency, 1)
+        self.fidelity: Final = fsum(good) / max(len(good), 1)
+        self.first_pair: Final = min(times)
+
+
+class PurifiedRoute(CircuitRoute):
+    """It has two sizes. The smaller has one memory more than each half has rounds, if that keeps the fidelity."""
+
+    def __init__(self, trial: Trial) -> None:
+        scheme, tree = trial.scheme, trial.scheme.tree
+        super().__init__(tree.network, tree.path, tree.requirements)
+        lean = Trial(scheme, scheme.fewest)
+        self.scheme: Final = scheme
+        self.usual = _size(trial)
+        self._lean: Final = _size(lean) if lean.share >= _ENOUGH * trial.share and lean.works else self.usual
+        self.timing, self.fidelity, self.works, self._rehearsed = (
+            self.usual.timing,
+            trial.fidelity,
+            True,
+            True,
+        )
+
+    def estimate(self) -> Estimate:
+        trial = Trial(self.scheme, self.usual.memories, _LONGER)
+        return Estimate(trial.rate, trial.fidelity)
+
+    def _size_for(self, pairs: int, fair: float) -> CircuitSize:
+        return self._lean if fair < 1 else self.usual
+
+
+def _size(trial: Trial) -> CircuitSize:
+    scheme, tree = trial.scheme, trial.scheme.tree
+    timing = CircuitTiming(tree.network, tree.requirements, tree.hops, tree.nest)
+    timing.purify(scheme.stages(), scheme.used, scheme.latency, trial.first_pair)
+    return CircuitSize(timing, trial.memories, trial.rate / CircuitSize(timing, trial.memories).rate)
+
+
+def may_purify(network: Network) -> bool:
+    """Only circuits can, and a researcher's own order makes timetables."""
+    protocol = network.scenario.protocol
+    has_circuits = (
+        network.greedy or protocol.order in ORDERS or protocol.policy or protocol.cutoff_ms is not None
+    )
+    return protocol.purify == "auto" and protocol.scheduler != "calendar" and bool(has_circuits)
+
+
+def purified_route(
+    network: Network, paths: list[Path], requirements: Requirements
+) -> tuple[PurifiedRoute | None, float]:
+    """The route or, if there is none, the highest `min_fidelity` for which there would be one."""
+    protocol, found = network.scenario.protocol, list[Scheme]()
+    # A relay that waits for a segment to reach an end would wait for ever behind one that waits to purify.
+    between = not protocol.policy and protocol.order != "sequential"
+    for path in paths:
+        nest = nesting.doubling(list(range(len(path))))[0]
+        found += schemes(Tree(network, path, requirements, nest), between)
+    front: list[Scheme] = []  # each is slower and better than the last
+    for scheme in sorted(found, key=lambda scheme: scheme.gap):
+        if not front or scheme.state.fidelity() > front[-1].state.fidelity():
+            front.append(scheme)
+    hopeful = [scheme for scheme in front if scheme.hope > requirements.min_fidelity]
+    likely = len([scheme for scheme in hopeful if scheme.state.fidelity() <= requirements.min_fidelity])
+    trials: list[Trial] = []
+    for scheme in dict.fromkeys(hopeful[max(likely - 1, 0) :][:_QUICKEST] + front[-_CLEANEST:]):
+        trials.append(Trial(scheme, scheme.memories()))
+        if trials[-1].works and trials[-1].share >= _ENOUGH:
+            break
+    if working := [trial for trial in trials if trial.works]:
+        return PurifiedRoute(max(working, key=lambda trial: trial.rate)), 0.0
+    return None, max([trial.reaches for trial in trials], default=0.0)

@@ -1,0 +1,237 @@
+"""The ways to purify along one route, with a formula's rough idea of what each gives.
+
+A *scheme* says how many rounds each segment of a nesting tree gets. A round spends one segment on another that has
+had as many rounds, so n rounds take 2^n segments and more, and n + 1 memories at each of the two nodes.
+Link i has the halves 2i, at its left node, and 2i + 1.
+"""
+
+from itertools import accumulate
+from math import ceil, fsum
+from typing import Final, TypeVar
+
+from swapchain.formats.entries import MEASURED
+from swapchain.noise import PairState, purified
+from swapchain.planning.circuits.nesting import Nest
+from swapchain.planning.network import Network, Path
+from swapchain.planning.timetables.timing import Requirements
+from swapchain.planning.tries import circuit_hop
+
+_T = TypeVar("_T")
+
+_MOST_ROUNDS: Final = 6  # of all levels together, which take 64 link pairs on each link, and more
+_WAIT: Final = (
+    1.5  # each half waits for a partner for so many of the gaps between its like, if no memory ever waited
+)
+_HEADROOM: Final = 2.0  # times the memories that a half would need if it never waited
+_MOST_MEMORIES: Final = 1024  # for one half, as in any circuit
+
+
+class TreeSegment:
+    """One of a nesting tree. Its `parts` are two earlier ones, or none."""
+
+    def __init__(self, low: int, high: int, parts: list[int], level: int, out: int, back: int) -> None:
+        self.low: Final = low
+        self.high: Final = high
+        self.parts: Final = parts
+        self.level: Final = level
+        self.out: Final = out  # a message's delay along it
+        self.back: Final = back
+        self.parent = -1
+
+
+class Tree:
+    """A route with a nesting tree that joins two segments at a time. The whole route is its last segment."""
+
+    def __init__(self, network: Network, path: Path, requirements: Requirements, nest: Nest) -> None:
+        self.network: Final = network
+        self.path: Final = path
+        self.requirements: Final = requirements
+        self.nest: Final = nest
+        self.hops: Final = [circuit_hop(network, span) for span in network.along(path)]
+        self.noise: Final = [network.noise[node] for node in path]
+        self.lifetimes: Final = [network.lifetimes[node] for node in path]
+        self.segments: Final[list[TreeSegment]] = []
+        self._out: Final = [0, *accumulate([hop.forward for hop in self.hops])]
+        self._back: Final = [0, *accumulate([hop.backward for hop in self.hops])]
+        self._add(nest)
+
+    def _add(self, nest: Nest) -> int:
+        parts, low, high = [self._add(part) for part in nest.parts], nest.low, nest.high
+        level = max([self.segments[part].level + 1 for part in parts], default=0)
+        for part in parts:
+            self.segments[part].parent = len(self.segments)
+        out, back = self._out[high] - self._out[low], self._back[high] - self._back[low]
+        self.segments.append(TreeSegment(low, high, parts, level, out, back))
+        return len(self.segments) - 1
+
+    def stored(self, segment: TreeSegment, state: PairState, left: float, right: float) -> PairState:
+        return state.times(self.noise[segment.low].storage(left)).times(
+            self.noise[segment.high].storage(right)
+        )
+
+    def made(self, segment: TreeSegment, states: list[PairState], wait: float) -> PairState:
+        """Once both its nodes know of it. `states` are those of the earlier segments."""
+        if not segment.parts:
+            hop = self.hops[segment.low]
+            return self.stored(segment, hop.span.state, hop.left, hop.right)
+        left, right = segment.parts
+        relay = self.noise[self.segments[left].high]
+        state = states[left].times(states[right]).times(relay.swap).times(relay.storage(2 * wait))
+        return self.stored(segment, state, wait + self.segments[left].back, wait + self.segments[right].out)
+
+    def after_round(self, segment: TreeSegment, state: PairState, wait: float) -> tuple[PairState, float]:
+        state = self.stored(segment, state, wait, wait + segment.out)
+        state, chance = purified(state, state, self.noise[segment.low], self.noise[segment.high])
+        return self.stored(segment, state, segment.out + segment.back, 0), chance
+
+    def time_to_make(self, segment: TreeSegment, times: list[int]) -> int:
+        if not segment.parts:
+            return max(self.hops[segment.low].left, self.hops[segment.low].right)
+        left, right = segment.parts
+        return max(times[left], times[right]) + max(self.segments[left].back, self.segments[right].out)
+
+
+class Scheme:
+    """`rounds` are by segment. Times are microseconds."""
+
+    def __init__(self, tree: Tree, rounds: list[int], latency: int) -> None:
+        self.tree: Final = tree
+        self.rounds: Final = rounds
+        self.latency: Final = (
+            latency  # from the first load until both ends know of the last step, if nothing waits
+        )
+        self.fewest: Final = [1] * (2 * len(tree.hops))  # memories, for each half
+        for i, segment in enumerate(tree.segments):
+            self.fewest[2 * segment.low] += rounds[i]
+            self.fewest[2 * segment.high - 1] += rounds[i]
+        self.used: Final = [1.0] * len(tree.hops)  # of each link's pairs, for one pair between the ends
+        self.chances: Final[list[list[float]]] = [[] for _ in rounds]  # that each round works
+        self._counts: Final[list[list[float]]] = [
+            [] for _ in rounds
+        ]  # for one pair: before each round, and after all
+        self._times: Final = [0.0] * len(self.fewest)  # the memory time that one pair takes of each half
+        self.gap = 0.0  # between two pairs
+        self.hope: Final = self._state().fidelity()  # if nothing waits
+        self._count()
+        self.gap = max([fsum(_at(self._times, place)) / self._size(place) for place in range(len(tree.path))])
+        self.state: Final = self._state()
+
+    def fits(self) -> bool:
+        return all(
+            [sum(_at(self.fewest, place)) <= self._size(place) for place in range(len(self.tree.path))]
+        )
+
+    def stages(self) -> tuple[tuple[int, int, int], ...]:
+        """The two places and the rounds of each segment that has any, shorter ones first."""
+        found = [
+            (each.low, each.high, self.rounds[i])
+            for i, each in enumerate(self.tree.segments)
+            if self.rounds[i]
+        ]
+        return tuple(sorted(found, key=lambda stage: (stage[1] - stage[0], stage[0])))
+
+    def memories(self) -> list[int]:
+        """For each half. More than the slowest node can keep busy would only make segments wait, and decay."""
+        memories: list[int] = []
+        for place in range(len(self.tree.path)):
+            fewest = _at(self.fewest, place)
+            more = [ceil(_HEADROOM * time / self.gap) for time in _at(self._times, place)]
+            if (spare := self._size(place) - sum(fewest)) < sum(more):
+                first = round(spare * more[0] / sum(more))
+                more = [first, spare - first]
+            memories += [min(least + more[i], _MOST_MEMORIES) for i, least in enumerate(fewest)]
+        return memories
+
+    def _size(self, place: int) -> int:
+        return self.tree.network.memories[self.tree.path[place]]
+
+    def _state(self) -> PairState:
+        """Nothing waits until there is a `gap`."""
+        tree, states = self.tree, list[PairState]()
+        for i, segment in enumerate(tree.segments):
+            waits = [_WAIT * self.gap / count for count in self._counts[i]] or [0.0] * (self.rounds[i] + 1)
+            state = tree.made(segment, states, waits[0])
+            self.chances[i] = []
+            for done in range(self.rounds[i]):
+                state, chance = tree.after_round(segment, state, waits[done])
+                self.chances[i].append(chance)
+            states.append(state)
+        return states[-1]
+
+    def _count(self) -> None:
+        tree, times = self.tree, self._times
+        wanted = [1.0] * len(self.rounds)
+        for i in range(len(self.rounds) - 1, -1, -1):
+            segment, counts = tree.segments[i], [wanted[i]]
+            for chance in self.chances[i][::-1]:
+                counts.insert(0, 2 * counts[0] / max(chance, 1e-3))
+            self._counts[i] = counts
+            if segment.parts:
+                left, right = segment.parts
+                swaps = counts[0] / max(tree.noise[tree.segments[left].high].swap_success, 1e-12)
+                wanted[left] = wanted[right] = swaps
+                making = swaps * max(tree.segments[left].back, tree.segments[right].out)
+            else:
+                hop = tree.hops[segment.low]
+                self.used[segment.low] = counts[0]
+                making = counts[0] * hop.period / max(hop.chance, 1e-15)
+            for half in (2 * segment.low, 2 * segment.high - 1):
+                times[half] += making + fsum(counts[:-1]) * (segment.out + segment.back) / 2
+        if tree.requirements.grade != MEASURED:
+            for half in (0, -1):
+                times[half] += tree.segments[-1].out + tree.segments[-1].back + tree.requirements.hold
+
+
+def _at(by_half: list[_T], place: int) -> list[_T]:
+    return by_half[max(2 * place - 1, 0) : 2 * place + 1]
+
+
+def schemes(tree: Tree, between: bool) -> list[Scheme]:
+    """All that fit the memories. Without `between`, only links and the whole route are purified."""
+    count = len(tree.segments)
+    found = _from_level(
+        tree, 0, between, [0] * count, [PairState(1.0, 1.0, 1.0)] * count, [0] * count, _MOST_ROUNDS
+    )
+    return [scheme for scheme in found if any(scheme.rounds) and scheme.fits()]
+
+
+def _from_level(
+    tree: Tree,
+    level: int,
+    between: bool,
+    rounds: list[int],
+    states: list[PairState],
+    times: list[int],
+    most: int,
+) -> list[Scheme]:
+    """A level's worst segment gets any rounds that gain something, and the others what makes them as good."""
+    top = tree.segments[-1].level
+    if level > top:
+        return [Scheme(tree, rounds, times[-1])]
+    here = [i for i, segment in enumerate(tree.segments) if segment.level == level]
+    ladders = [[tree.made(tree.segments[i], states, 0.0)] for i in here]
+    found, reached = list[Scheme](), -1.0
+    for extra in range(most + 1 if between or level in (0, top) else 1):
+        for at, i in enumerate(here if extra else []):
+            ladders[at].append(tree.after_round(tree.segments[i], ladders[at][-1], 0.0)[0])
+        fidelities = [[state.fidelity() for state in ladder] for ladder in ladders]
+        aim = min([max(ladder) for ladder in fidelities])
+        if aim <= reached:
+            continue
+        reached, rounds, states, times = aim, rounds.copy(), states.copy(), times.copy()
+        for at, i in enumerate(here):
+            segment = tree.segments[i]
+            rounds[i] = [fidelity >= aim for fidelity in fidelities[at]].index(True)
+            states[i] = ladders[at][rounds[i]]
+            times[i] = tree.time_to_make(segment, times) + rounds[i] * (segment.out + segment.back)
+        if any([_fades(tree, i, rounds[i], times[i]) for i in here]):
+            break
+        found += _from_level(tree, level + 1, between, rounds, states, times, most - extra)
+    return found
+
+
+def _fades(tree: Tree, i: int, rounds: int, time: int) -> bool:
+    """Whether a segment that takes so long is too late. The ends of a `measure` pair do not wait for the last swap."""
+    segment = tree.segments[i]
+    waits = tree.requirements.grade != MEASURED or segment.parent >= 0 or rounds > 0
+    return waits and time > max(tree.lifetimes[segment.low], tree.lifetimes[segment.high])
