@@ -17,10 +17,13 @@ terms, also after restarts and wipes. After a crash the client resumes from its 
 
 | Share | Faults |
 |---|---|
-| 15% | None, and no loss. |
-| 10% | Leases are long, and a site is cut off just as its pairs are being committed. |
+| 10% | None, and no loss. |
+| 6% | None either. Circuits cross three relays or more, and memories only just last. |
+| 6% | None either. Links need several rounds, and each request is cancelled while its first pair is under way. |
+| 6% | Late ledger updates, as below, with no loss and no link repair. |
+| 12% | Leases are long, and a site is cut off, in one direction or both, just as its pairs are being committed. |
 | 8% | Leases are long, and a site restarts at once while its peers hold its pairs. One of them may not answer. |
-| 67% | Up to 20 [faults](../docs/scenarios.md#faults) of any kind, of which some wait for [a bad moment](../docs/faults.md#crashing-at-a-bad-moment) or strike just as the last one ends. Disks may be full for a while. |
+| 52% | Up to 20 [faults](../docs/scenarios.md#faults) of any kind, of which some wait for [a bad moment](../docs/faults.md#crashing-at-a-bad-moment) or strike just as the last one ends. Disks may be full for a while. |
 
 The last kind may also have these sequences, which chance alone would hardly ever make.
 
@@ -59,6 +62,22 @@ Every fault is undone. After a calm, *probes* ask for one more pair between the 
 
 A ledger counts as *lost* only if one site lost its disk before the other, having lost its own, had answered its client
 about that ledger again. Only then are its keys, events and verdicts not judged. Its probes still are.
+
+## How often a planted bug is found
+
+A bug that one case in 400 finds is lost by the next change to the draws, and its test takes minutes. Five were like that. Each needed a
+moment that no kind of case aimed at, or missed it for a plain reason.
+
+| Planted bug | Why it was rare | Found now, by the kind that aims at it |
+|---|---|---|
+| An end never falls back | Its confirm must be lost one way only, and for the whole lease. A scenario's `confirmed` is strict, so it also needs `auto`. | 11 of 40 |
+| An end never asks | The check allows two round trips across the whole network, which a large one does not leave within a lease. | 9 of 40 |
+| An update to an earlier incarnation is taken in | The ledger must grow between the two deaths, and link repair must not resend the held update. | 12 of 20 |
+| A lease on the herald outlives its round | A cancel must fall between two rounds of one link. | 17 of 30 |
+| A relay forwards only some results | With time to spare, a query repairs it. None of 50 cases with no fault found it. | 21 of 30 |
+
+That is 2.7 to 4.2% of all cases for each, so 400 miss one less than once in 50,000 times. The slowest of these tests took 300 s before, and takes under a
+minute. Trying the known seed first would have been quicker still, but is a hint, and would have left the explorer as blind as it was.
 
 ## Shrinking and replaying
 

@@ -25,28 +25,27 @@ def with_long_leases(rng: Random, scenario: Scenario) -> Scenario:
             scenario.hardware, fade_ms=fade, fade_spread_ms=0, clock_error_ms=round_ms(fade / 500)
         ),
         channel=replace(scenario.channel, loss=0.0),
-        protocol=replace(scenario.protocol, commit=rng.choice(("leased", "confirmed"))),
+        protocol=replace(scenario.protocol, commit=rng.choice(("leased", "confirmed", "auto", "auto"))),
     )
 
 
 def draw_lost_commits(rng: Random, scenario: Scenario) -> tuple[tuple[Fault, ...], list[ClientStep]]:
-    """Requests, each with a cut that starts while its first pairs are made, and ends early or late in their leases."""
+    """Requests, each with a cut that starts while its first pairs are made, and ends in their leases or after."""
     planner, hardware = Planner(Network(scenario)), scenario.hardware
     base_timeout = planner.network.base_timeout / 1000
-    hold, gap = (
-        round_ms(min(hardware.fade_ms / 2, 2 * base_timeout)),
-        2 * hardware.fade_ms + 10 * (base_timeout + hardware.disk_ms),
-    )
+    longest_hold = min(hardware.fade_ms / 2, 2 * base_timeout)
+    gap = 2 * hardware.fade_ms + 10 * (base_timeout + hardware.disk_ms)
     faults, steps = [], []
-    for number in range(12):
+    for number in range(20):
         at = round_ms(gap * number)  # by then, links that the last cut took down are in use again
+        hold = round_ms(longest_hold * rng.choice((0.1, 1)))
         ask = replace(draw_ask(rng, scenario), kind="keep", pairs=4, deadline_ms=round_ms(gap), hold_ms=hold)
         ask = replace(ask, min_fidelity=0)
         steps.append(ClientStep(at, scenario.nodes[ask.src].name, submit(scenario, ask, f"k{number}")))
         if times := first_pair(planner, ask):
             lead, opens = times
             cut = at + hardware.disk_ms + (lead + opens * rng.uniform(0.3, 1.2)) / 1000
-            lasts = rng.choice((opens / 1000, hardware.fade_ms * rng.uniform(0.5, 0.9)))
-            site = rng.choice((ask.src, ask.dst))
-            faults.append(Fault(round(cut, 3), "partition", (site,), for_ms=round_ms(lasts)))
+            lasts = rng.choice((opens / 1000, hardware.fade_ms * rng.uniform(0.5, 1.5)))
+            site, one_way = rng.choice((ask.src, ask.dst)), rng.random() < 0.5
+            faults.append(Fault(round(cut, 3), "partition", (site,), for_ms=round_ms(lasts), one_way=one_way))
     return tuple(faults), steps

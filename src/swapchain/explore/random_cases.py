@@ -4,30 +4,64 @@ Every fault is undone. After that period, *probes* ask for one pair between the 
 Their deadlines are all but endless. Where a policy or a cut-off may allow no pair, they are short and need only end.
 """
 
+from collections.abc import Callable
 from random import Random
-from typing import Final
+from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
 from swapchain.client_protocol.messages import Submit
 from swapchain.explore.case import Case, ClientStep, Script
+from swapchain.explore.early_cancels import draw_early_cancels, with_many_rounds
 from swapchain.explore.held_pairs import draw_held_pairs
+from swapchain.explore.late_updates import draw_late_updates, with_late_messages
 from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
 from swapchain.explore.random_circuits import may_give_no_pair, with_circuits
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
 from swapchain.explore.random_hardware import with_real_hardware
-from swapchain.explore.random_networks import draw_load, draw_network, round_ms, time_scale, usually
+from swapchain.explore.random_networks import (
+    draw_load,
+    draw_network,
+    draw_small_network,
+    round_ms,
+    time_scale,
+    usually,
+)
 from swapchain.explore.random_purification import Purification
+from swapchain.explore.tight_circuits import draw_far_requests, draw_long_network, with_tight_circuits
 from swapchain.formats.scenario_model import Fault, Scenario
 from swapchain.scenario.load import with_overrides
 
+
+class _Aim(NamedTuple):
+    """A kind of case that is built around one rare moment."""
+
+    network: Callable[[Random], Scenario]
+    prepare: Callable[[Random, Scenario], Scenario]
+    draw: Callable[[Random, Scenario], tuple[tuple[Fault, ...], list[ClientStep]]]
+
+
+_AIMED: Final = {
+    "held pairs": _Aim(
+        draw_network,
+        lambda rng, base: replace(with_long_leases(rng, base), channel=base.channel),
+        draw_held_pairs,
+    ),
+    "lost commits": _Aim(draw_small_network, with_long_leases, draw_lost_commits),
+    "late updates": _Aim(draw_small_network, with_late_messages, draw_late_updates),
+    "early cancels": _Aim(draw_small_network, with_many_rounds, draw_early_cancels),
+    "tight circuits": _Aim(draw_long_network, with_tight_circuits, draw_far_requests),
+}
 # With their shares of the cases.
 _KINDS: Final = {
-    "mixed faults": 0.67,
+    "mixed faults": 0.52,
+    "no fault": 0.1,
     "held pairs": 0.08,
-    "no fault": 0.15,
-    "lost commits": 0.1,
+    "lost commits": 0.12,
+    "late updates": 0.06,
+    "early cancels": 0.06,
+    "tight circuits": 0.06,
 }
 # In units of the scenario's `time_scale`.
 _RECOVERY: Final = 30
@@ -41,17 +75,16 @@ def recovery_ms(scenario: Scenario) -> float:
 
 def draw_case(seed: int) -> Case:
     rng = Random(seed)
-    base, (kind,) = draw_network(rng), rng.choices(list(_KINDS), list(_KINDS.values()))
+    (kind,) = rng.choices(list(_KINDS), list(_KINDS.values()))
+    base = _AIMED[kind].network(rng) if kind in _AIMED else draw_network(rng)
     purification = Purification(seed)
     base = purification.network(with_circuits(Random(f"circuits {seed}"), base))
     if kind == "no fault":
         # The two ends of a `leased` pair open it at different times, so a cancel can fall between.
         protocol = usually(rng, base.protocol, replace(base.protocol, commit="leased"), share=0.5)
         base = replace(base, channel=replace(base.channel, loss=0.0), protocol=protocol)
-    elif kind == "lost commits":
-        base = with_long_leases(rng, base)
-    elif kind == "held pairs":
-        base = replace(with_long_leases(rng, base), channel=base.channel)
+    elif kind in _AIMED:
+        base = _AIMED[kind].prepare(rng, base)
     base = with_real_hardware(Random(f"hardware {seed}"), base)
     duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
     demand, arrivals = draw_load(rng, base, duration)
@@ -59,10 +92,8 @@ def draw_case(seed: int) -> Case:
     faults: tuple[Fault, ...] = ()
     steps: list[ClientStep] = []
     script = Script()
-    if kind == "lost commits":
-        faults, steps = draw_lost_commits(rng, base)
-    elif kind == "held pairs":
-        faults, steps = draw_held_pairs(rng, base)
+    if kind in _AIMED:
+        faults, steps = _AIMED[kind].draw(rng, base)
     elif kind == "mixed faults":
         mix = FaultMix(rng, base, duration, [row.ask for row in demand])
         faults, script = mix.faults(), Script(full_disks=mix.full_disks())

@@ -6,10 +6,9 @@ from typing import get_args
 from msgspec.structs import replace
 
 from swapchain.explore.case import FullDisk
+from swapchain.explore.late_updates import late_update
 from swapchain.explore.random_networks import round_ms, time_scale, usually
 from swapchain.formats.scenario_model import Action, Ask, Fault, Moment, Scenario
-from swapchain.planning.network import Network
-from swapchain.planning.routes.router import Router
 
 
 class FaultMix:
@@ -97,28 +96,9 @@ class FaultMix:
         ]
 
     def _late_updates(self) -> list[Fault]:
-        """A peer's first answer to a restarted site is held up, and reaches a later incarnation with an older disk."""
-        rng, unit, ask = self._rng, self._unit, self._rng.choice(self._asks)
+        rng, ask = self._rng, self._rng.choice(self._asks)
         site, peer = rng.sample((ask.src, ask.dst), 2)
-        network = Network(self._scenario)
-        router = Router(network)
-        there, back = router.fastest(site, peer), router.fastest(peer, site)
-        if len(back) < 3:  # what is on its last link dies with the site
-            return []
-        killed, down = round_ms(rng.uniform(0, self._duration / 2)), round_ms(unit / 20)
-        delays = [span.out / 1000 for span in network.along(there)]
-        answered = round(killed + down + sum(delays), 3)
-        lasts, held = (
-            round_ms(len(delays) * network.jitter / 1000 + 0.002),
-            round_ms(unit * rng.uniform(3, 8)),
-        )
-        again = answered + held - unit / 2
-        return [
-            Fault(killed, "kill", (site,), for_ms=down),
-            Fault(answered, "slow", links=((peer, back[1]),), for_ms=lasts, by_ms=held),
-            Fault(round_ms(again), "rollback", (site,), for_ms=down, to_ms=rng.choice((0, killed, killed))),
-            Fault(round_ms(again), "partition", (site,), for_ms=round_ms(2 * unit), one_way=True),
-        ]
+        return late_update(rng, self._scenario, site, peer, round_ms(rng.uniform(0, self._duration / 2)))
 
     def _divergent_suffix(self) -> list[Fault]:
         """A site writes what no peer hears, and is wiped. Later that old disk comes back, with its divergent suffix."""

@@ -63,6 +63,16 @@ def draw_network(rng: Random) -> Scenario:
     return Scenario(nodes, links, hardware=hardware, channel=channel, protocol=protocol)
 
 
+def draw_small_network(rng: Random) -> Scenario:
+    """A message can cross it many times within the longest lease."""
+    while True:
+        scenario = draw_network(rng)
+        jitter = scenario.channel.jitter_ms
+        crossing = sum(k.delay_ab_ms + k.delay_ba_ms + 2 * jitter for k in scenario.links)
+        if 3 <= len(scenario.nodes) <= 7 and crossing + scenario.hardware.disk_ms <= 20:
+            return scenario
+
+
 def _hardware(rng: Random, scale: float) -> Hardware:
     fade = scale * usually(rng, 50, 8, 20, 200, 2000)
     return Hardware(
