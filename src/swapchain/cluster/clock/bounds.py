@@ -18,7 +18,7 @@ from typing import Final
 from librt.vecs import append, vec
 from mypy_extensions import i64
 
-from swapchain.cluster import _native
+from swapchain.cluster._native import fence, keep_order
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cores import usable_cores
@@ -26,7 +26,6 @@ from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
 from swapchain.runtime.faults import shortest_death
 
-_fence: Final = _native.fence
 _queue: Final = _dispatch.queue
 _sleep: Final = _dispatch.sleep
 
@@ -153,7 +152,7 @@ class Bounds:
         cells[row + _NEXT] = cells[slot + _BOUND]  # whatever it learns now is due no sooner
         self.go_on(place)
         safe = cells[slot + _SAFE] = min(self._until(slot) - 1, cells[self._head + _LIMIT])
-        _fence()
+        fence()
         return safe
 
     def take_arrivals(self, place: i64) -> bool:
@@ -162,7 +161,7 @@ class Bounds:
         if not cells[row + _ARRIVALS]:
             return False
         cells[row + _ARRIVALS] = 0
-        _fence()
+        fence()
         mailbox, end = self._mailbox(slot, 0), self._outlet(slot, 0)
         while mailbox < end:
             cells[mailbox + _TAKEN] = cells[mailbox + _SENT]
@@ -177,20 +176,20 @@ class Bounds:
     def end_turn(self, place: i64, next_due: i64) -> None:
         """The node has sent all that it had to, and will `sleep`."""
         cells, row = self._cells, self._rows + _ROW * place
-        _fence()
+        keep_order()
         cells[row + _NEXT] = next_due
         cells[row + _AWAKE] = 0
-        _fence()
+        fence()
         if not self._spread(place):
             self._search(place + 1)
 
     def stand_still(self, place: i64, now: i64) -> None:
         """The node waits for something else in the middle of its turn, until it says `go_on`."""
         cells, row = self._cells, self._rows + _ROW * place
-        _fence()
+        fence()
         cells[row + _NEXT] = now
         cells[row + _AWAKE] = _STILL
-        _fence()
+        fence()
         if not self._visit(self._raise(place, now, vec[i64]())):
             self._search(place + 1)
         _dispatch.release()
@@ -198,7 +197,7 @@ class Bounds:
     def go_on(self, place: i64) -> None:
         cells = self._cells
         cells[self._rows + _ROW * place + _AWAKE] = 1
-        _fence()
+        fence()
         if cells[self._head + _SEARCHER]:
             cells[self._head + _SEARCHER] = 0
 
@@ -222,9 +221,9 @@ class Bounds:
     def set_limit(self, limit: i64) -> None:
         cells = self._cells
         cells[self._head + _HIGHEST] = max(limit, cells[self._head + _HIGHEST])
-        _fence()
+        fence()
         cells[self._head + _LIMIT] = limit
-        _fence()
+        fence()
         if not self._search(_HOST):
             for place in range(self.bridge):
                 row = self._rows + _ROW * place
@@ -265,7 +264,7 @@ class Bounds:
         """Wait no longer for these nodes. One may have been about to wake another."""
         for place in places:
             self._cells[self._rows + _ROW * place + _FROM] = NEVER
-        _fence()
+        fence()
         for place in [*self.awake(), int(self.bridge)]:
             self.wake(place)
         for place in places:
@@ -275,9 +274,9 @@ class Bounds:
         """A node goes on from this time, which lies beyond the limit. The others wait for it from then on."""
         cells, row = self._cells, self._rows + _ROW * place
         cells[row + _NEXT], cells[row + _AWAKE], cells[row + _ARRIVALS] = 0, 1, 1
-        _fence()
+        fence()
         cells[row + _FROM] = time
-        _fence()
+        fence()
         self.wake(place)
 
     def awake(self) -> list[int]:
@@ -292,11 +291,11 @@ class Bounds:
         Whoever raises one of these later wakes the bridge, unless it says `rest_bridge`.
         """
         self._cells[self._rows + _ROW * self.bridge + _AWAKE] = 0
-        _fence()
+        fence()
         first = self._slots[self.bridge] + _UNTIL
         for link in range(i64(len(untils))):
             untils[link] = self._cells[first + link]
-        _fence()
+        fence()
 
     def rest_bridge(self) -> None:
         """It will look again soon by itself, and is woken only if the nodes run out of work."""
@@ -315,7 +314,7 @@ class Bounds:
     def set_entering(self, link: int, until: i64) -> i64:
         """Returns the place of the link's node, for `pass_on`."""
         place, number = self._entering[link]
-        _fence()
+        fence()
         self._cells[self._slots[place] + _UNTIL + number] = until
         return place
 
@@ -333,7 +332,7 @@ class Bounds:
         return self._own_earliest if self._search(_BRIDGE) else i64(-1)
 
     def pass_on(self, places: vec[i64]) -> None:
-        _fence()
+        fence()
         if len(places) and not self._visit(places):
             self._search(_BRIDGE)
 
@@ -379,7 +378,7 @@ class Bounds:
         """Wake a sleeping node if it has enough work. Returns a bound for it, and whether it was woken."""
         slot = self._slots[place]
         until = self._until(slot)
-        _fence()
+        keep_order()
         first, safe = self._first(place), min(until - 1, limit)
         ready = first <= safe and (until - first >= self._cells[slot + _ENOUGH] or safe == limit)
         if ready:
@@ -406,7 +405,7 @@ class Bounds:
                 cells[cell] = until
                 places = append(places, cells[outlet + _FAR_PLACE])
             outlet += _OUTLET
-        _fence()
+        fence()
         return places
 
     def _search(self, searcher: i64) -> bool:
@@ -415,7 +414,7 @@ class Bounds:
         if self.any_awake():
             return False
         cells[head + _SEARCHER] = searcher
-        _fence()
+        fence()
         limit = cells[head + _LIMIT]
         if self.any_awake():
             return False
@@ -423,7 +422,7 @@ class Bounds:
         own = limit
         for place, number in self._entering:
             earliest = min(earliest, cells[self._slots[place] + _UNTIL + number])
-        _fence()
+        fence()
         due = vec[i64]()
         for other in range(self.bridge):
             row = self._rows + _ROW * other
@@ -433,7 +432,7 @@ class Bounds:
             earliest, own = min(earliest, first), min(own, first)
             if first <= limit and first < earliest + self._longest and not cells[row + _AWAKE]:
                 due = append(due, other)
-        _fence()
+        fence()
         if cells[head + _SEARCHER] != searcher:
             return False
         floor, self._own_earliest = min(earliest, limit), own
@@ -447,7 +446,7 @@ class Bounds:
                 cells[self._rows + _ROW * other + _AWAKE] = 1
                 _queue(other, first)
                 stalled = False
-        _fence()
+        fence()
         resting = cells[self._rows + _ROW * self.bridge + _AWAKE] != 0
         if (stalled and searcher != _BRIDGE and len(self._entering) > 0) if resting else raised:
             self.wake(self.bridge)
@@ -482,7 +481,7 @@ class Bounds:
         if sent == cells[mailbox + _TAKEN] or first_due < cells[mailbox + _FIRST_DUE]:
             cells[mailbox + _FIRST_DUE] = first_due
         cells[mailbox + _SENT] = sent + 1
-        _fence()
+        keep_order()
         cells[self._rows + _ROW * place + _ARRIVALS] = 1
 
     def _first(self, place: i64) -> i64:
@@ -495,7 +494,7 @@ class Bounds:
                 if cells[mailbox + _SENT] != cells[mailbox + _TAKEN]:
                     first = min(first, cells[mailbox + _FIRST_DUE])
                 mailbox += _MAILBOX
-        _fence()
+        keep_order()
         return max(min(first, cells[row + _NEXT]), cells[row + _FROM])
 
     def _until(self, slot: i64) -> i64:
