@@ -114,26 +114,6 @@ def allow_vec_of_objects():
     load_address_op("builtins.object", object_rprimitive, "PyBaseObject_Type")
 
 
-def inline_fences():
-    """A turn has about twenty, and a call through Python costs far more than most of them do."""
-    from mypyc.ir.ops import ERR_NEVER
-    from mypyc.ir.rtypes import none_rprimitive
-    from mypyc.primitives.registry import function_op
-
-    for name in ("fence", "keep_order"):  # mypyc_tuning.h has them
-        function_op(f"swapchain.cluster._native.{name}", [], none_rprimitive, f"swapchain_{name}", ERR_NEVER)
-
-
-def mark_hot_functions(sources):
-    """The linker then puts them side by side, so that a turn touches fewer pages. An outdated name does no harm."""
-    hot = set((PACKAGE / "hot_functions.txt").read_text().split())
-    definition = re.compile(r"^(?:\w[\w *]*[ *])?(\w+)\(.*\)\s\{$", re.MULTILINE)
-    for file in map(Path, sources):
-        file.write_text(
-            definition.sub(lambda d: "__attribute__((hot)) " * (d[1] in hot) + d[0], file.read_text())
-        )
-
-
 def from_source(name):
     compiled = Path(find_spec(name).origin)
     spec = spec_from_file_location(name, compiled.with_name(f"{name.rpartition('.')[2]}.py"))
@@ -147,11 +127,9 @@ def extensions():
     if os.environ.get("SWAPCHAIN_PURE") == "1":
         return []
     allow_vec_of_objects()
-    inline_fences()
     modules = mypycify_for_checkpoints(files, opt_level="2", debug_level="0", group_name="swapchain.hot")
-    mark_hot_functions(modules[0].sources)
     # Hidden symbols can be inlined, and link-time optimisation builds on all cores.
-    options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "mypyc_tuning.h")]
+    options = ["-fvisibility=hidden", "-flto=auto", "-fno-plt", "-include", str(PACKAGE / "rare_paths.h")]
     modules[0].extra_compile_args = [*modules[0].extra_compile_args, *options]
     modules[0].include_dirs = [*modules[0].include_dirs, "build/swapchain"]
     modules[0].extra_link_args = ["-flto=auto"]

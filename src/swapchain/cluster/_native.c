@@ -67,7 +67,6 @@ static PyObject *send_one(PyObject *self, PyObject *const *args, Py_ssize_t coun
 
 static PyMethodDef functions[] = {
     {"fence", fence, METH_NOARGS, NULL},
-    {"keep_order", fence, METH_NOARGS, NULL},
     {"post", post, METH_O, NULL},
     {"await_post", await_post, METH_O, NULL},
     {"await_readable", await_readable, METH_VARARGS, NULL},

@@ -18,11 +18,6 @@ def fence() -> None:
     _libc.sem_trywait(_private)
 
 
-def keep_order() -> None:
-    """As `fence`, but a later read may pass an earlier write. On x86 that costs nothing."""
-    fence()
-
-
 def post(semaphore: int) -> None:
     """Let whoever waits for the POSIX semaphore at this address go on."""
     _libc.sem_post(ctypes.c_void_p(semaphore))

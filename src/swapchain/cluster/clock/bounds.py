@@ -18,7 +18,7 @@ from typing import Final
 from librt.vecs import append, vec
 from mypy_extensions import i64
 
-from swapchain.cluster._native import fence, keep_order
+from swapchain.cluster import _native
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cores import usable_cores
@@ -26,6 +26,7 @@ from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
 from swapchain.runtime.faults import shortest_death
 
+_fence: Final = _native.fence
 _queue: Final = _dispatch.queue
 _sleep: Final = _dispatch.sleep
 
@@ -152,7 +153,7 @@ class Bounds:
         cells[row + _NEXT] = cells[slot + _BOUND]  # whatever it learns now is due no sooner
         self.go_on(place)
         safe = cells[slot + _SAFE] = min(self._until(slot) - 1, cells[self._head + _LIMIT])
-        fence()
+        _fence()
         return safe
 
     def take_arrivals(self, place: i64) -> bool:
@@ -161,7 +162,7 @@ class Bounds:
         if not cells[row + _ARRIVALS]:
             return False
         cells[row + _ARRIVALS] = 0
-        fence()
+        _fence()
         mailbox, end = self._mailbox(slot, 0), self._outlet(slot, 0)
         while mailbox < end:
             cells[mailbox + _TAKEN] = cells[mailbox + _SENT]
@@ -176,20 +177,20 @@ class Bounds:
     def end_turn(self, place: i64, next_due: i64) -> None:
         """The node has sent all that it had to, and will `sleep`."""
         cells, row = self._cells, self._rows + _ROW * place
-        keep_order()
+        _fence()
         cells[row + _NEXT] = next_due
         cells[row + _AWAKE] = 0
-        fence()
+        _fence()
         if not self._spread(place):
             self._search(place + 1)
 
     def stand_still(self, place: i64, now: i64) -> None:
         """The node waits for something else in the middle of its turn, until it says `go_on`."""
         cells, row = self._cells, self._rows + _ROW * place
-        fence()
+        _fence()
         cells[row + _NEXT] = now
         cells[row + _AWAKE] = _STILL
-        fence()
+        _fence()
         if not self._visit(self._raise(place, now, vec[i64]())):
             self._search(place + 1)
         _dispatch.release()
@@ -197,7 +198,7 @@ class Bounds:
     def go_on(self, place: i64) -> None:
         cells = self._cells
         cells[self._rows + _ROW * place + _AWAKE] = 1
-        fence()
+        _fence()
         if cells[self._head + _SEARCHER]:
             cells[self._head + _SEARCHER] = 0
 
@@ -221,9 +222,9 @@ class Bounds:
     def set_limit(self, limit: i64) -> None:
         cells = self._cells
         cells[self._head + _HIGHEST] = max(limit, cells[self._head + _HIGHEST])
-        fence()
+        _fence()
         cells[self._head + _LIMIT] = limit
-        fence()
+        _fence()
         if not self._search(_HOST):
             for place in range(self.bridge):
                 row = self._rows + _ROW * place
@@ -264,7 +265,7 @@ class Bounds:
         """Wait no longer for these nodes. One may have been about to wake another."""
         for place in places:
             self._cells[self._rows + _ROW * place + _FROM] = NEVER
-        fence()
+        _fence()
         for place in [*self.awake(), int(self.bridge)]:
             self.wake(place)
         for place in places:
@@ -274,9 +275,9 @@ class Bounds:
         """A node goes on from this time, which lies beyond the limit. The others wait for it from then on."""
         cells, row = self._cells, self._rows + _ROW * place
         cells[row + _NEXT], cells[row + _AWAKE], cells[row + _ARRIVALS] = 0, 1, 1
-        fence()
+        _fence()
         cells[row + _FROM] = time
-        fence()
+        _fence()
         self.wake(place)
 
     def awake(self) -> list[int]:
@@ -291,11 +292,11 @@ class Bounds:
         Whoever raises one of these later wakes the bridge, unless it says `rest_bridge`.
         """
         self._cells[self._rows + _ROW * self.bridge + _AWAKE] = 0
-        fence()
+        _fence()
         first = self._slots[self.bridge] + _UNTIL
         for link in range(i64(len(untils))):
             untils[link] = self._cells[first + link]
-        fence()
+        _fence()
 
     def rest_bridge(self) -> None:
         """It will look again soon by itself, and is woken only if the nodes run out of work."""
@@ -314,7 +315,7 @@ class Bounds:
     def set_entering(self, link: int, until: i64) -> i64:
         """Returns the place of the link's node, for `pass_on`."""
         place, number = self._entering[link]
-        fence()
+        _fence()
         self._cells[self._slots[place] + _UNTIL + number] = until
         return place
 
@@ -332,7 +333,7 @@ class Bounds:
         return self._own_earliest if self._search(_BRIDGE) else i64(-1)
 
     def pass_on(self, places: vec[i64]) -> None:
-        fence()
+        _fence()
         if len(places) and not self._visit(places):
             self._search(_BRIDGE)
 
@@ -378,7 +379,7 @@ class Bounds:
         """Wake a sleeping node if it has enough work. Returns a bound for it, and whether it was woken."""
         slot = self._slots[place]
         until = self._until(slot)
-        keep_order()
+        _fence()
         first, safe = self._first(place), min(until - 1, limit)
         ready = first <= safe and (until - first >= self._cells[slot + _ENOUGH] or safe == limit)
         if ready:
@@ -405,7 +406,7 @@ class Bounds:
                 cells[cell] = until
                 places = append(places, cells[outlet + _FAR_PLACE])
             outlet += _OUTLET
-        fence()
+        _fence()
         return places
 
     def _search(self, searcher: i64) -> bool:
@@ -414,7 +415,7 @@ class Bounds:
         if self.any_awake():
             return False
         cells[head + _SEARCHER] = searcher
-        fence()
+        _fence()
         limit = cells[head + _LIMIT]
         if self.any_awake():
             return False
@@ -422,7 +423,7 @@ class Bounds:
         own = limit
         for place, number in self._entering:
             earliest = min(earliest, cells[self._slots[place] + _UNTIL + number])
-        fence()
+        _fence()
         due = vec[i64]()
         for other in range(self.bridge):
             row = self._rows + _ROW * other
@@ -432,7 +433,7 @@ class Bounds:
             earliest, own = min(earliest, first), min(own, first)
             if first <= limit and first < earliest + self._longest and not cells[row + _AWAKE]:
                 due = append(due, other)
-        fence()
+        _fence()
         if cells[head + _SEARCHER] != searcher:
             return False
         floor, self._own_earliest = min(earliest, limit), own
@@ -446,7 +447,7 @@ class Bounds:
                 cells[self._rows + _ROW * other + _AWAKE] = 1
                 _queue(other, first)
                 stalled = False
-        fence()
+        _fence()
         resting = cells[self._rows + _ROW * self.bridge + _AWAKE] != 0
         if (stalled and searcher != _BRIDGE and len(self._entering) > 0) if resting else raised:
             self.wake(self.bridge)
@@ -481,7 +482,7 @@ class Bounds:
         if sent == cells[mailbox + _TAKEN] or first_due < cells[mailbox + _FIRST_DUE]:
             cells[mailbox + _FIRST_DUE] = first_due
         cells[mailbox + _SENT] = sent + 1
-        keep_order()
+        _fence()
         cells[self._rows + _ROW * place + _ARRIVALS] = 1
 
     def _first(self, place: i64) -> i64:
@@ -494,7 +495,7 @@ class Bounds:
                 if cells[mailbox + _SENT] != cells[mailbox + _TAKEN]:
                     first = min(first, cells[mailbox + _FIRST_DUE])
                 mailbox += _MAILBOX
-        keep_order()
+        _fence()
         return max(min(first, cells[row + _NEXT]), cells[row + _FROM])
 
     def _until(self, slot: i64) -> i64:

@@ -14,10 +14,10 @@ from librt.vecs import append, vec
 from mypy_extensions import i64
 
 from swapchain.cluster import _native
-from swapchain.cluster._native import fence
 from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells, memory_file
 from swapchain.files.space import when_there_is_room
 
+_fence: Final = _native.fence
 _post: Final = _native.post
 _await_post: Final = _native.await_post
 
@@ -82,7 +82,7 @@ class Slots:
             self._bytes[_ROOM * slot : _ROOM * slot + size] = write
         else:
             _fill(self._long[slot], write)
-        fence()
+        _fence()
         cells[self._handed + slot] += 1
         self.wake_appender()
 
@@ -96,7 +96,7 @@ class Slots:
         """Until the last write is durable or, unless `through_errors`, writes are failing."""
         cells, row = self._cells, self._rows + _ROW * slot
         cells[row + _WAITING] = 1
-        fence()
+        _fence()
         while not self.durable(slot) and (through_errors or not self.error()):
             _await_post(self._address + 8 * row)
         cells[row + _WAITING] = 0
@@ -118,7 +118,7 @@ class Slots:
         for slot in range(self._count):
             if cells[self._handed + slot] != cells[self._durable + slot]:
                 slots = append(slots, slot)
-        fence()
+        _fence()
         return slots
 
     def write_in(self, slot: i64) -> bytes:
@@ -134,7 +134,7 @@ class Slots:
             cells[self._durable + slot] += 1
         if cells[self._head + _ERROR]:
             cells[self._head + _ERROR] = 0
-        fence()
+        _fence()
         for slot in slots:
             self._wake(slot)
 
@@ -143,7 +143,7 @@ class Slots:
         self.wake_sites()
 
     def wake_sites(self) -> None:
-        fence()
+        _fence()
         for slot in range(self._count):
             self._wake(slot)
 
@@ -186,7 +186,7 @@ class Slots:
     def unmoved_laps(self) -> range:
         """Those that may hold a write that is durable by now, and is not in its site's file."""
         last = self._cells[self._head + _LAP]
-        fence()
+        _fence()
         return range(self._cells[self._head + _MOVED_LAP] + 1, last + 1)
 
     def last_time(self, slot: i64) -> i64:

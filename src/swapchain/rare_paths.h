@@ -18,10 +18,6 @@ COLD(CPyTagged_Subtract_);
 COLD(PyErr_SetNone);
 COLD(PyErr_SetString);
 
-/* The functions of these names in cluster/_native.py, for compiled callers. 1 is mypyc's None. */
-static inline char swapchain_fence(void) { return __atomic_thread_fence(__ATOMIC_SEQ_CST), 1; }
-static inline char swapchain_keep_order(void) { return __atomic_thread_fence(__ATOMIC_ACQ_REL), 1; }
-
 /* When frees nest deeply, Python puts an object aside, on a list that runs through the garbage collector's headers.
    mypyc lets that happen to an `acyclic` object too, which has no header, and so the memory before it is overwritten.
    Python leaves an object alone if it is not told its type's deallocator. */
