@@ -67,6 +67,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [published-values](published-values.md): Reproducing waiting times from the literature.
 - [fibre-loss](fibre-loss.md): A link's success from its length.
 - [one-number-for-storage](one-number-for-storage.md): T1, T2 and nodes that differ, without a longer lease.
+- [sites-that-relay](sites-that-relay.md): A node that is both a site and a repeater.
 - [key-rate](key-rate.md): How the secret-key rate is summed.
 - [hardware-presets](hardware-presets.md): Numbers for real devices.
 

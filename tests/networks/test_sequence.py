@@ -40,22 +40,22 @@ def topology():
 def imported(folder, data, name="net.json", **choices):
     (folder / name).write_text(json.dumps(data))
     scenario = from_networkx(read_graph(folder / name), sites="leaves", **choices)
-    names = [node.name.removesuffix("-relay") for node in scenario.nodes]
+    names = [node.name for node in scenario.nodes]
     return scenario, {f"{names[link.a]} {names[link.b]}": link for link in scenario.links}
 
 
 def test_memories_lengths_losses_and_delays_carry_over(tmp_path):
     said = []
     scenario, links = imported(tmp_path, topology(), log=said.append)
-    relays = {node.name: node.memories for node in scenario.nodes if not node.endpoint}
-    assert relays == {"ash-relay": 6, "birch": 12, "cedar-relay": 16}
-    assert set(links) == {"ash ash", "ash birch", "birch cedar", "cedar cedar"}
+    nodes = {node.name: (node.role, node.memories) for node in scenario.nodes}
+    assert nodes == {"ash": ("both", 6), "birch": ("relay", 12), "cedar": ("both", 32)}
+    assert set(links) == {"ash birch", "birch cedar"}
     first, second = links["ash birch"], links["birch cedar"]
     assert (first.km, first.delay_ab_ms, first.delay_ba_ms, first.fidelity) == (50, 0.31, 0.31, 0.97)
     assert (second.km, second.delay_ab_ms, second.delay_ba_ms, second.fidelity) == (40, 0.5, 0.7, 0.93)
     assert (first.success, second.success) == pytest.approx((0.9 * 10**-1, 0.9 * 10**-0.8))
     fades = {node.name: scenario.hardware.at(node).fade_ms for node in scenario.nodes}
-    assert fades == {"ash": 400, "ash-relay": 400, "birch": 400, "cedar": 200, "cedar-relay": 200}
+    assert fades == {"ash": 400, "birch": 400, "cedar": 200}
     used, ignored = said[0].split("Ignored: ")
     assert "fade_ms = 400" in used
     assert all(word in ignored for word in ("stop_time", "MemoryArray.efficiency"))

@@ -50,6 +50,7 @@ class RunContext:
                 self._disk_losses.setdefault(node, []).append(event.time)
         self.names = [node.name for node in scenario.nodes]
         self.endpoint = np.array([node.endpoint for node in scenario.nodes])
+        self.carries = np.array([node.carries for node in scenario.nodes])  # routes may pass through it
         kinds = set(scenario.node_hardware())  # these three are the most that any node has
         self.clock_error = micros(max(hardware.clock_error_ms for hardware in kinds))
         self.fade = micros(max(hardware.fade_ms + hardware.fade_spread_ms for hardware in kinds))
@@ -103,9 +104,9 @@ class RunContext:
 
     @cached_property
     def sending_relays(self) -> list[list[tuple[int, int]]]:
-        """The `senders` that are relays."""
-        endpoint = self.endpoint.tolist()
-        return [[sender for sender in near if not endpoint[sender[0]]] for near in self.senders]
+        """The `senders` that relay."""
+        carries = self.carries.tolist()
+        return [[sender for sender in near if carries[sender[0]]] for near in self.senders]
 
     @cached_property
     def receivers(self) -> list[list[tuple[int, int]]]:
@@ -146,7 +147,7 @@ class RunContext:
     def relay_deaths(self) -> tuple[Rows, int]:
         """Each time that a fault killed a relay, in order, as `node << shift | time`, and that shift."""
         events, shift = (e for e in self.faults if e.do in _DEADLY and not e.undone), 47
-        deaths = {node << shift | e.time for e in events for node in e.nodes if not self.endpoint[node]}
+        deaths = {node << shift | e.time for e in events for node in e.nodes if self.carries[node]}
         return np.array(sorted(deaths), np.int64), shift
 
     def disk_losses(self, node: int) -> list[int]:
@@ -189,11 +190,11 @@ class RunContext:
         ]
         relays: rustworkx.PyGraph[int, None] = rustworkx.PyGraph()
         relays.add_nodes_from(range(len(self.names)))
-        relays.add_edges_from_no_data([link for link in working if not self.endpoint[list(link)].any()])
+        relays.add_edges_from_no_data([link for link in working if self.carries[list(link)].all()])
         group = {node: min(part) for part in rustworkx.connected_components(relays) for node in part}
         parts = [{group[node]} for node in range(len(self.names))]
         for a, b in working:
-            direct = {len(self.names) * (1 + a) + b} if self.endpoint[a] and self.endpoint[b] else None
-            parts[a] |= direct or (set() if self.endpoint[b] else {group[b]})
-            parts[b] |= direct or (set() if self.endpoint[a] else {group[a]})
+            direct = None if self.carries[a] or self.carries[b] else {len(self.names) * (1 + a) + b}
+            parts[a] |= direct or ({group[b]} if self.carries[b] else set())
+            parts[b] |= direct or ({group[a]} if self.carries[a] else set())
         return parts

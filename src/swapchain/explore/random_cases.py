@@ -19,7 +19,7 @@ from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
 from swapchain.explore.random_circuits import may_give_no_pair, with_circuits
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
-from swapchain.explore.random_hardware import with_real_hardware
+from swapchain.explore.random_hardware import with_real_hardware, with_transit
 from swapchain.explore.random_networks import (
     draw_load,
     draw_network,
@@ -86,6 +86,7 @@ def draw_case(seed: int) -> Case:
     elif kind in _AIMED:
         base = _AIMED[kind].prepare(rng, base)
     base = with_real_hardware(Random(f"hardware {seed}"), base)
+    base = with_transit(Random(f"transit {seed}"), base)
     duration = round_ms(time_scale(base) * rng.choice((4, 8, 16)))
     demand, arrivals = draw_load(rng, base, duration)
     demand, arrivals = purification.load(demand), purification.load(arrivals)

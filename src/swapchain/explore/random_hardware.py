@@ -28,6 +28,17 @@ def with_real_hardware(rng: Random, scenario: Scenario) -> Scenario:
     return replace(scenario, nodes=tuple(nodes), links=links)
 
 
+def with_transit(rng: Random, scenario: Scenario) -> Scenario:
+    """In one case in eight, some sites also relay, and some relays are also sites."""
+    if rng.random() >= 1 / 8:
+        return scenario
+    nodes = [
+        replace(node, endpoint=True, transit=True) if node.memories > 1 and rng.random() < 0.5 else node
+        for node in scenario.nodes
+    ]
+    return replace(scenario, nodes=tuple(nodes))
+
+
 def _noise(rng: Random, hardware: Hardware) -> dict[str, float]:
     t2 = round_ms(hardware.memory_times_ms()[1] * rng.choice((0.1, 1, 1, 10)))
     times: dict[str, float] = rng.choice(

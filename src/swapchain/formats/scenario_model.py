@@ -95,6 +95,16 @@ class Node(Struct, frozen=True):
     x_km: float | None = None
     y_km: float | None = None
     hardware: tuple[tuple[str, float], ...] = ()  # the keys of `Hardware` for which it has values of its own
+    transit: bool = False  # a site that is also a relay
+
+    @property
+    def carries(self) -> bool:
+        """Whether routes may pass through it."""
+        return self.transit or not self.endpoint
+
+    @property
+    def role(self) -> str:
+        return "relay" if not self.endpoint else "both" if self.transit else "endpoint"
 
 
 class Optics(Struct, frozen=True):

@@ -60,5 +60,5 @@ def _partners(
                     reached[other] = min(so_far + trip, reached.get(other, float("inf")))
         seen.update(reached)
         found |= {node: (hops, trip) for node, trip in reached.items() if nodes[node].endpoint}
-        frontier = {node: trip for node, trip in reached.items() if not nodes[node].endpoint}
+        frontier = {node: trip for node, trip in reached.items() if nodes[node].carries}
     return found

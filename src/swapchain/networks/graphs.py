@@ -70,7 +70,7 @@ def from_networkx(
     builder = _Builder(topology, Number(1, 1000).at("lopsided", lopsided), SPAN.at("hop_ms", hop_ms), rng)
     hosts = _hosts(topology, sites)
     for host in hosts:
-        builder.attach_site(host)
+        (builder.make_site if topology.routers else builder.attach_site)(host)
     nodes, links = tuple(builder.nodes.values()), tuple(builder.links)
     if clients is None:
         clients = CLIENTS_PER_SITE * sum(node.endpoint for node in nodes)
@@ -86,7 +86,7 @@ def from_networkx(
         pinned=tuple((column, tuple(rows)) for column, rows in builder.given.items()),
     )
     if log:
-        log("\n".join(_describe_import(builder, len(hosts))))
+        log("\n".join(_describe_import(builder, 0 if topology.routers else len(hosts))))
     return with_overrides(scenario)
 
 
@@ -96,7 +96,7 @@ def _describe_import(builder: _Builder, added_sites: int) -> list[str]:
     if changed := sorted(asdict(topology.hardware).items() - asdict(Hardware()).items()):
         values = ", ".join(f"{key} = {value:g}" for key, value in changed)
         provenance.nodes.used["the routers' hardware"] = f" ({values})"
-    roles = sorted({_role(node) for node in topology.nodes.values()} - {"endpoint", "relay"})
+    roles = sorted({_role(node) for node in topology.nodes.values()} - {"endpoint", "relay", "both"})
     provenance.dropped += [f"the role {shown(role)} (taken as relay)" for role in roles[:3]]
     if untimed := sum(not values.timed for values in link_values):
         which = "every link" if untimed == len(link_values) else counted(untimed, "link")
@@ -120,7 +120,7 @@ def _role(node: Attributes) -> str:
 def _hosts(topology: Topology, sites: Sites) -> list[str]:
     """The relays that get a site."""
     nodes = topology.nodes
-    relays = [name for name in nodes if _role(nodes[name]) != "endpoint"]
+    relays = [name for name in nodes if _role(nodes[name]) not in ("endpoint", "both")]
     own = len(nodes) - len(relays)
     degree = Counter(name for ends in topology.link_values for name in ends)
     places = [name for name in relays if not is_junction(nodes[name])]
@@ -170,8 +170,15 @@ class _Builder:
             for name, cells in columns.items()
         }
 
+    def make_site(self, name: str) -> None:
+        """It goes on relaying, unless it has only one memory."""
+        node = self.nodes[self.numbers[name]]
+        given = self.numbers[name] in self.given["nodes.memories"]
+        memories = node.memories if given else self.hardware.endpoint_memories
+        self.nodes[self.numbers[name]] = replace(node, endpoint=True, memories=memories, transit=memories > 1)
+
     def attach_site(self, name: str) -> None:
-        """Endpoints carry no transit, so the node stays a relay, and its site is a new node beside it."""
+        """The node stays a relay, and its site is a new node beside it."""
         at, site = self.numbers[name], len(self.nodes)
         relay, renamed = self.nodes[at], f"{name}-relay"
         while renamed in self.numbers:
@@ -185,12 +192,13 @@ class _Builder:
         self.links.append(self._link(at, site, EdgeValues(ACCESS_KM)))
 
     def _node(self, name: str, memories: float | None) -> Node:
-        endpoint = _role(self.topology.nodes[name]) == "endpoint"
+        role = _role(self.topology.nodes[name])
+        endpoint = role in ("endpoint", "both")
         usual = self.hardware.endpoint_memories if endpoint else self.hardware.relay_memories
         x_km, y_km = [round(km, 1) for km in self.topology.places.get(name, ())] or (None, None)
         given = {key: self.topology.nodes[name].number(quantity) for key, quantity in _OWN_HARDWARE.items()}
         own = tuple((key, value) for key, value in given.items() if value is not None)
-        return Node(name, endpoint, int(memories or usual), x_km, y_km, own)
+        return Node(name, endpoint, int(memories or usual), x_km, y_km, own, role == "both")
 
     def _link(self, a: int, b: int, values: EdgeValues) -> Link:
         success = values.success or self.hardware.link_success

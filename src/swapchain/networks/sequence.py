@@ -50,7 +50,7 @@ def sequence_graph(data: Item) -> nx.Graph[Any]:
     shared = _shared(list(own_hardware.values()))
     graph: nx.Graph[Any] = nx.MultiDiGraph(directed=False)
     ignored = [key if key.isidentifier() else shown(key) for key in data if key not in _READ]
-    graph.graph[WHOLE_FILE] = WholeFile(replace(Hardware(), **shared), ignored)
+    graph.graph[WHOLE_FILE] = WholeFile(replace(Hardware(), **shared), ignored, routers=True)
     for name, node in routers.items():
         graph.add_node(name)
         graph.nodes[name].update(_others(node, "name", "type", "template", *_FIDELITIES) | settings[name])

@@ -30,6 +30,7 @@ class WholeFile(NamedTuple):
 
     hardware: Hardware
     ignored: list[str]
+    routers: bool = False  # its nodes can be sites and relays at once
 
 
 def check_size(nodes: int, links: int) -> None:
@@ -60,7 +61,7 @@ class Topology:
         km: float | None,
     ) -> None:
         check_size(graph.number_of_nodes(), graph.number_of_edges())
-        self.hardware, ignored = graph.graph.get(WHOLE_FILE, WholeFile(Hardware(), []))
+        self.hardware, ignored, self.routers = graph.graph.get(WHOLE_FILE, WholeFile(Hardware(), []))
         self.provenance = Provenance(dropped=[*ignored])
         nodes = {node: Attributes("", data, self.provenance.nodes) for node, data in graph.nodes(data=True)}
         self.names = _names(nodes)

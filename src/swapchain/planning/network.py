@@ -21,7 +21,8 @@ class DirectedLink:
     """A link, seen from one of its nodes."""
 
     def __init__(
-        self, near: int, far: int, out: int, back: int, link: Link, tick: int, near_price: float, far_price: float
+        self, near: int, far: int, out: int, back: int, link: Link, tick: int, ends: tuple[int, int, float],
+        near_price: float, far_price: float,
     ) -> None:  # fmt: skip
         self.near = near
         self.far = far
@@ -33,13 +34,16 @@ class DirectedLink:
         self.state = werner_pair(link.fidelity)
         self.tick = tick  # between two ticks; 0 if its tries may start at any time
         self.link = link
+        # The least that a half lasts at each node, and the chance of a swap at the near one.
+        self.near_lifetime, self.far_lifetime, self.near_swap = ends
         # What one memory's time costs at each node: without `Prices`, its share of all that node's memories.
         self.near_price = near_price
         self.far_price = far_price
 
     def priced(self, prices: Prices) -> "DirectedLink":
         near, far = self.near_price * prices.of(self.near), self.far_price * prices.of(self.far)
-        return DirectedLink(self.near, self.far, self.out, self.back, self.link, self.tick, near, far)
+        ends = self.near_lifetime, self.far_lifetime, self.near_swap
+        return DirectedLink(self.near, self.far, self.out, self.back, self.link, self.tick, ends, near, far)
 
     def on_tick(self, time: int) -> int:
         """The first time from this one on at which a try may start."""
@@ -54,17 +58,21 @@ class Network:
         self.names = [node.name for node in scenario.nodes]
         self.memories = [node.memories for node in scenario.nodes]
         self.is_endpoint = [node.endpoint for node in scenario.nodes]
+        self.no_transit = [not node.carries for node in scenario.nodes]
         self.endpoints = [number for number, node in enumerate(scenario.nodes) if node.endpoint]
+        kinds = {kind: noise_of(kind) for kind in hardware}
+        self.noise = [kinds[kind] for kind in hardware]
+        # No half at that node fades sooner.
+        self.lifetimes = [micros(kind.fade_ms) - micros(kind.fade_spread_ms) for kind in hardware]
         self.spans: list[dict[int, DirectedLink]] = [{} for _ in scenario.nodes]
         for link in scenario.links:
             ab, ba = micros(link.delay_ab_ms), micros(link.delay_ba_ms)
-            a, b = 1 / max(self.memories[link.a], 1), 1 / max(self.memories[link.b], 1)
             tick = link.tick(scenario.hardware)
-            self.spans[link.a][link.b] = DirectedLink(link.a, link.b, ab, ba, link, tick, a, b)
-            self.spans[link.b][link.a] = DirectedLink(link.b, link.a, ba, ab, link, tick, b, a)
+            for near, far, out, back in ((link.a, link.b, ab, ba), (link.b, link.a, ba, ab)):
+                ends = self.lifetimes[near], self.lifetimes[far], self.noise[near].swap_success
+                a, b = 1 / max(self.memories[near], 1), 1 / max(self.memories[far], 1)
+                self.spans[near][far] = DirectedLink(near, far, out, back, link, tick, ends, a, b)
 
-        kinds = {kind: noise_of(kind) for kind in hardware}
-        self.noise = [kinds[kind] for kind in hardware]
         self.clock_error = max([micros(kind.clock_error_ms) for kind in kinds])  # of the worst clock
         # Between two times at which every link has a tick; 0 if all tries may start at any time.
         ticks = {span.tick for spans in self.spans for span in spans.values() if span.tick}
@@ -72,8 +80,6 @@ class Network:
         self.jitter = micros(scenario.channel.jitter_ms)
         self.disks = [micros(kind.disk_ms) for kind in hardware]
         self.disk = max([self.disks[site] for site in self.endpoints] or self.disks)  # the slowest
-        # No half at that node fades sooner.
-        self.lifetimes = [micros(kind.fade_ms) - micros(kind.fade_spread_ms) for kind in hardware]
         self.lifetime = min(self.lifetimes)
         self.longest_keep = max([self.lifetimes[site] for site in self.endpoints] or [0])
         self.longest_fade = max([micros(kind.fade_ms + kind.fade_spread_ms) for kind in kinds])
@@ -115,7 +121,7 @@ class Network:
         return prod([self.noise[relay].swap_success for relay in relays], start=1.0)
 
     def span_lifetime(self, span: DirectedLink) -> int:
-        return min(self.lifetimes[span.near], self.lifetimes[span.far])
+        return min(span.near_lifetime, span.far_lifetime)
 
     def shortest_lifetime(self, path: Path) -> int:
         return min([self.lifetimes[node] for node in path])
@@ -129,7 +135,7 @@ class Network:
 
     def widest(self, node: int) -> int:
         """The most memories that one link of a chain may load here. A relay has two links to serve."""
-        return self.memories[node] if self.is_endpoint[node] else self.memories[node] // 2
+        return self.memories[node] if self.no_transit[node] else self.memories[node] // 2
 
 
 def _base_timeout(fade: int, step: int) -> int:

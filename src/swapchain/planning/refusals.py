@@ -64,11 +64,11 @@ def no_circuit(network: Network, route: CircuitRoute) -> tuple[int, str]:
 def no_route_note(network: Network, src: int, dst: int) -> str:
     """Where links do join the two sites, it names a node that keeps a chain from passing."""
     note = f"there is no route between {network.names[src]} and {network.names[dst]}"
-    for node in _way_through(network, src, dst, lambda node: not network.is_endpoint[node]):
+    for node in _way_through(network, src, dst, lambda node: not network.no_transit[node]):
         if not network.widest(node):
             return f"{note}: a relay needs two memories, and {network.names[node]} has one"
     for node in _way_through(network, src, dst, lambda _: True):
-        if network.is_endpoint[node]:
+        if network.no_transit[node]:
             return f"{note}: sites carry no transit, and {network.names[node]} is a site on the way"
     return note
 
@@ -87,7 +87,7 @@ def _way_through(network: Network, src: int, dst: int, passable: Callable[[int],
         for far in network.spans[node]:
             if far not in parents and (far == src or passable(far)):
                 parents[far] = node
-                if network.is_endpoint[far] or not network.widest(far):
+                if network.no_transit[far] or not network.widest(far):
                     frontier.append(far)
                 else:
                     frontier.appendleft(far)

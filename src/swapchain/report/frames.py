@@ -79,7 +79,7 @@ def node_frame(scenario: Scenario, busy: Rows, end_ms: float) -> pl.DataFrame:
     return pl.DataFrame(
         {
             "name": [node.name for node in nodes],
-            "role": ["endpoint" if node.endpoint else "relay" for node in nodes],
+            "role": [node.role for node in nodes],
             "x_km": pl.Series([node.x_km for node in nodes], dtype=pl.Float64),
             "y_km": pl.Series([node.y_km for node in nodes], dtype=pl.Float64),
             "memories": memories,

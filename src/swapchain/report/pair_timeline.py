@@ -124,7 +124,10 @@ class PairTimeline:
 
     @property
     def ends(self) -> list[int]:
-        return [node for node in self.route if self.context.endpoint[node]]
+        outer = self.route[:1] + self.route[-1:]
+        return [
+            n for n in self.route if self.context.endpoint[n] and (n in outer or not self.context.carries[n])
+        ]
 
     @cached_property
     def halves(self) -> list[HeldHalf]:
@@ -204,7 +207,7 @@ class PairTimeline:
             now, node = heappop(queue)
             if node == receiver:
                 return now
-            if node not in reached and (node == sender or not self.context.endpoint[node]):
+            if node not in reached and (node == sender or self.context.carries[node]):
                 reached.add(node)
                 for neighbour, delay in self.context.receivers[node]:
                     if not self.stops(node, neighbour, now, arrives := now + delay / 1000):

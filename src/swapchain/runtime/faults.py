@@ -172,7 +172,7 @@ def _across(network: Network) -> int:
             (span.near, span.far, max(span.out, span.back) + network.jitter)
             for spans in network.spans
             for span in spans.values()
-            if span.near < span.far and not (network.is_endpoint[span.near] or network.is_endpoint[span.far])
+            if span.near < span.far and not (network.no_transit[span.near] or network.no_transit[span.far])
         ]
     )
     parts = (part for part in rustworkx.connected_components(graph) if len(part) > 1)

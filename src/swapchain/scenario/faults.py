@@ -65,7 +65,7 @@ class FaultReader:
         for node in (self.nodes[number] for number in fault.nodes if fault.when):
             if not node.endpoint and fault.when in ("mid_sync", "mid_reconcile"):
                 raise BadInput(f"{place}.when: {node.name!r} is a relay, and only endpoints keep ledgers")
-            if node.endpoint and fault.when in ("after_swap", "between_commits"):
+            if not node.carries and fault.when in ("after_swap", "between_commits"):
                 raise BadInput(f"{place}.when: {node.name!r} is an endpoint, and only relays swap")
             if fault.when == "after_swap" and 2 * fault.in_flight > node.memories:
                 raise BadInput(

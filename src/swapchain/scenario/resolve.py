@@ -141,17 +141,20 @@ def _nodes(rows: _Rows, hardware: Hardware) -> tuple[Node, ...]:
         raise BadInput(f"{rows.table.label}: lists no nodes")
     if repeat := rows.first_repeat(names):
         raise rows.error(repeat[0], f"the node {names[repeat[0]]!r} is on line {repeat[1]} already")
-    sites = [role == "endpoint" for role in rows.values("role")]
+    roles = rows.values("role")
+    sites, transit = [role != "relay" for role in roles], [role == "both" for role in roles]
     usual = (hardware.endpoint_memories if site else hardware.relay_memories for site in sites)
     own = [
         tuple((key, value) for key, value in zip(NODE_KEYS, cells, strict=True) if value is not None)
         for cells in zip(*map(rows.values, NODE_KEYS), strict=True)
     ]
     places = rows.values("x_km"), rows.values("y_km")
-    nodes = list(map(Node, names, sites, rows.filled("memories", usual), *places, own))
+    nodes = list(map(Node, names, sites, rows.filled("memories", usual), *places, own, transit))
     for row, node in enumerate(nodes):
         if (node.x_km is None) != (node.y_km is None):
             raise rows.error(row, "has only one of x_km and y_km; give both or neither")
+        if node.transit and node.memories < 2:
+            raise rows.error(row, "has the role both, and so needs two memories to swap, but has one")
         keys = {key for key, _ in node.hardware}
         if "coherence_ms" in keys and (others := sorted(keys & {"t1_ms", "t2_ms"})):
             raise rows.error(

@@ -96,7 +96,7 @@ LAYOUTS = {
     "nodes": Layout(
         "network",
         "nodes.csv",
-        {"name": Name(), "role": Choice(("relay", "endpoint"))},
+        {"name": Name(), "role": Choice(("relay", "endpoint", "both"))},
         {"x_km": PLACE, "y_km": PLACE, "memories": MEMORIES}
         | {key: SECTIONS["hardware"][key] for key in NODE_KEYS},
         MAX_NODES,

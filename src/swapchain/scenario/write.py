@@ -94,7 +94,7 @@ class _Cells:
         usual = {True: hardware.endpoint_memories, False: hardware.relay_memories}
         return {
             "name": self.names,
-            "role": ["endpoint" if node.endpoint else "relay" for node in nodes],
+            "role": [node.role for node in nodes],
             "x_km": [node.x_km for node in nodes],
             "y_km": [node.y_km for node in nodes],
             "memories": self._own(

@@ -168,7 +168,7 @@ def route_km(scenario: Scenario) -> float | None:
     graph.add_nodes_from(range(len(scenario.nodes)))
     graph.add_weighted_edges_from((link.a, link.b, link.km or 0) for link in scenario.links)
     graph.remove_nodes_from(
-        at for at, node in enumerate(scenario.nodes) if node.endpoint and at not in (ask.src, ask.dst)
+        at for at, node in enumerate(scenario.nodes) if not node.carries and at not in (ask.src, ask.dst)
     )
     try:
         return round(float(nx.dijkstra_path_length(graph, ask.src, ask.dst)), 3)

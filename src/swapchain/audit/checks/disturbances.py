@@ -108,7 +108,7 @@ class FaultMap:
             self._from[source] = delays_from(self._context, source).astype(np.int64)
         if target not in self._to:
             self._to[target] = delays_to(self._context, target)
-        transit = ~self._context.endpoint
+        transit = self._context.carries.copy()
         transit[[source, target]] = True
         tail, head = holds["tail"], holds["head"]
         in_time = self._from[source][tail] + self._to[target][head] <= due - sent
@@ -133,7 +133,7 @@ class FaultMap:
             node << _TIME_BITS | event.time
             for event in self._context.faults
             for node in [a for a, _ in event.links] or event.nodes
-            if event.links or not self._context.endpoint[node]
+            if event.links or self._context.carries[node]
         }
         return np.array(sorted(edges), np.int64)
 

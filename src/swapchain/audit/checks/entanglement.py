@@ -147,7 +147,7 @@ class Chains:
         visits = np.full(2 * (on_link[-1] + 1 if len(visit) else 0), -1)
         visits[2 * on_link + (self.side & 1)] = visit
         links = _sorted(pick(visits, visits >= 0))
-        at_ends = pick(links, self.context.endpoint.take(links & 0xFFFF))
+        at_ends = pick(links, ~self.context.carries.take(links & 0xFFFF))
         self._reused(_repeated(links, 3), "on more than two links of")
         self._reused(_repeated(at_ends, 2), "on two links of")
         self._reused(at_ends[2:][at_ends[2:] >> 16 == at_ends[:-2] >> 16], "at a third endpoint,")
@@ -204,8 +204,8 @@ class Chains:
             ),
         )
 
-    def walk(self, starts: Rows, min_delays: MinDelays) -> Paths:
-        """Follow links and swaps from each start."""
+    def walk(self, starts: Rows, fars: Rows, min_delays: MinDelays) -> Paths:
+        """Follow links and swaps from each start. A site that also relays is an end only if `fars` names it."""
         halves, context, count = self.halves, self.context, len(starts)
         node, across, result = self.node, self.across, halves["result"].copy()
         partner, noise = self.partner, context.noise
@@ -224,9 +224,6 @@ class Chains:
             paths.last[going] = here
             paths.hops[going] += 1
             paths.state[going] *= noise.link(self.side.take(here))
-            paths.whole[going] = context.endpoint.take(node.take(here)) & (
-                self._ended_by.take(here) != r.SWAP
-            )
             onward = np.flatnonzero(partner.take(here) >= 0)
             going, swapped = going.take(onward), here.take(onward)
             paths.last[going] = here = partner.take(swapped)
@@ -237,6 +234,9 @@ class Chains:
             )
             heard = self._ended.take(swapped) + min_delays.delays(relays, ends.take(going))
             paths.known_at[going] = np.maximum(paths.known_at.take(going), heard)
+        last = node.take(paths.last)
+        at_end = context.endpoint.take(last) & (~context.carries.take(last) | (last == fars))
+        paths.whole = at_end & (paths.hops > 0) & (self._ended_by.take(paths.last) != r.SWAP)
         return paths
 
     def stranded(self, committed: Rows) -> list[tuple[int, int, int]]:

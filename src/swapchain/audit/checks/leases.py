@@ -87,7 +87,7 @@ class Ends:
         self.used = np.where(consumed, self.half["ended"], NEVER)
         self.clear = ~has_trace_gap[chains.rank[at]]
 
-        self.paths = chains.walk(at, min_delays)
+        self.paths = chains.walk(at, self.far, min_delays)
         self.other = chains.halves.take(self.paths.last)
         self.joined = self.paths.whole & (self.other["node"] == self.far)
         self._other_end = np.where(self.joined, find(at, self.paths.last), -1)

@@ -1,4 +1,4 @@
-"""The least time in which a message from any node can reach an endpoint. Endpoints carry no transit.
+"""The least time in which a message from any node can reach an endpoint. It passes only through relays.
 
 An end's chains stay near it and its peers, however large the network. So each end's search stops a little
 beyond its farthest peer, and the rare chain that goes further has the search done again without a limit.
@@ -50,7 +50,7 @@ def _search(
     missing: set[int] | None = None,
 ) -> dict[int, int]:
     """Some nodes have `more` neighbours. With `missing` nodes, it stops a little after it has found them."""
-    endpoint, more = context.endpoint, more or {}
+    carries, more = context.carries, more or {}
     limit = inf if missing or missing is None else 0.0
     found: dict[int, int] = {}
     queue = [(0, end)]
@@ -62,7 +62,7 @@ def _search(
         if missing and node in missing:
             missing.remove(node)
             limit = inf if missing else _BEYOND * delay
-        if node == end or not endpoint[node]:
+        if node == end or carries[node]:
             for neighbour, hop in chain(neighbours[node], more.get(node, ())):
                 if neighbour not in found:
                     heappush(queue, (delay + hop, neighbour))

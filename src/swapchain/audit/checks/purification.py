@@ -181,8 +181,8 @@ class PurifiedSegments(Chains):
         self._gapped = super().has_trace_gap(trace_states, acts) | (self._purified & in_circuit)
         return self._gapped
 
-    def walk(self, starts: Rows, min_delays: MinDelays) -> Paths:
-        paths, ranks = super().walk(starts, min_delays), self.rank.take(starts)
+    def walk(self, starts: Rows, fars: Rows, min_delays: MinDelays) -> Paths:
+        paths, ranks = super().walk(starts, fars, min_delays), self.rank.take(starts)
         chosen = np.flatnonzero(paths.whole & (self._purified & ~self._gapped).take(ranks))
         ends, circuits = self.halves.take(starts.take(chosen)), self._circuits
         in_circuits = circuits.rank.take(self.ids.take(ranks.take(chosen)))

@@ -29,4 +29,8 @@ def share_memories(timing: CircuitTiming, share: float) -> list[int]:
 def all_memories(timing: CircuitTiming) -> list[int]:
     """Every node's memories, split evenly between its sides."""
     network = timing.network
-    return [min(network.widest(node), _MOST) for hop in timing.hops for node in (hop.span.near, hop.span.far)]
+    relays = [network.widest(node) for node in timing.nodes[1:-1] for _ in range(2)]
+    return [
+        min(most, _MOST)
+        for most in (network.memories[timing.nodes[0]], *relays, network.memories[timing.nodes[-1]])
+    ]

@@ -52,7 +52,9 @@ class _WhichRoutes(Question[list[tuple[str, ...]]]):
         names = network.names
         self._graph = graph
         self._ends = names[src], names[dst]
-        self._hidden = [names[site] for site in network.endpoints if site not in (src, dst)]
+        self._hidden = [
+            names[site] for site in network.endpoints if network.no_transit[site] and site not in (src, dst)
+        ]
         self._hidden += [names[far] for _, far in avoid if far not in (src, dst)]
         self._broken = [(names[a], names[b]) for link in avoid for a, b in (link, link[::-1])]
         self._seed = f"{network.scenario.seed} {src} {dst}"

@@ -144,7 +144,7 @@ class Router:
         for node, neighbours in enumerate(network.spans):
             spans = list(neighbours.values()) if metric in (_OUT, _BACK) else self._quantum(node)
             links.append([(span.far, self._weight(span, metric)) for span in spans])
-        return Graph(links, network.is_endpoint)
+        return Graph(links, network.no_transit)
 
     def _weight(self, span: DirectedLink, metric: int) -> float:
         network = self._network

@@ -51,7 +51,7 @@ def _safest(
     latest = table.expires - 3 * network.clock_error - 1
     for skipped in range(table.commit_points[1] - table.commit_points[0] + 1):
         commit_point = first[skipped]
-        if least > 0 and not network.is_endpoint[commit_point]:
+        if least > 0 and commit_point in table.nodes[1:-1]:
             leaves = leases_meet(network, table, table.nodes.index(commit_point))
             route = backup_route(network, router, first[skipped:], risks, latest - leaves, avoid)
             if route != first[skipped:] and risk_of(route, risks) < least:

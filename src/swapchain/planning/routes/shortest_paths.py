@@ -20,21 +20,24 @@ _FREE: Final = -1
 
 
 class Graph:
-    """`links` has each node's neighbours, and the weight of going there. Every link has one in the other direction."""
+    """`links` has each node's neighbours, and the weight of going there. Every link has one in the other direction.
 
-    def __init__(self, links: list[list[tuple[int, float]]], is_endpoint: list[bool]) -> None:
+    A site that also relays counts as a relay here.
+    """
+
+    def __init__(self, links: list[list[tuple[int, float]]], no_transit: list[bool]) -> None:
         starts, to_sites = [0], []
         ordered: list[tuple[int, float]] = []
         for near in links:
-            ordered += [link for link in near if not is_endpoint[link[0]]]
+            ordered += [link for link in near if not no_transit[link[0]]]
             to_sites.append(len(ordered))
-            ordered += sorted([link for link in near if is_endpoint[link[0]]])
+            ordered += sorted([link for link in near if no_transit[link[0]]])
             starts.append(len(ordered))
         self.starts: Final = vec[i64](starts)  # where each node's links begin in `fars` and `weights`
         self.to_sites: Final = vec[i64](to_sites)  # and where those to relays end
         self.fars: Final = vec[i64]([far for far, _ in ordered])
         self.weights: Final = vec[float]([weight for _, weight in ordered])
-        self.is_endpoint: Final = vec[u8]([int(endpoint) for endpoint in is_endpoint])
+        self.no_transit: Final = vec[u8]([int(endpoint) for endpoint in no_transit])
 
     def link_to_site(self, node: i64, site: i64) -> i64:
         """-1 if there is none, or if that is no site."""
@@ -129,7 +132,7 @@ class Tree(_Search):
     """Dijkstra's search from one site, which can be taken up again."""
 
     def __init__(self, graph: Graph, root: int) -> None:
-        super().__init__(len(graph.is_endpoint))
+        super().__init__(len(graph.no_transit))
         self.root: Final[i64] = root
         self._graph: Final = graph
         self.offer(root, 0.0, root)
@@ -162,7 +165,7 @@ class Tree(_Search):
         return min(self.weights[self.slot(node)], reached)
 
     def _carries(self, node: i64) -> bool:
-        return node == self.root or not self._graph.is_endpoint[node]
+        return node == self.root or not self._graph.no_transit[node]
 
     def _offer_site(self, node: i64, site: i64) -> None:
         link = self._graph.link_to_site(node, site)

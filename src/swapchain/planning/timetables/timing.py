@@ -64,17 +64,27 @@ class Timing:
         self.slack, self.needed = 1 << 60, 0  # the least of those, and how long that half must last
         # The most that all halves are stored, weighed and added up. See `stays.planned_storage` for a relay's share.
         stored = 0.0 if requirements.grade == MEASURED else 2.0 * network.clock_error
+        # An end that keeps its half does so until the hold is over, and allows for the clocks.
+        keeps, last = requirements.grade != MEASURED, len(hops) - 1
+        held, guard = self.opens + requirements.hold, 4 * network.clock_error
+        weight, retried, round_trip, tries_cost, tries_burden = noise.weights[0], 0, 0, 0.0, 0.0
         for i, hop in enumerate(hops):
-            left, right = self.kept(i, i), self.kept(i, i + 1)
-            overlap = min(hops[i - 1].retrying, hop.retrying) if i and swaps is None else 0
-            stored += (left - overlap) * noise.weights[i] + right * noise.weights[i + 1]
-            self.chance *= hop.chance * (network.noise[hop.span.near].swap_success if i else 1.0)
-            self.cost += hop.cost + (left - hop.left) * hop.span.near_price
-            self.cost += (right - hop.right) * hop.span.far_price
-            guard = 4 * network.clock_error
-            near = self._spare(network.lifetimes[hop.span.near], 1 + left + guard * self._keeps(i))
-            far = self._spare(network.lifetimes[hop.span.far], 1 + right + guard * self._keeps(i + 1))
-            self.spares.append(min(near, far))
+            span, load, first_end, last_end = hop.span, self.loads[i], keeps and i == 0, keeps and i == last
+            left = (held if first_end else self.ready[i]) - load
+            right = (held if last_end else self.ready[i + 1]) - load
+            overlap = min(retried, hop.retrying) if swaps is None else 0
+            near_weight, weight, retried = weight, noise.weights[i + 1], hop.retrying
+            stored += (left - overlap) * near_weight + right * weight
+            self.chance *= hop.chance * (span.near_swap if i else 1.0)
+            self.cost += hop.cost + (left - hop.left) * span.near_price
+            self.cost += (right - hop.right) * span.far_price
+            near, far = 1 + left + (guard if first_end else 0), 1 + right + (guard if last_end else 0)
+            spare = min(span.near_lifetime - near, span.far_lifetime - far)
+            self.spares.append(spare)
+            if spare < self.slack:
+                self.slack, self.needed = spare, near if spare == span.near_lifetime - near else far
+            round_trip += hop.forward + hop.backward
+            tries_cost, tries_burden = tries_cost + hop.cost, tries_burden + hop.burden
         self.decay = noise.decay(stored)
         werner = noise.state.werner() * self.decay
         self.fidelity = fidelity_of(werner)  # the lowest, at the end of the hold
@@ -83,15 +93,10 @@ class Timing:
         self.clean = self.spare_storage > 0
         self.fits = self.slack >= requirements.slack and self.clean
         # A chain also takes up a client's time, which counts as much as one of its end's memories would.
-        turn = _TURN * sum([hop.forward + hop.backward for hop in hops]) / network.memories[hops[0].span.near]
-        self.overhead = self.cost - sum([hop.cost for hop in hops]) + turn  # all but the tries
-        self.burden = self.overhead + sum([hop.burden for hop in hops])
+        turn = _TURN * round_trip / network.memories[hops[0].span.near]
+        self.overhead = self.cost - tries_cost + turn  # all but the tries
+        self.burden = self.overhead + tries_burden
         self.price = self.burden / max(self.chance * self.utility, 1e-300)  # what the planner minimises
-
-    def kept(self, link: int, node: int) -> int:
-        """How long a node may have to keep its half of a link."""
-        until = self.opens + self.requirements.hold if self._keeps(node) else self.ready[node]
-        return until - self.loads[link]
 
     def cost_per_utility(self) -> float:
         """What routes are ranked by."""
@@ -104,14 +109,6 @@ class Timing:
         if min(self.slack, other.slack) >= self.requirements.slack:
             return self.fidelity > other.fidelity
         return self.slack > other.slack
-
-    def _spare(self, lifetime: int, need: int) -> int:
-        if lifetime - need < self.slack:
-            self.slack, self.needed = lifetime - need, need
-        return lifetime - need
-
-    def _keeps(self, node: int) -> bool:
-        return self.requirements.grade != MEASURED and (node == 0 or node == len(self.hops))
 
 
 def _on_ticks(hops: list[Hop], schedule: Schedule) -> Schedule:

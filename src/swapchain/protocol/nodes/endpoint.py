@@ -197,6 +197,8 @@ class Endpoint(RelayNode):
         self.scheduler.booking_end.on_postponed(now, planner, delay)
 
     def make_role(self, node_plan: NodePlan, book: Book) -> ChainRole:
+        if not node_plan.last:
+            return super().make_role(node_plan, book)
         return EndRole(
             self._context,
             node_plan,
@@ -208,7 +210,9 @@ class Endpoint(RelayNode):
         )
 
     def make_circuit_role(self, plan: CircuitNodePlan, book: BookCircuit) -> CircuitRole:
-        return self._circuit_manager.follow(plan, book)
+        return (
+            self._circuit_manager.follow(plan, book) if plan.last else super().make_circuit_role(plan, book)
+        )
 
     def on_peer_message(self, now: int, sender: int, payload: bytes) -> None:
         message = decode_peer_message(payload)
@@ -248,6 +252,8 @@ class Endpoint(RelayNode):
         self.scheduler.prices.forget_old(now)
 
     def report_link_down(self, now: int, path: tuple[int, ...]) -> None:
+        if path[0] != self.me:  # this site only relays for that one
+            return super().report_link_down(now, path)
         if len(path) == 2:
             self._context.monitors[path[1]].waiting[path[0]] = path
         if (path[-2], path[-1]) not in self.failover.avoid:
@@ -261,14 +267,16 @@ class Endpoint(RelayNode):
             for circuit in self.circuits.values():
                 if (
                     not circuit.closed
-                    and not circuit.plan.last
+                    and circuit.plan.place == 0
                     and touches(circuit.plan.nodes, self.failover.avoid)
                 ):
                     self._retry(now, self.peer_state(circuit.plan.nodes[-1]))
                     circuit.fail(now, records.UNWANTED)
 
     def report_link_up(self, now: int, path: tuple[int, ...]) -> None:
-        if self.failover.on_link_up(now, path):
+        if path[0] != self.me:
+            super().report_link_up(now, path)
+        elif self.failover.on_link_up(now, path):
             self._retry_across(now, path)
             self.scheduler.retry_stranded(now)
 
@@ -309,7 +317,7 @@ class Endpoint(RelayNode):
         """Give up the chains with the peer that are not leased, and note the rest for it."""
         peer, unopened = peer_state.peer, peer_state.missed()
         for role in self.roles.values():
-            if role.node_plan.onward[-1] == peer:
+            if isinstance(role, EndRole) and role.node_plan.onward[-1] == peer:
                 role.fail(now, records.UNWANTED)
         end = max(now + 1, self._circuit_manager.on_peer_restarted(now, peer))
         end = max(end, self._pair_manager.note_leases(peer, unopened))

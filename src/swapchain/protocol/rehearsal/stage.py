@@ -19,7 +19,7 @@ class Place:
     def __init__(self, network: Network, table: Timetable, at: int) -> None:
         node = table.nodes[at]
         slot, site = slot_of(network), network.is_endpoint[node]
-        self.site: Final = site
+        self.site: Final = at in (0, len(table.tries))  # one that relays counts as a relay
         self.uses: Final = link_uses(network, table, at)
         self.demand: Final = MemoryDemand(slot, expected_stays(network, table, at, self.uses))
         self.calendar: Final = Calendar(network.memories[node], slot, not site, site)

@@ -120,8 +120,8 @@ class Failover(Timer):
             self._send(now, route_along(way_back[::-1], b"", suspect=True))
 
     def is_peer(self, node: int) -> bool:
-        """No route passes through a site, so a link to one matters for no other peer."""
-        return self._context.network.is_endpoint[node] and node != self._context.me
+        """A site through which no route passes, so that a link to it matters for no other peer."""
+        return self._context.network.no_transit[node] and node != self._context.me
 
     def on_link_down(self, now: int, path: Path) -> bool:
         """Note that the last link of a path from here is down. Returns whether that is new."""
