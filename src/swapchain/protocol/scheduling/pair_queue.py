@@ -234,9 +234,9 @@ class PairQueue(Timer):
     def _agreed_by(self, now: int, booking: Booking) -> int:
         """When to start for a request that the follower does not have yet, if its halves could not wait for that."""
         network, round_trip = self._context.network, 2 * booking.route_set.usual_route().takes
-        if booking.job.bases is not None or 2 * round_trip <= network.lifetime:
+        if booking.job.bases is not None or 2 * round_trip <= network.lifetimes[self._context.me]:
             return 0
-        return now + round_trip + network.disk
+        return now + round_trip + network.disks[booking.job.peer]
 
     def _successor_due(self) -> int:
         """When to book another circuit. None is needed if the pairs that are on their way are enough."""
