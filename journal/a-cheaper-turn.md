@@ -102,10 +102,44 @@ the datagrams' cost, and they are not sockets.
 | Relays under `run`, by halves | 0.91 | 1 |
 | Sites likewise | 0.93 | 1 |
 
-## What is left
+## Laying out the code, and cheaper fences
 
-Holding a batch back on a link with time to spare would save about 6% of the datagrams, on paper. Messages that only pass through still become objects.
-Profile-guided compilation is the one untried idea that fits the evidence, since the cost seems to be in fetching cold code. It needs a training run in the build.
+The hundred hottest compiled functions are 102 KB, and lay on 100 pages. So I expected 5% from putting them side by side. A turn also passes
+about twenty memory fences, each a call through Python, and those had 2.5% of the samples.
+
+Two builds cannot be switched within one run. So both ran at once, each on four cores of a machine of eight, and swapped cores for the next pair.
+The load was `generate continental --scale 0.125 --seed 7` for 6 s, which has 29 processes to a core as the main job does. Eight machines
+did that at a time. One pair differs by about 12%, so it takes a hundred pairs to resolve 1%. The table has the geometric mean of the wall rates' ratios.
+
+| Change, by itself unless it says "and" | Pairs | Ratio, with a standard error of 0.01 to 0.02 |
+|---|---|---|
+| Profile-guided compilation, trained on that `run` | 68 | 1.06 |
+| The same, with all untrained code compiled for size | 20 | 1.02 |
+| The 521 sampled functions in order of heat, by a linker script | 76 | 1.01 |
+| That, and no alignment of jumps, and more inlining | 76 | 1.05 |
+| Fences compiled inline, and those that only keep an order left out on x86 | 126 | 1.01 |
+| That, and 309 functions marked as hot (3af106e) | 126 | 1.00 |
+| That, and no alignment of jumps | 78 | 1.01 |
+| That, and more inlining | 78 | 1.01 |
+| Inline fences, no alignment and more inlining, with no list of functions | 78 | 1.00 |
+| The C library without AVX-512, so that a switch has fewer registers to save | 20 | 0.98 |
+
+The 1.05 did not come again in the two rows that should have repeated it, so I take it for chance. The fences' samples were stalls that moved to the next
+instruction. All of it was taken out again in 0723933.
+
+Only the profile gains. I did not keep it. A profile fits one compiler and one version of the source, so it cannot be shipped: the build would have to compile
+twice, with a cluster of real processes running in between. That doubles every installation's time and gives it a new way to fail, for less than two runs differ by.
+
+## Why no more is to be had
+
+A request takes ten turns. In `sim`, with no socket and no switch, the events of one turn cost about 22 µs. The kernel's floor is 20, and the bounds and the codec take
+about 8. So a turn with everything as warm as in `sim` would cost 50 µs, against today's 65, and twice the rate needs 32. The rest would have to come from fewer turns.
+
+A node's turn cannot be longer than the round trip of its tightest link unless its neighbour can promise silence beyond its next event. It cannot: a link carries a message
+every 2 ms on average, and a relay answers a booking or a herald at once, on the link that it came by. Sending only at fixed times would lengthen the turns, but every
+hop would then wait, and the leases have no time to spare. Running ahead and undoing would need a copy of a node at every turn.
+
+Holding a batch back on a link with time to spare would save about 6% of the datagrams, on paper, which is under 2% of the time.
 
 ## Figures of 0.1.0 that were not measured again
 
