@@ -45,6 +45,10 @@ T1 and T2 differ does one more draw share the rest between a Z error and none. D
 So default hardware draws what it drew. Before (a74d5a0) and after (6e4f2f5), the traces are the same to the byte for 700 ms of `continental`, and for 3 s of
 `line8` with `swap_success = 0.5`, which runs circuits.
 
+The same traces still cost more. Under Cachegrind, 3 s of `uniform20` took 12.11 and then 12.59 billion instructions, in a build at `-O1` and without the audit. Most of the rise was in
+timing timetables, which looked up each node's values in lists. The links now hold those values, and a timing makes one pass over them. On a later
+base (0723933) that took the count from 12.50 to 11.94 billion, again with the same traces for 400 ms of `continental`.
+
 ## The auditor's rows
 
 A pair's error rates in X and Z are stored as their difference from a Werner pair's. That is exactly 0 for default hardware, so the columns compress to
