@@ -181,7 +181,7 @@ class Planner:
             paths += [self.router.cleanest(src, dst, avoid), self.router.shortest(src, dst, avoid)]
         paths = [path for path in dict.fromkeys(paths) if path]
         route, reaches = purified_route(
-            self.network, paths, self._circuit_requirements(src, dst, need, avoid)
+            self.network, paths, self._circuit_requirements(src, dst, need, avoid), nearest.fidelity
         )
         if route is None:
             offer.note = with_purification(offer.note, reaches, nearest.fidelity)

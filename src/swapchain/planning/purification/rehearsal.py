@@ -8,10 +8,10 @@ from math import exp, log
 from typing import Final
 
 from swapchain.formats.entries import MEASURED
-from swapchain.noise import PairState, purified
+from swapchain.noise import PairState, fidelity_of, purified
 from swapchain.planning.draws import Draws
 from swapchain.planning.heap import Heap
-from swapchain.planning.purification.schemes import Scheme
+from swapchain.planning.purification.schemes import MARGIN, Scheme
 
 _TICK: Final = 0
 _FREE: Final = 1
@@ -203,14 +203,18 @@ class SchemeRehearsal:
         opens = confirmed if confirmed + requirements.hold + error < last else heard
         if requirements.grade == MEASURED or needed < last:
             self.times.append(opens)
-            self.fidelities.append(self._fidelity(piece, opens))
-            self.lowest.append(self._fidelity(piece, needed))
+            self.fidelities.append(self._state_at(piece, opens).fidelity())
+            # For the last crossing and the hold, the ends reckon with the fastest decay that either has.
+            sure = heard - max(route.out, route.back) - 4 * error
+            rest = MARGIN * (needed - piece.oldest) + (needed - sure if left.held else 0)
+            fastest = min([min(noise.t1, noise.t2) for noise in (self._tree.noise[0], self._tree.noise[-1])])
+            self.lowest.append(fidelity_of(self._state_at(piece, sure).werner() * exp(-2 * rest / fastest)))
         self._lose(piece, opens, opens)
 
-    def _fidelity(self, piece: _Piece, time: int) -> float:
+    def _state_at(self, piece: _Piece, time: int) -> PairState:
         self._store(piece, piece.left, time)
         self._store(piece, piece.right, time)
-        return piece.state.fidelity()
+        return piece.state
 
     def _store(self, piece: _Piece, end: _End, until: int) -> None:
         if end.held:

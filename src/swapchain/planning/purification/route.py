@@ -22,6 +22,7 @@ from swapchain.planning.timetables.timing import Requirements
 
 _PAIRS: Final = 64  # after which a planner's rehearsal ends
 _EVENTS: Final = 10_000  # or after so many for each link
+_EVENTS_A_LINK_PAIR: Final = 10  # or so many for each that they should take. About 5 are needed
 _FEWEST: Final = 8  # pairs, without which a rehearsal shows nothing
 _QUICKEST: Final = 4  # schemes that are rehearsed for their rates
 _CLEANEST: Final = 2  # and for their fidelities
@@ -35,7 +36,9 @@ class Trial:
     def __init__(self, scheme: Scheme, memories: list[int], length: int = 1) -> None:
         tree, cutoff = scheme.tree, scheme.tree.network.scenario.protocol.cutoff_ms
         rehearsal = SchemeRehearsal(scheme, memories, FOREVER if cutoff is None else micros(cutoff))
-        rehearsal.play(length * _PAIRS, length * _EVENTS * len(tree.hops))
+        events = length * int(min(_EVENTS_A_LINK_PAIR * _PAIRS * fsum(scheme.used), _EVENTS * len(tree.hops)))
+        rehearsal.play(1, events // _FEWEST)
+        rehearsal.play(length * _PAIRS if rehearsal.times else 0, events)
         times, least = rehearsal.times or [0], tree.requirements.min_fidelity
         good = [rehearsal.fidelities[i] for i, lowest in enumerate(rehearsal.lowest) if lowest > least]
         self.scheme: Final = scheme
@@ -90,12 +93,11 @@ def may_purify(network: Network) -> bool:
 
 
 def purified_route(
-    network: Network, paths: list[Path], requirements: Requirements
+    network: Network, paths: list[Path], requirements: Requirements, unpurified: float
 ) -> tuple[PurifiedRoute | None, float]:
-    """The route or, if there is none, the highest `min_fidelity` for which there would be one."""
+    """The route or, if there is none, the highest `min_fidelity` for which there would be one, if that is above `unpurified`."""
     protocol, found = network.scenario.protocol, list[Scheme]()
-    # A relay that waits for a segment to reach an end would wait for ever behind one that waits to purify.
-    between = not protocol.policy and protocol.order != "sequential"
+    between = not protocol.policy  # a relay whose policy waits for a longer segment could wait for ever
     for path in paths:
         nest = nesting.doubling(list(range(len(path))))[0]
         found += schemes(Tree(network, path, requirements, nest), between)
@@ -106,7 +108,10 @@ def purified_route(
     hopeful = [scheme for scheme in front if scheme.hope > requirements.min_fidelity]
     likely = len([scheme for scheme in hopeful if scheme.state.fidelity() <= requirements.min_fidelity])
     trials: list[Trial] = []
-    for scheme in dict.fromkeys(hopeful[max(likely - 1, 0) :][:_QUICKEST] + front[-_CLEANEST:]):
+    for scheme in dict.fromkeys(
+        hopeful[max(likely - 1, 0) :][:_QUICKEST]
+        + [each for each in front[-_CLEANEST:] if each.hope > unpurified]
+    ):
         trials.append(Trial(scheme, scheme.memories()))
         if trials[-1].works and trials[-1].share >= _ENOUGH:
             break

@@ -18,6 +18,7 @@ from swapchain.planning.tries import circuit_hop
 
 _T = TypeVar("_T")
 
+MARGIN: Final = 0.1  # of each lifetime and of a pair's age, since ticks and clocks fall otherwise in a run
 _MOST_ROUNDS: Final = 6  # of all levels together, which take 64 link pairs on each link, and more
 _WAIT: Final = (
     1.5  # each half waits for a partner for so many of the gaps between its like, if no memory ever waited
@@ -49,7 +50,9 @@ class Tree:
         self.nest: Final = nest
         self.hops: Final = [circuit_hop(network, span) for span in network.along(path)]
         self.noise: Final = [network.noise[node] for node in path]
-        self.lifetimes: Final = [network.lifetimes[node] for node in path]
+        self.lifetimes: Final = [
+            int((1 - MARGIN) * network.lifetimes[node]) - 2 * network.clock_error for node in path
+        ]
         self.segments: Final[list[TreeSegment]] = []
         self._out: Final = [0, *accumulate([hop.forward for hop in self.hops])]
         self._back: Final = [0, *accumulate([hop.backward for hop in self.hops])]
@@ -234,4 +237,6 @@ def _fades(tree: Tree, i: int, rounds: int, time: int) -> bool:
     """Whether a segment that takes so long is too late. The ends of a `measure` pair do not wait for the last swap."""
     segment = tree.segments[i]
     waits = tree.requirements.grade != MEASURED or segment.parent >= 0 or rounds > 0
+    if tree.requirements.grade != MEASURED and segment.low == 0:  # its lease has yet to cross the route
+        time += tree.requirements.hold + tree.segments[-1].out * (rounds > 0)
     return waits and time > max(tree.lifetimes[segment.low], tree.lifetimes[segment.high])

@@ -57,6 +57,7 @@ class CircuitNodePlan(RoutePlace):
             context, nodes, table.lead, stays, limits.noise if end_noise is None else end_noise.route
         )
         self.purifies: Final = purifies
+        self.doubles: Final = bool(table.stages) and not protocol.policy  # whatever the scenario's order
         self.end_noise: Final = end_noise
         self.hops: Final[i64] = len(nodes) - 1
         self.sides: Final = [
@@ -87,7 +88,7 @@ class CircuitNodePlan(RoutePlace):
         self.notice: i64 = limits.notice
         # At an end: how long the other end's confirm takes.
         way_back = self.round_trip - self.crossing
-        self.longest_crossing: int = max(self.crossing, way_back)
+        self.crossings: tuple[int, int] = network.crossing(nodes), network.crossing(nodes[::-1])
         self.confirm_delay: int = (
             table.confirms[0 if self.last else 1] if self.grade == CONFIRMED else way_back
         )

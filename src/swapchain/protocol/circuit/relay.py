@@ -12,6 +12,7 @@ from mypy_extensions import i64, mypyc_attr
 from swapchain.formats import records
 from swapchain.hardware.rng import hash32, hash_wide, seed_hash
 from swapchain.noise import weighed
+from swapchain.policies import nested
 from swapchain.policies.actions import Action, Clear, Discard, Pause, Policy, Purify, Swap, Wait
 from swapchain.policies.loading import least_reach
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
@@ -92,6 +93,7 @@ class CircuitRelay(CircuitRole):
         sharing: MemorySharing, policy: Policy,
     ) -> None:  # fmt: skip
         super().__init__(context, plan, circuit, start, seniority, sharing)
+        policy = nested.policy if plan.doubles else policy
         self._policy: Final = policy
         self._seed: Final[i64] = hash_wide(
             hash32(seed_hash(context.network.scenario.seed), context.me), circuit

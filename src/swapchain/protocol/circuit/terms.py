@@ -26,8 +26,9 @@ def _stored(network: Network, plan: CircuitNodePlan, first: SwapResult, last: Sw
     if plan.measured:
         return plan.end_noise.stored(losses, 0, 0)
     # The losses are exact up to a time before which neither end can open the pair.
-    heard = min(heard_at(network, first, last, False), heard_at(network, first, last, True))
-    until = heard - plan.longest_crossing - 4 * network.clock_error
+    out, back = plan.crossings
+    last_act = max(heard_at(network, first, last, False) - back, heard_at(network, first, last, True) - out)
+    until = last_act - 4 * network.clock_error
     at_first, at_last = until - first.far_loaded, until - last.far_loaded
     return plan.end_noise.stored(losses, at_first, at_last) - at_first - at_last
 
