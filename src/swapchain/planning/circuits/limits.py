@@ -39,6 +39,7 @@ class Limits:
         lasts = min(self.longest_lease, unweighed(self.most_stored // 2, self.noise.ends))
         spent = self.round_trip + self.hold
         swapping: int = table.drain + 6 * network.clock_error  # from the first load until the last swap
+        swapping += table.drain if table.stages else 0  # rounds of purification wait long for each other
         # The follower's link may start long after the sequencer's, and its lease then has to come back.
         last = table.links[-1]
         far_lease: int = last.start - table.links[0].start + last.period + network.crossing(nodes[::-1])

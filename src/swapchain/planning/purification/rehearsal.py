@@ -193,12 +193,13 @@ class SchemeRehearsal:
         at_first = max(left.knows, right.leased + route.back)
         # Where there is time, the first end leases only a half whose far lease has come.
         lifetime = min(self._tree.lifetimes[0], self._tree.lifetimes[-1])
-        has_time = lifetime >= 2 * (route.out + route.back + requirements.hold)
+        handshake = route.out + route.back + requirements.hold
+        has_time = lifetime >= handshake + max(handshake, 2 * self._scheme.latency)
         heard = (
             max(max(at_first, right.knows), (at_first if has_time else left.leased) + route.out) + 2 * error
         )
         confirmed = heard + max(requirements.confirms)
-        needed = (confirmed if requirements.strict else heard) + requirements.hold + 3 * error
+        needed = (confirmed if requirements.strict or has_time else heard) + requirements.hold + 3 * error
         last = min(left.loaded, right.loaded) + lifetime - 3 * error
         opens = confirmed if confirmed + requirements.hold + error < last else heard
         if requirements.grade == MEASURED or needed < last:
