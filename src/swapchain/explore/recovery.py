@@ -89,7 +89,9 @@ def _circuit_chance(plan: CircuitPlan, deadline: int, arrives: float) -> float:
     timing = plan.size.timing
     if timing.network.scenario.protocol.cutoff_ms is not None and plan.table.cutoff < timing.oldest:
         return 0.0  # the scenario's own cut-off discards every segment before its last swap
-    return min(deadline / 1000 / max(plan.first_pair, 1), 1) * pow(arrives, 7 * len(plan.table.links))
+    # Each further link pair that purification takes has two heralds, a step and an answer.
+    messages = sum(3 + 4 * (used if timing.stages else 1) for used in timing.used)
+    return min(deadline / 1000 / max(plan.first_pair, 1), 1) * pow(arrives, messages)
 
 
 def _messages(network: Network, table: Timetable) -> float:

@@ -203,6 +203,8 @@ class Purifier:
     def on_step(self, now: i64, role: HalfHolder, index: int, step: PurifyStep) -> bool:
         """Returns whether there is something to decide. A step that cannot be done gets no answer."""
         kept, spent, plan = role.purity(index, step.attempt), role.purity(index, step.spent), self._plan
+        if kept is None:
+            plan.sides[index].port.send(SegmentLost(self._circuit, step.attempt))
         if kept is None or spent is None:
             return False
         if step.partner != plan.place:
