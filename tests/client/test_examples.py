@@ -36,6 +36,14 @@ def test_bbm92_over_twelve_hops_has_the_error_rate_of_the_audited_fidelity(clust
     assert near(float(error_rate), (1 - pairs["fidelity"].mean()) * 2 / 3, int(count))
 
 
+def test_bbm92_gets_a_key_over_twelve_links_that_need_purification(cluster, examples):
+    cluster.up(examples / "purification" / "line12.toml", "--speed", "auto")
+    outputs = run_both(cluster, examples / "bbm92.py", "west", "east", 1000)
+    # About 7 of 250 bits differ, and it would take 28 to leave no key.
+    assert all(float(re.search(r"error rate (\S+)", out)[1]) < 0.11 for out in outputs)
+    assert cluster.down()["secret_bits_per_sim_s"] > 0
+
+
 def test_teleportation_beats_what_is_possible_without_entanglement(cluster, examples):
     cluster.up()
     _, received = run_both(cluster, examples / "teleport.py", "aspen", "fern", 150)

@@ -5,12 +5,14 @@ import signal
 import subprocess
 import sys
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from cluster.rig import AMNESIA, FOREVER, assert_clean, parent_of, until
 
 from swapchain.formats.records import SIZE
 
+EXAMPLES = Path(__file__).parents[2] / "examples"
 SHORT = ["--set", "duration_ms=600", "--set", "fault=[]"]
 
 
@@ -88,6 +90,21 @@ def test_real_processes_run_circuits_exactly_as_sim_does(rig, scheduler):
     )
     arguments = ["line8", "--set=warmup_ms=0", *(f"--set={key}" for key in keys)]
     rig.do("run", *arguments, "--out", rig.out)
+    assert_same_as_sim(rig, *arguments)
+
+
+def test_real_processes_purify_exactly_as_sim_does(rig):
+    keys = (
+        "warmup_ms=0", "duration_ms=300", "load.min_fidelity=0.8", "channel.loss=0.01",
+        'fault=[{at_ms = 200, do = "kill", nodes = ["r04"], for_ms = 20}]',
+    )  # fmt: skip
+    arguments = [
+        EXAMPLES / "purification" / "line12.toml",
+        "--set=load.pairs=5",
+        *(f"--set={key}" for key in keys),
+    ]
+    rig.do("run", *arguments, "--out", rig.out)
+    assert rig.summary()["pairs_delivered"] >= 20
     assert_same_as_sim(rig, *arguments)
 
 

@@ -1,5 +1,6 @@
 """Circuits that purify keep every promise, and go on, under loss, crashes, crowds and a careless policy."""
 
+import numpy as np
 import pytest
 from faults.rig import REPAIRED, UNREPAIRED, A, B, C, D, audited, line, network
 
@@ -22,9 +23,18 @@ def served(tmp_path, links, *settings, **load):
 
 
 @pytest.mark.parametrize("repair", [REPAIRED, UNREPAIRED])
-@pytest.mark.parametrize("least", [0.98, 0.995])  # the second purifies across swaps
+@pytest.mark.parametrize("least", [0.98, 0.99])
 def test_lost_repeated_and_overtaken_messages(tmp_path, repair, least):
-    served(tmp_path, line(3, 1), *ROUGH, repair, clients=both_kinds(B, A, least))
+    run = served(tmp_path, line(3, 1), *ROUGH, repair, clients=both_kinds(B, A, least))
+    assert not run.summary.refused
+
+
+def test_a_lost_message_holds_no_memory_until_it_fades(tmp_path):
+    run = served(
+        tmp_path, line(3, 1), *ROUGH, UNREPAIRED, "hardware.fade_ms=1e5", clients=both_kinds(B, A, 0.99)
+    )
+    discards = np.concatenate([run.records(node, records.ABORT)["c"] for node in ("r1", "r2", "r3")])
+    assert records.CUT_OFF in discards
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "partition"])

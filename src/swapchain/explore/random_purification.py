@@ -10,6 +10,7 @@ from swapchain.explore.random_networks import round_ms, time_scale, usually
 from swapchain.formats.scenario_model import Arrival, Demand, Scenario
 
 _SHARE: Final = 0.12  # of all cases
+_MOST_LOSS: Final = 0.05  # without repair. A pair needs hundreds of messages, so a probe would try in vain
 
 _Row = TypeVar("_Row", Demand, Arrival)
 
@@ -33,6 +34,7 @@ class Purification:
         protocol = replace(
             protocol,
             scheduler="auto" if protocol.scheduler == "calendar" else protocol.scheduler,
+            link_repair=protocol.link_repair or scenario.channel.loss > _MOST_LOSS,
             policy=usually(rng, protocol.policy, f"{bad_policies.__name__}:purifies_at_random", share=0.35),
         )
         fewest = rng.choice((4, 6, 8))

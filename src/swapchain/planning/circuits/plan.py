@@ -128,6 +128,8 @@ def _cutoff(timing: CircuitTiming) -> int:
     protocol = timing.network.scenario.protocol
     if protocol.cutoff_ms is not None:
         return micros(protocol.cutoff_ms)
+    if timing.stages and not protocol.policy:
+        return timing.stages_cutoff
     spare = timing.spare_storage / (2 * sqrt(max(len(timing.hops) - 1, 1)))
     return FOREVER if protocol.policy or spare >= FOREVER else timing.oldest + int(max(spare, 0.0))
 
@@ -139,7 +141,7 @@ def _lending(size: CircuitSize) -> int:
         return 0
     side = min(size.memories[1:-1])
     made = side * min(timing.lifetime, size.cutoff) / max(timing.cycles[1:-1])
-    return int(min(side / 2, _LENDING * side / made + 0.5))
+    return int(min(side / 2, _LENDING * side / max(made, 1e-9) + 0.5))
 
 
 def _lead(timing: CircuitTiming, links: list[CircuitLink]) -> int:

@@ -77,15 +77,21 @@ class CircuitTiming:
         self.spare_storage = self.noise.most_stored(requirements.min_werner) - self.stored
         self.fits: Final = self.slack >= 0 and self.spare_storage > 0
         self.stages: tuple[tuple[int, int, int], ...] = ()  # of purification, as in a table
+        self.stages_cutoff = FOREVER
         # For each half, the time that one memory takes to make a link pair and be free again.
         self.cycles: Final = [self._cycle(half) for half in range(2 * len(hops))]
 
     def purify(
-        self, stages: tuple[tuple[int, int, int], ...], used: list[float], oldest: int, opens: int
+        self,
+        stages: tuple[tuple[int, int, int], ...],
+        used: list[float],
+        oldest: int,
+        opens: int,
+        cutoff: int,
     ) -> None:
         """Take over what `planning/purification` has found. Storage alone then says nothing of the fidelity."""
         self.stages, self.oldest, self.opens, self.spare_storage = stages, oldest, opens, inf
-        self.used[:], self.loads = used, [0] * len(self.hops)
+        self.used[:], self.loads, self.stages_cutoff = used, [0] * len(self.hops), cutoff
 
     def swap_chance(self, nest: Nest) -> float:
         """That all the swaps work which join this segment's parts."""

@@ -52,6 +52,7 @@ class SchemeRehearsal:
         self.lowest: Final[
             list[float]
         ] = []  # at the end of the hold, which is what `min_fidelity` is held against
+        self.oldest = 0  # the greatest age of a pair's oldest link, once both ends knew of its last step
         self._scheme: Final = scheme
         self._tree: Final = scheme.tree
         self._cutoff: Final = cutoff
@@ -204,6 +205,7 @@ class SchemeRehearsal:
         opens = confirmed if confirmed + requirements.hold + error < last else heard
         if requirements.grade == MEASURED or needed < last:
             self.times.append(opens)
+            self.oldest = max(self.oldest, max(left.knows, right.knows) - piece.oldest)
             self.fidelities.append(self._state_at(piece, opens).fidelity())
             # For the last crossing and the hold, the ends reckon with the fastest decay that either has.
             sure = heard - max(route.out, route.back) - 4 * error

@@ -27,6 +27,9 @@ _FEWEST: Final = 8  # pairs, without which a rehearsal shows nothing
 _QUICKEST: Final = 4  # schemes that are rehearsed for their rates
 _CLEANEST: Final = 2  # and for their fidelities
 _ENOUGH: Final = 0.9  # of a scheme's pairs. If so many are good, no slower scheme is tried
+_STUCK: Final = (
+    1.5  # times the oldest that a rehearsal has seen. Such a segment waits for a message that was lost
+)
 _LONGER: Final = 8  # times, for `estimate`
 
 
@@ -49,6 +52,7 @@ class Trial:
         self.rate: Final = len(good) / max(max(times) - scheme.latency, 1)
         self.fidelity: Final = fsum(good) / max(len(good), 1)
         self.first_pair: Final = min(times)
+        self.oldest: Final = rehearsal.oldest
 
 
 class PurifiedRoute(CircuitRoute):
@@ -59,8 +63,10 @@ class PurifiedRoute(CircuitRoute):
         super().__init__(tree.network, tree.path, tree.requirements)
         lean = Trial(scheme, scheme.fewest)
         self.scheme: Final = scheme
-        self.usual = _size(trial)
-        self._lean: Final = _size(lean) if lean.share >= _ENOUGH * trial.share and lean.works else self.usual
+        lean = lean if lean.share >= _ENOUGH * trial.share and lean.works else trial
+        cutoff = int(_STUCK * max(trial.oldest, lean.oldest))
+        self.usual = _size(trial, cutoff)
+        self._lean: Final = _size(lean, cutoff)
         self.timing, self.fidelity, self.works, self._rehearsed = (
             self.usual.timing,
             trial.fidelity,
@@ -76,10 +82,10 @@ class PurifiedRoute(CircuitRoute):
         return self._lean if fair < 1 else self.usual
 
 
-def _size(trial: Trial) -> CircuitSize:
+def _size(trial: Trial, cutoff: int) -> CircuitSize:
     scheme, tree = trial.scheme, trial.scheme.tree
     timing = CircuitTiming(tree.network, tree.requirements, tree.hops, tree.nest)
-    timing.purify(scheme.stages(), scheme.used, scheme.latency, trial.first_pair)
+    timing.purify(scheme.stages(), scheme.used, scheme.latency, trial.first_pair, cutoff)
     return CircuitSize(timing, trial.memories, trial.rate / CircuitSize(timing, trial.memories).rate)
 
 
@@ -95,7 +101,7 @@ def may_purify(network: Network) -> bool:
 def purified_route(
     network: Network, paths: list[Path], requirements: Requirements, unpurified: float
 ) -> tuple[PurifiedRoute | None, float]:
-    """The route or, if there is none, the highest `min_fidelity` for which there would be one, if that is above `unpurified`."""
+    """The route or, if there is none, the highest `min_fidelity` above `unpurified` for which there would be one."""
     protocol, found = network.scenario.protocol, list[Scheme]()
     between = not protocol.policy  # a relay whose policy waits for a longer segment could wait for ever
     for path in paths:

@@ -115,6 +115,7 @@ class CircuitEnd(CircuitRole):
         due = NEVER
         for half in list(self._unready.values()):
             last = min(self.last_lease(half), half.start + self.plan.lifetime - 1)
+            last = min(last, half.known.oldest + self.plan.cutoff)
             if now > last:
                 self.discard(now, half, records.TOO_LATE)
             else:
