@@ -4,11 +4,16 @@
  * A pair is open at a site on each of two machines. Either machine may be paused at any moment, and any heartbeat may
  * be late or lost. A machine that has heard nothing for PATIENCE of wall time goes on alone, past the pair's end.
  * Wall clocks run alike, but are never compared.
+ *
+ * The host of machine 1 may restart. The new one first gathers, then knows where it starts, and only then acts. A machine
+ * whose grant has run out is taken to have been away: one that was there throughout has gone on past the end itself.
  */
 
 #define PATIENCE 2
 #define LAST     4
 #define OTHER    (1 - i)
+
+mtype = { ACTING, GATHERING, STARTED };
 
 byte wall;
 
@@ -21,9 +26,11 @@ bool must_pass[2];
 bool has_read[2]; /* a client's use */
 bool allowed[2];  /* that use may be carried out */
 bool too_late[2]; /* it was sent after the other site had gone past the end */
+mtype host[2] = ACTING;
+bool restarted;
 
 /* A heartbeat on its way to each machine */
-bool flying[2], says_past[2];
+bool flying[2], says_past[2], says_gathering[2];
 byte sent[2], grant[2];
 
 #include "property.pml"
@@ -56,6 +63,18 @@ PROPERTY(never_used); /* false, and checked only to show that a use can succeed 
 #define LEFT(i) (alone[i] || heard[i] + PATIENCE < wall -> 0 : heard[i] + PATIENCE - wall)
 #endif
 
+#ifdef TRUST_A_NEW_HOST
+#define KNOWS_PAST(i) (past[i] && host[i] == ACTING)
+#else
+#define KNOWS_PAST(i) (past[i] && host[i] != GATHERING) /* it starts after all that its machine has done */
+#endif
+
+#ifdef TRUST_A_GATHERING_HOST
+#define COUNTS(i) true
+#else
+#define COUNTS(i) (wall < until[i] || !says_gathering[i])
+#endif
+
 active [2] proctype Machine() {
     byte i = _pid;
     do
@@ -63,16 +82,22 @@ active [2] proctype Machine() {
 
     :: d_step { heard[i] = wall; alone[i] = false }
     :: d_step { wall >= heard[i] + PATIENCE -> alone[i] = true }
-    :: d_step { alone[i] || must_pass[i] -> past[i] = true }
+    :: d_step { host[i] == ACTING && (alone[i] || must_pass[i]) -> past[i] = true }
 
-    :: d_step { flying[OTHER] = true; sent[OTHER] = wall; grant[OTHER] = LEFT(i); says_past[OTHER] = past[i] }
+    :: d_step { i == 1 && !restarted -> restarted = true; host[i] = GATHERING; heard[i] = wall; alone[i] = false }
+    :: d_step { host[i] != ACTING -> host[i] = (host[i] == GATHERING -> STARTED : ACTING) }
+
     :: d_step {
-           flying[i] && START(i) + grant[i] > wall ->
+           flying[OTHER] = true; sent[OTHER] = wall; grant[OTHER] = LEFT(i);
+           says_past[OTHER] = KNOWS_PAST(i); says_gathering[OTHER] = (host[i] == GATHERING)
+       }
+    :: d_step {
+           flying[i] && START(i) + grant[i] > wall && COUNTS(i) ->
 #ifndef NO_CATCHING_UP
            must_pass[i] = must_pass[i] || (until[i] <= wall && says_past[i]);
 #endif
            until[i] = START(i) + grant[i];
-           flying[i] = false; sent[i] = 0; grant[i] = 0; says_past[i] = false
+           flying[i] = false; sent[i] = 0; grant[i] = 0; says_past[i] = false; says_gathering[i] = false
        }
 
     :: d_step { i == 0 && !has_read[i] -> has_read[i] = true; too_late[i] = past[OTHER] }

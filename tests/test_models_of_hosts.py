@@ -79,6 +79,8 @@ def test_no_use_succeeds_that_was_sent_after_the_other_machine_had_left_the_pair
         "NO_CATCHING_UP",
         "GIVE_UP_ON_THE_PEER",
         "ASK_BEFORE_READING",
+        "TRUST_A_NEW_HOST",
+        "TRUST_A_GATHERING_HOST",
     ],
 )
 def test_each_guard_of_the_right_to_serve_is_needed(tmp_path, switch):
