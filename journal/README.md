@@ -93,6 +93,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [mirrors](mirrors.md): Copies of a machine's disks on another. *Partly replaced by [majority](majority.md).*
 - [majority](majority.md): Reservations, and the right to serve.
 - [failing-machines](failing-machines.md): What a failing machine costs. *Partly replaced by [recovery](recovery.md).*
+- [takeover](takeover.md): Under `up`, the others restart a lost machine's nodes.
 - [recovery](recovery.md): A `run` goes on without a lost machine.
 - [failing-during-the-audit](failing-during-the-audit.md): A machine that fails during the audit.
 - [dropping-traces-on-many-machines](dropping-traces-on-many-machines.md): Rounds of the audit across machines.

@@ -81,4 +81,7 @@ and starts again after the first has woken. Its new host had not acted yet, so i
 
 A host that has been away now takes such a grant only from the time at which the granter starts, and takes none from a host that does not know that time
 yet. Doing so for every host was rejected on paper: a joining host starts well ahead, so each return would stall the clients of all the others.
-The model still has no restart of the granter.
+
+`away.pml` has since got that restart, and each half of the guard has a counterexample (`TRUST_A_NEW_HOST`, `TRUST_A_GATHERING_HOST`). It takes
+every machine whose grant has run out to have been away. The code asks for a pause; it relies on a machine that was only cut off having gone past the pair's end itself by the time that
+the other has gone on, died and started again.

@@ -65,6 +65,45 @@ def test_each_guard_of_recovery_is_needed(tmp_path, switch, broken):
     assert broken_property(tmp_path, "recovery", f"{switch} ONLY={broken}", "-O1") == broken
 
 
+@pytest.mark.parametrize("bounds", ["N=3", "N=3 CLOCK", "N=4 STARTS=1", "N=4 CLOCK"])
+def test_a_site_that_is_taken_over_loses_nothing_and_never_serves_twice(tmp_path, bounds):
+    assert broken_property(tmp_path, "takeover", bounds, "-O1") is None
+
+
+def test_the_machines_decide_on_one_takeover_though_one_forgets_its_votes(tmp_path):
+    assert broken_property(tmp_path, "ballots", "", "-O1") is None
+
+
+@pytest.mark.parametrize(
+    ("model", "switches", "broken"),
+    [
+        ("takeover", "", "never_moved"),
+        ("takeover", "NO_FENCE", "nothing_lost"),
+        ("takeover", "TELL_BEFORE_MIRRORING", "nothing_lost"),
+        ("takeover", "N=4 SKIP_THE_HOLDER", "nothing_lost"),
+        ("takeover", "TRUST_ANY_HOLDER", "nothing_lost"),
+        ("takeover", "CLOCK FORGET_ITS_LIMIT", "time_is_new"),
+        ("takeover", "CLOCK HELP_WHILE_UNSURE", "time_is_new"),
+        ("takeover", "CLOCK COUNT_THE_UNSURE", "time_is_new"),
+        ("takeover", "CLOCK NO_LEASES", "one_site_answers"),
+        ("takeover", "CLOCK MOVE_AT_ONCE", "one_site_answers"),
+        ("ballots", "", "never_decided"),
+        *(
+            ("ballots", switch, "one_move")
+            for switch in (
+                "NO_MAJORITY",
+                "BREAK_A_PROMISE",
+                "IGNORE_THE_ACCEPTED",
+                "LEARN_NOTHING",
+                "NO_WAIT",
+            )
+        ),
+    ],
+)
+def test_each_guard_of_a_takeover_is_needed(tmp_path, model, switches, broken):
+    assert broken_property(tmp_path, model, f"{switches} ONLY={broken}") == broken
+
+
 def test_no_use_succeeds_that_was_sent_after_the_other_machine_had_left_the_pair_behind(tmp_path):
     assert broken_property(tmp_path, "away", "", "-O1") is None
     assert broken_property(tmp_path, "away", "ONLY=never_used") == "never_used"

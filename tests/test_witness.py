@@ -237,6 +237,7 @@ TIMELINES = [
 OLD_TOKEN = {"about": "old token", "kept": [], "answer": {"reason": "bad_token"}}
 SHARES = {"about": "shares", "priorities": [1, 3], "pairs": [250, 750]}
 RUN = {"about": "run", "rank": 0, "status": 0, "result": {"delivered": 5, "messages_per_request": 100}}
+TAKEOVER = {"about": "takeover", "sites": ["isle"], "served_s": 7.0, "waits_s": {"after": [0.5, 3.0]}}
 # A story, its check, a note that keeps the promise, and a change that breaks it.
 STORY_NOTES = [
     ("long-ledger", "tokens", OLD_TOKEN, {"kept": ["proof"]}),
@@ -247,6 +248,7 @@ STORY_NOTES = [
     ("lost-run", "same_as_sim", RUN, {"result": RUN["result"] | {"messages_per_request": 100.2}}),
     ("lost-run", "same_as_sim", RUN, {"result": {}}),
     ("lost-run", "same_as_sim", RUN, {"status": 3}),
+    ("lost-machine", "takeover", TAKEOVER, {"served_s": 10.1}),
 ]
 
 
@@ -394,7 +396,7 @@ def test_a_witness_that_is_held_up_does_not_take_that_for_quiet(monkeypatch):
 )
 def test_a_real_cluster_keeps_its_promises(tmp_path, hosts, loss, scheduler):
     options = ("--seconds", 6, "--speed", 0.1, "--loss", loss, "--hosts", hosts, "--scheduler", scheduler)
-    done = witness("--seed", 1, *options, "--out", tmp_path / "run")
+    done = witness("--seed", 1, *options, "--take-over-after", 1000, "--out", tmp_path / "run")
     assert done.returncode == 0, done.stdout + done.stderr
 
 
@@ -410,7 +412,7 @@ def test_a_real_cluster_keeps_its_promises_when_machines_fail(tmp_path):
         "--scheduler",
         "calendar",
     )
-    done = witness("--seed", 1, *options, "--out", tmp_path / "run")
+    done = witness("--seed", 1, *options, "--take-over-after", "never", "--out", tmp_path / "run")
     assert done.returncode == 0, done.stdout + done.stderr
 
 

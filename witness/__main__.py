@@ -27,10 +27,13 @@ def _arguments() -> argparse.Namespace:
     add("--upgrade-from", metavar="COMMAND", help="an earlier `swapchain`, which uses the folder first")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="changes the scenario")
     add("--seconds", type=float, help="wall seconds of node faults (60, or 0 after machine faults)")
-    hosts = "hosts on this machine (1, or 3 for a story, or drawn from 2 to 5 for episodes)"
+    hosts = (
+        "hosts on this machine (1, or 3 for a story, 4 for lost-machine, or drawn from 2 to 5 for episodes)"
+    )
     add("--hosts", type=int, choices=range(1, 9), metavar="N", help=hosts)
     cuts = "whether episodes also cut hosts off, which needs `ip` and user namespaces (drawn)"
     add("--cuts", action=argparse.BooleanOptionalAction, help=cuts)
+    add("--take-over-after", metavar="SECONDS", help="as for `up`; never keeps each node on its machine")
     add("--speed", default="0.25", help="simulated seconds per wall second, or auto (0.25)")
     add("--loss", type=float, help="the share of messages that are lost (drawn: 0, 0.003 or 0.02)")
     add("--scheduler", choices=SWAP_SUCCESS, help="as in a scenario (drawn)")
@@ -45,6 +48,11 @@ def _arguments() -> argparse.Namespace:
         parser.error("with --seconds 0 and no machine faults, there is nothing to check")
     if "lost-run" in arguments.story and (arguments.story[1:] or arguments.episodes or arguments.seconds):
         parser.error("lost-run goes with no other story, episodes or seconds")
+    others = arguments.story[1:] or arguments.episodes or arguments.seconds
+    if "lost-machine" in arguments.story and (others or (arguments.hosts or 4) < 4):
+        parser.error(
+            "lost-machine needs at least four hosts, and goes with no other story, episodes or seconds"
+        )
     if arguments.hosts == 1 and (arguments.episodes or {*arguments.story} & {*STORIES, "lost-run"}):
         parser.error("machine faults need at least two hosts")
     return arguments
@@ -59,7 +67,7 @@ def _settings(arguments: argparse.Namespace) -> Settings:
     return Settings(
         seed=seed,
         seconds=seconds if arguments.seconds is None else arguments.seconds,
-        hosts=arguments.hosts or (3 if stories else hosts if episodes else 1),
+        hosts=arguments.hosts or (3 + ("lost-machine" in stories) if stories else hosts if episodes else 1),
         speed=arguments.speed,
         loss=random.Random(seed).choice(LOSSES) if arguments.loss is None else arguments.loss,
         scheduler=arguments.scheduler or random.Random(f"scheduler {seed}").choice(list(SWAP_SUCCESS)),
@@ -68,6 +76,7 @@ def _settings(arguments: argparse.Namespace) -> Settings:
         cuts=episodes > 0 and (cuts if arguments.cuts is None else arguments.cuts),
         settings=arguments.set,
         earlier=arguments.upgrade_from,
+        take_over_after=arguments.take_over_after,
     )
 
 

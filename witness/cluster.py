@@ -40,6 +40,7 @@ class Cluster:
         self.out = folder / "run"
         self.host_folders = [self.out] if hosts == 1 else [self.out / f"host-{rank}" for rank in range(hosts)]
         self.hosts: dict[int, subprocess.Popen[bytes]] = {}
+        self.gone: set[int] = set()  # for good
         self.paused: dict[int, list[int]] = {}  # by machine: the processes to continue
         self.backups: dict[int, list[Path]] = defaultdict(list)
         self.switch = Switch(hosts) if cuts else None
@@ -55,14 +56,23 @@ class Cluster:
         return self.switch.inside(rank) if self.switch else nullcontext()
 
     def address(self, site: str) -> tuple[Message, socket.socket]:
-        """With a socket on that site's machine."""
+        """With a socket on the machine where that site has last started."""
+        found = []
         for rank, host_folder in enumerate(self.host_folders):
-            if self.count == 1 or rank in self.hosts:  # a dead machine's ports may be somebody else's by now
-                with suppress(FileNotFoundError), self._on(rank):
-                    return json.loads(
-                        (host_folder / "gateways" / f"{site}.json").read_text()
-                    ), socket.socket()
-        raise FileNotFoundError(site)
+            file = host_folder / "gateways" / f"{site}.json"
+            # A dead machine's ports may be somebody else's by now.
+            if (self.count == 1 or rank in self.hosts) and file.exists() and not file.is_symlink():
+                found.append((file.stat().st_mtime_ns, rank, file))
+        if not found:
+            raise FileNotFoundError(site)
+        _, rank, file = max(found)
+        with self._on(rank):
+            return json.loads(file.read_text()), socket.socket()
+
+    @property
+    def first(self) -> int:
+        """The machine on which commands are given."""
+        return min(set(range(self.count)) - self.gone)
 
     async def _run(
         self, *words: object, rank: int = 0, allowed: tuple[int, ...] = (0,), timeout_s: float = 600
@@ -87,7 +97,7 @@ class Cluster:
             scenario = [] if self.out.exists() else self.scenario
             await self._run("up", *scenario, "--out", self.out, "--speed", self.speed)
             return
-        for rank in set(range(self.count)) - set(self.hosts):
+        for rank in set(range(self.count)) - set(self.hosts) - self.gone:
             self.start(rank)
         await self.running()
 
@@ -104,18 +114,24 @@ class Cluster:
         give_up = time.monotonic() + TIMEOUT_S
         while time.monotonic() < give_up and all(host.poll() is None for host in self.hosts.values()):
             with suppress(RunFailed):
-                if list((await self.status())["machines"].values()) == ["running"] * self.count:
+                phases = list((await self.status())["machines"].values())
+                if phases.count("running") == self.count - len(self.gone):
                     return
             await asyncio.sleep(1)
         await self.save_statuses()
         raise RunFailed(f"the hosts did not come up; see {self.folder}/host-*.log")
 
-    async def status(self, rank: int = 0, timeout_s: float = TIMEOUT_S) -> Message:
+    async def status(self, rank: int | None = None, timeout_s: float = TIMEOUT_S) -> Message:
+        rank = self.first if rank is None else rank
         return dict(
             json.loads(
                 await self._run("status", self.host_folders[rank], "--json", rank=rank, timeout_s=timeout_s)
             )
         )
+
+    async def placement(self, rank: int | None = None) -> dict[str, int]:
+        """The machine of each node, of those whose machines answer."""
+        return {name: node["machine"] for name, node in (await self.status(rank))["nodes"].items()}
 
     async def save_statuses(self) -> None:
         """Keeps what each host says of itself, for whoever looks into a failure."""
@@ -130,13 +146,13 @@ class Cluster:
         await self._run("sim", *self.scenario, "--out", out)
 
     async def fault(self, *words: object) -> None:
-        await self._run("fault", self.host_folders[0], *words)
+        await self._run("fault", self.host_folders[self.first], *words, rank=self.first)
 
     async def down(self) -> Message:
-        await self._run("down", self.host_folders[0], allowed=(0, 1))
+        await self._run("down", self.host_folders[self.first], rank=self.first, allowed=(0, 1))
         for host in self.hosts.values():
             await asyncio.to_thread(host.wait, TIMEOUT_S)
-        return dict(json.loads((self.host_folders[0] / "summary.json").read_text()))
+        return dict(json.loads((self.host_folders[self.first] / "summary.json").read_text()))
 
     async def kill_host(self, rank: int, lose_disk: bool) -> None:
         host = self.hosts.pop(rank)
@@ -163,6 +179,11 @@ class Cluster:
         for host in hosts:
             host.wait()
         self.paused = {rank: pids for rank, pids in self.paused.items() if rank in self.hosts}
+
+    def destroy(self, rank: int) -> None:
+        self.kill_machines([rank])
+        self.replace_folder(rank, None)
+        self.gone.add(rank)
 
     def cut(self, losing: set[tuple[int, int]]) -> None:
         assert self.switch

@@ -169,6 +169,7 @@ class FaultDriver:
         self.log("host-replaced" if lose_disk else "host-killed", rank)
         await self.cluster.kill_host(rank, lose_disk)
         await self.cluster.up()
+        self.placement |= await self.cluster.placement()
         if lose_disk:
             self._await_restore(SITES)
 

@@ -38,6 +38,7 @@ OF_A_STORY = {
     "cancel-flood": [story_checks.tokens],
     "priorities": [story_checks.tokens, story_checks.shares],
     "near-priorities": [story_checks.tokens, story_checks.shares],
+    "lost-machine": [story_checks.takeover],
     "lost-run": [story_checks.same_as_sim],
 }
 EVERY_CHECK = {check.__name__: check for check in chain(CHECKS, *OF_A_STORY.values())}

@@ -31,6 +31,7 @@ class MachineDriver:
         self.pids: dict[str, int] = {}
         self.last_cut: Step | None = None
         self.restarted: set[int] = set()
+        self.back: set[int] = set()  # the others may have taken over from these
         self.lost_disk = False
         self.late_uses: dict[int, list[Line]] = {}  # by machine: a pair's two openings, that machine's last
         self.cancelling: list[asyncio.Task[None]] = []
@@ -40,7 +41,7 @@ class MachineDriver:
         for rank in range(self.cluster.count):
             self.cluster.back_up(rank)
         for number, episode in enumerate(episodes):
-            self.restarted, self.lost_disk = set(), False
+            self.restarted, self.back, self.lost_disk = set(), set(), False
             self.pids = {name: node["pid"] for name, node in (await self.cluster.status())["nodes"].items()}
             for place, step in enumerate(episode):
                 self.rng.seed(f"{self.faults.seed} {number} {place}")
@@ -54,6 +55,7 @@ class MachineDriver:
 
     async def _all_back(self) -> None:
         await self.cluster.running()
+        self.placement |= await self.cluster.placement()
         await progress.whole(self.faults.programs, self.placement)
 
     async def _expect(self, since: str, serving: Awaitable[None], **facts: object) -> None:
@@ -89,15 +91,25 @@ class MachineDriver:
             return
         if len(ranks) - 1 < count - majority + 1:  # too few for a host that starts
             ranks -= self.restarted
-        for rank in sorted(ranks & self.restarted):
+        moves = self.back and "never" not in self.cluster.mode  # then any host may have started again
+        for rank in sorted(ranks if moves else ranks & self.restarted):
             await self._expect(
                 "enough hosts are back for one to start", self._started(rank, ranks), machine=rank
             )
-        between = progress.couples(self.placement, ranks)
+        placement = await self._in_place(ranks) if moves and len(ranks) >= majority else self.placement
+        between = progress.couples(placement, ranks)
         if len(ranks) >= majority and between:
             between = self.rng.sample(between, min(4, len(between)))
             serving = progress.served(self.faults.programs, between)
             await self._expect("a majority is up", serving, machines=sorted(ranks), between=between)
+
+    async def _in_place(self, ranks: set[int]) -> progress.Placement:
+        """The nodes that are on these machines, and were when the episode began."""
+        while True:
+            with suppress(RunFailed):  # the hosts are starting again, after a takeover
+                now = await self.cluster.placement(min(ranks))
+                return {node: rank for node, rank in now.items() if self.placement[node] in ranks}
+            await asyncio.sleep(1)
 
     async def _started(self, rank: int, serving: set[int]) -> None:
         """A host starts, or says that it waits for a machine that is away, since that one may have its mirror."""
@@ -135,9 +147,11 @@ class MachineDriver:
     async def resume(self, step: Step) -> None:
         await self._use_late(step.ranks)
         self.cluster.resume(step.ranks[0])
+        self.back.add(step.ranks[0])
 
     async def cut(self, step: Step) -> None:
         await self._catch_open_pair(step.ranks)
+        self._end_cut()
         self.last_cut = step
         outward = set(itertools.product(step.ranks, step.others))
         inward = set(itertools.product(step.others, step.ranks))
@@ -145,8 +159,12 @@ class MachineDriver:
 
     async def mend(self, _: Step) -> None:
         await self._use_late(self.last_cut.ranks if self.last_cut else ())
-        self.last_cut = None
+        self._end_cut()
         self.cluster.cut(set())
+
+    def _end_cut(self) -> None:
+        self.back.update(self.last_cut.ranks + self.last_cut.others if self.last_cut else ())
+        self.last_cut = None
 
     async def kill(self, step: Step) -> None:
         self.cluster.kill_machines(step.ranks)
@@ -154,6 +172,7 @@ class MachineDriver:
     async def start(self, step: Step) -> None:
         (rank,) = step.ranks
         self.restarted.add(rank)
+        self.back.add(rank)
         if step.how != "intact":
             self.lost_disk = True
             backups = self.cluster.backups[rank]

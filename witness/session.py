@@ -34,6 +34,7 @@ class Settings:
     cuts: bool  # whether each host has a network namespace, so that hosts can be cut off
     settings: list[str]  # for the scenario, as KEY=VALUE
     earlier: str | None  # the command of a release that uses the folder first
+    take_over_after: str | None = None
 
 
 async def observe(folder: Path, settings: Settings) -> Message:
@@ -45,6 +46,7 @@ async def observe(folder: Path, settings: Settings) -> Message:
     adopt_orphans()
     cluster = Cluster(folder, settings.hosts, settings.speed, settings.cuts, settings.settings)
     cluster.command = settings.earlier or cluster.command
+    cluster.mode += ["--take-over-after", settings.take_over_after] if settings.take_over_after else []
     recorder = Recorder()
     recorder.note("delays", ms=route_delays(folder / "scenario"))
     at = {site: [Program(site, app, cluster.address, recorder, seed) for app in APPS] for site in ALL_SITES}
@@ -55,7 +57,7 @@ async def observe(folder: Path, settings: Settings) -> Message:
     try:
         await cluster.up()
         listening += [asyncio.create_task(program.stay_connected()) for program in programs]
-        placement = {name: node["machine"] for name, node in (await cluster.status())["nodes"].items()}
+        placement = await cluster.placement()
         driver = FaultDriver(cluster, placement, {site: both[0] for site, both in at.items()}, recorder, seed)
         teller = stories.Storyteller(driver, programs)
         if settings.earlier:

@@ -1,9 +1,11 @@
-"""Stories of a cluster's long life: restarts on long ledgers, priorities, floods of cancels, and an upgrade."""
+"""Stories of a cluster's long life: long ledgers, priorities, floods of cancels, a lost machine and an upgrade."""
 
 import asyncio
+import itertools
 import json
 import random
 import shutil
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -21,6 +23,7 @@ GROWTH = 300  # pairs, which are more entries than lie between two summaries of 
 SHARED_PAIRS = 1000  # are let pass after a start, since pairs are booked ahead; as many more are counted
 PRIORITIES = [0.001, 0.5, 1, 1, 2, 30, 1000]
 NEAR_PRIORITIES = PRIORITIES[1:-1]
+BEFORE_S, AFTER_S, ASK_EVERY_S = 10, 20, 0.1  # around the loss of a machine
 OF_A_SITE = ["kill", "wipe", "rollback", "SIGKILL"]
 OF_ALL = ["down", "blackout", "old indexes", "no indexes"]
 
@@ -132,6 +135,39 @@ class Storyteller:
         else:
             await near.call({"type": "cancel", "peer": far.site, "key": command["key"]})
 
+    async def lost_machine(self) -> None:
+        """The island's machine is destroyed for good. Meanwhile other sites ask for a pair at a steady rate."""
+        programs, placement = self.driver.programs, self.driver.placement
+        await self._soon("the cluster", progress.whole(programs, placement))
+        lost = placement[self.island.site]
+        moved = [site for site in programs if placement[site] == lost]
+        couples = list(itertools.permutations(sorted({*SITES} - {DISTANT, *moved}), 2))
+        before = await self._waits(couples, BEFORE_S)
+        await self._soon("an acceptance", self.island.accepted(self._bulk(GROWTH, 1)))
+        self.driver.log("machine-destroyed", lost)
+        destroyed = time.monotonic()
+        self.cluster.destroy(lost)
+        after = asyncio.create_task(self._waits(couples, AFTER_S))
+        await self._soon("the moved sites", asyncio.gather(*(programs[site].reconciled() for site in moved)))
+        served_s = round(time.monotonic() - destroyed, 2)
+        waits = {f"in the {BEFORE_S} s before": before, f"in the {AFTER_S} s after": await after}
+        self.recorder.note("takeover", machine=lost, sites=moved, served_s=served_s, waits_s=waits)
+        placement |= await self.cluster.placement()
+        await self._soon("the cluster", progress.whole(programs, placement))
+        self.recorder.note("progress", since="a machine is destroyed", served=True)
+
+    async def _waits(self, couples: list[progress.Couple], seconds: float) -> list[float]:
+        """Wall seconds from asking for a pair until it is delivered. No request waits for an earlier one."""
+
+        async def wait(delay: float, site: str, peer: str) -> float:
+            await asyncio.sleep(delay)
+            asked = time.monotonic()
+            await self._soon("a pair", self.driver.programs[site].get_a_pair(peer))
+            return round(time.monotonic() - asked, 3)
+
+        delays = (ASK_EVERY_S * number for number in range(round(seconds / ASK_EVERY_S)))
+        return await asyncio.gather(*(wait(delay, *self.rng.choice(couples)) for delay in delays))
+
     async def upgrade(self) -> None:
         """An earlier release stops or is killed with a request open, and this one resumes its folder."""
         await self._soon("an acceptance", self.island.accepted(self._bulk(2 * GROWTH, 1)))
@@ -211,5 +247,6 @@ STORIES: dict[str, Callable[[Storyteller], Awaitable[None]]] = {
     "priorities": Storyteller.priorities,
     "near-priorities": lambda teller: teller.priorities(NEAR_PRIORITIES),
     "long-ledger": Storyteller.long_ledger,
+    "lost-machine": Storyteller.lost_machine,
     "cancel-flood": Storyteller.cancel_flood,
 }

@@ -7,6 +7,7 @@ from witness.record import History
 from witness.verdict import Verdict
 
 SHARE_ERROR = 1.25  # a factor either way
+TAKEOVER_S = 10
 
 
 def tokens(history: History, verdict: Verdict) -> None:
@@ -24,6 +25,17 @@ def shares(history: History, verdict: Verdict) -> None:
         least, most = sorted(count / priority for count, priority in zip(pairs, priorities, strict=True))
         verdict.counts[" to ".join(map(str, pairs))] += 1
         verdict.expect(most <= SHARE_ERROR * least, "the shares belie the priorities", line)
+
+
+def takeover(history: History, verdict: Verdict) -> None:
+    """The sites of a machine that is destroyed serve on the others within 10 wall seconds."""
+    for line in history.notes("takeover"):
+        served_s = line.message["served_s"]
+        verdict.counts[f"sites serve after {served_s:.1f} s"] += len(line.message["sites"])
+        verdict.expect(served_s <= TAKEOVER_S, "they served too late", line)
+        for when, waits in line.message["waits_s"].items():
+            p50, p99 = (sorted(waits)[int(share * len(waits))] for share in (0.5, 0.99))
+            verdict.counts[f"other clients' waits {when} (p50 {p50:.2f} s, p99 {p99:.2f} s)"] += len(waits)
 
 
 def _alike(key: str, expected: Any, found: Any) -> bool:

@@ -35,7 +35,11 @@ class Fleet:
         (rig.path / "key").write_text(secrets.token_hex(32))
 
     def start(self, rank, *arguments, key="key"):
-        """The rank comes as it does under Slurm, and also tells this machine's processes from the others."""
+        """The rank comes as it does under Slurm, and also tells this machine's processes from the others.
+
+        Unless the test says otherwise, no takeover comes between a machine's loss and its return, however slow that is.
+        """
+        arguments = ("--take-over-after", "1000", *arguments)
         command = ("host", "--hosts", "hosts", "--key", key, "--out", self.rig.out, *arguments)
         self.hosts[rank] = self.rig.start(*command, SLURM_PROCID=str(rank))
         return self.hosts[rank]

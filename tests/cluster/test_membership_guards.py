@@ -39,7 +39,7 @@ GUARDS = {
     ),
     "a host that was away needs a majority": guard(
         "after_a_pause_a_site_answers_nothing_without_a_majority", Grants.look,
-        " and membership.is_majority(granted)", "",
+        " and membership.is_majority(heard)", "",
     ),
     "a pair needs its far end's grant": guard(
         "a_site_goes_on_without_a_silent_machine_but_uses_no_pair_that_it_shares_with_it", RightToServe.allows,

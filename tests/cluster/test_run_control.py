@@ -14,7 +14,7 @@ class Host:
     """`states` are those of all the hosts that hear each other."""
 
     def __init__(self, states):
-        context, injector, membership = Mock(), Mock(), Mock(state=HostState("running"))
+        context, injector, membership = Mock(spares=set()), Mock(), Mock(state=HostState("running"))
         context.planner.network, context.config.options = Network(load_scenario("demo")), RunOptions()
         states[len(states)] = membership.state
         membership.present.return_value = states

@@ -61,7 +61,7 @@ def test_the_hosts_finish_without_their_launcher(rig, ssh):
 
 
 def test_a_cluster_stays_up_for_clients_here_and_a_lost_machine_comes_back(rig, ssh):
-    rig.do("up", *ssh, *FOREVER)
+    rig.do("up", *ssh, *FOREVER, "--take-over-after", "1000")
     nodes = rig.status()["nodes"]
     assert nodes["aspen"]["machine"] != nodes["dogwood"]["machine"]
     with connect(rig.out, "aspen") as near, connect(rig.out, "dogwood") as far:

@@ -1,5 +1,6 @@
 """Options that the commands with real processes share."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Final
 
@@ -9,6 +10,7 @@ from swapchain.errors import BadInput
 
 SPEED_FOR_CLIENTS: Final = 0.1
 _SLOWEST, _FASTEST = 1e-4, 1e4
+_SOONEST, _LATEST = 2, 1e6  # wall seconds until a takeover. Heartbeats may take a second there and back
 
 SpeedOption = Annotated[
     str,
@@ -31,6 +33,24 @@ SshOption = Annotated[str, typer.Option("--ssh", metavar="COMMAND", help="How to
 WaitOption = Annotated[
     float, typer.Option("--wait", metavar="SECONDS", min=0, help="How long to wait for a machine to show up.")
 ]
+TakeOverOption = Annotated[
+    str,
+    typer.Option(
+        "--take-over-after",
+        metavar="SECONDS",
+        help="In a cluster that stays up, how long a machine may be silent before a majority restarts its nodes "
+        "on the others, or never.",
+    ),
+]
+
+
+def read_take_over(text: str) -> float | None:
+    with suppress(ValueError):
+        if text == "never" or _SOONEST <= float(text) <= _LATEST:
+            return None if text == "never" else float(text)
+    raise BadInput(
+        f"--take-over-after: {text!r} is neither never nor a number from {_SOONEST} to {_LATEST:.0f}"
+    )
 
 
 def read_speed(text: str) -> float | None:

@@ -49,7 +49,7 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
             view = NodeView("up", node.endpoint, rank, pid, node.memories, status.memories[number])
             view.state = "down" if pid is None else "paused" if number in status.paused else "up"
             nodes[node.name] = view
-    foremost = max(shares, key=lambda status: (status.phase not in STARTING, status.now))
+    foremost = max(shares, key=lambda status: (status.nodes > 0, status.phase not in STARTING, status.now))
     return Overview(
         scenario.name,
         foremost.phase,

@@ -13,8 +13,10 @@ from swapchain.cli.cluster_options import (
     HostsOption,
     SpeedOption,
     SshOption,
+    TakeOverOption,
     WaitOption,
     read_speed,
+    read_take_over,
 )
 from swapchain.cli.options import (
     CheckpointOption,
@@ -30,7 +32,7 @@ from swapchain.cluster.host_command import early_host
 from swapchain.errors import BadInput, RunFailed
 
 if TYPE_CHECKING:
-    from swapchain.cluster.config import Machine, RunOptions
+    from swapchain.cluster.config import HostConfig, Machine, RunOptions
     from swapchain.formats.scenario_model import Scenario
 
 UpSpeedOption = Annotated[
@@ -116,6 +118,7 @@ def up(
     ssh: SshOption = "ssh",
     wait: WaitOption = 60,
     drop_traces: DropTracesOption = None,
+    take_over_after: TakeOverOption = "4",
 ) -> None:
     """Start a cluster and leave it up for outside clients, or bring a used folder's cluster up again."""
     started = monotonic()
@@ -132,7 +135,8 @@ def up(
     path, machines = out_folder(out, scenario.name), _machines(hosts)
     if before and not machines and not before.info.alone:
         machines = before.info.machines
-    config = HostConfig(str(path), scenario, _options(speed, True, drop_traces), new_key(), machines, 0, wait)
+    options = _options(speed, True, drop_traces, None, take_over_after)
+    config = HostConfig(str(path), scenario, options, new_key(), machines, 0, wait)
     ranks = set(range(len(machines) or 1))
     if before and (
         answering := before.fetch_statuses()
@@ -181,17 +185,21 @@ def host(
     wait: WaitOption = 60,
     drop_traces: DropTracesOption = None,
     checkpoint_s: CheckpointOption = None,
+    take_over_after: TakeOverOption = "4",
 ) -> None:
     """Be one machine of a run. Give the same command on each, and again on one that was lost."""
     started = monotonic()
-    from swapchain.cluster.config import Finished, HostConfig, HostEvent, Running
+    from swapchain.cluster.config import HostConfig
+    from swapchain.cluster.handover import handed_over
     from swapchain.cluster.hosts_file import find_rank
-    from swapchain.cluster.recovery.keeper import host_for
     from swapchain.cluster.run_dir import read_key
     from swapchain.scenario.load import load_scenario
 
+    if config := handed_over():
+        _be_host(config)
     machines = _machines(hosts)
-    rank, options = find_rank(rank, machines), _options(speed, stay_up, drop_traces, checkpoint_s)
+    rank = find_rank(rank, machines)
+    options = _options(speed, stay_up, drop_traces, checkpoint_s, take_over_after)
     if resume and out is None:  # as in `run --resume DIR`
         source, out = (source, resumed) if resumed else (None, Path(source) if source else None)
     elif resumed is not None:
@@ -205,18 +213,28 @@ def host(
         scenario = load_scenario(source, overrides or ())
     if not stay_up and not resume and (path / "summary.json").exists():
         raise BadInput(f"{path}: holds a finished run, and is never overwritten; choose another --out")
-    endings: list[Finished] = []
-
-    def announce(event: HostEvent) -> None:
-        if isinstance(event, Running):
-            typer.echo(f"Machine {rank} of {len(machines)} is running, in {path}", err=True)
-        elif isinstance(event, Finished):
-            endings.append(event)
-
     config = HostConfig(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
     config.resume_at = 0 if resume else None
+    words = "host", "--hosts", hosts, "--key", key, "--out", out, "--rank", rank
+    config.command = ("-P", "-m", "swapchain", *map(str, words))
+    _be_host(config)
+
+
+def _be_host(config: "HostConfig") -> NoReturn:
+    from swapchain.cluster.config import Finished, HostEvent, Running
+    from swapchain.cluster.recovery.keeper import host_for
+
+    path, rank = Path(config.folder), config.rank
+    endings: list[Finished] = []
+
+    def announce(event: HostEvent) -> None:
+        if isinstance(event, Running):
+            typer.echo(f"Machine {rank} of {len(config.machines)} is running, in {path}", err=True)
+        elif isinstance(event, Finished):
+            endings.append(event)
+
     host_for(config, announce).run()
     conclude(path, bytes(endings[0].summary), None, quietly=rank != endings[0].shown_by)
 
@@ -282,11 +300,17 @@ def _machines(hosts: Path | None) -> "tuple[Machine, ...]":
 
 
 def _options(
-    speed: str | None, stay_up: bool, drop_traces: bool | None, checkpoint_s: float | None = 0
+    speed: str | None,
+    stay_up: bool,
+    drop_traces: bool | None,
+    checkpoint_s: float | None = 0,
+    take_over_after: str = "never",
 ) -> "RunOptions":
     from swapchain.cluster.config import RunOptions
 
     fastest = SPEED_FOR_CLIENTS if stay_up and speed is None else RunOptions().fastest
+    after = read_take_over(take_over_after)
     return RunOptions(
-        read_speed(speed or "auto"), fastest, stay_up, drop_traces, None if stay_up else checkpoint_s
-    )
+        read_speed(speed or "auto"), fastest, stay_up, drop_traces, None if stay_up else checkpoint_s,
+        after if stay_up else None,
+    )  # fmt: skip

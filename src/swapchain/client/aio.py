@@ -10,7 +10,7 @@ from uuid import uuid4
 from swapchain.client.connection import ReconnectingConnection
 from swapchain.client.inbox import Inbox
 from swapchain.client_protocol import messages
-from swapchain.client_protocol.address import address_file
+from swapchain.client_protocol.address import find_addresses
 from swapchain.client_protocol.messages import Accepted, Basis, Event, Kind, Opened, Pauli, Request, Status
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
@@ -109,7 +109,7 @@ async def connect(
 
 def _check_site(folder: Path, site: str) -> None:
     """A site that has yet to start is worth waiting for, but a wrong name is not."""
-    if not address_file(folder, site).exists():
+    if not any(find_addresses(folder, site)):
         sites = [node.name for node in RunFolder(folder).scenario().nodes if node.endpoint]
         if site not in sites:
             raise BadInput(f"{folder}: has no site {site!r}; its sites include {', '.join(sites[:10])}")

@@ -11,7 +11,7 @@ from typing import Final, TypeVar
 import msgspec
 
 from swapchain.client.inbox import Inbox
-from swapchain.client_protocol.address import read_address
+from swapchain.client_protocol.address import Address, find_addresses
 from swapchain.client_protocol.messages import (
     MOST_UNREAD,
     Answer,
@@ -26,6 +26,7 @@ from swapchain.client_protocol.messages import (
 )
 
 _PAUSE_S: Final = 0.05  # between tries to connect
+_DETOUR_S: Final = 5.0  # for a welcome by way of another host, which may be paused
 
 _encode_lines: Final = msgspec.json.Encoder(enc_hook=lambda scalar: scalar.item()).encode_lines  # NumPy's
 _decode: Final[Callable[[bytes], Answer | Event]] = msgspec.json.Decoder(Answer | Event).decode
@@ -89,8 +90,12 @@ class ReconnectingConnection:
         give_up_at = clock() + self._reconnect_s
         try:
             while True:
-                with suppress(OSError, EOFError):
-                    await self._run_connection(max(give_up_at - clock(), 1))
+                for address, own in find_addresses(self._folder, self._site):
+                    left_s = max(give_up_at - clock(), 1)
+                    with suppress(OSError, EOFError):
+                        await self._run_connection(address, left_s if own else min(left_s, _DETOUR_S))
+                    if self._writer:
+                        break
                 if self._writer:
                     self._writer, give_up_at = None, clock() + self._reconnect_s
                     self._give_up_uses()
@@ -103,9 +108,8 @@ class ReconnectingConnection:
         except Exception as error:
             self._fail(error)
 
-    async def _run_connection(self, timeout_s: float) -> None:
+    async def _run_connection(self, address: Address, timeout_s: float) -> None:
         """One connection, until it breaks."""
-        address = read_address(self._folder, self._site)
         with ExitStack() as cleanup:
             async with asyncio.timeout(timeout_s):
                 reader, writer = await asyncio.open_connection(address.host, address.port, limit=MOST_UNREAD)

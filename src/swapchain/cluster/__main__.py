@@ -15,6 +15,8 @@ from msgspec import json
 
 from swapchain import __version__
 from swapchain.cluster.config import Failed, HostConfig, HostEvent, Listening
+from swapchain.cluster.handover import handed_over
+from swapchain.cluster.host_command import HOST_ARGUMENTS
 from swapchain.cluster.recovery.keeper import host_for
 from swapchain.errors import BadInput
 from swapchain.failures import describe
@@ -29,7 +31,8 @@ class _LaunchedHost:
         try:
             if sys.argv[1:] != [__version__]:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
-            self._config = json.decode(sys.stdin.buffer.readline(), type=HostConfig)
+            self._config = handed_over() or json.decode(sys.stdin.buffer.readline(), type=HostConfig)
+            self._config.command = HOST_ARGUMENTS
             self._host = host_for(self._config, self._announce, self._interrupted)
             Thread(target=self._await_interrupt, daemon=True).start()
             self._host.run()
@@ -53,7 +56,8 @@ class _LaunchedHost:
         with suppress(OSError):
             if isinstance(event, Listening):
                 file = Path(self._config.folder) / "host.log"
-                os.dup2(os.open(file, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644), 2)
+                anew = 0 if self._config.handover else os.O_TRUNC
+                os.dup2(os.open(file, os.O_WRONLY | os.O_CREAT | anew | os.O_APPEND, 0o644), 2)
                 self._logging = True
             elif isinstance(event, Failed) and self._logging:
                 log(event.message)

@@ -30,6 +30,7 @@ class RunOptions(Struct, frozen=True):
     stay_up: bool = False  # serve outside clients until `down`
     drop_traces: bool | None = None  # None: once they are large
     checkpoint_s: float | None = None  # as `Pace` takes it. A cluster that stays up saves none
+    take_over_after: float | None = None  # wall seconds of a machine's silence; None: never
 
     @property
     def recovers(self) -> bool:
@@ -69,6 +70,13 @@ class Past(Struct):
     stopped_at: float = 0.0  # when that began
 
 
+class Handover(Struct):
+    """What a host still knows when it has executed itself again, after a takeover."""
+
+    current: bool  # its folder is not old
+    vouches: list[int]  # the machines whose mirrors were complete here
+
+
 class HostConfig(Struct):
     folder: str
     scenario: Scenario
@@ -81,6 +89,12 @@ class HostConfig(Struct):
     generation: Generation | None = None  # given by a keeper, which holds the folder
     resume_at: int | None = None  # the time of the checkpoint to go on from; 0 starts a used folder again
     past: Past = field(default_factory=Past)
+    command: tuple[str, ...] = ()  # Python's arguments, for a host that executes itself again
+    handover: Handover | None = None
+
+    @property
+    def vouches(self) -> list[int]:
+        return self.handover.vouches if self.handover else []
 
     def __post_init__(self) -> None:
         """A node's process may run ahead of its neighbour's only by their link's delay, so none may be 0."""

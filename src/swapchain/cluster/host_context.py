@@ -16,12 +16,14 @@ from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.config import HostConfig
+from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.hosts_file import resolve, take_port
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.placement.cores import arrange_cores
 from swapchain.cluster.placement.exchange import find_placement
+from swapchain.cluster.placement.heirs import inherit
 from swapchain.cluster.writes.slots import Slots
 from swapchain.cores import usable_cores
 from swapchain.files.descriptors import allow_most_files
@@ -42,13 +44,21 @@ class HostContext:
         self.planner = Planner(Network(scenario))
         self.shared = shared_by(self.planner)
         self.hosts = [resolve(machine) for machine in config.machines] or [(LOOPBACK, 0)]
-        self.ranks = (
-            config.generation.ranks if config.generation else list(range(len(self.hosts)))
-        )  # in the run
         self.mirrored = (
             len(self.hosts) > 1 and config.generation is None
         )  # a generation has checkpoints instead
-        self.placement = self._place(stopped)
+        self.takes_over = len(self.hosts) > 2 and config.options.take_over_after is not None
+        self.takeovers = Takeovers(folder.path)
+        # The second is from before the last takeover.
+        self.first_placement = self.last_placement = self.placement = self._place(stopped)
+        for takeover in self.takeovers.past:
+            cores, self.last_placement = [machine.cores for machine in config.machines], self.placement
+            self.placement = inherit(self.planner.network, self.placement, takeover, cores)
+        # Those that have lost their nodes. They only vote, and hold mirrors.
+        self.spares = {rank for each in self.takeovers.past for rank in each.lost} - set(self.placement)
+        ranks = config.generation.ranks if config.generation else range(len(self.hosts))
+        self.ranks = [rank for rank in ranks if rank not in self.spares]  # in the run
+        self.sites = [node for node, is_site in enumerate(self.planner.network.is_endpoint) if is_site]
         mine = [node for node, rank in enumerate(self.placement) if rank == config.rank]
         self.places = {node: place for place, node in enumerate(mine)}  # the slots of the nodes here
         self.clients = {site: c for site, c in clients_by_site(scenario).items() if site in self.places}
@@ -94,9 +104,9 @@ class HostContext:
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
         return take_port(self.hosts, self.config.rank, kind, number)
 
-    def mirror_servers(self) -> dict[int, Address]:
-        """The other machines', by rank, starting with the next in the list."""
-        ring = [*range(self.config.rank + 1, len(self.hosts)), *range(self.config.rank)]
+    def mirror_servers(self, own: bool = False) -> dict[int, Address]:
+        """The other machines', by rank, starting with the next in the list. This machine's `own` comes last."""
+        ring = [*range(self.config.rank + 1, len(self.hosts)), *range(self.config.rank + own)]
         return {rank: (self.hosts[rank][0], self.hosts[rank][1] + 1) for rank in ring}
 
     def disks(self) -> dict[int, Path]:

@@ -47,6 +47,11 @@ def whole_lines(path: Path) -> bytes:
     return text[: text.rfind(b"\n") + 1]
 
 
+def boot_id() -> str:
+    """It differs from machine to machine, and after a power cut."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
 def sync(path: Path) -> None:
     file = os.open(path, os.O_RDONLY)
     try:

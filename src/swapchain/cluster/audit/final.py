@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from swapchain.audit import live
 from swapchain.audit.context import RunContext
+from swapchain.audit.findings import ms
 from swapchain.audit.pipeline.checkpoint import (
     Checkpoint,
     Round,
@@ -70,6 +71,11 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
         f"all that machine {rank}, {machine}, recorded: it took no part in the audit"
         for rank, machine in enumerate(context.config.machines)
         if rank in context.ranks and rank not in ranks
+    ] + [
+        f"what machine {rank}, {context.config.machines[rank]}, had recorded when it was lost at about "
+        f"{ms(takeover.time)}: the others took over its nodes and ledgers, but not its traces"
+        for takeover in context.takeovers.past
+        for rank in takeover.lost
     ]
     return summary
 

@@ -7,7 +7,7 @@ from typing import Final
 
 from msgspec import Struct, json
 
-from swapchain.files.durable import sync
+from swapchain.files.durable import boot_id, sync
 from swapchain.files.space import with_reserve
 
 _SIZE: Final = 256  # one write within one sector, in place: it needs no free space and is never torn
@@ -28,14 +28,14 @@ class HighWaterMark:
         # The copy is never synced. If it is as new as the mark, so are the traces.
         copy = _read(self._copy)
         self.cache_survived = (
-            stored.boot_id == _boot_id() and len(copy) == _COPY.size and self.time in _COPY.unpack(copy)
+            stored.boot_id == boot_id() and len(copy) == _COPY.size and self.time in _COPY.unpack(copy)
         )
 
     def write(self, time: int) -> None:
         _overwrite(
             self._copy, _COPY.pack(time, self.time), 0
         )  # both, in case a kill comes before the next line
-        _overwrite(self._file, json.encode(_Stored(time, _boot_id())).ljust(_SIZE), os.O_SYNC)
+        _overwrite(self._file, json.encode(_Stored(time, boot_id())).ljust(_SIZE), os.O_SYNC)
         if not self.time:  # the file is new
             sync(self._file.parent)
         self.time = time
@@ -53,7 +53,3 @@ def _overwrite(path: Path, content: bytes, flags: int) -> None:
         )  # a copy-on-write file system needs room even for this
     finally:
         os.close(file)
-
-
-def _boot_id() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

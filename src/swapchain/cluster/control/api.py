@@ -6,6 +6,8 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from swapchain.cluster.control.heartbeat import Phase
+from swapchain.cluster.control.reservations import Reservation
+from swapchain.cluster.control.takeovers import Ballot, Takeover, Votes
 from swapchain.formats.folder import EngineFacts, FaultEvent
 from swapchain.formats.scenario_model import Fault
 
@@ -38,6 +40,7 @@ class HostStatus(Struct):
     taken_hold: list[int] = []  # the live faults whose time has come, and which have been carried out
     disk_full: bool = False
     disk_error: str = ""  # why else the write log cannot be written
+    takeovers: int = 0
 
 
 class FaultSet(Struct, tag=True):
@@ -146,8 +149,34 @@ class Tunnel(Struct, tag=True):
     site: int
 
 
-class GetReservations(Struct, tag=True):
-    """From a host that joins. Answered with each machine's `Reservation`, as this one has stored it."""
+class GetRecords(Struct, tag=True):
+    """From a host that joins. Answered with `Records`."""
+
+
+class Records(Struct):
+    """What a machine has stored for the others."""
+
+    sure: bool  # see `HostState`
+    reservations: list[Reservation]  # by rank
+    votes: Votes
+    vouches: list[int]  # it has had the whole mirrors of these machines since before the last takeover
+
+
+class PromiseBallot(Struct, tag=True):
+    """Answered with the host's `Votes` on the next takeover, or None if it has promised a ballot as high."""
+
+    ballot: Ballot
+
+
+class AcceptTakeover(Struct, tag=True):
+    """Answered with whether it has."""
+
+    ballot: Ballot
+    takeover: Takeover
+
+
+class GetPlacement(Struct, tag=True):
+    """Answered with how many takeovers there have been, and each node's rank after them."""
 
 
 class GetOffer(Struct, tag=True):
@@ -166,7 +195,10 @@ class HostOffer(Struct):
 
 Request = (
     GetOffer
-    | GetReservations
+    | GetRecords
+    | PromiseBallot
+    | AcceptTakeover
+    | GetPlacement
     | GetStatus
     | FaultSet
     | Inject

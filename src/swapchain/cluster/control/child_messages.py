@@ -57,6 +57,10 @@ class KeepMirrors(Struct, tag=True):
     """The first command to the process that runs the `MirrorServer`."""
 
 
+class ForwardClients(Struct, tag=True):
+    """The first command to the `tunnel` of a host."""
+
+
 class CarryLinks(Struct, tag=True):
     """The first command to the bridge."""
 
@@ -118,6 +122,7 @@ Command = (
     | RunAuditPhase
     | RunLiveAuditRound
     | KeepMirrors
+    | ForwardClients
     | CarryLinks
     | AppendWrites
     | MoveWrites

@@ -36,7 +36,8 @@ class ControlClient:
 
     def ask_any(self, request: object, kind: Any, timeout: float | None = _TIMEOUT) -> Any:
         """The answer of the first host that gives one. The hosts pass such requests on among themselves."""
-        for rank in self.answering():
+        statuses = self.answering()
+        for rank in sorted(statuses, key=lambda rank: not statuses[rank].nodes):
             with suppress(OSError):
                 return self.ask(rank, request, kind, timeout)
         raise RunFailed(
@@ -67,7 +68,7 @@ class ControlClient:
         raise RunFailed(f"{self.path}: {self._why_silent()}")
 
     def fetch_statuses(self, in_detail: bool = False) -> dict[int, HostStatus]:
-        """By rank, each host that answers."""
+        """By rank, each host that answers, but for any that has yet to hear of a takeover."""
 
         def fetch(rank: int) -> HostStatus:
             machine, status = self.info.machines[rank], GetStatus(in_detail)
@@ -105,7 +106,9 @@ class ControlClient:
 
         count = len(self.info.machines)
         with ThreadPoolExecutor(count) as pool:
-            return {rank: s for rank, s in enumerate(pool.map(status, range(count))) if s is not None}
+            found = {rank: s for rank, s in enumerate(pool.map(status, range(count))) if s is not None}
+        latest = max((s.takeovers for s in found.values()), default=0)
+        return {rank: s for rank, s in found.items() if s.takeovers == latest}
 
     def cached_status(self) -> list[HostStatus]:
         """The latest that is known, without waiting for a machine that is down."""

@@ -99,6 +99,7 @@ class ForkServer:
         self._work = work
         self._first_files = _open_files()
         self._closed = False
+        self._kill_pipes: list[int] = []
         self._server: _Server | None = self._fork_from_host()
         self._standby: _Server | None = None
         self._keep_standby()
@@ -168,10 +169,18 @@ class ForkServer:
             for pid in self.pids():
                 self._reap(pid)
 
+    def await_descendants(self) -> None:
+        """After `close`, until the children's own children have ended too."""
+        for pipe in self._kill_pipes:
+            poll = select.poll()
+            poll.register(pipe, select.POLLERR)
+            poll.poll()
+
     def _fork_from_host(self) -> _Server:
         """The server keeps only the files that the host had at first."""
         sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        kill_pipe = os.pipe()[0]  # the other end stays open as long as the host lives
+        kill_pipe, ours = os.pipe()
+        self._kill_pipes.append(ours)  # it stays open as long as the host lives
         gc.freeze()  # or the collector would copy every page into every child
         if not (pid := os.fork()):
             for file, _ in _open_files() - self._first_files:

@@ -14,12 +14,13 @@ from time import monotonic
 from typing import Final, Literal
 
 from cryptography.fernet import Fernet, InvalidToken
-from msgspec import DecodeError, Raw, Struct, msgpack
+from msgspec import DecodeError, Raw, Struct, json, msgpack
 
 from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import Generation
 from swapchain.cluster.control.reservations import Reservation
+from swapchain.cluster.control.takeovers import Takeover
 from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.net.tls import derive
 from swapchain.protocol.interfaces import NEVER
@@ -50,6 +51,10 @@ class HostState(Struct, array_like=True):
     left_behind: int = 0  # how many machines it goes on without
     held_up: bool = False  # it cannot join until it hears from some machine
     reservation: Reservation | None = None  # what it asks the others to record
+    sure: bool = False  # it has heard enough others to have forgotten nothing that a majority recorded
+    mirrored: bool = False  # a majority has recorded a mirror for this host
+    silent: list[int] = []  # the machines that it would have taken over from
+    vouches: list[int] = []  # see `MirrorState.held`
     busy: tuple[float, float] = (0.0, 0.0)  # a `Tally`
 
 
@@ -93,16 +98,27 @@ class Member:
         self.asks: Reservation | None = None
         self.stored = Reservation()
         self.written: int | None = None
+        self.mirrored = False  # it has said so at some time
+        # In `uptime`. It takes up no takeover from this machine for so long after the first, and nor does this one
+        # from it after the second. This machine's last host may have been heard until just now.
+        self.lease, self.leased = -(1 << 62), uptime()
 
 
 class Membership:
-    """`identity` names all that the hosts of a run must share: a host that differs is not listened to."""
+    """`identity` names all that the hosts of a run must share: a host that differs is not listened to.
+
+    Nor is one that has taken up other `takeovers`. A `spare` has no simulated time.
+    """
 
     def __init__(
         self, rank: int, addresses: list[Address], key: bytes, identity: dict[str, str], time: Timekeeper,
-        generation: Generation | None = None,
+        generation: Generation | None = None, takeovers: tuple[Takeover, ...] = (), spare: bool = False,
     ) -> None:  # fmt: skip
         self.state = HostState()
+        self.takeovers = takeovers  # all that are known to be decided
+        self.superseded = Event()  # those are more than this host has taken up
+        self._taken_up = len(takeovers)
+        self._spare = spare
         ranks = generation.ranks if generation else range(len(addresses))
         self.peers = {other: Member(addresses[other]) for other in ranks if other != rank}
         self.awaited = ""  # in words, whom this host needs in order to join
@@ -130,17 +146,27 @@ class Membership:
         peer, time, state, sent = self.peers[rank], self._time, self.state, self._stamp()
         echo, since = peer.stamp if answering is None else (answering, sent)
         grant = int(self.patience(rank) * 1e9)
-        unused, acted = (time.origin, 0) if state.phase in STARTING else (time.unused(), time.acted())
-        reached = NEVER if state.phase in STARTING else time.reached()  # if so, it has no open pair
+        idle = self._spare or state.phase in STARTING
+        unused, acted = (time.origin, 0) if idle else (time.unused(), time.acted())
+        reached = NEVER if idle else time.reached()  # if so, it has no open pair
         heartbeat = Heartbeat(
             sent, echo, sent - since, answering is not None, unused, acted, reached, grant, state, peer.written,
             peer.stored,
         )  # fmt: skip
         identity = self._identity | {"started": "" if state.phase == "gathering" else "yes"}
+        identity |= {"takeovers": json.encode(self.takeovers).decode(), "taken up": str(self._taken_up)}
         envelope = _Envelope(self._rank, rank, identity, Raw(msgpack.encode(heartbeat)))
         with suppress(OSError):
             # No wall clock is consulted, here or at the receiver.
             self._port.sendto(self._fernet.encrypt_at_time(msgpack.encode(envelope), 0), peer.address)
+
+    def hear_of(self, takeovers: tuple[Takeover, ...]) -> None:
+        """From now on this host's heartbeats only pass the news on."""
+        if len(takeovers) > len(self.takeovers):
+            self.takeovers = takeovers
+            for rank in self.peers:
+                self.send_to(rank)
+            self.superseded.set()
 
     def is_majority(self, others: Collection[int]) -> bool:
         """Together with this host."""
@@ -173,6 +199,9 @@ class Membership:
         return {
             rank: p.heartbeat.state for rank, p in self.peers.items() if p.heartbeat and p.heard_awake > since
         }
+
+    def silent_for(self, seconds: float) -> list[int]:
+        return sorted(self.peers.keys() - self.heard_within(seconds)) if self._awake > seconds else []
 
     def has_listened(self) -> bool:
         """Whether every host that is up has had time to be heard, and none counts on this machine's last host."""
@@ -225,17 +254,23 @@ class Membership:
             if (theirs := envelope.identity.get(what)) != ours:
                 peer.mismatch = f"has another {what} ({theirs}, and this machine has {ours})"
                 return
-        new, last, now = msgpack.decode(envelope.heartbeat, type=Heartbeat), peer.heartbeat, self._stamp()
         peer.mismatch = ""
+        self.hear_of(json.decode(envelope.identity["takeovers"], type=tuple[Takeover, ...]))
+        if not int(envelope.identity["taken up"]) == self._taken_up == len(self.takeovers):
+            return
+        new, last, now = msgpack.decode(envelope.heartbeat, type=Heartbeat), peer.heartbeat, self._stamp()
         if not 0 <= now - new.echo < FRESH:
             if not new.is_answer:
                 self.send_to(envelope.rank, new.sent)
         elif last is None or (new.echo, new.sent) > (last.echo, last.sent):
             peer.heartbeat, peer.heard, peer.heard_awake = new, monotonic(), self._awake
-            peer.stamp = new.sent, now
+            peer.leased, peer.stamp = now - self._offset, (new.sent, now)
+            peer.mirrored |= new.state.mirrored
             if new.state.written is not None:
                 peer.written = new.state.written
             if not new.is_answer:  # which may echo an older stamp than the sender's last incarnation did
                 peer.asks = new.state.reservation
+                if new.state.sure:
+                    peer.lease = new.echo - self._offset
             if last is None or (new.stored, peer.asks) != (last.stored, last.state.reservation):
                 self.news.set()

@@ -7,6 +7,7 @@ from threading import Lock
 from typing import Final
 
 from msgspec import Struct, json
+from msgspec.structs import replace
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import write_durably
@@ -28,15 +29,14 @@ class Reservation(Struct, frozen=True, array_like=True):
     limit: int = 0  # it uses only earlier times
     mirror_epoch: Epoch = (-1, 0)
     mirror: int = NO_MIRROR  # the rank that has its confirmed writes
+    takeovers: int = 0  # that mirror has the sites that the machine had after so many
 
 
 def covering(reservations: Iterable[Reservation]) -> Reservation:
     """One that reserves as much as any of these, which are of one machine."""
     found = [Reservation(), *reservations]
     latest = max(found, key=lambda r: r.mirror_epoch)
-    return Reservation(
-        max(r.epoch for r in found), max(r.limit for r in found), latest.mirror_epoch, latest.mirror
-    )
+    return replace(latest, epoch=max(r.epoch for r in found), limit=max(r.limit for r in found))
 
 
 class Reservations:

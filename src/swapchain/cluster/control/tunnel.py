@@ -1,32 +1,38 @@
-"""Lets outside clients on the launcher's machine reach sites on other machines.
+"""Lets outside clients reach sites on other machines.
 
-A site listens only on its own machine's loopback. `up --hosts` leaves this process behind: it listens on loopback
-for every site, as if the site were here, and forwards each client over a TLS connection to the site's host.
+A site listens only on its own machine's loopback. A tunnel listens on loopback for every other site, as if the site
+were here, and forwards each client over a TLS connection to the site's host. Each host has one, and `up --hosts` leaves
+one behind on the launcher's machine.
 """
 
 import fcntl
 import socket
 import subprocess
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
-from threading import Thread
-from time import sleep
+from threading import Lock, Thread
+from time import monotonic, sleep
+from typing import Final
 
 from msgspec import DecodeError
 
-from swapchain.client_protocol.address import Address, listen, read_address
+from swapchain.client_protocol.address import FORWARDED, Address, address_file, listen, read_address
 from swapchain.client_protocol.messages import MOST_UNREAD
-from swapchain.cluster.control.api import Tunnel
+from swapchain.cluster.control.api import GetPlacement, Tunnel
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.net.rpc import RpcConnection
-from swapchain.errors import RunFailed
+from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
 from swapchain.files.descriptors import allow_most_files
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
+
+_FOLLOW_EVERY: Final = 1.0  # wall seconds
+_GONE: Final = 20.0  # no host answers while they all start again, after a takeover
+_Placement = tuple[int, list[int]]
 
 
 def connect_to_site(connection: RpcConnection, folder: Path, site: str) -> None:
@@ -72,7 +78,7 @@ def _with_first_line(receive: Callable[[], bytes]) -> bytes:
 
 
 def _forward_client(path: Path, rank: int, site: int, ours: Address, client: socket.socket) -> None:
-    with client, _logging_errors():
+    with _logging_errors():
         control = ControlClient(path)  # the cluster may have been brought up again, with a new key
         machine = control.info.machines[rank]
         client.settimeout(10)
@@ -91,14 +97,61 @@ def _forward_client(path: Path, rank: int, site: int, ours: Address, client: soc
                 _copy_both_ways(client, connection)
 
 
-def _accept_clients(path: Path, rank: int, site: int, server: socket.socket, ours: Address) -> None:
-    while True:
-        try:
-            client = server.accept()[0]
-            Thread(target=_forward_client, args=(path, rank, site, ours, client), daemon=True).start()
-        except (OSError, RuntimeError) as error:
-            log(f"a client has to wait: {describe(error)}")
-            sleep(1)
+class _Tunnel:
+    def __init__(self, path: Path, takeovers: int, placement: list[int]) -> None:
+        self._path = path
+        self._lock = Lock()  # for the next three
+        self._takeovers = takeovers
+        self._placement = placement
+        self._clients: set[socket.socket] = set()
+
+    def open(self, site: int, server: socket.socket, ours: Address) -> None:
+        Thread(target=self._accept_clients, args=(site, server, ours), daemon=True).start()
+
+    def follow(self, rank: int) -> None:
+        """After a takeover every site starts again. A connection to the lost machine would only hang."""
+        while True:
+            sleep(_FOLLOW_EVERY)
+            with suppress(OSError, BadInput):
+                takeovers, placement = ControlClient(self._path).ask(rank, GetPlacement(), _Placement)
+                with self._lock:
+                    if takeovers > self._takeovers:
+                        self._takeovers, self._placement = takeovers, placement
+                        for client in self._clients:
+                            with suppress(OSError):
+                                client.shutdown(socket.SHUT_RDWR)
+
+    def _accept_clients(self, site: int, server: socket.socket, ours: Address) -> None:
+        while True:
+            try:
+                Thread(target=self._serve, args=(site, ours, server.accept()[0]), daemon=True).start()
+            except (OSError, RuntimeError) as error:
+                log(f"a client has to wait: {describe(error)}")
+                sleep(1)
+
+    def _serve(self, site: int, ours: Address, client: socket.socket) -> None:
+        with self._lock:
+            self._clients.add(client)
+            rank = self._placement[site]
+        with client:
+            try:
+                _forward_client(self._path, rank, site, ours, client)
+            finally:
+                with self._lock:
+                    self._clients.remove(client)
+
+
+def forward_from_host(path: Path, sites: dict[int, str], placement: list[int], moved: Container[int]) -> None:
+    """For these sites of other machines. The usual file of one that has `moved` away from here leads to it too."""
+    tunnel, home = _Tunnel(path, 0, placement), path / FORWARDED
+    home.mkdir(exist_ok=True)
+    with _logging_errors():
+        for site, name in sites.items():
+            tunnel.open(site, *listen(home, name))
+            if (usual := address_file(path, name)).exists() or site in moved:
+                usual.parent.mkdir(mode=0o700, exist_ok=True)
+                usual.unlink(missing_ok=True)
+                usual.symlink_to(address_file(Path("..", FORWARDED), name))
 
 
 def start_tunnel(path: Path) -> None:
@@ -111,7 +164,7 @@ def start_tunnel(path: Path) -> None:
 
 
 def main(path: Path) -> None:
-    """Prints a line once every site has its file, or says why not. It ends when no host answers any more."""
+    """Prints a line once every site has its file, or says why not. It ends with the cluster."""
     allow_most_files()
     with (path / "scenario.json").open("r+b") as lock, suppress(BlockingIOError):  # one is there already
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -121,16 +174,21 @@ def main(path: Path) -> None:
 def _forward(path: Path) -> None:
     control, nodes = ControlClient(path), RunFolder(path).scenario().nodes
     try:
-        for rank, status in control.fetch_statuses(in_detail=True).items():
-            for site in (node for node in status.pids if nodes[node].endpoint):
-                listener = listen(path, nodes[site].name)
-                Thread(target=_accept_clients, args=(path, rank, site, *listener), daemon=True).start()
-    except (OSError, RuntimeError) as error:
+        tunnel = _Tunnel(path, *control.ask_any(GetPlacement(), _Placement))
+        for site, node in enumerate(nodes):
+            if node.endpoint:
+                tunnel.open(site, *listen(path, node.name))
+        for rank in range(len(control.info.machines)):
+            Thread(target=tunnel.follow, args=(rank,), daemon=True).start()
+    except (OSError, RuntimeError, RunFailed) as error:
         print(describe(error), flush=True)
         return
     print(flush=True)
-    while ControlClient(path).fetch_statuses():
+    answered = monotonic()
+    while not (path / "summary.json").exists() and monotonic() < answered + _GONE:
         sleep(2)
+        if ControlClient(path).fetch_statuses():
+            answered = monotonic()
 
 
 if __name__ == "__main__":

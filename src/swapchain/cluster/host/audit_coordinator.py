@@ -159,6 +159,17 @@ class AuditCoordinator:
         self._summary = json.encode(Failed(message, bad_input=False))
         self._finished.set()
 
+    def stand_by(self) -> None:
+        """For a spare, until it is sent the summary."""
+        membership, own, ended = self._membership, self._membership.state, False
+        while not self._finished.wait(_POLL_EVERY):
+            others = [s for r, s in membership.heard_within(_GONE).items() if r not in self._context.spares]
+            ended |= any(state.phase == "auditing" for state in others)
+            if own.interrupted or own.closing or (ended and not others):
+                message = "this machine has no nodes, and has stopped without the summary of the others"
+                self._summary = json.encode(Failed(message, bad_input=False))
+                self._finished.set()
+
     def await_summary(self) -> bytes:
         self._finished.wait()
         return self._summary
@@ -175,7 +186,8 @@ class AuditCoordinator:
             return files
         if isinstance(request, PhaseRequest) and request.until:
             return self._run_phase(request)
-        self._input_ready.wait()
+        if self._context.config.rank not in self._context.spares:
+            self._input_ready.wait()
         if isinstance(request, GetAuditInput):
             return self._input
         if isinstance(request, AuditDone):
@@ -189,8 +201,8 @@ class AuditCoordinator:
         """A host that is starting has no input for the audit yet."""
         if self._context.config.generation:  # its keepers see to a machine that is lost
             return self._context.ranks
-        others = self._membership.heard_within(_GONE)
-        return sorted([self._context.config.rank, *(r for r, s in others.items() if s.phase not in STARTING)])
+        others = {r for r, s in self._membership.heard_within(_GONE).items() if s.phase not in STARTING}
+        return sorted([self._context.config.rank, *others - self._context.spares])
 
     def _lead(self, ranks: list[int]) -> None:
         """Until there is a summary, or the ranks change. An attempt also fails if a former leader's interferes."""
@@ -201,8 +213,9 @@ class AuditCoordinator:
                     if self._outdated(ranks, _POLL_EVERY):
                         return self._kill(child)
                 summary = self._finish(child)
-                with ThreadPoolExecutor(len(ranks)) as pool:
-                    pool.map(partial(self._send_summary, summary), ranks[1:])
+                spares = self._context.spares & self._membership.present().keys()
+                with ThreadPoolExecutor(len(self._context.hosts)) as pool:
+                    pool.map(partial(self._send_summary, summary), [*ranks[1:], *spares])
                 return self._record(summary)
             except (RunFailed, OSError) as error:
                 if self._outdated(ranks, delay or 0.0):

@@ -11,6 +11,7 @@ from swapchain.cluster.control.child_messages import (
     CarryLinks,
     ChildPipe,
     Done,
+    ForwardClients,
     KeepMirrors,
     LoadAudit,
     MoveWrites,
@@ -19,6 +20,7 @@ from swapchain.cluster.control.child_messages import (
     RunLiveAuditRound,
     StartNode,
 )
+from swapchain.cluster.control.tunnel import forward_from_host
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.client import MirrorClient
 from swapchain.cluster.mirror.server import MirrorServer
@@ -35,8 +37,12 @@ def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None
         return _carry_links(context, pipe, inboxes)
     if isinstance(command, KeepMirrors):
         listener = context.bind(SOCK_STREAM, context.hosts[context.config.rank][1] + 1)
-        MirrorServer(context.folder.path / "mirrors.db", listener, context.config.key)
+        MirrorServer(context.folder.path / "mirrors.db", listener, context.config.key, context.mirror.hold)
         pipe.send(Done())
+        pipe.receive()
+    elif isinstance(command, ForwardClients):
+        pipe.send(Done())
+        _forward_clients(context)
         pipe.receive()
     elif isinstance(command, AppendWrites):
         pipe.send(Done())
@@ -73,6 +79,13 @@ def _carry_links(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> N
     connector.listen(bridge_state.taking)
     pipe.send(Done())
     loop.run()
+
+
+def _forward_clients(context: HostContext) -> None:
+    names = context.planner.network.names
+    sites = {site: names[site] for site in context.sites if site not in context.places}
+    moved = [site for site in sites if context.first_placement[site] == context.config.rank]
+    forward_from_host(context.folder.path, sites, context.placement, moved)
 
 
 def _mirror(context: HostContext) -> Callable[[list[bytes]], None] | None:

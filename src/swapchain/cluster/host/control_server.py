@@ -11,16 +11,20 @@ from msgspec.structs import replace
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import (
+    AcceptTakeover,
     Close,
     FaultSet,
     GetOffer,
-    GetReservations,
+    GetPlacement,
+    GetRecords,
     GetStatus,
     Heal,
     Hold,
     HostOffer,
     HostStatus,
     Inject,
+    PromiseBallot,
+    Records,
     Request,
     Tunnel,
 )
@@ -33,6 +37,7 @@ from swapchain.cluster.host.checkpointer import Checkpointer
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.run_control import RunController
+from swapchain.cluster.host.takeover import TakeoverService
 from swapchain.cluster.host.write_log_service import failure_of
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask, serve
@@ -47,9 +52,10 @@ class ControlServer:
         self, context: HostContext, lock: RLock, processes: NodeProcesses, injector: FaultInjector,
         controller: RunController, reservations: Reservations,
         membership: Membership, time: Timekeeper, audit_coordinator: AuditCoordinator, bridge: BridgeService,
-        checkpointer: Checkpointer,
+        checkpointer: Checkpointer, takeover: TakeoverService,
     ) -> None:  # fmt: skip
         self._checkpointer = checkpointer
+        self._takeover = takeover
         self._context = context
         self._lock = lock
         self._processes = processes
@@ -80,13 +86,18 @@ class ControlServer:
 
     def _handle(self, connection: RpcConnection) -> None:
         request: Request = connection.receive(Request)
+        context = self._context
         if isinstance(request, Tunnel):
-            context = self._context
             connect_to_site(connection, context.folder.path, context.planner.network.names[request.site])
         elif isinstance(request, GetOffer):
-            connection.send(HostOffer(self._scenario, placement=self._context.placement))
-        elif isinstance(request, GetReservations):
-            connection.send(self._reservations.by_rank)
+            connection.send(HostOffer(self._scenario, placement=context.first_placement))
+        elif isinstance(request, GetPlacement):
+            connection.send((len(context.takeovers.past), context.placement))
+        elif isinstance(request, GetRecords):
+            sure, vouches = self._membership.state.sure, context.config.vouches
+            connection.send(Records(sure, self._reservations.by_rank, context.takeovers.votes, vouches))
+        elif isinstance(request, PromiseBallot | AcceptTakeover):
+            connection.send(self._takeover.vote(request))
         elif isinstance(request, Hold):
             self._checkpointer.serve(connection)
         elif isinstance(request, GetStatus):
@@ -113,7 +124,9 @@ class ControlServer:
             processes.total(counter_layout.DELIVERED),
         )
         speed, rate = self._time.speed(), self._controller.rate()
-        status = HostStatus(phase, self._time.reached(), speed, len(places), up, *counts, rate)
+        now = 0 if self._context.config.rank in self._context.spares else self._time.reached()
+        status = HostStatus(phase, now, speed, len(places), up, *counts, rate)
+        status.takeovers = len(self._context.takeovers.past)
         status.waiting_for = self._controller.waiting_for()
         status.disk_full = announced_full()
         status.disk_error = failure_of(self._context.folder, self._context.slots)

@@ -1,6 +1,6 @@
 """Keeps this machine's right to serve up to date, from the grants in the others' heartbeats."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from threading import Thread
 from time import sleep
 from typing import Final
@@ -16,7 +16,10 @@ _OWED: Final = (
 
 
 class Grants:
-    """`patience` is as in `BridgeService`, and 0 for a machine that this one has gone on without."""
+    """`patience` is as in `BridgeService`, and 0 for a machine that this one has gone on without.
+
+    `leased_until` is as in `TakeoverService`. The `spares` have no simulated time, and so grant nothing.
+    """
 
     def __init__(
         self,
@@ -25,6 +28,8 @@ class Grants:
         membership: Membership,
         patience: Callable[[int], float],
         now: Callable[[], int],
+        leased_until: Callable[[], int] = lambda: uptime() + FRESH,
+        spares: Set[int] = frozenset(),
     ) -> None:
         self.awaited: list[int] = []  # no site answers until these are heard from
         self._rank = rank
@@ -32,6 +37,8 @@ class Grants:
         self._membership = membership
         self._patience = patience
         self._now = now
+        self._leased_until = leased_until
+        self._spares = spares
         self._outages: tuple[set[int], set[tuple[int, int]]] = set(), set()
         self._looked = 0
         self._back_since: int | None = None
@@ -52,7 +59,8 @@ class Grants:
     def look(self, now: int) -> None:
         right, membership = self._right, self._membership
         granted, refusing = set(), set()
-        beats = membership.alive()
+        alive = membership.alive()
+        beats = {rank: beat for rank, beat in alive.items() if rank not in self._spares}
         if now > self._looked + _AWAY:
             self._back_since = now
         for rank, beat in beats.items():
@@ -70,18 +78,20 @@ class Grants:
                 granted.add(rank)
             elif not beat.grant and now < sent + _AWAY and self._patience(rank):
                 refusing.add(rank)
-        lapsed = membership.peers.keys() - granted
+        lapsed = membership.peers.keys() - granted - self._spares
         states = {rank: beat.state for rank, beat in beats.items()} | {self._rank: membership.state}
         outages = lapsed, {(rank, state.left_behind) for rank, state in states.items() if state.left_behind}
         if outages != self._outages:
             self._outages = outages
             right.untie(self._now())
         # Silence shows that a machine is gone only to a host that was there to hear it.
+        heard = granted | (alive.keys() - beats.keys())
         if self._back_since is not None and (
-            not lapsed or (now > self._back_since + FRESH and membership.is_majority(granted))
+            not lapsed or (now > self._back_since + FRESH and membership.is_majority(heard))
         ):
             self._back_since = None
         self._looked = now
-        self.awaited = sorted(refusing if self._back_since is None else lapsed)
-        until = min([now + _AWAY, *map(right.until, granted)])
+        leased_until = self._leased_until()
+        self.awaited = sorted(refusing if self._back_since is None and now < leased_until else lapsed)
+        until = min([now + _AWAY, leased_until, *map(right.until, granted)])
         right.set_until(self._rank, 0 if self.awaited else until)

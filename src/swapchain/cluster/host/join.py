@@ -3,9 +3,11 @@
 A host cannot tell whether its folder is old. So it answers the others from its disk at once, but serves only once it
 has heard from a member of every majority, and from the machine that those name as its mirror. `models/join.pml` is
 the model.
+
+An heir does the same on behalf of the lost machine, until its own mirror has the sites that it has inherited.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from hashlib import sha256
@@ -16,11 +18,12 @@ from msgspec import json
 
 from swapchain import __version__
 from swapchain.checkpoints.folder import Checkpoints
+from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.control.api import GetReservations
-from swapchain.cluster.control.heartbeat import STARTING, Membership
-from swapchain.cluster.control.reservations import NO_MIRROR, Reservation
+from swapchain.cluster.control.api import GetRecords, Records
+from swapchain.cluster.control.heartbeat import FRESH, STARTING, Membership
+from swapchain.cluster.control.reservations import NO_MIRROR
 from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.restore import Mirrors
@@ -28,7 +31,8 @@ from swapchain.cluster.net.rpc import ask
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
-from swapchain.runtime.trace_files import is_sealed, seal
+from swapchain.formats.folder import RunFolder
+from swapchain.runtime.trace_files import is_sealed, seal, trace_length
 from swapchain.runtime.workload import forget_requests
 
 _TIMEOUT: Final = 5.0  # wall seconds
@@ -63,22 +67,32 @@ class Joining:
         self._deadline = monotonic() + context.config.join_timeout
         self._known = self._stored.by_rank[context.config.rank]  # by this folder
         self._restored = False
+        handover = context.config.handover
+        # Whether the folder is known not to be old. A host that executes itself again still knows.
+        self.current = self._handed_over = membership.state.sure = handover is not None and handover.current
 
     def first_unused(self) -> int:
         """The time after every one that this machine may have used, and that the others have."""
         beats = [peer.heartbeat for peer in self._membership.peers.values() if peer.heartbeat]
-        reserved = [self._stored.by_rank[self._config.rank], *(beat.stored for beat in beats)]
+        ranks = [
+            self._config.rank,
+            *(rank for each in self._context.takeovers.past[-1:] for rank in each.lost),
+        ]
+        reserved = [*(self._stored.by_rank[rank] for rank in ranks), *(beat.stored for beat in beats)]
         return max([self._time.origin, *(beat.unused for beat in beats), *(r.limit for r in reserved)])
 
     def await_peers(self) -> None:
         """A run's very first start needs every machine, and so does a generation's."""
-        membership = self._membership
 
         def enough(present: set[int]) -> bool:
+            sure = [rank for rank, state in self._membership.present().items() if state.sure]
             goes_on = self._context.mirrored and self.first_unused() > 0
-            return self._is_over() or (goes_on and membership.meets_every_majority(present))
+            return self._is_over() or (goes_on and self._know_all(present, present.intersection(sure)))
 
         self._await(enough)
+
+    def begin_afresh(self) -> None:
+        self.current = self._membership.state.sure = True
 
     def await_all(self) -> None:
         """Or some that are running without the rest."""
@@ -94,6 +108,7 @@ class Joining:
                 why = f"could not ask the other machines for their mirrors: {error}"
             if not why:
                 self._note("")
+                self.current = True
                 return self._restored or self._stored.by_rank[self._config.rank].epoch > self._known.epoch
             self._pause(why, 0.2)
             self.await_peers()
@@ -108,33 +123,72 @@ class Joining:
     def _try_to_catch_up(self, learn_from: Callable[[int, float], None]) -> str:
         """Returns why that cannot be done yet."""
         context, config, membership = self._context, self._config, self._membership
-        listened, tables = membership.has_listened(), self._ask_for_reservations()
+        began, listened, tables = uptime(), self._has_listened(membership.present()), self._ask_for_records()
         missing = sorted(membership.peers.keys() - tables.keys())
-        if missing and not (listened and membership.meets_every_majority(tables)):
+        sure = [rank for rank, records in tables.items() if records.sure and uptime() < began + FRESH]
+        if missing and not (listened and self._know_all(tables, sure)):
             self._note(config.name(missing, "or"))
             return f"{config.name(missing)}, did not answer"
-        self._stored.cover(list(tables.values()))
+        self._stored.cover([records.reservations for records in tables.values()])
+        context.takeovers.cover(records.votes for records in tables.values())
+        membership.state.sure = True
         mirror = self._stored.by_rank[config.rank].mirror
         holders = [rank for rank in missing if mirror in (rank, NO_MIRROR)]
-        if holders and context.clients:
+        inherited = self._inherited()
+        if holders and context.clients.keys() - inherited and not self._handed_over:
             self._note(f"its mirror on {config.name(holders, 'or')}")
             return (
                 f"this machine's disks may be old, and {config.name(holders, 'or')}, may hold their newest "
                 "mirror; start its host again, or an empty one in its place if that mirror is gone for good"
             )
-        servers = {rank: address for rank, address in context.mirror_servers().items() if rank in tables}
-        self._restored |= Mirrors(config.rank, context.disks(), servers, config.key).restore()
+        for lost in sorted({context.last_placement[site] for site in inherited}):
+            if (awaited := self._awaited_for(lost, tables)) is not None:
+                self._note(f"the ledgers that it takes over, from {config.name([awaited])}")
+                return (
+                    f"{config.name([awaited])}, may hold the newest ledgers of the sites that this machine takes "
+                    "over; start its host again, or an empty one in its place if it is gone for good"
+                )
+        everywhere = context.mirror_servers(own=bool(context.takeovers.past))
+        servers = {rank: address for rank, address in everywhere.items() if rank not in missing}
+        disks = {s: disk for s, disk in context.disks().items() if s in inherited or not self._handed_over}
+        self._restored |= bool(Mirrors(config.rank, disks, servers, config.key).restore() - inherited)
         for rank in tables:
             learn_from(rank, _TIMEOUT)
         return ""
 
-    def _ask_for_reservations(self) -> dict[int, list[Reservation]]:
+    def _know_all(self, others: Collection[int], sure: Collection[int]) -> bool:
+        """Whether these know all that any majority has recorded. Those that are `sure` have forgotten nothing."""
+        membership = self._membership
+        return membership.meets_every_majority(others) or (self._handed_over and membership.is_majority(sure))
+
+    def _has_listened(self, present: Collection[int]) -> bool:
+        """A host that has forgotten nothing need not wait for the machines that were absent a moment ago."""
+        absent = self._context.takeovers.past[-1].absent if self._handed_over else ()
+        heard_all = self._handed_over and not self._membership.peers.keys() - {*present, *absent}
+        return heard_all or self._membership.has_listened()
+
+    def _inherited(self) -> set[int]:
+        """The sites that this machine's recorded mirror lacks, since they came with the last takeover."""
+        context, rank = self._context, self._config.rank
+        if self._stored.by_rank[rank].takeovers == len(context.takeovers.past):
+            return set()
+        return {site for site in context.clients if context.last_placement[site] != rank}
+
+    def _awaited_for(self, lost: int, tables: dict[int, Records]) -> int | None:
+        """A holder that has restarted since may have an old folder. The lost machine's own then is not old."""
+        holder, rank = self._stored.by_rank[lost].mirror, self._config.rank
+        vouches = {other: records.vouches for other, records in tables.items()} | {rank: self._config.vouches}
+        if holder not in (*vouches, NO_MIRROR):
+            return holder
+        return None if lost in (*vouches.get(holder, ()), *tables) else lost
+
+    def _ask_for_records(self) -> dict[int, Records]:
         context, tables = self._context, {}
 
         def fetch(rank: int) -> None:
             with suppress(OSError):
                 address, key = context.hosts[rank], context.config.key
-                tables[rank] = ask(address, key, GetReservations(), list[Reservation], _TIMEOUT)
+                tables[rank] = ask(address, key, GetRecords(), Records, _TIMEOUT)
 
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(fetch, self._membership.peers.keys() & self._membership.present()))
@@ -143,7 +197,8 @@ class Joining:
     def _await(self, enough: Callable[[set[int]], bool]) -> None:
         config, membership = self._config, self._membership
         while missing := sorted(membership.peers.keys() - membership.present().keys()):
-            if membership.has_listened() and enough(membership.peers.keys() - missing):
+            present = membership.peers.keys() - missing
+            if self._has_listened(present) and enough(present):
                 break
             peers = {f"{config.name([rank])},": membership.peers[rank] for rank in missing}
             for name, peer in peers.items():
@@ -173,22 +228,33 @@ class Joining:
         sleep(seconds)
 
 
-def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdated: bool) -> None:
-    """Before a folder is used again: close the traces of its last use, and say so if they may lack something.
-
-    A host that ended in order sealed them at `last_end`, but a power cut soon afterwards may have undone that.
-    """
-    folder, now = context.folder, time.now()
-    closed = folder.facts() is not None and not outdated
-    traces = [folder.trace(node) for node in context.places]
-    unsealed = [trace for trace in traces if not (closed and is_sealed(trace, last_end))]
-    lost = outdated or (bool(unsealed) and not time.mark.cache_survived)
+def forget_the_end(folder: RunFolder) -> None:
+    """Of the folder's last use."""
     for name in ("engine.json", "summary.json"):
         (folder.path / name).unlink(missing_ok=True)
     Checkpoints(folder).remove()  # the run has gone another way
     sync(folder.path)
+
+
+def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdated: bool) -> list[int]:
+    """Before a folder is used again: close the traces of its last use, and say so if they may lack something.
+
+    A host that ended in order sealed them at `last_end`, but a power cut soon afterwards may have undone that.
+    Returns the nodes that are new here, whose earlier traces were lost with another machine.
+    """
+    folder, now = context.folder, time.now()
+    closed = folder.facts() is not None and not outdated
+    inherited = [node for node in context.places if context.last_placement[node] != context.config.rank]
+    new = [node for node in inherited if not trace_length(folder.trace(node))]
+    traces = [folder.trace(node) for node in context.places.keys() - new]
+    unsealed = [trace for trace in traces if not (closed and is_sealed(trace, last_end))]
+    lost = outdated or (bool(unsealed) and not time.mark.cache_survived)
+    forget_the_end(folder)
     for trace in unsealed:
         seal(trace, now, lost)
-    if lost:
-        for site, clients in context.clients.items():
+    for site, clients in context.clients.items():
+        if lost or site in new:
             forget_requests(clients, context.notes(site), now)
+    for node in new:
+        seal(folder.trace(node), now, lost=True)
+    return new

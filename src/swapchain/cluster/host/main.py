@@ -18,7 +18,7 @@ from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Machine, Running, Starting
-from swapchain.cluster.control.child_messages import KeepMirrors
+from swapchain.cluster.control.child_messages import ForwardClients, KeepMirrors
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
@@ -28,14 +28,16 @@ from swapchain.cluster.host.children import run_child
 from swapchain.cluster.host.control_server import ControlServer
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.grants import Grants
-from swapchain.cluster.host.join import Joining, RunIsOver, identity, recover_folder
+from swapchain.cluster.host.join import Joining, RunIsOver, forget_the_end, identity, recover_folder
 from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.pulse import Pulse
 from swapchain.cluster.host.resume import go_back
 from swapchain.cluster.host.run_control import RunController
+from swapchain.cluster.host.set_aside import set_aside
 from swapchain.cluster.host.space_monitor import SpaceMonitor
 from swapchain.cluster.host.supervisor import Supervisor
+from swapchain.cluster.host.takeover import TakeoverService
 from swapchain.cluster.host.trace_sync import keep_syncing
 from swapchain.cluster.host.watchdog import watch_for_losses
 from swapchain.cluster.host.write_log_service import WriteLogService
@@ -73,7 +75,11 @@ class Host:
         if config.generation:
             enter_generation(config.generation.number)
         folder = RunFolder(Path(config.folder)) if config.generation else occupy(config)
+        set_aside(folder, config.rank)
         self._context = context = HostContext(folder, config, stopped)
+        self._shared = len(context.hosts) > 1 and config.options.stay_up  # whether clients' sites are spread
+        if self._shared:
+            enter_generation(len(context.takeovers.past))
         self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
         if self._resumed and not config.generation:
             Checkpoints(folder).count_resume()
@@ -97,21 +103,28 @@ class Host:
             config.rank,
             context.hosts,
             config.key,
-            identity(config, context.placement),
+            identity(config, context.first_placement),
             time,
             config.generation,
+            context.takeovers.past,
+            config.rank in context.spares,
         )
         self._majority = majority = Majority(
-            context.folder.path, config.rank, self._membership, context.mirror
+            context.folder.path, config.rank, self._membership, context.mirror, context.takes_over
         )
+        self._joining = Joining(context, self._membership, majority, time)
+        self._takeover = TakeoverService(
+            context, self._lock, self._membership, majority.stored, self._fork_server,
+            lambda: self._joining.current, self._started,
+        )  # fmt: skip
         self._grants = Grants(
-            config.rank, context.right_to_serve, self._membership, self._bridge.patience, time.unused
-        )
+            config.rank, context.right_to_serve, self._membership, self._bridge.patience, time.unused,
+            self._takeover.leased_until, context.spares,
+        )  # fmt: skip
         self._membership.patience = self._grants.grant_to
         self._controller = RunController(
             context, self._processes, self._injector, time, self._membership, self._bridge, majority, self._grants
         )  # fmt: skip
-        self._joining = Joining(context, self._membership, majority, time)
         self._audit_coordinator = AuditCoordinator(
             context, self._fork_server, self._membership, self._started
         )
@@ -131,6 +144,7 @@ class Host:
             self._audit_coordinator,
             self._bridge,
             self._checkpointer,
+            self._takeover,
         )
         self._pulse = Pulse(
             context, time, self._membership, self._checkpointer, announce, self._started + config.elapsed
@@ -170,9 +184,19 @@ class Host:
         try:
             fresh = self._join()
         except RunIsOver:
-            if not self._time.origin or (self._context.folder.path / "summary.json").exists():
+            if (
+                self._config.rank in self._context.spares
+                or not self._time.origin
+                or (self._context.folder.path / "summary.json").exists()
+            ):
                 raise
             return self._publish_earlier_input
+        if self._shared:
+            Supervisor(self._fork_server, ForwardClients(), "the tunnel").start()
+        if self._config.rank in self._context.spares:
+            self._membership.state.phase = "running"
+            self._announce(Running())
+            return self._audit_coordinator.stand_by
         self._start(fresh)
         self._watch()
         return self._close
@@ -196,6 +220,7 @@ class Host:
         if context.mirrored:
             self._mirrors.start()
             self._majority.start()
+            self._takeover.start()
         if config.generation:
             watch_for_losses(config, self._membership, self._bridge, self._announce)
         machines = config.machines or (Machine(*listener.getsockname()),)
@@ -220,17 +245,22 @@ class Host:
         outdated, last_end = time.origin == 0, time.origin - 1
         fresh = self._config.generation is not None or joining.first_unused() == 0
         if membership.peers:
-            keep_placement(context.folder.path, context.placement)
+            keep_placement(context.folder.path, context.first_placement)
         if context.mirrored:
-            if not fresh:
+            if fresh:
+                joining.begin_afresh()
+            else:
                 outdated |= joining.catch_up(self._control_server.exchange_faults)
+            if self._config.rank in context.spares:  # whose reservation stays as it was, for the heirs
+                forget_the_end(context.folder)
+                return fresh
             log.last_times = last_times(context.disks())
             time.reserve = self._majority.reserve
             Thread(target=self._inform_mirror, daemon=True).start()
         time.start_at((self._config.resume_at or 0) if fresh else joining.first_unused())
         membership.state.phase, membership.state.origin = "starting", time.origin
-        if not fresh:
-            recover_folder(context, time, last_end, outdated)
+        if not fresh and (inherited := recover_folder(context, time, last_end, outdated)):
+            self._injector.real.note_inherited(inherited, context.takeovers.past[-1].time)
         if context.mirrored:
             joining.reserve(time.origin)
         return fresh
@@ -267,7 +297,7 @@ class Host:
                 break
             self._poll(0.002)
         self._bridge.start()
-        if membership.peers and self._config.options.stay_up:
+        if self._shared:
             self._grants.start()
         membership.state.phase = "running"
         past = self._config.past

@@ -18,7 +18,13 @@ _LOOK_EVERY: Final = 0.02  # wall seconds
 
 
 class Majority:
-    def __init__(self, folder: Path, rank: int, membership: Membership, mirror: MirrorState) -> None:
+    """If there can be `takeovers`, a host records nothing until it is sure that it has forgotten none."""
+
+    def __init__(
+        self, folder: Path, rank: int, membership: Membership, mirror: MirrorState, takeovers: bool = False
+    ) -> None:
+        self._needs_to_be_sure = takeovers
+        self._takeovers = len(membership.takeovers)
         self.stored = Reservations(folder, max([rank, *membership.peers]) + 1)
         self._rank = rank
         self._membership = membership
@@ -68,6 +74,8 @@ class Majority:
                 continue
 
     def _record_others(self) -> None:
+        if self._needs_to_be_sure and not self._membership.state.sure:
+            return
         peers = self._membership.peers
         asked = {rank: peer.asks for rank, peer in peers.items()}
         if new := {rank: r for rank, r in asked.items() if r is not None and r != peers[rank].stored}:
@@ -90,8 +98,9 @@ class Majority:
         if recorded and mirror != NO_MIRROR:
             if mirror == last.mirror and last.mirror_epoch[0] == self._origin:
                 self._mirror.grant(ticket)
+                self._membership.state.mirrored = True
             else:
-                wanted = replace(wanted, mirror_epoch=epoch, mirror=mirror)
+                wanted = replace(wanted, mirror_epoch=epoch, mirror=mirror, takeovers=self._takeovers)
         if wanted != last or not recorded:
             self._ask(replace(wanted, epoch=epoch))
 

@@ -67,6 +67,12 @@ class RealFaults:
             if is_error:
                 self.errors[node] = message
 
+    def note_inherited(self, nodes: list[int], lost_at: int) -> None:
+        """They crashed with another machine, and start here now."""
+        self.crashes += len(nodes)
+        for node in nodes:
+            self._end(self._log_new(lost_at, "kill", (node,), ()))
+
     def note_stops(self, stopped: set[int]) -> None:
         """These are the nodes that an outside signal has stopped."""
         for node in stopped - self._stopped.keys():

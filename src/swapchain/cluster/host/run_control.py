@@ -6,7 +6,7 @@ from typing import Final
 
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper, rate_over
-from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.heartbeat import HostState, Membership
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.grants import Grants
@@ -74,9 +74,7 @@ class RunController:
         if own.phase in ("running", "draining") and stalled:
             if awake := self._processes.awake():
                 return f"a turn to end at {_some([names[node] for node in awake])}"
-            return (
-                name(sorted(self._membership.peers.keys() - self._membership.present())) or "other machines"
-            )
+            return name(sorted({*self._context.ranks} - self._present().keys())) or "other machines"
         if own.phase != "draining":
             return ""
         if self._injector.healing():
@@ -87,7 +85,7 @@ class RunController:
 
     def step(self) -> float:
         """Returns the wall seconds until the next step is needed, unless the nodes reach their limit first."""
-        own, present, time = self._membership.state, self._membership.present(), self._time
+        own, present, time = self._membership.state, self._present(), self._time
         own.left_behind = len(self._bridge.silent())
         own.closing |= any(state.closing for state in present.values())
         if own.closing and own.phase == "running" and self.load_stopped is None:
@@ -113,6 +111,9 @@ class RunController:
             time.margin = int(self._options.reserved_ahead * speed * 1e6)
         stop = min(self._injector.schedule.next_time(), self._next_check)
         return 0.0 if self.over else time.step(stop, self._speed())
+
+    def _present(self) -> dict[int, HostState]:
+        return {r: state for r, state in self._membership.present().items() if r not in self._context.spares}
 
     def _stuck(self) -> bool:
         """`down` does not wait long for a majority."""
@@ -151,7 +152,7 @@ class RunController:
         elif not widened:
             own.settled_since = NEVER if self._processes.unsettled() else min(own.settled_since, now)
         own.reported, own.healing = now, self._injector.healing()
-        present = self._membership.present()
+        present = self._present()
         arrived, self._ranks_present = present.keys() - self._ranks_present, set(present)
         states = present.values()
         # Time in which some machine was starting does not count against the allowance.

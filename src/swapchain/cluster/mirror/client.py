@@ -115,6 +115,7 @@ class MirrorClient:
         while True:
             with suppress(_RolledBack):
                 self._catch_up(connection)
+                connection.ask(Append([], complete=True), int)
                 self._have_recorded(rank)
                 connection.ask(Append([]), int)  # it may have lost its folder meanwhile
                 self._follow(connection)

@@ -38,8 +38,8 @@ class Mirrors:
             r: ask(v, key, request, dict[int, int], _TIMEOUT) for r, v in mirror_servers.items()
         }
 
-    def restore(self) -> bool:
-        """Replace each disk of which some mirror is newer. True if there was one."""
+    def restore(self) -> set[int]:
+        """Replace each disk of which some mirror is newer. Returns their sites."""
         wanted: dict[int, list[int]] = defaultdict(list)
         for site, ours in last_times(self._disks).items():
             time, rank = max(((held[site], rank) for rank, held in self._held.items()), default=(-1, 0))
@@ -51,7 +51,7 @@ class Mirrors:
                 while (answer := connection.ask(FetchWrites(sites, row), tuple[list[NumberedWrite], int]))[0]:
                     self._overwrite(answer[0])
                     row = answer[1]
-        return bool(wanted)
+        return {site for sites in wanted.values() for site in sites}
 
     def _overwrite(self, writes: list[NumberedWrite]) -> None:
         by_site: dict[int, list[NumberedWrite]] = defaultdict(list)

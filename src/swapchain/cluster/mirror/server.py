@@ -5,6 +5,7 @@ Its table has no index, so that a commit only adds to the end of the file, howev
 
 import socket
 import sqlite3
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 from threading import Lock
@@ -15,7 +16,7 @@ from msgspec import Struct
 from swapchain.cluster.net.rpc import RpcConnection, serve
 from swapchain.errors import BadInput
 from swapchain.storage.database import connect
-from swapchain.storage.store import FORMAT, NumberedWrite
+from swapchain.storage.store import FORMAT, NumberedWrite, Store
 
 _FETCH: Final = 8 << 20  # bytes
 
@@ -40,6 +41,7 @@ class Append(Struct, tag=True):
     """
 
     writes: list[NumberedWrite]
+    complete: bool = False  # the mirror has caught up
 
 
 class GetLastWrites(Struct, tag=True):
@@ -59,15 +61,43 @@ class FetchWrites(Struct, tag=True):
 Request = Attach | Append | GetLastWrites | FetchWrites
 
 
+def _open(path: Path) -> sqlite3.Connection:
+    db = connect(path)
+    if db.execute("PRAGMA user_version").fetchone()[0] > FORMAT:
+        raise BadInput(f"{path}: has a newer format than this swapchain's {FORMAT}; upgrade")
+    db.executescript(
+        f"""PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN; PRAGMA user_version = {FORMAT};
+        CREATE TABLE IF NOT EXISTS writes (site, place, time, frames); COMMIT;"""
+    )
+    return db
+
+
+def hand_in(path: Path, disks: dict[int, Path]) -> None:
+    """While no server runs: make these sites' disks their mirrors here."""
+    with closing(_open(path)) as db, db:
+        db.execute("BEGIN")
+        for site, disk in disks.items():
+            db.execute("DELETE FROM writes WHERE site = ?", (site,))
+            with closing(Store(disk)) as store:
+                count = 0
+                while writes := store.writes(count, _FETCH):
+                    rows = [(site, place, *write) for place, write in enumerate(writes, count)]
+                    db.executemany("INSERT INTO writes VALUES (?, ?, ?, ?)", rows)
+                    count += len(writes)
+
+
 class MirrorServer:
-    def __init__(self, path: Path, listener: socket.socket, key: bytes) -> None:
-        self._db = connect(path)
-        if self._db.execute("PRAGMA user_version").fetchone()[0] > FORMAT:
-            raise BadInput(f"{path}: has a newer format than this swapchain's {FORMAT}; upgrade")
-        self._db.executescript(
-            f"""PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN; PRAGMA user_version = {FORMAT};
-            CREATE TABLE IF NOT EXISTS writes (site, place, time, frames); COMMIT;"""
-        )
+    """`on_complete` is given the rank of each machine whose mirror here has become complete."""
+
+    def __init__(
+        self,
+        path: Path,
+        listener: socket.socket,
+        key: bytes,
+        on_complete: Callable[[int], None] = lambda rank: None,
+    ) -> None:
+        self._db = _open(path)
+        self._on_complete = on_complete
         self._lock = Lock()
         self._attached: dict[RpcConnection, int] = {}
         self._positions: dict[int, Position] = {}
@@ -114,6 +144,8 @@ class MirrorServer:
                         )
                     self._db.execute("INSERT INTO writes VALUES (?, ? - 1, ?, ?)", write)
                     self._positions[site] = number, time
+        if any(append.complete for append in appends):
+            self._on_complete(self._attached[connection])
         return len(appends)
 
     def _position(self, site: int, most: int) -> Position:

@@ -3,6 +3,8 @@
 Two sites on one machine have, in effect, one disk, so an entry of their ledger must be on the mirror before it is
 agreed. It is agreed once the second site has stored it. So that site's write waits until the mirror has the first
 site's, which was sent there at least `disk_ms` earlier. No write waits for its own way to the mirror.
+
+Where others may take the site over, the mirror must be as good as the disk, so there each write does wait for that.
 """
 
 from pathlib import Path
@@ -14,6 +16,29 @@ from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.writes.slots import Slots
 from swapchain.protocol.interfaces import NEVER
 from swapchain.storage.store import peers_in
+
+
+class FullyMirroredDisk(RealDisk):
+    """A write is done once the mirror has it too."""
+
+    def __init__(self, path: Path, site: int, slots: Slots, mirror: MirrorState) -> None:
+        super().__init__(path, site, slots)
+        self._mirror = mirror
+        self._began: i64 = -1
+        mirror.wait(self._slot, self._slot, NEVER - 1, True)
+
+    def write(self, time: int, frames: bytes) -> None:
+        super().write(time, frames)
+        self._began = time
+
+    def done(self) -> bool:
+        """In this order: the mirror is said to lack a write only when that is about to be durable."""
+        return super().done() and self._mirror.has(self._slot, self._began)
+
+    def wait(self) -> None:
+        super().wait()
+        if not self.failing():
+            self._mirror.wait(self._slot, self._slot, self._began, False)
 
 
 class MirroredDisk(RealDisk):

@@ -1,0 +1,124 @@
+/*
+ * How the machines decide on a move, as in cluster/control/takeovers.py: Paxos, in which a machine may forget its votes.
+ *
+ * Machines 0 and 1 each propose another move. Any step may wait for any time, and a proposer may give up. One
+ * folder may be emptied. Its host then takes in the votes of enough others, before it votes again.
+ */
+
+#ifndef N
+#define N 3
+#endif
+#define BALLOTS  3
+#define NOBODY   N
+#define ALL      ((1 << N) - 1)
+#define MAJORITY (N / 2 + 1)
+#define BIT(i)   (1 << (i))
+#define HAS(set, i) (((set) >> (i)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+/* On each machine's disk */
+byte promised[N], accepted[N], move[N];
+
+/* Each proposer */
+byte ballot[2], answered[2], latest[2], its_move[2];
+bool accepting[2];
+
+byte ballots, decided, emptied = NOBODY, heard;
+bool lost_a_folder, waited;
+
+#include "property.pml"
+PROPERTY(one_move);
+PROPERTY(never_decided); /* false, and checked only to show that a move can be decided */
+
+#ifdef NO_MAJORITY
+#define ENOUGH(p) (COUNT(answered[p]) >= MAJORITY - 1)
+#else
+#define ENOUGH(p) (COUNT(answered[p]) >= MAJORITY)
+#endif
+
+#ifdef BREAK_A_PROMISE
+#define KEEPS(i, p) true
+#else
+#define KEEPS(i, p) (ballot[p] >= promised[i])
+#endif
+
+#ifdef IGNORE_THE_ACCEPTED
+#define CARRIES_ON(i, p) false
+#else
+#define CARRIES_ON(i, p) (accepted[i] > latest[p])
+#endif
+
+#ifdef NO_WAIT
+#define MAY_ASK true
+#else
+#define MAY_ASK waited
+#endif
+
+inline give_up(p) { ballot[p] = 0; answered[p] = 0; latest[p] = 0; its_move[p] = 0; accepting[p] = false }
+
+inline promise(i, p) {
+    promised[i] = ballot[p]; answered[p] = answered[p] | BIT(i);
+    if
+    :: CARRIES_ON(i, p) -> latest[p] = accepted[i]; its_move[p] = move[i]
+    :: else
+    fi
+}
+
+inline accept(i, p) {
+    promised[i] = MAX(promised[i], ballot[p]); accepted[i] = ballot[p]; move[i] = its_move[p];
+    answered[p] = answered[p] | BIT(i)
+}
+
+inline learn(i) {
+    heard = heard | BIT(i);
+#ifndef LEARN_NOTHING
+    promised[emptied] = MAX(promised[emptied], promised[i]);
+    move[emptied] = (accepted[i] > accepted[emptied] -> move[i] : move[emptied]);
+    accepted[emptied] = MAX(accepted[emptied], accepted[i])
+#endif
+}
+
+inline lose(i) {
+    lost_a_folder = true; emptied = i; promised[i] = 0; accepted[i] = 0; move[i] = 0;
+    if
+    :: i < 2 -> give_up(i % 2)
+    :: else
+    fi
+}
+
+#define ASKED(i, p) (i < N && i != emptied && ballot[p] && !HAS(answered[p], i))
+#define VOTES(i, p) \
+    :: d_step { ASKED(i, p) && !accepting[p] && ballot[p] > promised[i] -> promise(i, p) } \
+    :: d_step { ASKED(i, p) && accepting[p] && KEEPS(i, p) -> accept(i, p) }
+
+#define STEPS_OF(i) \
+    VOTES(i, 0) VOTES(i, 1) \
+    :: d_step { i < N && !lost_a_folder -> lose(i) } \
+    :: d_step { i < N && emptied != NOBODY && emptied != i && MAY_ASK && !HAS(heard, i) -> learn(i) }
+
+#define PROPOSES(p) \
+    :: d_step { p != emptied && ballots < BALLOTS -> give_up(p); ballots++; ballot[p] = ballots; its_move[p] = p + 1 } \
+    :: d_step { !accepting[p] && ballot[p] && ENOUGH(p) -> accepting[p] = true; answered[p] = 0 } \
+    :: d_step { accepting[p] && ENOUGH(p) -> check(one_move, !decided || decided == its_move[p]); decided = its_move[p] }
+
+active proctype Machines() {
+    do
+    STEPS_OF(0)
+    STEPS_OF(1)
+    STEPS_OF(2)
+    STEPS_OF(3)
+    PROPOSES(0)
+    PROPOSES(1)
+
+    /* An answer counts only for as long as a new host listens. */
+    :: d_step {
+           emptied != NOBODY && !waited && !heard -> waited = true;
+           answered[0] = answered[0] & ~BIT(emptied); answered[1] = answered[1] & ~BIT(emptied)
+       }
+    :: d_step { COUNT(heard) > N - MAJORITY -> emptied = NOBODY; heard = 0 }
+#ifdef ONLY
+    :: d_step { check(never_decided, !decided) }
+#endif
+    od
+}

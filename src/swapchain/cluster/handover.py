@@ -1,0 +1,27 @@
+"""A host that takes up a takeover executes itself again, and hands its config over in a file with no name."""
+
+import os
+import sys
+from typing import Final, NoReturn
+
+from msgspec import json
+
+from swapchain.cluster.clock.shared import memory_file
+from swapchain.cluster.config import HostConfig
+
+_VARIABLE: Final = "SWAPCHAIN_HANDOVER"  # has the file's descriptor
+
+
+def hand_over(config: HostConfig) -> NoReturn:
+    with open(memory_file(), "w+b") as file:
+        file.write(json.encode(config))
+        file.seek(0)
+        environment = os.environ | {_VARIABLE: str(file.fileno())}
+        os.execve(sys.executable, [sys.executable, *config.command], environment)
+
+
+def handed_over() -> HostConfig | None:
+    if _VARIABLE not in os.environ:
+        return None
+    with open(int(os.environ.pop(_VARIABLE)), "rb") as file:
+        return json.decode(file.read(), type=HostConfig)
