@@ -58,6 +58,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [choosing-by-cost](choosing-by-cost.md): How `auto` chooses a circuit or a timetable.
 - [circuits](circuits.md): Circuits beside chains on a busy network. *Partly replaced by [sharing-circuits](sharing-circuits.md).*
 - [sharing-circuits](sharing-circuits.md): How circuits borrow memories, grow and take turns.
+- [purification](purification.md): Who leads a step, what travels with a result, and how rounds are planned.
 - [policy-interface](policy-interface.md): The functions that a researcher writes. *Partly replaced by [mistakes-in-own-code](mistakes-in-own-code.md).*
 - [mistakes-in-own-code](mistakes-in-own-code.md): Containing, counting and showing those functions' mistakes.
 
