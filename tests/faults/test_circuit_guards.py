@@ -2,11 +2,12 @@
 
 import pytest
 from faults.test_lease_guards import ILLEGAL, seen
-from planted import assert_needed
+from planted import assert_needed, guard
 
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.circuit.end import CircuitEnd
 from swapchain.protocol.circuit.end_half import EndHalf
+from swapchain.protocol.circuit.purifier import Purity
 from swapchain.protocol.circuit.relay import CircuitRelay
 from swapchain.protocol.circuit.sequencer_end import SequencerEnd
 from swapchain.protocol.nodes.circuit_manager import CircuitManager
@@ -58,6 +59,12 @@ GUARDS = {
         " and half.terms is None",
         "",
         error=ILLEGAL,
+    ),
+    "a purification waits for its answer": guard(
+        "faults/test_purifying.py::test_a_policy_that_purifies_at_random[settings0]",
+        Purity.ready,
+        "not self.waiting and ",
+        "",
     ),
     "a pair waits for its identity": seen(
         "a_circuits_pair_waits_for_its_identity",
