@@ -18,8 +18,7 @@ from enum import Enum
 from functools import cache, partial
 from importlib import import_module
 from io import BytesIO
-from itertools import chain
-from operator import attrgetter
+from itertools import chain, repeat
 from pathlib import Path
 from types import BuiltinMethodType, FunctionType, MethodType, ModuleType
 from typing import Any, Final
@@ -63,9 +62,8 @@ def save(root: object, names: Names) -> bytes:
     saver.memo = {key: (number, each) for number, (key, (_, each)) in enumerate(known.items())}
     saver.dump(root)
     while saver.unfilled:
-        objects: list[Any] = saver.unfilled
-        saver.unfilled = []
-        saver.dump((objects, [_reader(each.__class__)(each) for each in objects]))
+        unfilled, saver.unfilled = saver.unfilled, defaultdict(list)
+        saver.dump([(objects, _fields(kind, objects)) for kind, objects in unfilled.items()])
     saver.dump(None)
     return file.getvalue()
 
@@ -74,14 +72,14 @@ def load(saved: bytes, names: Names) -> Any:
     loader = _Loader(BytesIO(saved), names)
     root = loader.load()
     while batch := loader.load():
-        for blank, fields in zip(*batch, strict=True):
-            named = (
-                fields.items()
-                if isinstance(fields, dict)
-                else zip(_field_names(blank.__class__), fields, strict=True)
-            )
-            for name, value in named:
-                setattr(blank, name, value)
+        for blanks, fields in batch:
+            if isinstance(fields, tuple):
+                for name, column in zip(_field_names(blanks[0].__class__), fields, strict=True):
+                    deque(map(setattr, blanks, repeat(name), column), 0)
+            else:
+                for blank, named in zip(blanks, fields, strict=True):
+                    for name, value in named.items():
+                        setattr(blank, name, value)
     return root
 
 
@@ -107,20 +105,20 @@ def prepare() -> None:
     """Before forking nodes: look at every module now, or each node would copy all their pages to do so."""
     for kind in chain.from_iterable(_classes().values()):
         if _starts_blank(kind):
-            _reader(kind)
+            _getters(kind)
 
 
 class _Saver(pickle.Pickler):
     def __init__(self, file: BytesIO, folder: Any) -> None:
         super().__init__(file, _PROTOCOL)
-        self.unfilled: list[object] = []
+        self.unfilled: dict[Any, list[object]] = defaultdict(list)
         self._folder = folder
         self._vecs: dict[bytes, object] = {}
 
     def reducer_override(self, each: Any) -> Any:
         kind: Any = type(each)
         if _starts_blank(kind):
-            self.unfilled.append(each)
+            self.unfilled[kind].append(each)
             return __newobj__, (kind,)
         if isinstance(each, vec):
             return self._vec(each)
@@ -211,22 +209,22 @@ def _field_names(kind: type) -> tuple[str, ...]:
 
 
 @cache
-def _reader(kind: type) -> Callable[[Any], object]:
-    """What gets an object's fields: by name or, more quickly, in the order of `_field_names`."""
-    names = _field_names(kind)
+def _getters(kind: type) -> list[Callable[[object], object]]:
+    """Unlike `getattr`, they write to no name's count of references, which would copy its page into every node."""
+    return [getattr(kind, name).__get__ for name in _field_names(kind)]
+
+
+def _fields(kind: Any, objects: list[object]) -> tuple[list[object], ...] | list[dict[str, object]]:
+    """A column for each of `_field_names` or, more slowly, each object's fields by name."""
     if not hasattr(kind, "__mypyc_attrs__"):
-        return lambda each: {name: value for name, value in vars(each).items() if name != "__orig_class__"}
-    all_of = attrgetter(*names) if len(names) > 1 else None
-
-    def read(each: Any) -> object:
-        try:
-            if all_of is not None:
-                return all_of(each)
-        except AttributeError:  # some field is not set
-            pass
-        return {name: getattr(each, name) for name in names if hasattr(each, name)}
-
-    return read
+        return [
+            {name: its for name, its in vars(each).items() if name != "__orig_class__"} for each in objects
+        ]
+    try:
+        return tuple([list(map(get, objects)) for get in _getters(kind)])
+    except AttributeError:  # some field is not set
+        names = _field_names(kind)
+        return [{name: getattr(each, name) for name in names if hasattr(each, name)} for each in objects]
 
 
 @cache

@@ -139,6 +139,23 @@ class RunFolder:
         folders = [Path(folder) for home in homes if os.path.isdir(folder := f"{home}/{table}/{bucket}")]
         return [file.read_bytes() for folder in folders for file in sorted(folder.iterdir())]
 
+    def audit_index(self, scratch: Path) -> list[tuple[int, str, list[int]]]:
+        """Each round, table and the buckets that have files. The round of `scratch` is -1."""
+
+        def within(folder: Path) -> list[str]:
+            try:
+                return os.listdir(folder)
+            except (FileNotFoundError, NotADirectoryError):  # what is needless is deleted at any time
+                return []
+
+        audit = self.path / "audit"
+        homes = {int(name): audit / name for name in within(audit) if name.isdecimal()} | {-1: scratch}
+        return [
+            (number, table, [int(bucket) for bucket in within(home / table) if bucket.isdecimal()])
+            for number, home in homes.items()
+            for table in within(home)
+        ]
+
     def glob(self, pattern: str) -> list[Path]:
         return sorted(file for home in self.homes for file in home.glob(pattern))
 

@@ -47,19 +47,24 @@ from swapchain.audit.rows import (
 )
 from swapchain.audit.traces import TraceState, read_chunks
 from swapchain.formats import records as r
-from swapchain.formats.entries import DELIVERED_TAG
+from swapchain.formats.entries import DELIVERED_TAG, ID_NODES
 
 _TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR, r.CANCEL)
 _OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
+_DISTRICT: Final = np.dtype("<u2")
 _RECORDS_A_CHAIN_BUCKET: Final = 500_000
 _RECORDS_A_LEDGER_BUCKET: Final = 250_000
 
 
 class Buckets(Struct, frozen=True):
-    """How many there are. All who take part in one audit must use the same numbers."""
+    """How many there are. All who take part in one audit must use the same numbers.
+
+    With `districts`, each has an equal range of the buckets, for the chains and ledgers with an end there.
+    """
 
     chains: int = 1
     ledgers: int = 1
+    districts: bytes = b""  # each node's number, as `_DISTRICT`
 
     @classmethod
     def for_records(cls, records: int, workers: int) -> "Buckets":
@@ -68,14 +73,33 @@ class Buckets(Struct, frozen=True):
             max(workers, records // _RECORDS_A_CHAIN_BUCKET), max(least, records // _RECORDS_A_LEDGER_BUCKET)
         )
 
+    def by_machine(self, placement: list[int]) -> "Buckets":
+        """So that most rows stay on the machine that made them."""
+        ranks, districts = np.unique(placement, return_inverse=True)
+        chains, ledgers = (-(-count // len(ranks)) * len(ranks) for count in (self.chains, self.ledgers))
+        return Buckets(chains, ledgers, districts.astype(_DISTRICT).tobytes())
+
     def of_chains(self, chains: Rows) -> Rows:
-        return _hash(chains, self.chains)
+        if not self.districts:
+            return _hash(chains, self.chains)
+        return self._near(chains % ID_NODES, chains, self.chains)
 
     def of_ledgers(self, nodes: Rows, peers: Rows) -> Rows:
         return self.of_keys(ledger_keys(nodes, peers))
 
     def of_keys(self, ledgers: Rows) -> Rows:
-        return _hash(ledgers, self.ledgers)
+        if not self.districts:
+            return _hash(ledgers, self.ledgers)
+        ends = np.where(_hash(ledgers, 1 << 20) >> 19, ledgers // ID_NODES, ledgers % ID_NODES)
+        return self._near(ends, ledgers, self.ledgers)
+
+    def _near(self, nodes: Rows, keys: Rows, buckets: int) -> Rows:
+        districts = np.frombuffer(self.districts, _DISTRICT)
+        each = buckets // (int(districts.max()) + 1)
+        near: Rows = districts.take(nodes, mode="clip").astype(np.uint32) * np.uint32(each) + _hash(
+            keys, each
+        )
+        return near
 
 
 def _hash(keys: Rows, buckets: int) -> Rows:

@@ -87,9 +87,10 @@ class Workers:
         return sorted(trace_states, key=lambda trace_state: trace_state.node)
 
     def reduce(self, phase: Reduction, trace_states: list[TraceState], part: int = 0, parts: int = 1) -> None:
-        """Of the phase's buckets, every so many from this one on."""
+        """This one of so many equal ranges of the phase's buckets."""
         states = msgpack.encode([replace(trace_state, memories=b"") for trace_state in trace_states])
-        buckets = range(part, getattr(self._auditor.buckets, phase), parts)
+        count = getattr(self._auditor.buckets, phase)
+        buckets = range(count * part // parts, count * (part + 1) // parts)
         for found in self._call(_reduce, [(phase, bucket, states) for bucket in buckets]):
             self._totals.merge(found)
 

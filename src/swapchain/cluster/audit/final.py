@@ -1,9 +1,12 @@
 """The audit of a run on many machines. No trace leaves its machine: only the rows that one phase hands the next.
 
-Each host maps its own nodes. It then reduces every nth bucket, and fetches that bucket's rows from all the others.
+Each host maps its own nodes. It then reduces the chains and ledgers that have an end on its machine, and fetches the
+rest of their rows from those that have any, which are its neighbours on the map.
 """
 
 import os
+import zlib
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from secrets import token_hex
 from shutil import rmtree
@@ -29,7 +32,14 @@ from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.saved import conclude
 from swapchain.audit.summary import Summary, summarise
 from swapchain.audit.traces import TraceState
-from swapchain.cluster.control.api import AuditInput, GetAuditInput, GetRows, PhaseRequest, PhaseResult
+from swapchain.cluster.control.api import (
+    AuditInput,
+    GetAuditInput,
+    GetIndex,
+    GetRows,
+    PhaseRequest,
+    PhaseResult,
+)
 from swapchain.cluster.control.child_messages import RunAuditPhase, RunFinalAudit
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
@@ -42,7 +52,7 @@ Result = tuple[list[TraceState], PartialResult]
 
 def run_command(context: HostContext, command: RunFinalAudit | RunAuditPhase) -> bytes:
     if isinstance(command, RunAuditPhase):
-        return msgpack.encode(_do_phase(context, command.request))
+        return squeezed(_do_phase(context, command.request))
     alone = len(context.hosts) == 1 and context.config.generation is None
     summary = conclude(context.folder) if alone else _lead(context, command.ranks)
     summary.wall_s = round(monotonic() - command.started, 3)
@@ -53,16 +63,16 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
     inputs: list[AuditInput] = ask_all(context, ranks, GetAuditInput(), AuditInput)
     started, records = monotonic(), sum(of_host.records for of_host in inputs)
     workers = min(sum(of_host.cores for of_host in inputs), max(len(ranks), records // 150_000))
-    buckets = Buckets.for_records(records, workers)
+    buckets = Buckets.for_records(records, workers).by_machine(context.placement)
     facts = _combine([of_host.facts for of_host in inputs], len(context.placement), len(context.ranks))
     faults = {rank: of_host.faults for rank, of_host in zip(ranks, inputs, strict=True)}
     earlier = latest_checkpoint([of_host.checkpoint for of_host in inputs])
-    checkpoint, totals = (msgpack.encode(earlier), earlier.totals) if earlier else (b"", PartialResult())
+    checkpoint, totals = (squeezed(earlier), earlier.totals) if earlier else (b"", PartialResult())
     request = PhaseRequest(
-        "map", token_hex(8), ranks, (buckets.chains, buckets.ledgers), facts, faults, b"", checkpoint
+        "map", token_hex(8), ranks, msgpack.encode(buckets), facts, faults, b"", checkpoint
     )
     trace_states = run_phase(context, request, totals)
-    request = replace(request, faults={}, trace_states=msgpack.encode(trace_states), checkpoint=b"")
+    request = replace(request, faults={}, trace_states=squeezed(trace_states), checkpoint=b"")
     for phase in ("chains", "ledgers"):
         run_phase(context, replace(request, phase=phase), totals)
     summary = summarise(RunContext(context.folder), trace_states, totals, monotonic() - started)
@@ -80,8 +90,13 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
     return summary
 
 
+def squeezed(message: object) -> bytes:
+    """For what passes through the leader, and grows with the network."""
+    return zlib.compress(msgpack.encode(message), 1)
+
+
 def latest_checkpoint(files: list[bytes]) -> Checkpoint | None:
-    checkpoints = [msgpack.decode(file, type=Checkpoint) for file in files if file]
+    checkpoints = [msgpack.decode(zlib.decompress(f), type=Checkpoint) for f in dict.fromkeys(files) if f]
     return max(checkpoints, key=lambda checkpoint: checkpoint.rounds, default=None)
 
 
@@ -89,7 +104,7 @@ def run_phase(context: HostContext, request: PhaseRequest, totals: PartialResult
     """Has every host do it, and adds what they find to `totals`. Returns the states of their traces."""
     trace_states: list[TraceState] = []
     for answer in ask_all(context, request.ranks, request, PhaseResult):
-        found = msgpack.decode(answer.result, type=Result)
+        found = msgpack.decode(zlib.decompress(answer.result), type=Result)
         trace_states += [replace(trace_state, memories=b"") for trace_state in found[0]]
         totals.merge(found[1])
     return sorted(trace_states, key=lambda trace_state: trace_state.node)
@@ -141,7 +156,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     auditor = (
         Round(run_context, earlier, exchange)
         if earlier.rounds
-        else Auditor(run_context, exchange, Buckets(*request.buckets))
+        else Auditor(run_context, exchange, msgpack.decode(request.buckets, type=Buckets))
     )
     if request.phase == "map":
         # The first machine also stands in for those that are missing, and finds their traces missing.
@@ -160,7 +175,8 @@ def reduce(
     auditor: Auditor, exchange: "RemoteExchange", request: PhaseRequest, place: int, totals: PartialResult
 ) -> None:
     """This host's part of the second or third phase. `place` is its place among the ranks."""
-    trace_states, parts = msgpack.decode(request.trace_states, type=list[TraceState]), len(request.ranks)
+    trace_states = msgpack.decode(zlib.decompress(request.trace_states), type=list[TraceState])
+    parts = len(request.ranks)
     if request.phase == "chains":
         exchange.prefetch("min-delays")
     with Workers(
@@ -199,6 +215,14 @@ class RemoteExchange(RoundExchange):
         self._connections: dict[
             tuple[int, int], RpcConnection
         ] = {}  # by process and rank: workers are forked
+        self._holders: dict[tuple[int, str, int], set[int]] = defaultdict(set)  # by round, table and bucket
+        others = [rank for rank in request.ranks if rank != context.config.rank]
+        if others and request.phase not in ("map", "commit"):
+            indexes = ask_all(context, others, GetIndex(request.attempt), list[tuple[int, str, list[int]]])
+            for rank, index in zip(others, indexes, strict=True):
+                for number, table, buckets in index:
+                    for bucket in buckets:
+                        self._holders[number, table, bucket].add(rank)
 
     def prefetch(self, table: str) -> None:
         """A table of one bucket, which every worker reads."""
@@ -208,9 +232,10 @@ class RemoteExchange(RoundExchange):
         return self._fetched[table] if table in self._fetched else super().read(table, bucket)
 
     def _files(self, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
-        connections = [
-            self._connection(rank) for rank in self._request.ranks if rank != self._context.config.rank
-        ]
+        holders = {
+            rank for number in rounds or [-1] for rank in self._holders.get((number, table, bucket), ())
+        }
+        connections = [self._connection(rank) for rank in sorted(holders)]
         for connection in connections:
             connection.send(GetRows(table, bucket, rounds, self._request.attempt))
         own = super()._files(table, bucket, rounds)

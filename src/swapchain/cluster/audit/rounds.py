@@ -1,7 +1,8 @@
 """The live audit of a run on many machines. A round needs all of them, and the first leads it.
 
 Every host keeps the same checkpoint, and the rows and trace states of its own nodes. So a lost machine takes with it
-only what its traces would have told. No host saves a checkpoint before all have that round's rows on their disks.
+only what its traces would have told. Where keepers copy them, the rows stay with the host that reduced them instead.
+No host saves a checkpoint before all have that round's rows on their disks.
 """
 
 import os
@@ -11,7 +12,6 @@ from shutil import rmtree
 from typing import Final
 
 import numpy as np
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from swapchain.audit import live
@@ -29,6 +29,7 @@ from swapchain.cluster.audit.final import (
     latest_checkpoint,
     reduce,
     run_phase,
+    squeezed,
     store_shared_inputs,
 )
 from swapchain.cluster.control.api import AuditProgress, GetProgress, PhaseRequest
@@ -45,7 +46,7 @@ _LEFT: Final = {"halves-waiting": (HALF, "chain"), "acts-waiting": (ACT, "id")} 
 def run_command(context: HostContext, command: RunLiveAuditRound | RunAuditPhase) -> bytes:
     """At the nodes' own priority: at a lower one, a run that keeps every core busy would never finish a round."""
     if isinstance(command, RunAuditPhase):
-        return msgpack.encode(_do_phase(context, command.request))
+        return squeezed(_do_phase(context, command.request))
     if len(context.hosts) == 1 and context.config.generation is None:
         live.advance(context.folder, command.until)
     else:
@@ -58,26 +59,20 @@ def _lead(context: HostContext) -> None:
     progress: list[AuditProgress] = ask_all(context, ranks, GetProgress(), AuditProgress)
     until = min(of_host.until for of_host in progress)
     checkpoint = latest_checkpoint([of_host.checkpoint for of_host in progress])
-    checkpoint = checkpoint or Checkpoint.first(RunContext(context.folder), shared=True)
+    if checkpoint is None:
+        checkpoint = Checkpoint.first(RunContext(context.folder), shared=True)
+        checkpoint.buckets = checkpoint.buckets.by_machine(context.placement)
     if until <= max(checkpoint.until, *(of_host.origin for of_host in progress)):
         return
     faults = {rank: of_host.faults for rank, of_host in zip(ranks, progress, strict=True)}
-    request = PhaseRequest(
-        "map", token_hex(8), ranks, (0, 0), None, faults, b"", msgpack.encode(checkpoint), until
-    )
+    request = PhaseRequest("map", token_hex(8), ranks, b"", None, faults, b"", squeezed(checkpoint), until)
     trace_states = run_phase(context, request, checkpoint.totals)
-    request = replace(request, faults={}, checkpoint=b"")
+    request, states = replace(request, faults={}, checkpoint=b""), squeezed(trace_states)
     for phase in ("chains", "ledgers"):
-        run_phase(
-            context,
-            replace(request, phase=phase, trace_states=msgpack.encode(trace_states)),
-            checkpoint.totals,
-        )
+        run_phase(context, replace(request, phase=phase, trace_states=states), checkpoint.totals)
     run_phase(context, replace(request, phase="keep"), checkpoint.totals)
     checkpoint.end_round(RunContext(context.folder), until)
-    run_phase(
-        context, replace(request, phase="commit", checkpoint=msgpack.encode(checkpoint)), PartialResult()
-    )
+    run_phase(context, replace(request, phase="commit", checkpoint=squeezed(checkpoint)), PartialResult())
 
 
 def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
@@ -88,7 +83,9 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     run_context = RunContext(folder)
     with checkpoint_of(run_context, exclusive=True) as checkpoint:
         mine = [checkpoint.trace_states[node] for node in context.places]
-        exchange = _RankExchange(context, request, checkpoint)
+        exchange = (RemoteExchange if context.config.generation else _RankExchange)(
+            context, request, checkpoint
+        )
         this_round = Round(run_context, checkpoint, exchange, request.until)
         if request.phase == "map":
             workers = default_workers(sum(unread(folder, trace_state) for trace_state in mine))
@@ -102,7 +99,10 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
                 live.write_results(folder, totals, checkpoint.rounds, rank)
         elif request.phase == "keep":
             with live.next_round(run_context, checkpoint, str(rank), list(context.places)) as path:
-                _keep(exchange, checkpoint, path, rank)
+                if isinstance(exchange, _RankExchange):
+                    _gather(exchange, checkpoint, path, rank)
+                for made in filter(Path.exists, [*scratch.glob("surveys-*"), *map(scratch.joinpath, _LEFT)]):
+                    made.rename(path / made.name)
         else:
             rmtree(scratch)
             if context.config.generation is None:  # or its keeper does, once other machines have the round
@@ -110,7 +110,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     return [], totals
 
 
-def _keep(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, rank: int) -> None:
+def _gather(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, rank: int) -> None:
     for table, (kind, field) in _LEFT.items():
         rows, out = (
             exchange.rows(f"{table}-by-rank", rank, kind),
@@ -122,8 +122,6 @@ def _keep(exchange: RemoteExchange, checkpoint: Checkpoint, path: Path, rank: in
             buckets.of_chains(rows[field]) if of_chains else buckets.of_ledgers(rows["node"], rows[field]),
         )
         out.flush()
-    for made in exchange.path.glob("surveys-*"):
-        made.rename(path / made.name)
 
 
 class _RankExchange(RemoteExchange):

@@ -93,7 +93,7 @@ class AuditInput(Struct):
     faults: list[FaultEvent]
     records: int
     cores: int
-    checkpoint: bytes  # of the live audit, if there was one
+    checkpoint: bytes  # of the live audit, if there was one; compressed, as in the others here
 
 
 class GetProgress(Struct, tag=True):
@@ -113,7 +113,7 @@ class PhaseRequest(Struct, tag=True):
     phase: Literal["map", "chains", "ledgers", "keep", "commit"]
     attempt: Name  # the same in all phases of one audit or round. A host takes part in one at a time.
     ranks: list[int]  # the ranks that take part
-    buckets: tuple[int, int]
+    buckets: bytes
     facts: EngineFacts | None
     faults: dict[int, list[FaultEvent]]  # by rank
     trace_states: bytes
@@ -135,6 +135,12 @@ class GetRows(Struct, tag=True):
     bucket: int
     rounds: list[int]
     attempt: Name  # as in `PhaseRequest`
+
+
+class GetIndex(Struct, tag=True):
+    """Answered with the host's `RunFolder.audit_index`, so that it is asked only for rows that it has."""
+
+    attempt: Name
 
 
 class AuditDone(Struct, tag=True):
@@ -209,6 +215,7 @@ Request = (
     | GetProgress
     | PhaseRequest
     | GetRows
+    | GetIndex
     | AuditDone
     | Tunnel
 )

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -21,6 +22,7 @@ from swapchain.cluster.control.api import (
     AuditInput,
     AuditProgress,
     GetAuditInput,
+    GetIndex,
     GetProgress,
     GetRows,
     PhaseRequest,
@@ -174,16 +176,22 @@ class AuditCoordinator:
         self._finished.wait()
         return self._summary
 
-    def answer(self, request: GetAuditInput | GetProgress | PhaseRequest | GetRows | AuditDone) -> object:
+    def answer(
+        self, request: GetAuditInput | GetProgress | PhaseRequest | GetIndex | GetRows | AuditDone
+    ) -> object:
         if isinstance(request, GetProgress):
             faults, origin = self._folder.faults(self._context.config.rank), self._membership.state.origin
             return AuditProgress(self._complete_until, faults, self._checkpoint(), origin)
-        if isinstance(request, GetRows):
+        if isinstance(request, GetIndex | GetRows):
             scratch = scratch_of(self._folder, request.attempt)
-            files = self._folder.audit_rows(scratch, request.table, request.bucket, request.rounds)
+            found = (
+                self._folder.audit_index(scratch)
+                if isinstance(request, GetIndex)
+                else self._folder.audit_rows(scratch, request.table, request.bucket, request.rounds)
+            )
             if request.attempt != self._mapped:  # so some of them may be gone
                 raise ConnectionAbortedError
-            return files
+            return found
         if isinstance(request, PhaseRequest) and request.until:
             return self._run_phase(request)
         if self._context.config.rank not in self._context.spares:
@@ -247,7 +255,7 @@ class AuditCoordinator:
 
     def _checkpoint(self) -> bytes:
         file = self._folder.path / "audit" / "checkpoint"
-        return file.read_bytes() if file.exists() else b""
+        return zlib.compress(file.read_bytes(), 1) if file.exists() else b""
 
     def _run_phase(self, request: PhaseRequest) -> PhaseResult:
         """It goes no further with an attempt that this incarnation has not begun, or has left."""

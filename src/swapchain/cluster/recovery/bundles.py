@@ -14,6 +14,7 @@ from typing import BinaryIO, Final, NamedTuple
 
 from swapchain.cluster.recovery.messages import Block, Files
 from swapchain.errors import RunFailed
+from swapchain.formats.records import SIZE
 
 _BLOCK: Final = 1 << 19  # bytes
 _THREADS: Final = 4
@@ -54,7 +55,7 @@ def expand(folder: Path, files: Files, data: Iterator[bytes]) -> None:
             for block in blocks:
                 file.seek(block.start)
                 try:
-                    file.write(decompress(next(data)))
+                    file.write(_transposed(name, decompress(next(data)), (SIZE, -1)))
                 except ZstdError:
                     raise RunFailed(
                         f"the checkpoint's copy of {name}, in copies/{block.bundle}, is damaged"
@@ -70,7 +71,14 @@ def _compress(folder: Path, piece: tuple[Part, int]) -> bytes:
         data = read(folder / part.name, start, size)
     else:
         data = part.content[start - part.start : start - part.start + size]
-    return ZstdCompressor(1, write_checksum=True).compress(data)
+    return ZstdCompressor(1, write_checksum=True).compress(_transposed(part.name, data, (-1, SIZE)))
+
+
+def _transposed(name: str, data: bytes, shape: tuple[int, int]) -> bytes:
+    """Byte by byte down the columns, a trace compresses better and sooner."""
+    import numpy as np
+
+    return np.frombuffer(data, np.uint8).reshape(shape).T.tobytes() if name.endswith(".trace") else data
 
 
 def read(path: Path, start: int, size: int) -> bytes:

@@ -4,6 +4,7 @@ The first line of its standard input is its config, and each later one the time 
 """
 
 import ctypes
+import gc
 import os
 import signal
 import subprocess
@@ -66,6 +67,7 @@ def main(events: int) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # until it runs, they are the keeper's
         signal.signal(number, signal.SIG_IGN)
+    gc.disable()  # until the host is made: each search for garbage would walk the whole network
     from swapchain.cluster.host.main import Host
 
     writing = Lock()
@@ -82,6 +84,8 @@ def main(events: int) -> None:
         return
     try:
         host = Host(json.decode(config, type=HostConfig), announce)
+        gc.freeze()
+        gc.enable()
         Thread(target=pass_on_checkpoints, daemon=True).start()
         host.run()
     except Exception as error:

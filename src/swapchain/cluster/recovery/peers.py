@@ -126,6 +126,9 @@ class Peers:
 
 def hearing_each_other(reports: dict[int, Report], rank: int, members: list[int]) -> list[int]:
     """Some machines, with this one. Of two that are cut off from each other, the one that is no member is left out."""
+    everyone = sorted(reports)
+    if all(report.hears == everyone for report in reports.values()):
+        return everyone
     group = set(reports)
     hears = {one: {one, *report.hears} for one, report in reports.items()} | {rank: set(reports)}
     while True:

@@ -1,0 +1,34 @@
+"""`run --resume` with a launcher, whose ssh is a script that runs each host here."""
+
+import pytest
+from cluster.rig import assert_clean, until
+from cluster.test_recovery import FIGURES, SCENARIO, sim  # noqa: F401
+from cluster.test_resuming_runs import kept, traces
+
+from swapchain.cluster.recovery.voter import read_votes
+
+
+def hosts(rig, count):
+    rig.write_hosts(count)
+    return "--hosts", "hosts"
+
+
+@pytest.mark.parametrize(("before", "after"), [(3, 2), (0, 2), (2, None)])
+def test_a_killed_run_is_resumed_on_the_hosts_that_are_given_or_on_its_own(rig, sim, before, after):  # noqa: F811
+    (rig.path / "ssh").write_text('for command; do :; done\nexec sh -c "$command"\n')
+    options = "--ssh", "sh ssh", "--wait", "240", "--checkpoint-s", "0.3"
+    rig.hold_at(2300)
+    rig.start("run", *SCENARIO, "--out", rig.out, *options, *(hosts(rig, before) if before else ()))
+    time = until(lambda: read_votes(rig.out / "host-0").age()[2] or kept(rig.out), "a checkpoint counts")
+    rig.kill_all()
+    rig.release()
+    command = "run", "--resume", rig.out, *options, *(hosts(rig, after) if after else ())
+    for _ in range(2):  # the second finds it finished
+        rig.do(*command)
+        rig.expect_no_processes()
+        summary, expected = rig.summary(), rig.summary(sim)
+        assert_clean(summary)
+        assert [summary[key] for key in FIGURES] == [expected[key] for key in FIGURES]
+        found = [trace for home in (rig.out, *rig.out.glob("host-*")) for trace in traces(home).items()]
+        assert sorted(found) == sorted(traces(sim).items())
+    assert read_votes(rig.out / "host-0").kept.time >= time
