@@ -4,9 +4,9 @@ from math import inf
 from time import monotonic
 from typing import Final
 
-_USUAL: Final = 20.0  # wall seconds
-_MOST_COST: Final = 0.02  # of the wall time
-_MOST_COST_AT_RISK: Final = 0.1  # among several machines, where each one's loss costs up to an interval
+# The usual interval in wall seconds, and the share of the wall time that holding the run up may take.
+_ALONE: Final = 20.0, 0.02
+_AT_RISK: Final = 24.0, 0.1  # a lost machine costs an interval, and the few seconds that copying takes
 
 
 class Pace:
@@ -14,13 +14,13 @@ class Pace:
 
     def __init__(self, seconds: float | None, first_cost: float, may_be_lost: bool = False) -> None:
         self._seconds = seconds
-        self._most_cost = _MOST_COST_AT_RISK if may_be_lost else _MOST_COST
+        self._usual, self._most_cost = _AT_RISK if may_be_lost else _ALONE
         self.due = inf  # on the monotonic clock
         self.took(first_cost)
 
     def took(self, cost: float) -> None:
         """One has been saved, and has held the run up for so long."""
-        usual = max(_USUAL, cost / self._most_cost)
+        usual = max(self._usual, cost / self._most_cost)
         self._interval = usual if self._seconds is None else self._seconds or inf
         self._retry = self._interval / 32
         self.due = monotonic() + self._interval

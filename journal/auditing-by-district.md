@@ -1,0 +1,38 @@
+# An audit whose rows stay on their machine
+
+**Problem.** With a network that grows with the machines, the audit took longer on 16 of them than on four. We read the code for whatever
+one host does in proportion to all of them.
+
+| What grew | Change |
+|---|---|
+| A chain's bucket was a hash, so all but one row in N crossed the network. Every host served them from one Python process. | A chain goes to the machine of the site that made it, and a ledger to that of one of its ends. |
+| Each worker asked every host for every bucket and table. With the live audit's 2,358 buckets for 40 machines, each host would have answered over 10,000 requests a round. | Each phase first fetches an index from each host, and asks only those that have rows. |
+| Each worker wrote a file for every bucket of every machine. | It now has rows for the buckets of its own machine and its neighbours only. |
+| A round sent its waiting rows back to their nodes' machines, so that a lost machine takes only its own with it. | Keepers copy those rows anyway, so under them the rows stay where they were reduced. |
+| Every host sent the leader its copy of the audit's checkpoint, and the leader decoded them all. It sent that and all trace states to every host. | All these are compressed, and equal copies are decoded once. |
+| In a recovery every host fetched every other's copy of that checkpoint, and used one. | It fetches that one. |
+
+The districts are those of the first round, and stay in the audit's checkpoint. After a loss or a move the buckets are still dealt out in
+equal ranges, so the work stays even and only more rows travel.
+
+**A wrong guess.** We took the ledgers' open entries for some 50 MB of that checkpoint, and built a way to keep them with their
+buckets. The whole file was 4.7 MB on `continental`, so that was taken out again before it was committed.
+
+RESULTS
+
+## Start-up
+
+Each host still does some work for the whole network. These are CPU seconds for `generate continental --scale 10` on 40 machines.
+
+| Step | Seconds | Without the garbage collector |
+|---|---|---|
+| Reading the scenario | 0.55 | 0.49 |
+| Estimating the loads | 1.76 | 1.16 |
+| METIS | 0.16 | 0.17 |
+| The planner, the clients and the rest of the host | 1.03 | 0.70 |
+
+So a generation's host now runs without the collector until it is made. The rest grows with the network and not with its square. Each host
+could estimate the traffic of a share of the sites and offer that to the others, for about 0.7 s more. That was not built.
+
+Keepers and hosts are fully connected, so each has work in proportion to the machines: two reports a second from each keeper, and at most 200
+heartbeats. Finding who hears whom took time with their square, 20 times a second. It now first looks whether everybody hears everybody.

@@ -1,0 +1,59 @@
+# Moving nodes away from a slow machine
+
+This builds on [recovery](recovery.md), and replaces what [placement](placement.md) says of a placement that is made once.
+
+**Problem.** The machines go through simulated time together, so the slowest sets the pace. One of 16 that shared its cores with busy
+programs cost a whole run a third. Speeds are measured at the start, and that machine turned slow just after it.
+
+## The mechanism
+
+| Option, weighed on paper | Verdict |
+|---|---|
+| Hand a few nodes over while the others run | Bounds, inboxes, the bridge's links and the write log's slots are all laid out before the fork. Each would need a way to change, and a new protocol to agree on the change. |
+| A new generation at a fresh checkpoint (chosen) | It is the path that every recovery takes, so the model and the tests cover it. It stops the run for 3 to 5 s. |
+
+We meant to hold the nodes from the checkpoint until the new generation, so that nothing would be done again. But standing still
+for those seconds costs what running them twice does, so they simply run on.
+
+## Knowing who is slow
+
+A core with no work spins, so CPU time says nothing. Each host instead looks 40 times a second at how many of its nodes are awake, up
+to the number of its cores. That counts a node that waits for a core too, as it does beside a busy program. The tallies ride on the heartbeats.
+
+A machine's new share is its old one divided by how busy it has been. When to move is the problem of renting or buying skis: a machine
+may be slow for a moment only, and a move has a price. So the first host adds up what an even placement would have saved, over each of
+a dozen spans of the past. It asks for a move once that is half of a move's cost, and one whole cost more for each move of the last five minutes. The
+first five points of difference do not count, since no placement does better.
+
+Two mistakes showed at once:
+
+- The span that had lost most began before the machine turned slow, so a machine at half speed was given 0.61 of a share. The factors
+  now come from the later half of that span.
+- The time that was left was worked out from the last second's speed, which is near zero during a checkpoint. On four real machines
+  that caused a move of 11% with 35 s to go. It now uses the generation's mean speed.
+
+## Where the nodes go
+
+A moved node takes its ledger's whole history and its unaudited trace along, and those must then be copied to two more machines. So
+few should move. These are `generate continental --scale 4` on 16 machines, with one machine's share halved, and with two machines lost.
+Each cell has those two figures. The cost of a cut is the sum that METIS minimises, and was 183 before.
+
+| Method | Load that moves | Most that is new on one machine | Links cut (453 before) | Cost of the cut |
+|---|---|---|---|---|
+| METIS anew, and each machine gets the part that it has most of | 42%, 41% | 100%, 100% | 431, 403 | 180, 170 |
+| A flow between neighbours, node by node (GREEDY) | 7%, 18% | 20%, 28% | 587, 695 | 332, 430 |
+| The same flow, and METIS draws each border (chosen) | 12%, 25% | 35%, 42% | 461, 476 | 197, 226 |
+
+We expected moving the best-tied node first to keep quick links inside a machine. It follows them instead, and leaves a ragged border. On
+`continental` it cut 253 links where METIS cuts 109, and the quickest cut link fell from 5.5 to 3.5 ms. That would have been paid for
+during the rest of the run. Giving a slow machine's surplus only to its neighbours was not tried: five of them would each carry a tenth more.
+
+METIS has no fixed vertices. So the far 40% of each side becomes one vertex, too heavy to share a side with the other. A machine that
+joins has no side yet. With a vertex that had no links, METIS gave it all of a neighbour's nodes or a scattered half, so it now starts from one
+node where borders meet. Shifting takes 0.1 s on 16 machines, and 0.3 to 0.6 s on 40.
+
+A loss uses the same shift. It used to divide the map anew by cores alone, which also forgot the speeds that were measured at the start.
+
+## On real machines
+
+RESULTS
