@@ -7,17 +7,18 @@ from cluster.test_recovery import Run, sim  # noqa: F401
 from swapchain.cluster.host.balance import Balance
 from swapchain.cluster.placement.partition import Weights, divide, weigh
 from swapchain.cluster.placement.shifting import loads_of, shift
+from swapchain.cluster.recovery.rests import Rests
 from swapchain.planning.network import Network
 from swapchain.scenario.load import load_scenario
 
 NODES = dict.fromkeys(range(16), 230)
-ASK_FOR_ONE_MOVE = """
+ASK_FOR_MOVES = """
 from swapchain.cluster.host.balance import Balance
 
-def ask_once(self, nodes, cost, moves):
-    self.weigh = lambda tallies, left: {} if moves else {0: 1.0, 1: 0.3, 2: 1.0}
+def ask(self, nodes, cost, moves):
+    self.weigh = lambda tallies, left: {{0: 1.0, 1: 0.3, 2: 1.0}} if {wanted} else {{}}
 
-Balance.__init__ = ask_once
+Balance.__init__ = ask
 """
 
 
@@ -32,7 +33,7 @@ def first_move(busy, moves=0, left=1000, nodes=NODES):
 
 
 def slow_between(start, end):
-    return lambda rank, second: (1.0 if rank == 3 else 0.5) if start < second <= end else 0.9
+    return lambda rank, second: (1.0 if rank == 3 else 0.7) if start < second <= end else 0.9
 
 
 def test_a_machine_that_turns_slow_soon_gets_half_as_much():
@@ -47,8 +48,23 @@ def test_no_move_is_made_that_would_not_pay():
     assert first_move(slow_between(60, 1000), left=15) is None
     assert first_move(slow_between(60, 1000), nodes=dict.fromkeys(range(4), 5)) is None
     assert first_move(lambda rank, second: 0.9 - 0.05 * (rank % 2)) is None
-    assert first_move(lambda rank, second: 1.0 if rank == int(second) % 16 else 0.5) is None
+    assert first_move(lambda rank, second: 1.0 if rank == int(second) % 16 else 0.7) is None
     assert first_move(lambda rank, second: 0.0) is None
+
+
+def test_a_machine_rests_if_less_work_did_not_help_or_there_are_many():
+    def slow(count, factor=0.5):
+        return dict.fromkeys(range(count), 1.1) | {1: factor}
+
+    four, sixteen, two = Rests(4), Rests(16), Rests(2)
+    assert [four.choose(slow(4, factor)) for factor in (0.8, 0.5, 0.8, 0.5)] == [None, None, None, 1]
+    assert [four.choose(slow(3)), two.choose(slow(2)), two.choose(slow(2))] == [
+        None
+    ] * 3  # no majority is left
+    assert [sixteen.choose(slow(16, factor)) for factor in (0.8, 0.5)] == [None, 1]
+    for began, length in ((0, 300), (1000, 600)):
+        sixteen.begin(1, began)
+        assert [sixteen.resting(began + length + step) for step in (-1, 1)] == [{1}, set()]
 
 
 def cut(weights, placement):
@@ -78,8 +94,25 @@ def test_a_network_in_pieces_is_shared_out_too(shares):
     assert loads_of(rings, after) == pytest.approx({r: unit * s for r, s in shares.items()}, abs=400)
 
 
+@pytest.mark.parametrize("slow", [0, 2])
+def test_a_machine_that_rests_is_not_taken_in_again_at_once(rig, sim, slow):  # noqa: F811
+    rig.run_first(ASK_FOR_MOVES.format(wanted="len(nodes) == 3"))
+    rig.run_first(f"from swapchain.cluster.recovery.rests import Rests; Rests.choose = lambda *_: {slow}")
+    run, seen = Run(rig, 3), set()
+    run.begin()
+
+    def rests_through_three_checkpoints():
+        votes = run.votes(1)
+        if votes.kept and slow not in votes.kept.ranks:
+            seen.add(votes.kept)
+            return sum(kept.generation == votes.kept.generation for kept in seen) >= 3
+
+    until(rests_through_three_checkpoints, "it has rested")
+    run.finishes_as(sim, 0, 1, 2)
+
+
 def test_a_run_whose_nodes_are_moved_is_still_the_same_run(rig, sim):  # noqa: F811
-    rig.run_first(ASK_FOR_ONE_MOVE)
+    rig.run_first(ASK_FOR_MOVES.format(wanted="not moves"))
     run = Run(rig, 3, "--checkpoint-s", "1000")
     run.begin()
     plan = until(lambda: (plan := run.votes(0).plan) and plan.generation.moves and plan, "they agree to move")

@@ -10,7 +10,8 @@ from typing import Final
 Tally = tuple[float, float]  # the wall seconds for which a machine's cores have had work, and out of how many
 
 _LEAST_NODES: Final = 25  # on each machine; with fewer, it is round trips that set the pace
-_WITHIN_REACH: Final = 0.05  # no placement makes the machines more equally busy than this
+_POWER: Final = 2  # a machine with time to spare takes more and shorter turns, so its need goes by this power
+_WITHIN_REACH: Final = 0.1  # no placement makes the machines more equally busy than this
 _MOST_FACTOR: Final = 4.0  # by which one move changes a share
 _MEMORY: Final = 1024  # readings
 
@@ -45,7 +46,7 @@ class Balance:
         seconds = min(now[rank][1] - then[rank][1] for rank in now)
         if seconds <= 0:
             return 0.0, 0.0, {}
-        busy = {rank: (now[rank][0] - then[rank][0]) / (now[rank][1] - then[rank][1]) for rank in now}
+        busy = {r: ((now[r][0] - then[r][0]) / (now[r][1] - then[r][1])) ** _POWER for r in now}
         most = max(*busy.values(), _WITHIN_REACH)
         busy = {rank: max(share, most / _MOST_FACTOR) for rank, share in busy.items()}
         even = sum(self._nodes.values()) / sum(self._nodes[rank] / busy[rank] for rank in busy)

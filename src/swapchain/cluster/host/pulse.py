@@ -79,7 +79,5 @@ class Pulse:
         tallies = {rank: state.busy for rank, state in self._membership.present().items()}
         if not (factors := balance.weigh(tallies, left)):
             return None
-        slowest = min(factors, key=factors.__getitem__)
-        log(f"{1 - factors[slowest]:.0%} of the work is to be moved away from {config.name([slowest])}.")
         self._checkpointer.wanted_from = reached
         return Move(reached, factors)

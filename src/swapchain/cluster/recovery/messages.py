@@ -56,6 +56,7 @@ class Plan(Struct):
     holders: dict[int, list[int]]  # for each parcel of `start`
     summary: bytes = b""  # once the generation has finished, or an earlier one may have
     audited_by: list[int] = []  # the ranks whose files the summary is of
+    rests: int | None = None  # the rank that is left out because it was slow
 
 
 class Votes(Struct):

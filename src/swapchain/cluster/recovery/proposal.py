@@ -2,12 +2,14 @@
 
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from swapchain.cluster.config import Generation, HostConfig
+from swapchain.cluster.config import Generation
 from swapchain.cluster.recovery.messages import Accept, Holdings, Plan, Promise, Report
 from swapchain.cluster.recovery.peers import Peers, Unavailable
+from swapchain.cluster.recovery.placer import Placer
 
 
 class Incomplete(Exception):
@@ -22,34 +24,37 @@ def is_quorum(reports: Collection[Report], machines: int) -> bool:
     return any(r.known for r in reports) and 2 * len(reports) > machines and 2 * trusted >= machines
 
 
-def propose(
-    config: HostConfig, peers: Peers, number: int, reports: dict[int, Report], factors: dict[int, float]
-) -> None:
-    """A generation of the machines of these reports, with their shares changed by these factors, if any.
+class Proposal(NamedTuple):
+    """A generation of the machines of these reports. A move has `factors` for their shares."""
 
-    Raises `Unavailable` if one does not go along.
-    """
+    number: int
+    reports: dict[int, Report]
+    factors: dict[int, float]
+    rests: int | None
+
+
+def propose(placer: Placer, peers: Peers, proposal: Proposal) -> None:
+    """Raises `Unavailable` if a machine does not go along."""
+    number, reports, _, _ = proposal
     ranks = sorted(reports)
     with ThreadPoolExecutor(len(ranks)) as pool:
         answers = pool.map(lambda rank: peers.ask(rank, Promise(number), Holdings | None), ranks)
         held = dict(zip(ranks, answers, strict=True))
         if any(held[rank] is None or held[rank].life != reports[rank].life for rank in ranks):
             raise Unavailable
-        plan = _plan(config, number, reports, held, factors)
+        plan = _plan(placer, proposal, held)
         if not all(list(pool.map(lambda rank: peers.ask(rank, Accept(plan), bool), ranks))):
             raise Unavailable
 
 
-def _plan(
-    config: HostConfig, number: int, reports: dict[int, Report], held: dict[int, Holdings],
-    factors: dict[int, float],
-) -> Plan:  # fmt: skip
+def _plan(placer: Placer, proposal: Proposal, held: dict[int, Holdings]) -> Plan:
+    number, reports, factors, rests = proposal
     ranks, votes = sorted(held), [holdings.votes for holdings in held.values()]
     latest = max(votes, key=lambda one: one.age())
     same = [one for one in votes if one.age()[0] == latest.age()[0]]
     start = max(same, key=lambda one: one.age()[2]).kept
-    hosts_file, lives = reports[config.rank].identity["hosts file"], {r: held[r].life for r in ranks}
-    plan, last = Plan(Generation(number, ranks), hosts_file, lives, start, {}), latest.plan
+    hosts_file, lives = reports[ranks[0]].identity["hosts file"], {r: held[r].life for r in ranks}
+    plan, last = Plan(Generation(number, ranks), hosts_file, lives, start, {}, rests=rests), latest.plan
     if last is None:
         return plan
     if last.summary:
@@ -70,28 +75,6 @@ def _plan(
     before = [origin for _, origin in sorted((node, origin) for origin, its in nodes.items() for node in its)]
     # On other machines, what was learnt of their speeds no longer holds.
     alike = last.hosts_file == hosts_file
-    placement = _place(config, reports, before if alike else [], factors)
+    placement = placer.place(reports, before if alike else [], factors)
     time = start.time if start else 0
     return replace(plan, generation=Generation(number, ranks, placement, time, recoveries, bool(factors)))
-
-
-def _place(
-    config: HostConfig, reports: dict[int, Report], before: list[int], factors: dict[int, float]
-) -> list[int]:
-    """The machines keep their shares from `before`. One that had none gets the mean for each of its cores."""
-    from swapchain.cluster.placement.partition import divide, weigh  # with NumPy
-    from swapchain.cluster.placement.shifting import loads_of, shift
-    from swapchain.planning.network import Network
-
-    ranks = sorted(reports)
-    if set(before) == set(ranks) and not factors:
-        return before
-    given = any(machine.cores != 1 for machine in config.machines)
-    cores = {rank: config.machines[rank].cores if given else float(reports[rank].cores) for rank in ranks}
-    weights = weigh(Network(config.scenario))
-    if staying := set(before).intersection(ranks):
-        loads = loads_of(weights, before)
-        mean = sum(loads[rank] for rank in staying) / sum(cores[rank] for rank in staying)
-        shares = {rank: (loads[rank] or mean * cores[rank]) * factors.get(rank, 1) for rank in ranks}
-        return shift(weights, before, shares)
-    return [ranks[part] for part in divide(weights, list(cores.values()))]

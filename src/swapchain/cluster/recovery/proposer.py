@@ -9,8 +9,11 @@ from typing import Final
 from swapchain.cluster.config import HostConfig, Move
 from swapchain.cluster.recovery.messages import Plan, Report
 from swapchain.cluster.recovery.peers import Peers, Unavailable
-from swapchain.cluster.recovery.proposal import Incomplete, is_quorum, propose
+from swapchain.cluster.recovery.placer import Placer
+from swapchain.cluster.recovery.proposal import Incomplete, Proposal, is_quorum, propose
+from swapchain.cluster.recovery.rests import Rests
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.space import log
 from swapchain.runtime.faults import asking_ends
 
 # All in wall seconds.
@@ -28,6 +31,8 @@ class Proposer:
         self.waiting_for = ""
         self._config = config
         self._peers = peers
+        self._placer = Placer(config)
+        self._rests = Rests(len(config.machines))
         self._began = self._calm_since = self._well_at = monotonic()
         self._seen: tuple[list[int], int] = [], 0
         self._heard_since: dict[int, float] = {}
@@ -52,7 +57,11 @@ class Proposer:
         self.waiting_for, self._obstacle = "" if plan else "the next checkpoint, to be given work", ""
         if plan is not None:
             self._losses.update(self._members - plan.lives.keys())
+            if plan.rests is not None and plan.lives.keys() != self._members:
+                self._rests.begin(plan.rests, now)
             self._members = set(plan.lives)
+            if group[self._config.rank].kept and self._config.rank in plan.generation.ranks[:2]:
+                self._placer.prepare()
             self._take_in_newcomers(group, plan)
             if move and self._attempt is None and self._moved != plan.generation.number:
                 self._move(group, plan, move)
@@ -96,16 +105,25 @@ class Proposer:
             rank
             for rank, since in self._heard_since.items()
             if now >= since + _PROBATION * (2 ** max(self._losses[rank] - 1, 0) - 1)
-        }
+        } - self._rests.resting(now)
         if steady - self._members and 2 * kept - before < asking_ends(self._config.scenario):
             self._propose({rank: group[rank] for rank in steady | self._members})
 
     def _move(self, group: dict[int, Report], plan: Plan, move: Move) -> None:
-        if group[self._config.rank].kept >= move.time:
-            self._moved = plan.generation.number
-            self._propose({rank: group[rank] for rank in plan.lives}, move.factors)
+        if group[self._config.rank].kept < move.time:
+            return
+        self._moved, factors, rests = plan.generation.number, move.factors, self._rests.choose(move.factors)
+        slowest = min(factors, key=factors.__getitem__)
+        share = "All" if rests is not None else f"{1 - factors[slowest]:.0%}"
+        log(
+            f"{share} of the work is moved away from {self._config.name([slowest])}, which holds the others up."
+        )
+        members = {rank: group[rank] for rank in plan.lives if rank != rests}
+        self._propose(members, factors if rests is None else dict.fromkeys(members, 1.0), rests)
 
-    def _propose(self, group: dict[int, Report], factors: dict[int, float] | None = None) -> None:
+    def _propose(
+        self, group: dict[int, Report], factors: dict[int, float] | None = None, rests: int | None = None
+    ) -> None:
         """No two machines use the same number."""
         config, attempt = self._config, Future[None]()
         latest = max(max(report.promised, report.failed) for report in self._peers.reports().values())
@@ -113,7 +131,7 @@ class Proposer:
 
         def work() -> None:
             try:
-                propose(config, self._peers, number, group, factors or {})
+                propose(self._placer, self._peers, Proposal(number, group, factors or {}, rests))
                 attempt.set_result(None)
             except Exception as error:
                 attempt.set_exception(error)
