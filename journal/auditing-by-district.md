@@ -18,8 +18,6 @@ equal ranges, so the work stays even and only more rows travel.
 **A wrong guess.** We took the ledgers' open entries for some 50 MB of that checkpoint, and built a way to keep them with their
 buckets. The whole file was 4.7 MB on `continental`, so that was taken out again before it was committed.
 
-RESULTS
-
 ## Start-up
 
 Each host still does some work for the whole network. These are CPU seconds for `generate continental --scale 10` on 40 machines.

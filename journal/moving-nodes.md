@@ -41,7 +41,7 @@ Each cell has those two figures. The cost of a cut is the sum that METIS minimis
 | Method | Load that moves | Most that is new on one machine | Links cut (453 before) | Cost of the cut |
 |---|---|---|---|---|
 | METIS anew, and each machine gets the part that it has most of | 42%, 41% | 100%, 100% | 431, 403 | 180, 170 |
-| A flow between neighbours, node by node (GREEDY) | 7%, 18% | 20%, 28% | 587, 695 | 332, 430 |
+| A flow between neighbours, node by node (c2d9ef7) | 7%, 18% | 20%, 28% | 587, 695 | 332, 430 |
 | The same flow, and METIS draws each border (chosen) | 12%, 25% | 35%, 42% | 461, 476 | 197, 226 |
 
 We expected moving the best-tied node first to keep quick links inside a machine. It follows them instead, and leaves a ragged border. On
@@ -54,6 +54,3 @@ node where borders meet. Shifting takes 0.1 s on 16 machines, and 0.3 to 0.6 s o
 
 A loss uses the same shift. It used to divide the map anew by cores alone, which also forgot the speeds that were measured at the start.
 
-## On real machines
-
-RESULTS

@@ -221,7 +221,7 @@ class AuditCoordinator:
                     if self._outdated(ranks, _POLL_EVERY):
                         return self._kill(child)
                 summary = self._finish(child)
-                spares = self._context.spares & self._membership.present().keys()
+                spares = self._context.spares & self._membership.heard_within(_GONE).keys()
                 with ThreadPoolExecutor(len(self._context.hosts)) as pool:
                     pool.map(partial(self._send_summary, summary), [*ranks[1:], *spares])
                 return self._record(summary)
