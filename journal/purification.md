@@ -76,6 +76,11 @@ It replays each pair's tree in plain Python, with the chances of the sixteen pai
 was spent on, in fields that a swap would use, so no stored table changed its form. Four planted bugs are caught: keeping a failed pair, a gate at one node only, a correction
 that leaves the step out, and too high a claim.
 
+## What it costs a network that does not purify
+
+Cachegrind counted 15.536 billion instructions for 300 simulated ms of `sim continental` before commit fa818ec, and 15.538 with it. The traces were the same to the byte.
+Loading and consuming a half account for 0.6 million of the difference, and imports for about the rest. A first pair of runs gave 15.534 and 15.559, which the second did not repeat.
+
 ## Left alone
 
 - Pumping, which spends fresh pairs on one kept pair, needs fewer memories. A policy can do it, but the planner does not.
