@@ -8,7 +8,6 @@ import polars as pl
 from swapchain.formats.entries import EXPIRED, MEASURED
 from swapchain.report.frames import OUTCOME_NAMES, label
 from swapchain.report.results import RunResults
-from swapchain.report.site_pairs import with_sites
 from swapchain.report.tallies import collected, counted_percentile, tally_requests, wait_figures, within
 
 OUTCOMES: Final = ("delivered", "refused", "expired", "failed")
@@ -42,24 +41,15 @@ def time_table(run: RunResults) -> pl.DataFrame:
         ),
         pairs_per_sim_s=per_second(collected(run.rows("pairs").group_by(bin_of("delivered")).len())),
     )
-    waits = tally_requests(requests, run.large, bin_of("submitted")).drop_nulls("wait_ms").sort("wait_ms")
+    waits = (
+        tally_requests(run.request_batches(), run.large, bin_of("submitted"))
+        .drop_nulls("wait_ms")
+        .sort("wait_ms")
+    )
     return (
         table.join(waits.group_by("bin").agg(wait_figures(50, 99)), on="bin", how="left")
         .sort("bin")
         .drop("bin")
-    )
-
-
-def window_tally(run: RunResults) -> pl.DataFrame:
-    """The requests whose waits the summary counts, by kind and hops, in order of wait."""
-    inside, unrouted = run.rows("requests").filter(within("submitted", run.window_ms)), pl.col("hops") == 0
-    keys = (pl.col("measure"), pl.col("hops"), pl.when(unrouted).then(pl.col("src", "dst")))
-    shortest = with_sites(run.tally.filter(~unrouted)).group_by("a", "b").agg(shortest=pl.min("hops"))
-    return (
-        with_sites(tally_requests(inside, run.large, *keys).drop_nulls("wait_ms"))
-        .join(shortest, on=["a", "b"], how="left")
-        .with_columns(hops=pl.when(unrouted).then("shortest").otherwise("hops"))
-        .sort("wait_ms")
     )
 
 
@@ -91,7 +81,7 @@ def hops_table(run: RunResults, by_kind: bool = True) -> pl.DataFrame:
         *(counted_percentile("fidelity", percent).alias(f"fidelity_p{percent}") for percent in _SPREAD),
     ]
     for tally, figures in (
-        (window_tally(run), wait_figures(*_SPREAD)),
+        (run.window_tally, wait_figures(*_SPREAD)),
         (collected(pairs).sort("fidelity"), of_pairs),
     ):
         groups = tally.group_by(
@@ -103,7 +93,7 @@ def hops_table(run: RunResults, by_kind: bool = True) -> pl.DataFrame:
 
 def waits_table(run: RunResults) -> pl.DataFrame:
     """The percentiles of the waits that the summary counts."""
-    tally = window_tally(run)
+    tally = run.window_tally
     counts, percents = tally["count"].cum_sum().to_numpy(), np.arange(1, 101 if tally.height else 1)
     places = counts.searchsorted((int(tally["count"].sum()) * percents + 99) // 100)
     table = pl.DataFrame({"percent": percents, "wait_ms": tally["wait_ms"].gather(places)})

@@ -72,8 +72,8 @@ def _costs(run: RunResults, faults: list[FaultInterval]) -> Iterator[dict[str, A
     if not run.large:
         yield from map(_Costs(run, faults, -np.inf, np.inf, 0).of, faults)
         return
-    open_for = pl.col("ended").fill_null(1000 * run.end_ms) - pl.col("id") // ID_NODES
-    longest_ms = collected(run.rows("requests").select(open_for.max())).item() / 1000
+    waited = run.tally.select(pl.max("wait_ms").fill_null(0)).item()
+    longest_ms = run.end_ms if run.summary.unsettled else 1.01 * waited  # the tally's waits are rounded
     for _, group in groupby(faults, lambda interval: interval.start_ms // (6 * _NEAR_MS)):
         some = list(group)
         since, ahead = min(interval.start_ms for interval in some) - _NEAR_MS, _NEAR_MS

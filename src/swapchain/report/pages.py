@@ -23,7 +23,7 @@ from swapchain.report.page_writer import PageWriter, drawing
 from swapchain.report.pair_timeline import PairTimeline
 from swapchain.report.results import RunResults
 from swapchain.report.spacetime import spacetime, stroke_table
-from swapchain.report.tallies import collected, wait_figures, within
+from swapchain.report.tallies import wait_figures
 from swapchain.report.void_reason import void_reasons
 
 _VOIDS_DRAWN: Final = 3
@@ -130,8 +130,7 @@ def _pair(page: PageWriter, timeline: PairTimeline) -> dict[str, Any]:
 def _waits(run: RunResults) -> dict[str, Any]:
     """The summary's waits are of the measurement window. These say what that leaves out."""
     waited, refused, count = pl.col("wait_ms").is_not_null(), pl.col("outcome") == REFUSED, pl.col("count")
-    inside = run.rows("requests").filter(within("submitted", run.window_ms)).drop_nulls(["accepted", "wait"])
-    counted = collected(inside.select(pl.len())).item()
+    counted = int(run.window_tally["count"].sum())
     return (
         run.tally.sort("wait_ms")
         .select(

@@ -4,7 +4,7 @@ from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import cast
+from typing import Final, cast
 from warnings import warn
 
 import numpy as np
@@ -16,8 +16,10 @@ from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.audit.summary import Summary
 from swapchain.report.frames import node_frame, pair_frame, request_frame
 from swapchain.report.merged_folder import open_run
-from swapchain.report.site_pairs import site_pair_frame
+from swapchain.report.site_pairs import site_pair_frame, with_sites
 from swapchain.report.tallies import collected, tally_requests, within
+
+_BATCH: Final = 4_000_000  # rows
 
 
 class RunResults:
@@ -72,6 +74,12 @@ class RunResults:
         """With the auditor's own columns, in microseconds."""
         return columns.scan(self._files[table], table)
 
+    def request_batches(self) -> list[pl.LazyFrame]:
+        """The `rows` of requests, in a few million at a time."""
+        files = self._files["requests"]
+        step = max(len(files) * _BATCH // max(self.summary.submitted, 1), 1)
+        return [columns.scan(files[first : first + step], "requests") for first in range(0, len(files), step)]
+
     @cached_property
     def _files(self) -> dict[columns.Table, list[Path]]:
         rounds, home = self._saved.earlier_rounds, self._home / "results"
@@ -120,7 +128,21 @@ class RunResults:
     def tally(self) -> pl.DataFrame:
         """All requests, counted by their sites, what became of them and their waits."""
         keys = map(pl.col, ("src", "dst", "reason", "hops"))
-        return tally_requests(self.rows("requests"), self.large, *keys)
+        return tally_requests(self.request_batches(), self.large, *keys)
+
+    @cached_property
+    def window_tally(self) -> pl.DataFrame:
+        """The requests whose waits the summary counts, by kind and hops, in order of wait."""
+        inside = (rows.filter(within("submitted", self.window_ms)) for rows in self.request_batches())
+        unrouted = pl.col("hops") == 0
+        keys = (pl.col("measure"), pl.col("hops"), pl.when(unrouted).then(pl.col("src", "dst")))
+        shortest = with_sites(self.tally.filter(~unrouted)).group_by("a", "b").agg(shortest=pl.min("hops"))
+        return (
+            with_sites(tally_requests(inside, self.large, *keys).drop_nulls("wait_ms"))
+            .join(shortest, on=["a", "b"], how="left")
+            .with_columns(hops=pl.when(unrouted).then("shortest").otherwise("hops"))
+            .sort("wait_ms")
+        )
 
     @cached_property
     def site_pairs(self) -> pl.DataFrame:

@@ -23,18 +23,18 @@ def drawable(run: RunResults, between: tuple[str, str] | None = None) -> pl.Data
     These are the one-sided, the longest and, since a long run drops its earlier traces, the latest. Of a large
     run's delivered pairs, it has only the last.
     """
-    rows, wanted = run.rows("pairs"), DELIVERED
+    rows = run.rows("pairs")
+    delivered = rows.filter(DELIVERED)
     if between:
         a, b = sorted(
             NodeName(node.name for node in run.scenario.nodes).at("--between", name) for name in between
         )
-        rows = rows.filter(ends_a=a, ends_b=b)
+        rows, delivered = (each.filter(ends_a=a, ends_b=b) for each in (rows, delivered))
     elif run.large:
-        last = collected(rows.select(pl.max("delivered"))).item() or 0
-        wanted = (
-            pl.col("delivered") > last * (1 - MOST_EXACT / max(run.summary.pairs_delivered, 1))
-        ).fill_null(False)
-    pairs = collected(pair_frame(run.scenario, rows.filter(wanted | VOID))).with_columns(
+        last = collected(delivered.select(pl.max("chain"))).item() or 0
+        share = MOST_EXACT / max(run.summary.pairs_delivered, 1)
+        delivered = delivered.filter(pl.col("chain") > int(last * (1 - share)))  # so most files stay unread
+    pairs = collected(pair_frame(run.scenario, pl.concat([rows.filter(VOID), delivered]))).with_columns(
         sort=pl.when(status="void").then("status").otherwise("grade"),
         at_ms=pl.min_horizontal("loaded_a_ms", "loaded_b_ms"),
     )

@@ -3,6 +3,7 @@
 A tally has a row for each different value in each group, and its `count`.
 """
 
+from collections.abc import Iterable
 from typing import Final
 
 import polars as pl
@@ -21,19 +22,27 @@ def within(column: str, window_ms: tuple[float, float]) -> pl.Expr:
     return pl.col(column).is_between(start, stop, closed="left")
 
 
-def tally_requests(rows: pl.LazyFrame, rounded: bool, *keys: pl.Expr) -> pl.DataFrame:
-    """Also by `outcome` and by `wait_ms`, which is null unless the request was accepted and its wait is known."""
-    exact = pl.when(pl.col("accepted").is_not_null()).then("wait")
-    wait, rows = pl.col("wait"), rows.with_columns(wait=exact)
+def tally_requests(batches: Iterable[pl.LazyFrame], rounded: bool, *keys: pl.Expr) -> pl.DataFrame:
+    """Also by `outcome` and by `wait_ms`, which is null unless the request was accepted and its wait is known.
+
+    With many groups, Polars keeps most of the rows that it is given at once. So it gets a batch at a time.
+    """
+    exact, wait = pl.when(pl.col("accepted").is_not_null()).then("wait"), pl.col("wait")
     if rounded:
         unit = pl.lit(2, pl.Int64) ** (64 - _BITS - wait.bitwise_leading_zeros().clip(0, 64 - _BITS))
         wait = (wait + unit // 2) // unit * unit
-    counted = (
-        rows.select(*keys, "outcome", "pairs", total="wait", wait=wait)
-        .group_by(pl.exclude("pairs", "total"))
-        .agg(pl.sum("pairs", "total"), count=pl.len())
-    )
-    return collected(counted).with_columns(pl.col("count").cast(pl.Int64), wait_ms=pl.col("wait") / 1000)
+    sums, tallies = ("pairs", "total", "count"), list[pl.DataFrame]()
+
+    def merged() -> pl.DataFrame:
+        return pl.concat(tallies).group_by(pl.exclude(sums)).sum() if tallies[1:] else tallies[0]
+
+    for rows in batches:
+        rows = rows.with_columns(wait=exact).select(*keys, "outcome", "pairs", total="wait", wait=wait)
+        counted = rows.group_by(pl.exclude(sums)).agg(pl.sum("pairs", "total"), count=pl.len().cast(pl.Int64))
+        tallies.append(collected(counted))
+        if sum(map(len, tallies)) > 3 * len(tallies[0]):
+            tallies = [merged()]
+    return merged().with_columns(wait_ms=pl.col("wait") / 1000)
 
 
 def counted_percentile(column: str, percent: int) -> pl.Expr:

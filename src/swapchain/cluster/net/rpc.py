@@ -1,5 +1,6 @@
 """Messages over a TLS connection, between two that know the run's key."""
 
+import ctypes
 import select
 import socket
 import ssl
@@ -19,6 +20,8 @@ Address = tuple[str, int]
 
 _LENGTH: Final = struct.Struct("<Q")
 _HANDSHAKE_TIMEOUT: Final = 10.0  # wall seconds that a stranger may keep a thread
+_M_MMAP_THRESHOLD: Final = -3
+_LARGE: Final = 1 << 18  # bytes
 _DEAD_AFTER: Final = 20  # wall seconds without a sign of the other machine
 
 
@@ -131,4 +134,11 @@ def serve(
             with suppress(OSError):
                 strangers.admit(listener.accept()[0], greet, serve_caller)
 
+    _give_back_large_blocks()
     Thread(target=accept, daemon=True).start()
+
+
+def _give_back_large_blocks() -> None:
+    """Otherwise each of glibc's many heaps for threads keeps room for the largest messages that it has held."""
+    with suppress(AttributeError):
+        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, _LARGE)
