@@ -13,6 +13,7 @@ an overloaded crowd. Compiled runs then showed the resident size, and a real `ru
 | The live audit's rounds under `sim`, whose arrays are in cycles | 302 MB after the first round, 915 MB after 14. Collecting alone: 200 to 350 MB | 110 to 115 MB, with `malloc_trim` |
 | The write log, in a restarted site | It decoded both laps of all sites' writes | It keeps its own, of the unmoved laps |
 | A disk's cache of decoded entries | 4,000 entries, kept for good after a restart | Dropped as they are read |
+| On several machines, the host's and the keeper's heaps for threads | 46 nodes on three hosts: a machine had 188 MB at 80 s, and 339 MB at 160 s | 195 MB at 120 s, and 205 MB at 440 s |
 | Keys of ended requests | Up to 200,000 a ledger | None: see [long ledgers](long-ledgers.md) |
 
 **Pruning** saved up a budget of 256 roles a period until that covered all roles. A node that made more than 256 a period never caught up. The target is now fixed when a pruning ends, at twice
@@ -23,6 +24,10 @@ keeps the size at what is in use.
 
 **Calling the collector was not enough** for dead nodes. It does not see into mypyc's `acyclic` objects, so a `Job` that refers to its routes, and through them to the node, looks like an outside holder of all of it.
 `NodeRuntime.dismantle` cuts the ways back. Circuits soon added a third, which the test caught. The next collection frees the node and its jobs, and the one after that frees the rest. We first took that delay for a leak.
+
+**One machine hides what several do.** There the audit's rows pass through the host, and the checkpoints through the keeper, each call in a new thread. No object
+was left over, but `smaps` showed fifteen heaps of 4 to 25 MB. glibc makes up to eight for each core, and each keeps room for the largest messages that it has held. On 32 cores that
+would have gone on for gigabytes. A fixed threshold now sends large blocks straight back. It is set after the fork server has been forked, since the audit's workers want the opposite.
 
 Nothing in a node grew without faults or loss, other than the roles.
 

@@ -73,6 +73,15 @@ A replay passes every request that it reads through admission, and `reset` then 
 the restart's if a pair had been replayed, and zero if not. In one drawn case a site admitted a request after a full replay, and refused it after a summary.
 A replay now ends with a new `Admission` that is told only of the open requests, so no field that is added later can carry anything over.
 
+## What a restart on `continental` waits for
+
+A killed site answered about all 119 peers after 0.52 to 0.60 wall seconds, and we wanted 0.5. Planning its routes was our first suspect, and takes 43 ms. Reading the
+write log was the second, since it led the profile. Without the profiler a full lap takes 46 to 62 ms, and passing over the batches that lack the site's number saved 5 to 9, so that was left out.
+
+Most of the wait is simulated time, at a speed of about 1. In `sim`, the median ledger was ready after 165 ms and the last after 310. That one is empty, and its peer is 150 ms away and back: one round trip asks, and
+one has the `Epoch` agreed. Busy ledgers need a third to fetch entries, but their peers are nearer. So sparing empty ledgers their `Epoch` would gain at most some tens of milliseconds, unless the
+answer to the asking also brought the missing entries. Both change the modelled protocol, and neither was built.
+
 ## What is still as long as the ledger
 
 A wiped site fetches and replays everything, and the fault sets a copy of the old file aside. Mirrors keep their writes unpacked.

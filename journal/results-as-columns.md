@@ -29,3 +29,10 @@ The summary's own percentiles come from counts in the audit's checkpoint, with f
 
 With `continental`'s tables repeated 300 times, to 93 million requests in 2.7 GB, the whole report took 84 CPU seconds and 1.1 GB with eight
 threads. That was 71 wall seconds on four shared cores.
+
+Those rows had no faults. With the [costs of 200](what-a-fault-hit.md), and on a busier machine, it was 113 CPU seconds and 1.5 GB, nearly all of that memory in one tally.
+A streaming `group_by` with 150,000 groups keeps most of its rows until the end, and real rows have more groups than repeated ones. Four million rows at a time,
+with the tallies merged, take 0.45 GB and a fifth less time. Two passes went whose answers another tally had, and the last pairs are now chosen by
+identity, which the files' statistics can rule out, and not by a time that is stored as a difference. That made 92 CPU seconds and 0.7 GB.
+
+Decoding every column of the requests once is only 6 s. One pass for all tallies would thus come to about half. It would tie all charts to one function, and was not built.

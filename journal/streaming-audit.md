@@ -1,5 +1,7 @@
 # The audit as a stream
 
+*Outside clients' ledgers are no longer shelved whole: see [outside-ledgers-in-rounds](outside-ledgers-in-rounds.md).*
+
 ## The problem
 
 Live rounds checked chains only. Every ledger check waited for the end, with one Python object for each request, entry and
@@ -71,6 +73,24 @@ No round passes the newest checkpoint. Going back to one then cuts nothing that 
 that traces are kept for one interval more.
 
 After a drained run, one more round with no horizon frees the rest. It leaves the last second of traces, so that `explain` has pairs to draw.
+
+## The last audit of a long run
+
+After 75 s of `continental` the last audit took 11.5 to 12.3 s on 32 cores. We first blamed its size alone. But 40 simulated seconds are 35 CPU seconds that
+spread over all cores, and 4 that do not. On `sim`'s traces the rest could not be found. It showed on those of a real `run`, whose files grow
+side by side by 64 kB: punching their holes took 1.5 wall seconds for 220 MB, one file after another, nearly all of it waiting for a disk that is mounted with `discard`.
+
+| Holes in 400 such files, 236 MB | Wall s |
+|---|---|
+| One thread | 0.91 |
+| 16 threads | 0.26 |
+| 64 threads | 0.26 |
+
+`mmap.madvise` keeps the interpreter's lock, so threads need `fallocate` through `ctypes`. It had also held up a keeper's other threads. A round's scratch files, which
+took 0.8 s to remove, now go side by side too.
+
+Once rounds have begun, the next one waits for a quarter of the 2 GB, so that one follows each checkpoint. The last audit then has about one interval between
+checkpoints to read, where it had up to 45 simulated seconds more.
 
 ## Relay kills
 

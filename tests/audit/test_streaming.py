@@ -19,6 +19,7 @@ from swapchain.explore.case import Case, ClientStep, Script
 from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
+from swapchain.gateway.request_index import RequestIndex
 from swapchain.scenario.load import load_scenario
 from swapchain.sim.simulation import simulate
 from swapchain.storage.store import Store, fold
@@ -264,7 +265,15 @@ def test_what_is_told_again_of_an_outside_request_is_held_against_its_entries(
 
 
 def test_a_key_that_comes_again_long_after_its_request_was_let_go_is_a_violation(tmp_path, monkeypatch):
-    monkeypatch.setattr("swapchain.gateway.request_index.RequestIndex.find", lambda *_: None)
+    def find(index, *key, real=RequestIndex.find):
+        """It forgets one ended request, once. A submission is tried again until the index has it."""
+        status = real(index, *key)
+        if status and status.key == "k2" and status.outcome != "open":
+            monkeypatch.setattr(RequestIndex, "find", real)
+            return None
+        return status
+
+    monkeypatch.setattr(RequestIndex, "find", find)
     with_rounds(monkeypatch, 170_000)
     findings = audit(serve_outside_clients(tmp_path / "run", None)).findings
     assert any("share the key" in finding for finding in findings["outcome"])

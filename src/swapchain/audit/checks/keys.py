@@ -6,7 +6,7 @@ import numpy as np
 
 from swapchain.audit.checks.ledger_set import Ledgers
 from swapchain.audit.groups import Numbering, keyed, least
-from swapchain.audit.rows import Rows, pick
+from swapchain.audit.rows import Rows, firsts, pick
 
 # `node` made the request, and `key` is a hash.
 KEY: Final = np.dtype([("key", "<i8"), ("request", "<i8"), ("node", "<u2"), ("peer", "<u2")])
@@ -23,12 +23,17 @@ def keys_of(ledgers: Ledgers, requests: Rows) -> Rows:
 
 
 def check_keys(ledgers: Ledgers, keys: Rows) -> None:
-    same, ids = Numbering(keys["node"], keys["peer"], keys["key"]), keys["request"]
-    earliest = least(same.numbers, ids, same.size).take(same.numbers)
-    if (wrong := earliest != ids).any():
+    """The last round has every outside client's key, so it first looks for doubles by a plain sort."""
+    words = keyed(keys["node"], keys["peer"], keys["key"])
+    ordered = np.sort(words)
+    if len(doubles := ordered[~firsts(ordered)]):
+        shared = np.isin(words, doubles)
+        same, keys = Numbering(words[shared]), pick(keys, shared)
+        ids = keys["request"]
+        earliest = least(same.numbers, ids, same.size).take(same.numbers)
         ledgers.flag(
             "outcome",
-            wrong,
+            earliest != ids,
             ledgers.of(keys, "peer")[0],
             ledgers.context.made_at(ids),
             lambda i: f"requests {earliest[i]} and {ids[i]} share the key",

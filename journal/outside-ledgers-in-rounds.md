@@ -1,0 +1,42 @@
+# Outside clients' ledgers in the audit's rounds
+
+## The problem
+
+Rounds [shelved](streaming-audit.md) every row of a ledger that had served an outside client, because such a client may send any old key again. The last audit then
+needed 3.6 kB and 16 µs for each of its requests, so an hour of `up` at 2,000 a second would have needed 26 GB.
+
+## What can name an old request
+
+The reason was wrong. The gateway answers an old key from its index, and the trace never hears of it. From reading the code we expected only a late cancel, and
+the rule that no two requests share a key. So we let the requests go, and compared rounds with a whole audit on the explorer's cases. Four of the first 80 had false
+violations. A restarted site is told again of every outside request since its index's mark, which may be its whole ledger, and those records are in the trace.
+
+| Option | Why not, or why |
+|---|---|
+| Ignore what is told again | The replay is what a client hears after a crash, and nothing would check it. |
+| Shelve a digest of what was told | An end that was down was never told, and each rule would need a second form. |
+| Shelve the records that come again, and check them at the end | One restart early in the day would make the last audit read every shelf. |
+| Shelve each request's entries, and fetch them in the round in which it is named again | Chosen. The ordinary checks run on them. Shelves are read from the newest back, until all are found. |
+
+Keys have a table of their own, so that the last audit need not unpack the entries. No exact check of them can be flat: it must meet every key. Checking each round's
+against all earlier ones would be quadratic, so they are sorted once, at the end.
+
+## Figures
+
+One ledger of the demo under `sim`, with requests for one measured pair, and a round every 20 simulated seconds.
+
+| | Shelved whole | Now |
+|---|---|---|
+| The last audit of 8,000 requests | 0.15 CPU s, 29 MB | 0.03 s, 1.7 MB |
+| Of 32,000 | 0.52 s, 116 MB | 0.10 s, 6.7 MB |
+| The same, with keys sorted and not numbered | | 4.2 MB |
+| Bytes on the shelves, a request | 144 | 59 |
+
+Part of what is left is the exact waits, which stop growing at 500,000. With the retellings checked, the four cases and 75 in a row gave the whole audit's tables, findings and unchecked lines. Before that change,
+one more case had differed only because we had cut the horizon to a twelfth.
+
+## Where rounds are weaker
+
+- An outcome that is told twice, in different rounds, passes if the site has restarted since the request was made.
+- A restarted site is told of pairs without a gap, so built-in clients' old pairs may come again. Only their order is checked, and no client hears them.
+- Shelves that were lost with a machine leave what is told again unchecked, and the summary says so.
