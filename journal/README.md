@@ -95,7 +95,10 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [majority](majority.md): Reservations, and the right to serve.
 - [failing-machines](failing-machines.md): What a failing machine costs. *Partly replaced by [recovery](recovery.md).*
 - [takeover](takeover.md): Under `up`, the others restart a lost machine's nodes.
-- [recovery](recovery.md): A `run` goes on without a lost machine.
+- [recovery](recovery.md): A `run` goes on without a lost machine. *Its copies are replaced by [cheaper-checkpoints](cheaper-checkpoints.md).*
+- [cheaper-checkpoints](cheaper-checkpoints.md): Why a checkpoint took so long to count, and two differences from `sim`.
+- [moving-nodes](moving-nodes.md): Moving nodes away from a slow machine.
+- [auditing-by-district](auditing-by-district.md): An audit whose rows stay on their machine, and what start-up costs on many.
 - [failing-during-the-audit](failing-during-the-audit.md): A machine that fails during the audit.
 - [dropping-traces-on-many-machines](dropping-traces-on-many-machines.md): Rounds of the audit across machines.
 

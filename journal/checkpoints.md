@@ -1,5 +1,7 @@
 # Saving a run, and going on
 
+[Cheaper checkpoints](cheaper-checkpoints.md) changes the interval on several machines, and mends the short deaths of the last section.
+
 ## The problem
 
 A run was one unbroken attempt, so a batch system's time limit or one lost machine ended an experiment. `run` is deterministic, and

@@ -1,6 +1,7 @@
 # A lost machine costs only time
 
 This replaces what [failing machines](failing-machines.md) says of `run`. It builds on [checkpoints](checkpoints.md).
+[Cheaper checkpoints](cheaper-checkpoints.md) has since replaced its hard links and its interval, and [moving nodes](moving-nodes.md) its placement.
 
 **Problem.** When one of four machines stayed away, a `run` delivered 19% less, left 639 requests unsettled, and was of no use.
 

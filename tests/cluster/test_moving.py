@@ -57,11 +57,11 @@ def test_a_machine_rests_if_less_work_did_not_help_or_there_are_many():
         return dict.fromkeys(range(count), 1.1) | {1: factor}
 
     four, sixteen, two = Rests(4), Rests(16), Rests(2)
-    assert [four.choose(slow(4, factor)) for factor in (0.8, 0.5, 0.8, 0.5)] == [None, None, None, 1]
+    assert [four.choose(slow(4, factor)) for factor in (0.5, 0.8, 0.5)] == [None, None, 1]
     assert [four.choose(slow(3)), two.choose(slow(2)), two.choose(slow(2))] == [
         None
     ] * 3  # no majority is left
-    assert [sixteen.choose(slow(16, factor)) for factor in (0.8, 0.5)] == [None, 1]
+    assert [sixteen.choose(slow(16, factor)) for factor in (0.5, 0.8)] == [1, None]
     for began, length in ((0, 300), (1000, 600)):
         sixteen.begin(1, began)
         assert [sixteen.resting(began + length + step) for step in (-1, 1)] == [{1}, set()]

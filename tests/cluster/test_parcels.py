@@ -10,6 +10,7 @@ from swapchain.checkpoints.folder import Checkpoints, Manifest, NodeFiles
 from swapchain.cluster.recovery.copies import Copies
 from swapchain.cluster.recovery.messages import Saved
 from swapchain.cluster.recovery.parcels import Packer
+from swapchain.errors import RunFailed
 from swapchain.formats.entries import Epoch, Frame
 from swapchain.formats.folder import RunFolder
 from swapchain.scenario.load import load_scenario
@@ -58,3 +59,31 @@ def test_a_disk_is_unpacked_as_it_was_at_each_checkpoint(tmp_path, monkeypatch, 
         Packer(there, copies).unpack(2, [parcel], frozenset([SITE]), set(), lambda _, its: held.read(its))
         times, packed = times_on(there)
         assert times == expected and packed > 50
+
+
+def test_a_trace_is_copied_once_and_a_damaged_copy_is_not_used(tmp_path):
+    folder, there = (RunFolder.create(tmp_path / name, load_scenario("demo"), "run") for name in "ab")
+    own, holder, trace = Copies(folder.path), Copies(there.path), os.urandom(2 << 20)
+    packer, asked = Packer(folder, own.path), []
+    folder.trace(0).write_bytes(trace)
+    for time, length in ((100, 1_600_000), (200, 1_920_000)):
+        (checkpoints := Checkpoints(folder)).begin(time)
+        checkpoints.write_manifest(time, 0, Manifest("", {0: NodeFiles(length)}, {}))
+        own.add(parcel := packer.pack(Saved(1, time, (0,)), 0))
+        holder.fetch(parcel, lambda extents: asked.extend(extents) or own.read(extents))
+        holder.add(parcel)
+        holder.keep_only(parcel.saved.__eq__)
+    assert 1_920_000 < sum(size for _, _, size in asked) < 1_930_000
+
+    def unpack():
+        Packer(there, holder.path).unpack(2, [parcel], frozenset([0]), set(), lambda _, its: holder.read(its))
+
+    unpack()
+    assert there.trace(0).read_bytes() == trace[:1_920_000]
+    bundle = holder.path / "1-100-0-traces-trace"
+    content = bundle.read_bytes()
+    bundle.write_bytes(content[:999] + bytes([content[999] ^ 1]) + content[1000:])
+    with pytest.raises(RunFailed, match="is damaged"):
+        unpack()
+    bundle.unlink()
+    assert not Copies(there.path).held

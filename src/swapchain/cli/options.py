@@ -65,7 +65,7 @@ CheckpointOption = Annotated[
     typer.Option(
         "--checkpoint-s",
         metavar="S",
-        help="Wall seconds between two checkpoints, or 0 for none. Default: 20, or more where saving is slow.",
+        help="Wall seconds between two checkpoints, or 0 for none. Default: 20 to 24, or more where saving is slow.",
         show_default=False,
         callback=_checked_interval,
     ),

@@ -25,7 +25,12 @@ class Copies:
     def __init__(self, folder: Path) -> None:
         self.path = folder / "copies"
         parcels = (msgpack.decode(file.read_bytes(), type=Parcel) for file in self.path.glob("*.parcel"))
-        self.held = {(parcel.saved, parcel.rank): parcel for parcel in parcels}
+        self.held = {(parcel.saved, parcel.rank): parcel for parcel in parcels if self.is_whole(parcel)}
+
+    def is_whole(self, parcel: Parcel) -> bool:
+        """Others would ask again and again for one that has lost a bundle."""
+        files = {self.path / name: size for name, size in parcel.bundles.items()}
+        return all(file.exists() and file.stat().st_size == size for file, size in files.items())
 
     def read(self, extents: list[Extent]) -> Iterator[bytes]:
         return (read(self.path / bundle, offset, size) for bundle, offset, size in extents)

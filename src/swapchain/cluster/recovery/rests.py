@@ -24,11 +24,9 @@ class Rests:
         """The member that should rest, in place of a move by these factors."""
         slowest = min(factors, key=factors.__getitem__)
         in_vain = slowest in self._relieved or len(factors) >= _MANY
-        if factors[slowest] < _SLOW:
-            self._relieved.add(slowest)
-            if in_vain and 2 * (len(factors) - 1) > self._machines:
-                return slowest
-        return None
+        self._relieved.add(slowest)
+        leaves_a_majority = 2 * (len(factors) - 1) > self._machines
+        return slowest if factors[slowest] < _SLOW and in_vain and leaves_a_majority else None
 
     def begin(self, rank: int, now: float) -> None:
         self._until[rank] = now + _REST * 2 ** self._rests[rank]

@@ -40,7 +40,12 @@ class KeeperServer:
     def _promise(self, number: int) -> Holdings | None:
         if (votes := self._voter.promise(number)) is None:
             return None
-        parcels = {key: parcel for copies in self._sources for key, parcel in copies.held.items()}
+        parcels = {
+            key: parcel
+            for copies in self._sources
+            for key, parcel in copies.held.items()
+            if copies.is_whole(parcel)
+        }
         held = [(parcel.saved, parcel.rank, list(parcel.nodes)) for parcel in parcels.values()]
         return Holdings(self._life, votes, self.ran == votes.age()[0], held)
 
