@@ -38,12 +38,16 @@ def run(tmp_path, bottleneck, **load):
 
 @at_bottlenecks
 @as_bulk_or_crowd
-def test_priorities_get_their_shares(tmp_path, bottleneck, pairs, clients):
+@pytest.mark.parametrize("unit", [1, 0.01, 100])
+def test_priorities_get_their_shares(tmp_path, bottleneck, pairs, clients, unit):
     clients = (
         min(clients, 30) if bottleneck == "circuits" else clients
     )  # so that all are served several times
     rows = [
-        (Ask(*sites, pairs=pairs, deadline_ms=4000 if pairs > 1 else 60_000, priority=priority), clients)
+        (
+            Ask(*sites, pairs=pairs, deadline_ms=4000 if pairs > 1 else 60_000, priority=priority * unit),
+            clients,
+        )
         for sites, priority in zip(BOTTLENECKS[bottleneck][2], PRIORITIES, strict=True)
     ]
     result = run(tmp_path, bottleneck, clients=rows)
@@ -53,7 +57,7 @@ def test_priorities_get_their_shares(tmp_path, bottleneck, pairs, clients):
     }
     made = made[(made["delivered"] > 1_000_000) & (made["delivered"] < 4_000_000)]
     priorities = [of_request[request] for request in made["request"].tolist()]
-    shares = [7 * priorities.count(priority) / len(priorities) for priority in PRIORITIES]
+    shares = [7 * priorities.count(priority * unit) / len(priorities) for priority in PRIORITIES]
     assert shares == pytest.approx(PRIORITIES, rel=0.15)
 
 

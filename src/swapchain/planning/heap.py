@@ -18,6 +18,16 @@ class Heap:
         if at == len(self._items):
             self._weights = append(self._weights, weight)
             self._items = append(self._items, item)
+        self._rise(at, weight, item)
+
+    def lower(self, weight: float, item: i64) -> None:
+        """Give an item that is in the heap a lesser weight."""
+        at: i64 = 0
+        while self._items[at] != item:
+            at += 1
+        self._rise(at, weight, item)
+
+    def _rise(self, at: i64, weight: float, item: i64) -> None:
         weights, items = self._weights, self._items
         while at and _before(weight, item, weights[parent := at - 1 >> 1], items[parent]):
             weights[at] = weights[parent]

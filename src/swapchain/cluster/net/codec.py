@@ -73,9 +73,9 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         _write(out, due, _ROUTED, len(message.body), message.last, 2 * message.place + i64(message.suspect))
         out.write(message.body)
     elif isinstance(message, Book):
-        _write_booking(out, due, _BOOK, message, message.expiry, message.request)
+        _write_booking(out, due, _BOOK, message, message.level, message.expiry, message.request)
     elif isinstance(message, Abort):
-        _write(out, due, _ABORT, message.chain, message.cause, 0)
+        _write(out, due, _ABORT, message.chain, message.cause, message.usual)
         write_i64_le(out, message.hint)
     elif isinstance(message, Ping):
         _write(out, due, _PING, message.sent, int(message.echo), int(message.restarted))
@@ -91,7 +91,7 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
     elif isinstance(message, ClearRelays):
         _write(out, due, _CLEAR_RELAYS, message.circuit, message.relays, 0)
     elif isinstance(message, BookCircuit):
-        _write_booking(out, due, _BOOK_CIRCUIT, message, message.seniority, len(message.bases))
+        _write_booking(out, due, _BOOK_CIRCUIT, message, 0, message.seniority, len(message.bases))
         out.write(message.bases)
     elif isinstance(message, PurifyStep):
         _write(out, due, _PURIFY, message.circuit, message.attempt, message.leader)
@@ -108,8 +108,10 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         raise TypeError(f"the codec cannot write a {type(message).__name__}")
 
 
-def _write_booking(out: BytesWriter, due: i64, kind: i64, book: BookRoute, first: i64, second: i64) -> None:
-    _write(out, due, kind, book.identity, len(book.payload), int(book.urgent))
+def _write_booking(
+    out: BytesWriter, due: i64, kind: i64, book: BookRoute, level: i64, first: i64, second: i64
+) -> None:
+    _write(out, due, kind, book.identity, len(book.payload), 2 * level + i64(book.urgent))
     write_i64_le(out, book.table_id)
     write_i64_le(out, book.start)
     write_i64_le(out, first)
@@ -186,7 +188,17 @@ class BatchReader:
         if kind == _BOOK:
             table_id, start, expiry, request = self._number(), self._number(), self._number(), self._number()
             table = self._bytes(self._number())
-            return Book(wide, table_id, table, start, expiry, request, second == 1, self._bytes(first))
+            return Book(
+                wide,
+                table_id,
+                table,
+                start,
+                expiry,
+                request,
+                second & 1 == 1,
+                self._bytes(first),
+                second >> 1,
+            )
         if kind == _LOSS_REPORT:
             return LossReport(wide, first, second)
         if kind == _CIRCUIT_HERALD:
@@ -196,7 +208,7 @@ class BatchReader:
         if kind in (_SEGMENT_LOST, _CLEAR_RELAYS):
             return SegmentLost(wide, first) if kind == _SEGMENT_LOST else ClearRelays(wide, first)
         if kind == _ABORT:
-            return Abort(wide, first, self._number())
+            return Abort(wide, first, self._number(), second)
         if kind == _PING:
             return Ping(wide, first == 1, second == 1)
         if kind == _BOOK_CIRCUIT:

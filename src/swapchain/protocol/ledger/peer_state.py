@@ -98,6 +98,7 @@ class PeerState(Timer):
             False  # a long replay should not be repeated, even if nothing else is ever written
         )
         self._unstored = vec[Job]()
+        self._lane: Final = scheduler.queue.lane(ledger.peer)
         self._read = 0  # entries of the copy that have been taken in
 
     def mark_dirty(self) -> None:
@@ -144,6 +145,7 @@ class PeerState(Timer):
 
     def submit(self, now: int, request: Request, urgent: bool = False) -> Job:
         index = self.ledger.own.length
+        self._pool_load()
         return self._take_request(now, self._enter(pack(request), urgent), request, True, index)
 
     def append(self, now: int, entry: Cancel | Void | Ended, urgent: bool = False) -> None:
@@ -155,6 +157,7 @@ class PeerState(Timer):
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
         self.ledger.on_update(now, update)
+        self._pool_load()
         self.mark_dirty()
         if not self.ready:
             if self.ledger.stage != READY:
@@ -206,6 +209,13 @@ class PeerState(Timer):
     def on_unanswered(self, now: int, report: PackedEntry) -> None:
         """The ledger is reconciled, and holds this report with no verdict."""
         raise NotImplementedError
+
+    def _pool_load(self) -> None:
+        """Either end may book a request, so both ends' lanes go by what the two know together."""
+        ledger, lane, waiting = self.ledger, self._lane, self.admission.waiting
+        ledger.kept_out = 0 if waiting is None else int(1000 * waiting.weight)
+        self._scheduler.queue.on_kept_out(lane, (ledger.kept_out + ledger.peer_kept_out) / 1000)
+        ledger.crowding, lane.peer_crowding = lane.crowding if len(lane.heap) else 0, ledger.peer_crowding
 
     def _enter(self, packed: PackedEntry, urgent: bool) -> PackedEntry:
         self.ledger.append(packed, urgent)
@@ -270,7 +280,7 @@ class PeerState(Timer):
     def _end(self, now: int, job: Job, outcome: int, reason: int) -> None:
         job.outcome, job.reason = outcome, reason
         job.drop_bookings()
-        self._scheduler.on_ended(job)
+        self._scheduler.on_ended(now, job)
         self.admission.on_ended(now, job, self.backlog(now))
 
     def _start_stored(self, now: int) -> None:

@@ -58,6 +58,10 @@ class LedgerReplica:
         self.waiting_since = NEVER  # for an answer to what was sent
         self.unheard = False  # the peer is retrying, so our answers may be lost on a path that it never takes
         self.peer_backlog = 0  # as its latest update gave it
+        self.peer_kept_out = 0  # the same
+        self.peer_crowding = 0
+        self.kept_out = 0  # for this end's next update
+        self.crowding = 0
         self.old_leases: OldLeases | None = None  # this end's, for a peer that has restarted
         self.peers_old_leases: OldLeases | None = None
         self._context: Final = context
@@ -134,6 +138,7 @@ class LedgerReplica:
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
         boot, self.peer_backlog = update.boot, update.backlog
+        self.peer_kept_out, self.peer_crowding = update.kept_out, update.crowding
         if boot < self.peer_boot:
             return
         if boot > self.peer_boot:
@@ -196,7 +201,7 @@ class LedgerReplica:
         self._updates += 1
         return LedgerUpdate(
             self._boot, self.peer_boot, self._updates, self.stage, self.copy.durable, first,
-            self.own.packed(first, end), repair, urgent, again, backlog,
+            self.own.packed(first, end), repair, urgent, again, backlog, self.kept_out, self.crowding,
         )  # fmt: skip
 
     def _expecting(self) -> bool:

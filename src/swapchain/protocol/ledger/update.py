@@ -10,7 +10,8 @@ from swapchain.protocol.ledger.repair_messages import LedgerRepair
 from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.protocol.peer_messages import UPDATE_KIND, PeerMessage, decode_short_message, number_at
 
-_UPDATE_NUMBERS: Final = 7
+_UPDATE_NUMBERS: Final = 8
+_MOST: Final = (1 << 31) - 1  # of two numbers that share a field
 _encode_repair: Final = msgpack.Encoder().encode
 _decode_repair: Final = msgpack.Decoder(LedgerRepair).decode
 
@@ -20,6 +21,7 @@ class LedgerUpdate(PeerMessage):
     def __init__(
         self, boot: int, to_boot: int, number: int, stage: int, copy: int, first: int, entries: list[PackedEntry],
         repair: LedgerRepair | None, urgent: bool, again: bool, backlog: int,
+        kept_out: int = 0, crowding: int = 0,
     ) -> None:  # fmt: skip
         self.boot = boot  # the sender's start time
         self.to_boot = to_boot  # the receiver's, as far as the sender knows
@@ -32,6 +34,8 @@ class LedgerUpdate(PeerMessage):
         self.urgent = urgent  # someone is waiting for the answer
         self.again = again  # the sender has waited in vain
         self.backlog = backlog  # how long requests wait for a chain at the sender
+        self.kept_out = kept_out  # the priorities of those that wait for admission there, in thousandths
+        self.crowding = crowding  # how long the sender's chains wait in the calendars, if priorities differ
 
     def write(self, out: BytesWriter) -> None:
         out.append(UPDATE_KIND)
@@ -42,6 +46,7 @@ class LedgerUpdate(PeerMessage):
         write_i64_le(out, self.copy)
         write_i64_le(out, self.first)
         write_i64_le(out, self.backlog)
+        write_i64_le(out, min(self.kept_out, _MOST) << 32 | min(self.crowding, _MOST))
         for entry in self.entries:
             write_i64_le(out, entry.request)
             write_i64_le(out, entry.chain)
@@ -57,7 +62,7 @@ def decode_peer_message(data: bytes) -> PeerMessage:
 
 
 def _decode_update(data: bytes) -> LedgerUpdate:
-    head = number_at(data, 0)
+    head, load = number_at(data, 0), number_at(data, 7)
     at: i64 = 1 + 8 * _UPDATE_NUMBERS
     entries: list[PackedEntry] = []
     for _ in range(head >> 4):
@@ -68,5 +73,5 @@ def _decode_update(data: bytes) -> LedgerUpdate:
     return LedgerUpdate(
         number_at(data, 1), number_at(data, 2), number_at(data, 3), head >> 2 & 3, number_at(data, 4),
         number_at(data, 5),
-        entries, repair, head & 2 != 0, head & 1 != 0, number_at(data, 6),
+        entries, repair, head & 2 != 0, head & 1 != 0, number_at(data, 6), load >> 32, load & _MOST,
     )  # fmt: skip

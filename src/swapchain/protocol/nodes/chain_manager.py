@@ -16,6 +16,7 @@ from swapchain.protocol.messages import Book, route_along
 from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.peer_messages import PeerMessage, Query, Watermark, encode_peer_message
+from swapchain.protocol.priority_mix import level_of
 from swapchain.protocol.scheduling.job import Booking, Job
 from swapchain.protocol.scheduling.route_set import RouteState
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -52,6 +53,8 @@ class ChainManager(EndListener):
         end_role.begin()
         end_role.planned = job
         job.add_booking(end_role.chain, booking)
+        level = level_of(job.priority)
+        context.priorities.on_booking(now, level)
         payload = self.ledger_payload(now, peer_state)
         table = route_state.encoded_table(self._failover.avoid)
         route_state.table_id = route_state.table_id or end_role.chain
@@ -65,6 +68,7 @@ class ChainManager(EndListener):
                 job.id,
                 booking.urgent,
                 payload,
+                level,
             )
         )
         if node_plan.downstream.port.down:
@@ -106,11 +110,13 @@ class ChainManager(EndListener):
     def probe(self, now: int, path: tuple[int, ...]) -> None:
         self._node.forward(now, route_along(path, b"", suspect=True))
 
-    def on_miss(self, now: int, end_role: EndRole, cause: int, hint: int) -> None:
+    def on_miss(self, now: int, end_role: EndRole, cause: int, hint: int, usual: int) -> None:
         booking = None if end_role.planned is None else end_role.planned.take_booking(end_role.chain)
         if booking is not None and cause != records.DECLINED:
             booking.declines = 0
         if booking is not None and cause in (records.DECLINED, records.NO_HERALD):
+            if usual:
+                self._scheduler.on_mixed(now, booking.job.peer, usual)
             self._scheduler.on_declined(now, booking, hint)
             booking = None
         elif booking is not None and booking.route_state is not None and cause == records.UNWANTED:

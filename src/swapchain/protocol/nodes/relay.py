@@ -260,6 +260,7 @@ class RelayNode:
             self.report_link_down(now, node_plan.nodes[: node_plan.place + 2])
         elif start == book.start and start < now + context.calendar.reach:
             if isinstance(node_plan, NodePlan) and isinstance(book, Book):
+                context.priorities.on_booking(now, book.level)
                 self.make_role(node_plan, book).begin()
             elif isinstance(node_plan, CircuitNodePlan) and isinstance(book, BookCircuit):
                 self.circuits[book.identity] = self.make_circuit_role(node_plan, book)
@@ -279,10 +280,11 @@ class RelayNode:
                 else now + node_plan.restart
             )
             start = context.earliest(now, node_plan.demand, soonest, book.urgent, circuit)
+            usual = context.priorities.usual(now)
             if node_plan.last:  # an end holds no start: it has a queue, which the booking would jump
                 self.on_postponed(now, node_plan.planner, start - book.start)
             else:
                 self._held.hold(book.claimant(), node_plan.demand, start, now + node_plan.rebooking)
-            context.ports[node_plan.previous].send(Abort(book.identity, records.DECLINED, start))
+            context.ports[node_plan.previous].send(Abort(book.identity, records.DECLINED, start, usual))
             self.price.on_no_room()
         return False

@@ -11,7 +11,7 @@ from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
 from swapchain.protocol.rehearsal.chain import Chain
 from swapchain.protocol.rehearsal.stage import Stage
-from swapchain.protocol.scheduling.fair_queue import Lane
+from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import FILL
 from swapchain.protocol.scheduling.scheduler import AHEAD, DECLINES_WITH_HINT, OLDEST
@@ -92,7 +92,7 @@ class _Site:
         route, table = self.route, self.stage.table
         chain_time = route.lead + table.opens + table.hold
         ahead = int(AHEAD * chain_time)
-        paced = self._booked + self._lane.next_booking(route.backoff(now) - ahead)
+        paced = self._booked + self._lane.next_booking(now, route.backoff(now) - ahead)
         return max(int(route.busy_until) - ahead, min(paced, now + chain_time))
 
     def _resume_at(self, time: int) -> None:

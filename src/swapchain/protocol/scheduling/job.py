@@ -6,6 +6,7 @@ from msgspec import msgpack
 from mypy_extensions import mypyc_attr
 
 from swapchain.formats.entries import ID_NODES, OPEN, Request
+from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
@@ -41,8 +42,7 @@ class Job:
         self.window = 0  # the most that it may have at once; 0 until it has a place in the queue
         self.turn = 0.0  # of its latest pair
         self.clock: TurnClock | None = None  # of that pair's queue
-        self.weighs = False  # its priority counts in its lane's weight
-        self.waited = False  # for admission, as long as it would have in the site's queue
+        self.counts = False  # in its lane's weight
         self.urgent = False
         self._booked: Booking | None = None  # the first of a linked list
         # At the sequencer: leases sent whose pairs may yet need a verdict.
@@ -100,6 +100,7 @@ class Booking:
         self.queued = queued
         self.turn = 0.0
         self.clock: TurnClock | None = None  # by which it has its turn
+        self.front = 0.0  # of that clock, when it left the queue
         self.first_booked = NEVER
         self.urgent = False
         self.delay = 0  # what the last decline asked for
@@ -117,21 +118,23 @@ class Booking:
         if job.urgent:
             self.turn = _URGENT_TURNS + job.deadline
         elif clock is not self.clock:
-            start = job.turn if clock is job.clock else clock.trail
+            start = job.turn if clock is job.clock else clock.first_turn(stamp_of(job.id), job.priority)
             self.turn = job.turn = start + self.route_set.usual_route().pair_cost / job.priority
             self.clock = job.clock = clock
 
     def on_served(self) -> None:
         """It has left its queue as the first."""
         if self.clock is not None:
-            self.turn = self.clock.serve(self.turn)
+            self.front = self.clock.serve(self.turn)
 
     def on_delivered(self, now: int) -> None:
         """A request that could not use its share cannot save it up."""
         job, route = self.job, self.route_set.usual_route()
         if self.clock is not None and self.clock is job.clock:
-            job.turn = max(job.turn, self.turn)
-            self.clock.on_delivered(now, self.turn, route.lead + route.takes)
+            job.turn = max(job.turn, self.front)
+            self.clock.on_delivered(now, self.front, route.lead + route.takes)
+            if job.delivered == job.pairs > 1:
+                self.clock.on_completed(now, job.turn, job.priority, route.lead + route.takes)
 
     def before(self, other: "Booking") -> bool:
         return self.turn < other.turn or (self.turn == other.turn and self.job.id < other.job.id)

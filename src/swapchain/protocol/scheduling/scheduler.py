@@ -18,12 +18,14 @@ from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
+from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
 from swapchain.protocol.routing.failover import Failover
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.booking_end import BookingEnd
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet
-from swapchain.protocol.scheduling.fair_queue import FairQueue, Lane
+from swapchain.protocol.scheduling.fair_queue import FairQueue
 from swapchain.protocol.scheduling.job import Booking, Job
+from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 
@@ -32,9 +34,9 @@ AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its 
 _HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
 _SHORT: Final = 0.25  # times those two, while requests with short deadlines are about. That costs some rate
 _ABOUT: Final = 40  # base timeouts after the last one
+_PATIENT: Final = 4  # that is only for requests with so many times as long
 _PRESSED: Final = 8  # a request is pressed for time if it has less than so many pairs take in a quiet network
 _STARVING: Final = 0.75  # a pair has waited long once less than this share of its request's time is left
-_FEW: Final = 8  # pairs, which may pass the lanes if they have waited for admission
 _RESTARTING: Final = 2  # base timeouts for which a restarted end books ahead
 OLDEST: Final = 60  # base timeouts; a request's age counts up to this
 DECLINES_WITH_HINT: Final = 2  # in a row, after which a booking still takes the start that was named
@@ -62,13 +64,14 @@ class ChainScheduler(Timer):
         self._identities: Final = identities
         self._route_sets: dict[tuple[int, bool, int, bool, float], RouteSet] = {}
         self._latest_sets = IdentityMap[RouteSet]()  # by peer, the one of those that was last asked for
-        self._queue: Final = FairQueue()
+        self.queue: Final = FairQueue()
         self._stranded = vec[Booking]()  # no route is left for these
         self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
         self._waited = 0  # by recent first bookings
         self._head_since = NEVER  # since when the booking has waited that this end has no room for
         self._resume = 0
         self._short_until = 0
+        self._short_deadline = 0
         self._stranded_until = 0
         self._restoring: set[int] = set()
 
@@ -86,7 +89,7 @@ class ChainScheduler(Timer):
 
     def backlog(self, now: int, peer: int) -> int:
         """The same, or for room on the way to a peer."""
-        return max(self.site_backlog(now), self._queue.lane(peer).backlog(now))
+        return max(self.site_backlog(now), self.queue.lane(peer).backlog(now))
 
     def route_set(self, peer: int, request: Request) -> RouteSet:
         """Circuits or timetables, whichever suit the request beside the others that are open between the two sites."""
@@ -139,17 +142,22 @@ class ChainScheduler(Timer):
             route = route_set.usual_route()
             if not job.window:
                 waits = _PRESSED * route.pair_time + 2 * (self.backlog(now, job.peer) + route.wait(now))
-                self._queue.open(job, route_set.most_chains(), job.deadline - now < waits)
-                queue, outside = self.site_backlog(now), now - stamp_of(job.id) - route.lead - route.takes
-                job.waited = job.pairs <= _FEW and 0 < queue < outside * job.priority
+                self.queue.open(job, route_set.most_chains(), job.deadline - now < waits)
                 if job.urgent and job.deadline - stamp_of(job.id) < _PRESSED * route.pair_time:
                     self._short_until = now + _ABOUT * self._context.network.base_timeout
+                    self._short_deadline = job.deadline - stamp_of(job.id)
             job.chains += 1
             self.enqueue(Booking(job, route_set, now))
 
-    def on_ended(self, job: Job) -> None:
-        if job.window:
-            self._queue.close(job)
+    def on_mixed(self, now: int, peer: int, usual: int) -> None:
+        """A node that has declined a booking has chains of several priorities."""
+        lane = self.queue.lane(peer)
+        lane.unit, lane.unit_until = priority_of(usual), now + MIXED_FOR * self._context.network.base_timeout
+
+    def on_ended(self, now: int, job: Job) -> None:
+        if job.window and job.route_set is not None:
+            route = job.route_set.usual_route()
+            self.queue.close(now, job, route.lead + route.takes)
 
     def adopt(self, now: int, job: Job) -> Booking:
         """A booking for a chain that an earlier incarnation of this end booked, and that still awaits its verdict."""
@@ -166,7 +174,7 @@ class ChainScheduler(Timer):
 
     def schedule(self, booking: Booking) -> None:
         """Queue a chain, or a whole circuit."""
-        self._queue.push(booking)
+        self.queue.push(booking)
         if booking.job.urgent:
             self._resume = 0
 
@@ -226,7 +234,7 @@ class ChainScheduler(Timer):
                 return booking
             if booking.wanted(now):
                 self._strand(now, booking)
-        if (due := self._resume if now < self._resume else self._queue.next_release()) != NEVER:
+        if (due := self._resume if now < self._resume else self.queue.next_release()) != NEVER:
             self._context.runtime.set_timer_by(self, due)
         if len(self._stranded):
             self._context.runtime.set_timer_by(self, self._stranded_until)
@@ -234,7 +242,7 @@ class ChainScheduler(Timer):
 
     def _take_next(self, now: int) -> Booking | None:
         """The booking whose turn it is, unless this end has no room. It has a route and a start, if any will do."""
-        queue = self._queue
+        queue = self.queue
         while (lane := queue.first_lane(now)) is not None or len(queue.urgent.heap):
             booking = queue.urgent.heap[0] if lane is None else lane.heap[0]
             wanted = booking.wanted(now) and not (self._restoring and booking.job.peer in self._restoring)
@@ -254,11 +262,11 @@ class ChainScheduler(Timer):
             if lane is None:
                 queue.urgent.pop()
             elif route is not None:
-                queue.take(lane, self._charge(now, booking, route))
+                queue.take(now, lane, self._charge(now, booking, route))
                 lane.on_booked(now, booking)
             else:
-                queue.take(lane, 0.0)
-            if new:
+                queue.take(now, lane, 0.0)
+            if new and route is not None:
                 booking.first_booked = now
                 self._waited += (now - since - self._waited) // 8
             return booking
@@ -272,20 +280,26 @@ class ChainScheduler(Timer):
         """
         job = booking.job
         since = booking.queued if job.delivered or job.pairs > job.window else stamp_of(job.id)
-        left = min(max((1 - (now - since) / (job.deadline - stamp_of(job.id) + 1)) / _STARVING, 0.1), 1.0)
+        allowed = max(job.deadline - stamp_of(job.id), 1)  # a stamp may be ahead of the clock
+        left = min(max((1 - (now - since) / allowed) / _STARVING, 0.1), 1.0)
         chains = route.pair_time / (route.lead + route.takes + 1)
         return sqrt(route.demand.length + self._context.slot) * chains * left * left * left
 
-    def _reach(self, now: int) -> float:
-        return _SHORT if now < self._short_until else 1.0
+    def _reach(self, now: int, job: Job) -> float:
+        """Calendars serve in the order of booking, so they are kept short if some requests should pass others."""
+        short = now < self._short_until and job.deadline - stamp_of(job.id) > _PATIENT * self._short_deadline
+        return _SHORT if short else 1.0
 
     def _held_until(self, now: int, lane: Lane, route: Route) -> int:
         """A lane waits while its own chains fill the route, or others' do. The latter may soon be over."""
         chain_time = route.lead + route.takes
-        reach = self._reach(now)
+        reach = self._reach(now, lane.heap[0].job)
         ahead = int(AHEAD * reach * chain_time)
         crowding = int((route.backoff(now) - ahead) / sqrt(reach))
-        paced = min(lane.next_booking(crowding), now + chain_time) if crowding > 0 else 0
+        lane.crowding = max(crowding, 0) if now < lane.unit_until else 0
+        if lane.peer_crowding:  # the end that books less finds gaps less easily
+            crowding = (crowding + lane.peer_crowding) // 2
+        paced = min(lane.next_booking(now, crowding), now + chain_time) if crowding > 0 else 0
         return max(int(route.busy_until) - ahead, paced)
 
     def _move_circuit(self, now: int, booking: Booking, route: Route, start: int) -> None:
@@ -329,7 +343,8 @@ class ChainScheduler(Timer):
         delay = max(route_state.wait(now), booking.delay if crowded else 0)
         wanted = max(soonest + delay, max(self._usable_from(route_state), booking.not_before))
         start = context.earliest(now, route_state.demand, wanted + 1, booking.urgent, circuit)
-        too_far_ahead = start - wanted - int(_HORIZON * self._reach(now) * base_timeout) - slot
+        reach = _SHORT if context.priorities.usual(now) else self._reach(now, booking.job)
+        too_far_ahead = start - wanted - int(_HORIZON * reach * base_timeout) - slot
         if too_far_ahead > 0 and not circuit:  # the queue must not wait for a gap as large as a circuit
             self._resume = now + min(too_far_ahead, base_timeout // 4)
             return False

@@ -14,6 +14,22 @@ class TurnClock:
         self.front = 0.0  # the latest turn that has been served
         self.trail = 0.0  # the same, as clients see it
         self._moved = 0  # when that last did
+        # Of the last request for several pairs that was completed:
+        self._left_turn = 0.0
+        self._left_priority = 0.0
+        self._left_at = 0
+        self._left_until = 0
+
+    def first_turn(self, submitted: int, priority: float) -> float:
+        """A request waits long for its slowest pair. So the next of its priority goes on where it was."""
+        if priority != self._left_priority or not self._left_at <= submitted < self._left_until:
+            return self.trail
+        self._left_until = 0
+        return min(self._left_turn, self.trail)
+
+    def on_completed(self, now: int, turn: float, priority: float, lag: int) -> None:
+        self._left_turn, self._left_priority = turn, priority
+        self._left_at, self._left_until = now, now + 2 * lag
 
     def serve(self, turn: float) -> float:
         """Returns the front."""

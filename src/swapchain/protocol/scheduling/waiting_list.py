@@ -35,18 +35,21 @@ class WaitingList:
     def __init__(self) -> None:
         self.applicants: Final[dict[int, Applicant]] = {}
         self.pairs = 0
+        self.weight = 0.0  # their priorities
         self._by_seniority: Final = Heap()  # these two may still name requests that have left
         self._by_patience: Final = Heap()
 
     def add(self, applicant: Applicant) -> None:
         self.applicants[applicant.id] = applicant
         self.pairs += applicant.pairs
+        self.weight += applicant.priority
         self._by_seniority.push(applicant.rank, applicant.id)
         self._by_patience.push(float(applicant.gives_up), applicant.id)
 
     def remove(self, applicant: Applicant) -> Applicant:
         del self.applicants[applicant.id]
         self.pairs -= applicant.pairs
+        self.weight -= applicant.priority
         return applicant
 
     def longest_kept_out(self) -> Applicant:
