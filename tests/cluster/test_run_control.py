@@ -2,7 +2,7 @@
 
 from unittest.mock import Mock
 
-from swapchain.cluster.config import RunOptions
+from swapchain.cluster.config import Handover, RunOptions
 from swapchain.cluster.control.heartbeat import HostState
 from swapchain.cluster.host.run_control import RunController
 from swapchain.planning.network import Network
@@ -13,9 +13,10 @@ from swapchain.scenario.load import load_scenario
 class Host:
     """`states` are those of all the hosts that hear each other."""
 
-    def __init__(self, states):
+    def __init__(self, states, handover=None):
         context, injector, membership = Mock(spares=set()), Mock(), Mock(state=HostState("running"))
         context.planner.network, context.config.options = Network(load_scenario("demo")), RunOptions()
+        context.config.handover = handover
         states[len(states)] = membership.state
         membership.present.return_value = states
         injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER
@@ -41,3 +42,10 @@ def test_a_host_that_joins_while_a_machine_is_away_does_not_slow_the_others():
     assert joined.pace(0.0, silent=[2]) == 0.8
     del states[0]
     assert joined.pace(0.0, silent=[0, 2]) == 0.8
+
+
+def test_after_a_takeover_time_is_not_paced_until_the_ledgers_have_had_time_to_reconcile():
+    host = Host({}, Handover(True, []))
+    assert host.pace(0.0, silent=[2]) is None
+    host._time.reached = lambda: 10**6
+    assert host.pace(0.0, silent=[2]) is not None

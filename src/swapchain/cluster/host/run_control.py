@@ -25,6 +25,7 @@ _NO_MAJORITY: Final = 5.0
 _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is to stay up
 
 _GUESSED_SPEED: Final = 0.1  # if a machine fails before any has measured one
+_RECONCILING: Final = 12  # base timeouts, in which the farthest sites reconcile after a takeover
 
 
 class RunController:
@@ -123,8 +124,12 @@ class RunController:
         return still_for > _STUCK and (closing or not self._options.stay_up)
 
     def _behind(self) -> bool:
-        """Whether some machine that has joined, or this one's own sites, wait for this one's time."""
-        origins = [state.origin for state in self._membership.present().values() if state.phase == "running"]
+        """Whether some machine that has joined, or this one's own sites, wait for this one's time.
+
+        After a takeover every client waits for it, until the ledgers are reconciled.
+        """
+        more = _RECONCILING * self._network.base_timeout if self._context.config.handover else 0
+        origins = [state.origin + more for state in self._present().values() if state.phase == "running"]
         return self._time.reached() < max([self._context.right_to_serve.not_before(), *origins])
 
     def _speed(self) -> float | None:
