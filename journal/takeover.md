@@ -71,3 +71,18 @@ the heirs' would work only until the live audit has passed that time, and would 
 
 Each host has a tunnel for the other machines' sites, so a client never needs to know where a site is. Those addresses are in a folder of their
 own, because scripts find a site's machine by looking for its file in `gateways/`.
+
+## How long it takes
+
+All of these had four hosts on four cores of a busy machine, compiled, and are one run each.
+
+| Network | Speed | Moved sites silent | Other sites silent | Other clients' p99, before and in all |
+|---|---|---|---|---|
+| `demo` | 0.3 | 6.7 s | 2.4 s | 0.6 and 2.4 s |
+| `continental --scale 0.1` | 0.1 | 8.5 s | 4.5 s | 2.5 and 9.6 s |
+| The same, unpaced while the ledgers reconcile | 0.1 | 7.0 s | 3.3 s | 2.3 and 8.0 s |
+| `continental`, paced | 0.1 | 19.0 s | 17.8 s | 7.1 and 26.8 s |
+
+**`continental` missed the ten seconds there.** Four were silence and two the hosts' own restart. Up to eight went on restoring and on starting 920 processes
+on those four cores, and four on reconciling. We had forgotten that reconciling takes simulated time, up to 0.6 s, which the default speed
+stretches tenfold. So hosts now run unpaced for twelve base timeouts after a takeover. A lease still lasts its wall time meanwhile.
