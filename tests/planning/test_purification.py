@@ -95,6 +95,15 @@ def test_it_goes_with_the_other_settings(tmp_path, setting):
     assert len(delivered(tables)) == 20
 
 
+@pytest.mark.parametrize("hops", [1, 2])
+@pytest.mark.parametrize("setting", ["attempt_ms=20", "clock_error_ms=3", "link_success=0.1"])
+def test_the_cut_off_allows_for_waits_that_are_far_longer_than_the_delays(tmp_path, hops, setting):
+    scenario = purifying(hops, 0.9, 0.95, "keep", pairs=2)
+    links = tuple(replace(link, delay_ab_ms=0.005, delay_ba_ms=0.005) for link in scenario.links)
+    scenario = with_overrides(replace(scenario, links=links), [f"hardware.{setting}"])
+    assert len(delivered(run(scenario, tmp_path / "run"))) == 8
+
+
 def test_a_policy_can_purify(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(EXAMPLES)
     scenario = purifying(

@@ -52,7 +52,7 @@ class SchemeRehearsal:
         self.lowest: Final[
             list[float]
         ] = []  # at the end of the hold, which is what `min_fidelity` is held against
-        self.oldest = 0  # the greatest age of a pair's oldest link, once both ends knew of its last step
+        self._oldest = scheme.latency  # the greatest age of a segment's oldest link, at a step or a swap
         self._scheme: Final = scheme
         self._tree: Final = scheme.tree
         self._cutoff: Final = cutoff
@@ -67,6 +67,15 @@ class SchemeRehearsal:
         self._now = -1
         for link in range(len(self._widths)):
             self._wake(link)
+
+    @property
+    def oldest(self) -> int:
+        """The greatest age to expect in a run. There a segment may miss more ticks, and is timed by two clocks."""
+        return (
+            self._oldest
+            + 2 * max([hop.period for hop in self._tree.hops])
+            + 4 * self._tree.network.clock_error
+        )
 
     def play(self, pairs: int, most_events: int) -> None:
         while len(self.times) < pairs and len(self._events) < most_events and self._order.size:
@@ -109,6 +118,8 @@ class SchemeRehearsal:
             left, right = _End(2 * link, now, now + hop.backward), _End(2 * link + 1, now, now + hop.forward)
             self._free[left.side] -= 1
             self._free[right.side] -= 1
+            # Each node loads by its own clock, so a segment's halves may be stored for longer.
+            left.since = right.since = now - self._tree.network.clock_error
             self._send(_Piece(self._links[link], hop.span.state, left, right, now))
             slot += 1 + self._failures(hop.span.gain)
         self._ticking[link] = False
@@ -162,6 +173,7 @@ class SchemeRehearsal:
     def _purify(self, kept: _Piece, spent: _Piece) -> None:
         segment, noise = self._tree.segments[kept.at], self._tree.noise
         there = self._now + segment.out
+        self._oldest = max(self._oldest, there + segment.back - min(kept.oldest, spent.oldest))
         for piece in (kept, spent):
             self._store(piece, piece.left, self._now)
             self._store(piece, piece.right, there)
@@ -181,6 +193,7 @@ class SchemeRehearsal:
             self._release(end, now)
         state = left.state.times(right.state).times(relay.swap)
         joined = _Piece(parent, state, left.left, right.right, min(left.oldest, right.oldest))
+        self._oldest = max(self._oldest, now - joined.oldest)
         joined.left.knows = max(joined.left.knows, now + segments[left.at].back)
         joined.right.knows = max(joined.right.knows, now + segments[right.at].out)
         if self._draws.next() < relay.swap_success:
@@ -205,7 +218,6 @@ class SchemeRehearsal:
         opens = confirmed if confirmed + requirements.hold + error < last else heard
         if requirements.grade == MEASURED or needed < last:
             self.times.append(opens)
-            self.oldest = max(self.oldest, max(left.knows, right.knows) - piece.oldest)
             self.fidelities.append(self._state_at(piece, opens).fidelity())
             # For the last crossing and the hold, the ends reckon with the fastest decay that either has.
             sure = heard - max(route.out, route.back) - 4 * error

@@ -51,7 +51,7 @@ class Tree:
         self.hops: Final = [circuit_hop(network, span) for span in network.along(path)]
         self.noise: Final = [network.noise[node] for node in path]
         self.lifetimes: Final = [
-            int((1 - MARGIN) * network.lifetimes[node]) - 2 * network.clock_error for node in path
+            int((1 - MARGIN) * network.lifetimes[node]) - 4 * network.clock_error for node in path
         ]
         self.segments: Final[list[TreeSegment]] = []
         self._out: Final = [0, *accumulate([hop.forward for hop in self.hops])]
