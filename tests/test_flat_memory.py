@@ -22,9 +22,10 @@ from swapchain.sim.simulation import Simulation
 
 out, seconds, clients, *settings = sys.argv[1:]
 kills = [setting for setting in settings if setting.startswith("at_ms")]
+each = (0, 0, None, float(clients[:-2])) if clients.endswith("/s") else (int(clients),)
 scenario = network(
     line(1, 1), "duration_ms=1e6", "protocol.scheduler=calendar", *[each for each in settings if each not in kills],
-    clients=[(Ask(A, B), int(clients)), (Ask(B, A, "measure"), int(clients))], faults=kills,
+    clients=[(ask, *each) for ask in (Ask(A, B), Ask(B, A, "measure"))], faults=kills,
 )
 simulation = Simulation(Planner(Network(scenario)), RunFolder.create(pathlib.Path(out), scenario, "sim"))
 gc.disable()
@@ -47,6 +48,7 @@ LOADS = {
         "hardware.swap_success=0.5",
         "hardware.link_success=0.3",
     ),
+    "arrivals at a rate": (9.6, "300/s"),
     "loss": (6, 4, "channel.loss=0.05"),
     "kills": (9.6, 2, *KILLS),
     "kills under circuits": (9.6, 2, "protocol.scheduler=greedy", *KILLS),

@@ -93,6 +93,19 @@ def test_real_processes_run_circuits_exactly_as_sim_does(rig, scheduler):
     assert_same_as_sim(rig, *arguments)
 
 
+def test_real_processes_have_the_same_arrivals_as_sim_through_a_crash_of_their_site(rig, tmp_path):
+    demand = tmp_path / "rates.csv"
+    demand.write_text("src,dst,rate_per_s,start_ms\nwest,east,200,\neast,west,100,150\n")
+    keys = (
+        f"load.demand={demand}", "warmup_ms=0", "duration_ms=500",
+        'fault=[{at_ms = 200, do = "kill", nodes = ["west"], for_ms = 50}]',
+    )  # fmt: skip
+    arguments = ["line8", *(f"--set={key}" for key in keys)]
+    rig.do("run", *arguments, "--out", rig.out)
+    assert rig.summary()["delivered"] > 100
+    assert_same_as_sim(rig, *arguments)
+
+
 def test_real_processes_purify_exactly_as_sim_does(rig):
     keys = (
         "warmup_ms=0", "duration_ms=300", "load.min_fidelity=0.8", "channel.loss=0.01",

@@ -122,8 +122,9 @@ class RunContext:
     @cached_property
     def _asks(self) -> Rows:
         """The `min_fidelity` and the timeout of each client, to be indexed with its number in SUBMIT."""
-        demand, arrivals = self.scenario.demand, self.scenario.arrivals[::-1]
-        asks = [row.ask for row in demand] + [row.ask for row in arrivals]
+        demand = self.scenario.demand
+        arrivals = [row.ask for row in self.scenario.arrivals] + [row.ask for row in demand]
+        asks = [row.ask for row in demand] + arrivals[::-1]
         rows = [
             (ask.min_fidelity * self.strict, micros(ask.deadline_ms) if self._keeps_deadlines else NEVER)
             for ask in asks
@@ -132,7 +133,7 @@ class RunContext:
         return table.repeat([row.clients for row in demand] + [1] * (len(arrivals) + 1))
 
     def _asked_by(self, clients: Rows) -> Rows:
-        arrivals = len(self.scenario.arrivals)
+        arrivals = len(self.scenario.arrivals) + len(self.scenario.demand)
         known = (FIRST_ARRIVAL - arrivals < clients) & (clients < len(self._asks) - arrivals - 1)
         return self._asks.take(np.where(known, clients, OUTSIDE))
 

@@ -49,8 +49,8 @@ def _percent(share: float) -> str:
     return f"{share:.0%}" if share in (0, 1) else f"{min(max(share, 0.001), 0.999):.1%}"
 
 
-def _weight(group: list[DemandClass]) -> int:
-    return sum(stream.clients + stream.arrivals for stream in group)
+def _weight(group: list[DemandClass]) -> float:
+    return sum(stream.weight for stream in group)
 
 
 def _verdicts(network: Network, asked: list[DemandClass]) -> Table:
@@ -59,10 +59,14 @@ def _verdicts(network: Network, asked: list[DemandClass]) -> Table:
         how = "purified" if stream.offer.purifies() else "by circuit"
         served = f"{stream.verdict}, {how}" if stream.offer.circuits else stream.verdict
         groups[served if stream.offer.serves() else f"refused: {stream.verdict}"].append(stream)
-    table = columns("Pairs", "Share", "Clients", "Trace rows", "Hops", "Lowest chance", "Mean fidelity")
+    rates = ["Per second"] * any(stream.rate_per_s for stream in asked)
+    table = columns(
+        "Pairs", "Share", "Clients", "Trace rows", *rates, "Hops", "Lowest chance", "Mean fidelity"
+    )
     for verdict, group in sorted(groups.items()):
         counts = sum(stream.clients for stream in group), sum(stream.arrivals for stream in group)
         cells = [f"{_weight(group) / _weight(asked):.1%}", *(f"{count:,}" for count in counts)]
+        cells += [rate_text(sum(stream.rate_per_s for stream in group))] * len(rates)
         if circuits := [route for stream in group for route in stream.offer.circuits[:1]]:
             cells += [_hops([route.nodes for route in circuits]), ""]
         elif plans := [plan for stream in group for plan in stream.offer.plans[:1]]:

@@ -9,6 +9,7 @@ from swapchain.cli.plan_text import columns, expected, ms, route_facts
 from swapchain.errors import BadInput
 from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS, TOO_FAR
 from swapchain.formats.scenario_model import Ask, Scenario, micros
+from swapchain.planning.capacity.demand import others_open
 from swapchain.planning.circuits.choice import MANY
 from swapchain.planning.deadlines import within
 from swapchain.planning.network import Network
@@ -27,7 +28,7 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     src, dst = _site(network, a), _site(network, b)
     if src == dst:
         raise BadInput(f"A and B are the same site, {network.names[src]}")
-    pairs = _wanted(network.scenario, src, dst)
+    pairs = _wanted(network, src, dst)
     deadline_ms = max(
         (ask.deadline_ms for ask in _asks(network.scenario, src, dst)),
         default=network.scenario.load.deadline_ms,
@@ -59,13 +60,14 @@ def _asks(scenario: Scenario, src: int, dst: int) -> list[Ask]:
     return [ask for ask in asks if {ask.src, ask.dst} == {src, dst}]
 
 
-def _wanted(scenario: Scenario, src: int, dst: int) -> int:
-    """As a site counts them: a request's own pairs, and one for each other client between the two sites."""
+def _wanted(network: Network, src: int, dst: int) -> int:
+    """As a site counts them: a request's own pairs, and one for each other request between the two sites."""
+    scenario = network.scenario
     rows = [row for row in scenario.demand if {row.ask.src, row.ask.dst} == {src, dst}]
     asks = _asks(scenario, src, dst)
-    return max((ask.pairs for ask in asks), default=scenario.load.pairs) + max(
-        sum(row.clients for row in rows) - 1, 0
-    )
+    rate = sum(row.expected_arrivals(scenario.duration_ms) for row in rows) * 1000 / scenario.duration_ms
+    others = others_open(network, sum(row.clients for row in rows), rate)
+    return max((ask.pairs for ask in asks), default=scenario.load.pairs) + others
 
 
 def _site(network: Network, name: str) -> int:

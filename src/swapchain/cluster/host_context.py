@@ -33,7 +33,7 @@ from swapchain.formats.scenario_model import Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, need_of
 from swapchain.runtime.trace_files import trace_window
-from swapchain.runtime.workload import clients_by_site
+from swapchain.runtime.workload import clients_by_site, state_cells
 
 
 class HostContext:
@@ -118,7 +118,7 @@ class HostContext:
 
     def notes(self, site: int) -> memoryview:
         """Where a site's built-in clients note their open requests."""
-        size = 8 * max(len(self.clients[site]), 1)
+        size = 8 * max(state_cells(self.clients[site]), 1)
         file = os.open(self.folder.clients(site), os.O_RDWR | os.O_CREAT, 0o644)
         try:
             extend(file, size)

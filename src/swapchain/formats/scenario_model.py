@@ -146,12 +146,21 @@ class Ask(Struct, frozen=True):
 
 
 class Demand(Struct, frozen=True):
-    """Closed-loop clients. Over all rows, in order, they are numbered from 0."""
+    """Closed-loop clients, or else Poisson arrivals. Over all rows, in order, clients are numbered from 0."""
 
     ask: Ask
     clients: int
     start_ms: float = 0
     stop_ms: float | None = None
+    rate_per_s: float = 0
+
+    def span_ms(self, duration_ms: float) -> tuple[float, float]:
+        """From when until when it asks, in a run of this length."""
+        return min(self.start_ms, duration_ms), min(self.stop_ms or inf, duration_ms)
+
+    def expected_arrivals(self, duration_ms: float) -> float:
+        start, stop = self.span_ms(duration_ms)
+        return self.rate_per_s * (stop - start) / 1000
 
 
 class Arrival(Struct, frozen=True):

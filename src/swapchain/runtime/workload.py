@@ -2,6 +2,9 @@
 
 They are not part of the node, so they must outlive its crashes: each records its open request in
 `client_states`, which the engine keeps, and sends it again with the same key and deadline when the site is back.
+
+A row with a rate notes only the time of its last arrival. Each open arrival borrows a *slot*, after the clients' cells:
+one cell for its state, and one for its row.
 """
 
 from typing import Final
@@ -14,6 +17,7 @@ from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Runtime, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.runtime.poisson import NANOS, most_open, next_arrival, stream_of
 
 # A client's state is one of these two, or the identity of its open request XOR how far the stamp in that was ahead of
 # the clock. The node's number is known, so one store notes both, and a kill cannot part them.
@@ -22,10 +26,11 @@ _DONE: Final = -1
 
 
 class BuiltInClient:
-    """A closed-loop client, or one open-loop row. `number` names it in the trace."""
+    """A closed-loop client, an open-loop row, or one arrival of a row with a rate. `number` names it in the trace."""
 
     def __init__(self, number: int, ask: Ask, start: int, stop: int) -> None:
         self.number = number
+        self.ask = ask
         self.peer: int = ask.dst
         self.measure: bool = ask.kind == "measure"
         self.pairs: int = ask.pairs
@@ -37,17 +42,23 @@ class BuiltInClient:
         self.stop = stop
         self.index = 0  # among its site's, once it has asked
         self.key = f"#{number}"
+        self.rate_per_s = 0.0
+        self.stream = 0
 
 
 def clients_by_site(scenario: Scenario) -> dict[int, list[BuiltInClient]]:
     """Each site's clients, in the order in which they first ask."""
     sites: dict[int, list[BuiltInClient]] = {n: [] for n, node in enumerate(scenario.nodes) if node.endpoint}
     number = 0
-    for row in scenario.demand:
-        stop = micros(scenario.duration_ms if row.stop_ms is None else min(row.stop_ms, scenario.duration_ms))
-        sites[row.ask.src] += [
-            BuiltInClient(number + n, row.ask, micros(row.start_ms), stop) for n in range(row.clients)
-        ]
+    for index, row in enumerate(scenario.demand):
+        start, stop = micros(row.start_ms), micros(row.span_ms(scenario.duration_ms)[1])
+        if row.rate_per_s and start < stop:
+            source = BuiltInClient(
+                records.FIRST_ARRIVAL - len(scenario.arrivals) - index, row.ask, start, stop
+            )
+            source.rate_per_s, source.stream = float(row.rate_per_s), stream_of(scenario.seed, index)
+            sites[row.ask.src].append(source)
+        sites[row.ask.src] += [BuiltInClient(number + n, row.ask, start, stop) for n in range(row.clients)]
         number += row.clients
     for index, arrival in enumerate(scenario.arrivals):
         sites[arrival.ask.src].append(
@@ -58,14 +69,25 @@ def clients_by_site(scenario: Scenario) -> dict[int, list[BuiltInClient]]:
     return sites
 
 
+def state_cells(clients: list[BuiltInClient]) -> int:
+    """The length of a site's `client_states`."""
+    rows = [(c.rate_per_s, c.start, c.stop, c.timeout) for c in clients if c.rate_per_s]
+    return len(clients) + 2 * most_open(rows)
+
+
 def forget_requests(clients: list[BuiltInClient], client_states: memoryview, now: int) -> None:
     """For states that may be out of date: no request is sent again, and no row whose time has passed is sent."""
     for index, client in enumerate(clients):
-        client_states[index] = _DONE if client.number < 0 and client.start < now else _IDLE
+        if client.rate_per_s:
+            client_states[index] = now * NANOS
+        else:
+            client_states[index] = _DONE if client.number < 0 and client.start < now else _IDLE
+    for index in range(len(clients), len(client_states)):
+        client_states[index] = _IDLE
 
 
 class Workload(Timer):
-    """`client_states` has a 64-bit cell for each client, all zero at first.
+    """`client_states` has `state_cells` cells of 64 bits, all zero at first.
 
     Client times are true times, so `skew` is needed.
     """
@@ -82,10 +104,19 @@ class Workload(Timer):
         self._waiting = 0
         self._last_turn = 0  # identities come one a microsecond, so those who wait for one take turns
         self._stopped = False
+        self._free_slots: list[int] = []
+        self._unused_slot = len(clients)  # this one and all later ones are free too
+        self._without_slot: list[int] = []  # rows whose next arrival waits for one
 
     def start(self, runtime: Runtime, endpoint: Endpoint) -> None:
         self._runtime, self._endpoint = runtime, endpoint
         runtime.set_timer(self, runtime.clock())
+        for slot in range(len(self._clients), len(self._client_states) - 1, 2):
+            state: int = self._client_states[slot]
+            if state != _IDLE and state != _DONE:
+                self._free_slots += range(self._unused_slot, slot, 2)
+                self._unused_slot = slot + 2
+                self._ask_later(slot, runtime.clock())
 
     def stop(self) -> None:
         """Make no new requests."""
@@ -103,14 +134,17 @@ class Workload(Timer):
             self._set_timer(self, clients[self._begun].start + self._skew)
 
     def ask(self, now: int, index: int) -> None:
-        endpoint, client = self._attached(), self._clients[index]
+        endpoint = self._attached()
+        client = self._clients[index] if index < len(self._clients) else self._arrival(index)
+        if client.rate_per_s:
+            self._arrive(now, index)
+            return
         state: int = self._client_states[index]
         if state == _IDLE and (self._stopped or now - self._skew >= client.stop):
             return
         if state == _IDLE:
             if now < endpoint.identities.available_at():
-                self._last_turn = max(self._last_turn + 1, endpoint.identities.available_at())
-                self._ask_later(index, self._last_turn)
+                self._await_identity(index)
                 return
             identity = endpoint.identities.take(now)
             state = self._client_states[index] = identity ^ max(stamp_of(identity) - now, 0)
@@ -123,8 +157,9 @@ class Workload(Timer):
             endpoint.trace.record(
                 records.SUBMIT, identity, client.number, 0, client.peer, 0, int(client.measure)
             )
+            key = client.key if index < len(self._clients) else f"@{stamp_of(identity)}"
             request = Request(
-                identity, client.key, identity, client.measure, client.pairs, submitted + client.timeout,
+                identity, key, identity, client.measure, client.pairs, submitted + client.timeout,
                 client.hold, False, client.min_fidelity, "XYZ", -1, client.priority,
             )  # fmt: skip
             endpoint.submit(now, client.peer, request)
@@ -137,7 +172,11 @@ class Workload(Timer):
         index = client.index
         once = pause < 0 or client.number < 0
         self._client_states[index] = _DONE if once else _IDLE
-        if pause > 0 and not once:
+        if index >= len(self._clients):
+            self._free_slots.append(index)
+            if self._without_slot:
+                self._wake_rows(now)
+        elif pause > 0 and not once:
             self._ask_later(index, min(now + pause, max(now, client.stop + self._skew)))
         elif not once:
             self.ask(now, index)
@@ -149,6 +188,50 @@ class Workload(Timer):
     def on_retry_timer(self, now: int, index: int) -> None:
         self._waiting -= 1
         self.ask(now, index)
+
+    def _arrive(self, now: int, index: int) -> None:
+        """Submits the row's arrivals that are due, also those that came while the site was down."""
+        row, states = self._clients[index], self._client_states
+        while not self._stopped:
+            arrival = next_arrival(row.stream, row.rate_per_s, max(states[index], row.start * NANOS))
+            if arrival // NANOS >= row.stop:
+                return
+            if now < arrival // NANOS + self._skew:
+                self._ask_later(index, arrival // NANOS + self._skew)
+                return
+            if now < self._attached().identities.available_at():
+                self._await_identity(index)
+                return
+            slot = self._take_slot()
+            if slot < 0:
+                self._without_slot.append(index)
+                return
+            states[slot], states[slot + 1], states[index] = _IDLE, index, arrival
+            self.ask(now, slot)
+
+    def _arrival(self, slot: int) -> BuiltInClient:
+        row = self._clients[self._client_states[slot + 1]]
+        return BuiltInClient(row.number, row.ask, 0, NEVER)
+
+    def _take_slot(self) -> int:
+        """-1 if all are taken."""
+        if self._free_slots:
+            return self._free_slots.pop()
+        if self._unused_slot >= len(self._client_states):
+            return -1
+        self._unused_slot += 2
+        return self._unused_slot - 2
+
+    def _wake_rows(self, now: int) -> None:
+        """A row that is still held up at its end asks no more, or the run could not drain."""
+        for index in self._without_slot:
+            if now - self._skew < self._clients[index].stop:
+                self._ask_later(index, now)
+        self._without_slot.clear()
+
+    def _await_identity(self, index: int) -> None:
+        self._last_turn = max(self._last_turn + 1, self._attached().identities.available_at())
+        self._ask_later(index, self._last_turn)
 
     def _ask_later(self, index: int, until: int) -> None:
         self._waiting += 1

@@ -37,8 +37,9 @@ def match_columns(place: str, header: list[str], layout: Layout) -> dict[str, in
             raise BadInput(f"{place}: unknown column {shown(cell)}{hint}")
         elif places.setdefault(column, at) != at:
             raise BadInput(f"{place}: has the column {column!r} twice")
-    if missing := [column for column in layout.required if column not in places]:
-        raise BadInput(f"{place}: has no column {missing[0]!r}; it needs {','.join(layout.required)}")
+    if missing := [column for column in layout.needed(places) if column not in places]:
+        others = "".join(f", or {other} in place of {column}" for column, other in layout.stand_ins.items())
+        raise BadInput(f"{place}: has no column {missing[0]!r}; it needs {','.join(layout.required)}{others}")
     return places
 
 

@@ -230,13 +230,25 @@ def _asks(rows: _Rows, name: NodeName, nodes: Sequence[Node], load: Load) -> lis
 def _demand(rows: _Rows, name: NodeName, nodes: Sequence[Node], load: Load) -> tuple[Demand, ...]:
     starts = [start or 0.0 for start in rows.values("start_ms")]
     asks = _asks(rows, name, nodes, load)
-    demand = list(map(Demand, asks, rows.values("clients"), starts, rows.values("stop_ms")))
+    counts, rates = rows.values("clients"), rows.values("rate_per_s")
+    demand = [
+        Demand(ask, count or 0, start, stop, rate or 0)
+        for ask, count, start, stop, rate in zip(
+            asks, counts, starts, rows.values("stop_ms"), rates, strict=True
+        )
+    ]
     for row, each in enumerate(demand):
+        if counts[row] is None and rates[row] is None:
+            raise rows.error(row, "has neither clients nor rate_per_s; give one")
+        if each.clients and each.rate_per_s:
+            raise rows.error(row, "has both clients and rate_per_s; give each a row of its own")
         if each.stop_ms is not None and each.stop_ms <= each.start_ms:
             raise rows.error(row, f"stop_ms: must be later than start_ms, {each.start_ms:g}")
     if (clients := sum(each.clients for each in demand)) > MAX_CLIENTS:
         raise BadInput(f"{rows.table.label}: has {clients:,} clients, and the limit is {MAX_CLIENTS:,}")
-    return rows.ordered(demand, [(*astuple(d.ask), d.start_ms, d.stop_ms or 0, d.clients) for d in demand])
+    return rows.ordered(
+        demand, [(*astuple(d.ask), d.start_ms, d.stop_ms or 0, d.clients, d.rate_per_s) for d in demand]
+    )
 
 
 def _arrivals(rows: _Rows, name: NodeName, nodes: Sequence[Node], load: Load) -> tuple[Arrival, ...]:

@@ -1,6 +1,6 @@
 """Every key and column of a scenario, with its rule, and the limits on size."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from typing import Any, NamedTuple, get_args
 
 from swapchain.errors import BadInput
@@ -11,6 +11,7 @@ MAX_NODES = 60_000  # node numbers are stored in 16 bits
 MAX_LINKS = 500_000
 MAX_REQUEST_ROWS = 2_000_000
 MAX_CLIENTS = 1_000_000
+MAX_RATE = 100_000  # a site has one identity a microsecond, for its requests and its chains
 MAX_FAULTS = 100_000
 MAX_FILE_BYTES = 100_000_000
 MAX_MS = 10**10  # a start, a deadline and a hold still add up to less than 2**45 microseconds
@@ -86,10 +87,18 @@ class Layout(NamedTuple):
     required: dict[str, Rule]
     optional: dict[str, Rule]
     max_rows: int
+    stand_ins: Mapping[str, str] = {}  # for a required column, the optional one that may take its place
 
     @property
     def rules(self) -> dict[str, Rule]:
         return self.required | self.optional
+
+    def needed(self, present: Container[str]) -> list[str]:
+        """The required columns, where those that are present may stand in for some."""
+        return [
+            self.stand_ins[c] if self.stand_ins.get(c, c) in present and c not in present else c
+            for c in self.required
+        ]
 
 
 LAYOUTS = {
@@ -119,8 +128,9 @@ LAYOUTS = {
         "load",
         "demand.csv",
         {"src": Text(), "dst": Text(), "clients": Number(0, MAX_CLIENTS, whole=True)},
-        {**ASK, "start_ms": TIME, "stop_ms": TIME},
+        {"rate_per_s": Number(0, MAX_RATE), **ASK, "start_ms": TIME, "stop_ms": TIME},
         MAX_REQUEST_ROWS,
+        {"clients": "rate_per_s"},
     ),
     "trace": Layout(
         "load", "requests.csv", {"at_ms": TIME, "src": Text(), "dst": Text()}, ASK, MAX_REQUEST_ROWS

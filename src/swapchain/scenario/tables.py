@@ -41,10 +41,11 @@ class Table:
         if cells is None:
             return [None] * len(self.lines)
         rule = rule or self.layout.rules[column]
+        required = column in self.layout.required and self.layout.stand_ins.get(column) not in self.columns
         known = {}
         for cell in dict.fromkeys(cells):  # columns repeat themselves, so each spelling is read once
             try:
-                known[cell] = _value(cell, column, rule, column in self.layout.required, self.decimal)
+                known[cell] = _value(cell, column, rule, required, self.decimal)
             except Unfit as cause:
                 raise BadInput(f"{self.place(cells.index(cell))}: {column}: {cause}") from None
         return [known[cell] for cell in cells]
@@ -126,7 +127,7 @@ def _find_header(label: str, text: str, layout: Layout) -> tuple[str, int]:
         named = known & map(name_of, _split(line, delimiter))
         if len(named) > best:
             best, found = len(named), (delimiter, number)
-        if named >= layout.required.keys():
+        if named.issuperset(layout.needed(named)):
             return delimiter, number
     if found is None:
         raise BadInput(f"{label}:1: has no header row; it needs one such as {','.join(layout.required)}")
@@ -139,8 +140,8 @@ def _check_title(label: str, text: str, delimiter: str, top: int, layout: Layout
     for line, cells in enumerate(title, 1):
         row = dict(zip(map(unmarked, header), cells, strict=False))
         try:
-            for column, rule in layout.required.items():
-                _value(row.get(column, ""), column, rule, True, ".")
+            for column in layout.needed({column for column, cell in row.items() if cell}):
+                _value(row.get(column, ""), column, layout.rules[column], True, ".")
         except Unfit:
             continue
         if not cells[0].startswith("#"):

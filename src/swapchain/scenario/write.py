@@ -73,7 +73,8 @@ class _Cells:
             "links": self._links(),
             "demand": self._asks("demand", [each.ask for each in demand])
             | {
-                "clients": [each.clients for each in demand],
+                "clients": [None if each.rate_per_s else each.clients for each in demand],
+                "rate_per_s": [each.rate_per_s or None for each in demand],
                 "start_ms": [each.start_ms or None for each in demand],
                 "stop_ms": [each.stop_ms for each in demand],
             },

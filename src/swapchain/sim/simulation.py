@@ -29,7 +29,7 @@ from swapchain.runtime.faults import (
     shortest_death,
 )
 from swapchain.runtime.trace_files import BufferedTrace, seal
-from swapchain.runtime.workload import Workload, clients_by_site
+from swapchain.runtime.workload import Workload, clients_by_site, state_cells
 from swapchain.sim.checkpoints import SimCheckpoints
 from swapchain.sim.disk import SimDisk
 from swapchain.sim.live_audit import LiveAudit
@@ -110,7 +110,7 @@ class Simulation:
         self._active_faults = ActiveFaults(network)
         self._clients = clients_by_site(scenario)
         self._client_states = {
-            site: memoryview(bytearray(8 * len(c))).cast("q") for site, c in self._clients.items()
+            site: memoryview(bytearray(8 * state_cells(c))).cast("q") for site, c in self._clients.items()
         }
         self._disks = {site: SimDisk(folder.disk(site)) for site in network.endpoints}
         self._traces = [BufferedTrace(folder.trace(node)) for node in range(len(scenario.nodes))]

@@ -114,14 +114,18 @@ def _traffic(network: Network) -> tuple[list[float], dict[tuple[int, int], float
     """The requests in a second that pass each node and each link, if all took their quickest route."""
     scenario, router = network.scenario, Router(network)
     clients: Counter[tuple[int, int]] = Counter()
+    rates: dict[tuple[int, int], float] = defaultdict(float)
     for row in scenario.demand:
         clients[row.ask.src, row.ask.dst] += row.clients
+        rates[row.ask.src, row.ask.dst] += (
+            row.expected_arrivals(scenario.duration_ms) * 1000 / scenario.duration_ms
+        )
     clients.update((row.ask.src, row.ask.dst) for row in scenario.arrivals)
     visits = [0.0] * len(network.names)
     crossings: dict[tuple[int, int], float] = defaultdict(float)
     for (src, dst), count in sorted(clients.items()):
         path = router.fastest(src, dst)
-        rate = (
+        rate = rates[src, dst] + (
             count * 1e6 / (network.crossing(path) + network.crossing(path[::-1]) + network.base_timeout / 5)
         )
         for node in path:

@@ -22,7 +22,7 @@ from scipy.sparse import csr_array, diags_array, vstack
 
 from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import Ask, Scenario
-from swapchain.planning.capacity.demand import DemandClass
+from swapchain.planning.capacity.demand import DemandClass, others_open
 from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
@@ -105,9 +105,7 @@ class _Programme:
 
     def served(self) -> float:
         needed = np.array([_least_needed(self._scenario, demand) for demand in self._demand_classes])
-        return self._solve(needed, np.array([each.clients + each.arrivals for each in self._demand_classes]))[
-            0
-        ]
+        return self._solve(needed, np.array([each.weight for each in self._demand_classes]))[0]
 
     def _solve(self, rates: Vector, values: Vector) -> tuple[float, Vector, Vector]:
         """A demand class has its value if it gets its whole rate. Returns the total, and each node's use and price."""
@@ -139,7 +137,7 @@ def _matrices(
     memories = planner.network.memories
     shares, nodes, columns, owners = [], [], [], list[int]()
     for number, demand in enumerate(demand_classes):
-        for times in _memory_times(demand, plans[number]):
+        for times in _memory_times(planner.network, demand, plans[number]):
             for node, time in times.items():
                 shares.append(min(demand.ask.pairs * time / 1e6 / memories[node], 1e30))
                 nodes.append(node)
@@ -152,13 +150,13 @@ def _matrices(
     )
 
 
-def _memory_times(demand: DemandClass, plans: list[Plan]) -> Iterator[dict[int, float]]:
+def _memory_times(network: Network, demand: DemandClass, plans: list[Plan]) -> Iterator[dict[int, float]]:
     """For each way to serve the demand, the memory time that one pair takes at each node."""
     for plan in plans:
         times = zip(plan.table.nodes, plan.booked_times(), strict=True)
         yield {node: time / max(plan.chance, 1e-300) for node, time in times}
     for route in demand.offer.circuits:
-        circuit = route.plan(demand.ask.pairs * max(demand.clients, 1))
+        circuit = route.plan(demand.ask.pairs * (1 + others_open(network, demand.clients, demand.rate_per_s)))
         yield {node: circuit.table.memories(place) / circuit.rate for place, node in enumerate(route.nodes)}
 
 
@@ -166,7 +164,9 @@ def _least_needed(scenario: Scenario, demand: DemandClass) -> float:
     """Requests per second. Pairs come by chance, so a client needs two standard deviations more than it asks for."""
     ask = demand.ask
     each_client = (1 + 2 / sqrt(ask.pairs)) / _patience_ms(scenario, ask)
-    return 1000 * (demand.clients * each_client + demand.arrivals / (scenario.duration_ms + ask.deadline_ms))
+    return demand.rate_per_s + 1000 * (
+        demand.clients * each_client + demand.arrivals / (scenario.duration_ms + ask.deadline_ms)
+    )
 
 
 def _most_asked(planner: Planner, demand: DemandClass, plans: list[Plan]) -> float:
@@ -176,4 +176,5 @@ def _most_asked(planner: Planner, demand: DemandClass, plans: list[Plan]) -> flo
         [plan.lead + plan.table.opens for plan in plans] + [r.timing.opens for r in demand.offer.circuits]
     )
     quickest = chain + sum(planner.router.round_trip(ask.src, ask.dst, frozenset())) + 2 * network.disk
-    return demand.clients * 1e6 / quickest + demand.arrivals * 1000 / max(network.scenario.duration_ms, 1)
+    traced = demand.arrivals * 1000 / max(network.scenario.duration_ms, 1)
+    return demand.clients * 1e6 / quickest + traced + demand.rate_per_s
