@@ -10,7 +10,7 @@ from typing import Final
 
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.circuits import nesting
-from swapchain.planning.circuits.plan import CircuitSize
+from swapchain.planning.circuits.plan import CircuitPlan, CircuitSize
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.estimate import Estimate
@@ -27,9 +27,8 @@ _FEWEST: Final = 8  # pairs, without which a rehearsal shows nothing
 _QUICKEST: Final = 4  # schemes that are rehearsed for their rates
 _CLEANEST: Final = 2  # and for their fidelities
 _ENOUGH: Final = 0.9  # of a scheme's pairs. If so many are good, no slower scheme is tried
-_STUCK: Final = (
-    1.5  # times the oldest that a rehearsal has seen. Such a segment waits for a message that was lost
-)
+_STUCK: Final = 1.5  # times the greatest age in a rehearsal. An older segment waits for a lost message
+_FIRST_PAIRS: Final = 2  # times its wait for a first pair, for which a circuit must be able to last
 _LONGER: Final = 8  # times, for `estimate`
 
 
@@ -46,13 +45,29 @@ class Trial:
         good = [rehearsal.fidelities[i] for i, lowest in enumerate(rehearsal.lowest) if lowest > least]
         self.scheme: Final = scheme
         self.memories: Final = memories
-        self.reaches: Final[float] = median_low(rehearsal.lowest) if len(times) >= _FEWEST else 0.0
-        self.works: Final = self.reaches > max(least, 0.0)
         self.share: Final = len(good) / len(times)
         self.rate: Final = len(good) / max(max(times) - scheme.latency, 1)
         self.fidelity: Final = fsum(good) / max(len(good), 1)
         self.first_pair: Final = min(times)
-        self.oldest: Final = rehearsal.oldest
+        self.cutoff: Final = int(_STUCK * rehearsal.oldest)
+        self.reaches: Final[float] = (
+            median_low(rehearsal.lowest)
+            if len(times) >= _FEWEST and self._lasts(len(times) / max(max(times), 1))
+            else 0.0
+        )
+        self.works: Final = self.reaches > max(least, 0.0)
+
+    def size(self, rate: float, cutoff: int) -> CircuitSize:
+        scheme, tree = self.scheme, self.scheme.tree
+        timing = CircuitTiming(tree.network, tree.requirements, tree.hops, tree.nest)
+        timing.purify(scheme.stages(), scheme.used, scheme.latency, self.first_pair, cutoff)
+        return CircuitSize(timing, self.memories, rate / CircuitSize(timing, self.memories).rate)
+
+    def _lasts(self, rate: float) -> bool:
+        """Calendars and the numbers of tries limit a circuit's length, and its end loses all that is half purified."""
+        size = self.size(rate, self.cutoff)
+        length: int = CircuitPlan(self.scheme.tree.path, size, size, 1).table.length
+        return length >= _FIRST_PAIRS * size.first_pair
 
 
 class PurifiedRoute(CircuitRoute):
@@ -64,15 +79,11 @@ class PurifiedRoute(CircuitRoute):
         lean = Trial(scheme, scheme.fewest)
         self.scheme: Final = scheme
         lean = lean if lean.share >= _ENOUGH * trial.share and lean.works else trial
-        cutoff = int(_STUCK * max(trial.oldest, lean.oldest))
-        self.usual = _size(trial, cutoff)
-        self._lean: Final = _size(lean, cutoff)
-        self.timing, self.fidelity, self.works, self._rehearsed = (
-            self.usual.timing,
-            trial.fidelity,
-            True,
-            True,
-        )
+        cutoff = max(trial.cutoff, lean.cutoff)
+        self.usual = trial.size(trial.rate, cutoff)
+        self._lean: Final = lean.size(lean.rate, cutoff)
+        self.timing, self.fidelity = self.usual.timing, trial.fidelity
+        self.works = self._rehearsed = True
 
     def estimate(self) -> Estimate:
         trial = Trial(self.scheme, self.usual.memories, _LONGER)
@@ -80,13 +91,6 @@ class PurifiedRoute(CircuitRoute):
 
     def _size_for(self, pairs: int, fair: float) -> CircuitSize:
         return self._lean if fair < 1 else self.usual
-
-
-def _size(trial: Trial, cutoff: int) -> CircuitSize:
-    scheme, tree = trial.scheme, trial.scheme.tree
-    timing = CircuitTiming(tree.network, tree.requirements, tree.hops, tree.nest)
-    timing.purify(scheme.stages(), scheme.used, scheme.latency, trial.first_pair, cutoff)
-    return CircuitSize(timing, trial.memories, trial.rate / CircuitSize(timing, trial.memories).rate)
 
 
 def may_purify(network: Network) -> bool:
