@@ -61,6 +61,19 @@ class SchemeRehearsal:
         self._ticking: Final = [False] * len(self._widths)
         self._links: Final = [i for i, segment in enumerate(self._tree.segments) if not segment.parts]
         self._queues: Final = [[list[_Piece]() for _ in range(rounds + 1)] for rounds in scheme.rounds]
+        tree, requirements, route = scheme.tree, scheme.tree.requirements, scheme.tree.segments[-1]
+        lifetime, handshake = (
+            min(tree.lifetimes[0], tree.lifetimes[-1]),
+            route.out + route.back + requirements.hold,
+        )
+        self._has_time: Final = lifetime >= handshake + max(handshake, 2 * scheme.latency)
+        self._lasts: Final = tree.lifetimes.copy()  # for how long each node keeps a half
+        if (
+            requirements.grade != MEASURED
+        ):  # an end gives up one that it could no longer lease, and does not spend it
+            confirms = requirements.confirms if requirements.strict or self._has_time else (0, 0)
+            self._lasts[0] = lifetime - requirements.hold - route.out - max(confirms)
+            self._lasts[-1] = lifetime - requirements.hold - route.back - max(confirms)
         self._draws: Final = Draws(0)
         self._order: Final = Heap()
         self._events: Final[list[tuple[int, int, int, _Piece | None]]] = []
@@ -152,7 +165,7 @@ class SchemeRehearsal:
         segments, queue = self._tree.segments, self._queues[piece.at][piece.rounds]
         last = piece.oldest + self._cutoff
         for end in (piece.left, piece.right):
-            last = min(last, end.loaded + self._tree.lifetimes[(end.side + 1) // 2]) if end.held else last
+            last = min(last, end.loaded + self._lasts[(end.side + 1) // 2]) if end.held else last
         parent, done = segments[piece.at].parent, piece.rounds == self._scheme.rounds[piece.at]
         if done and parent < 0:
             self._open(piece)
@@ -206,9 +219,7 @@ class SchemeRehearsal:
         left, right, error = piece.left, piece.right, network.clock_error
         at_first = max(left.knows, right.leased + route.back)
         # Where there is time, the first end leases only a half whose far lease has come.
-        lifetime = min(self._tree.lifetimes[0], self._tree.lifetimes[-1])
-        handshake = route.out + route.back + requirements.hold
-        has_time = lifetime >= handshake + max(handshake, 2 * self._scheme.latency)
+        lifetime, has_time = min(self._tree.lifetimes[0], self._tree.lifetimes[-1]), self._has_time
         heard = (
             max(max(at_first, right.knows), (at_first if has_time else left.leased) + route.out) + 2 * error
         )
