@@ -16,6 +16,7 @@ _MODULES = {
     "load": "scenario.settings",
     "write_scenario": "scenario.write",
     "from_networkx": "networks.graphs",
+    "plan": "network_plan",
     "simulate": "api",
     "run_cluster": "api",
     "run_sweep": "api",

@@ -6,10 +6,9 @@ from rich.text import Text
 
 from swapchain.cli.plan_circuit import show_circuit
 from swapchain.cli.plan_text import columns, expected, ms, route_facts
-from swapchain.errors import BadInput
 from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASONS, TOO_FAR
-from swapchain.formats.scenario_model import Ask, Scenario, micros
-from swapchain.planning.capacity.demand import others_open
+from swapchain.formats.scenario_model import micros
+from swapchain.planning.capacity.demand import between
 from swapchain.planning.circuits.choice import MANY
 from swapchain.planning.deadlines import within
 from swapchain.planning.network import Network
@@ -20,27 +19,19 @@ from swapchain.planning.timetables.stays import first_width, most_tries
 from swapchain.planning.timetables.timing import Timing
 from swapchain.planning.tries import link_chance
 from swapchain.protocol.rehearsal.estimate import estimate
-from swapchain.scenario.rules import suggest, tidy
 
 
 def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) -> None:
     network = planner.network
-    src, dst = _site(network, a), _site(network, b)
-    if src == dst:
-        raise BadInput(f"A and B are the same site, {network.names[src]}")
-    pairs = _wanted(network, src, dst)
-    deadline_ms = max(
-        (ask.deadline_ms for ask in _asks(network.scenario, src, dst)),
-        default=network.scenario.load.deadline_ms,
-    )
-    offer = within(network, planner.offer(src, dst, need, pairs), micros(deadline_ms))
+    found = between(planner, a, b, need)
+    src, dst, pairs, offer = found.src, found.dst, found.pairs, found.offer
     plan = offer.plans[0] if offer.plans else offer.nearest
     verdict = (GRADES[offer.grade()], "bold green") if offer.serves() else ("refused", "bold red")
     console.print(Text.assemble((f"{network.names[src]} to {network.names[dst]}: ", "bold"), verdict))
     if offer.circuits:
         show_circuit(network, offer, pairs, console)
         return
-    console.print(_why(planner, src, dst, need, offer, micros(deadline_ms)))
+    console.print(_why(planner, src, dst, need, offer, found.allowed))
     if plan is None:
         return
     more = next((more for more in range(pairs, MANY + 1) if planner.offer(src, dst, need, more).circuits), 0)
@@ -53,32 +44,6 @@ def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) ->
     if plan.table.grade != MEASURED:
         console.print()
         console.print(_budget(network, plan, timing))
-
-
-def _asks(scenario: Scenario, src: int, dst: int) -> list[Ask]:
-    asks = [row.ask for row in scenario.demand] + [row.ask for row in scenario.arrivals]
-    return [ask for ask in asks if {ask.src, ask.dst} == {src, dst}]
-
-
-def _wanted(network: Network, src: int, dst: int) -> int:
-    """As a site counts them: a request's own pairs, and one for each other request between the two sites."""
-    scenario = network.scenario
-    rows = [row for row in scenario.demand if {row.ask.src, row.ask.dst} == {src, dst}]
-    asks = _asks(scenario, src, dst)
-    rate = sum(row.expected_arrivals(scenario.duration_ms) for row in rows) * 1000 / scenario.duration_ms
-    others = others_open(network, sum(row.clients for row in rows), rate)
-    return max((ask.pairs for ask in asks), default=scenario.load.pairs) + others
-
-
-def _site(network: Network, name: str) -> int:
-    numbers = {known.casefold(): number for number, known in enumerate(network.names)}
-    number = numbers.get(tidy(name).casefold())
-    if number is None or not network.is_endpoint[number]:
-        sites = [network.names[site] for site in network.endpoints]
-        raise BadInput(
-            f"{name!r} is {'no site' if number is None else 'a relay, not a site'}{suggest(name, sites)}"
-        )
-    return number
 
 
 def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allowed: int) -> str:

@@ -10,6 +10,7 @@ import sys
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 from types import TracebackType
@@ -18,6 +19,7 @@ from typing import Any, Final, Generic, TypeVar
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.mistakes import Mistakes
+from swapchain.plugins.names import FunctionName
 from swapchain.plugins.watchdog import Overran, within
 
 _T = TypeVar("_T")
@@ -43,12 +45,13 @@ class Question(Generic[_T]):
 
 
 def load_function(key: str, name: str) -> Any:
-    """The function that a scenario's `key` names as `module:function`."""
-    module, _, function = name.partition(":")
+    """The function that a scenario's `key` names, with its parameters bound."""
     if "" not in sys.path:
         sys.path.append("")  # the current folder; last, so that no file in it can hide a library
     try:
-        return getattr(import_module(module), function)
+        module, function, parameters = FunctionName.parse(name)
+        found = getattr(import_module(module), function)
+        return partial(found, **parameters) if parameters else found
     except (Exception, SystemExit) as error:
         missing = isinstance(error, ModuleNotFoundError)
         hint = "; it must be in the current folder or on PYTHONPATH" if missing else ""

@@ -5,13 +5,13 @@ the place, and adds it.
 """
 
 import difflib
-import re
 import unicodedata
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import Any
 
 from swapchain.errors import BadInput
+from swapchain.plugins.names import FunctionName
 
 INVISIBLE = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060\ufeff"))
 FORMULA_OR_COMMENT = "=+-@#"
@@ -104,13 +104,14 @@ class Choice(Text):
 
 
 class Plugin(Text):
-    """A user's own code, as "module:function", or empty for none. It is imported only when a run needs it."""
+    """A user's own code, as a `FunctionName`, or empty for none. It is imported only when a run needs it."""
 
     def check(self, value: object) -> str:
         name = super().check(value)
-        if name and not re.fullmatch(r"(?!\d)\w+(\.(?!\d)\w+)*:(?!\d)\w+", name):
-            raise Unfit(f'{shown(value)} must have the form "module:function"')
-        return name
+        try:
+            return name and str(FunctionName.parse(name))
+        except ValueError as cause:
+            raise Unfit(f"{shown(value)} {cause}") from None
 
 
 class Order(Choice):

@@ -2,11 +2,14 @@
 
 import json
 from collections.abc import Mapping, Sequence
+from os import PathLike
 from pathlib import Path
 from typing import Any
 
+from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 from swapchain.scenario.load import load_scenario, with_overrides
+from swapchain.scenario.objects import file_of, is_frame, name_of
 
 Where = Scenario | str | Path | None
 Overrides = Mapping[str, Any] | Sequence[str]
@@ -18,9 +21,15 @@ def load(scenario: Where = None, overrides: Overrides = ()) -> Scenario:
     Args:
         scenario: A `Scenario`, a TOML file, a scenario's or a run's folder, or a packaged name. None is the demo.
         overrides: Keys to change, as `{"hardware.fade_ms": 30}` or `["hardware.fade_ms=30"]`.
+            A table may be a data frame, and a policy, routing rule or order may be a function.
     """
     if isinstance(scenario, Scenario):
         return with_overrides(scenario, as_texts(overrides))
+    if not (scenario is None or isinstance(scenario, str | PathLike)):
+        raise BadInput(
+            f"a scenario is a Scenario, a path or a packaged name, not a {type(scenario).__name__}; "
+            'a table goes among the overrides, as in {"load.trace": frame}'
+        )
     return load_scenario(scenario, as_texts(overrides))
 
 
@@ -32,10 +41,16 @@ def as_texts(overrides: Overrides) -> list[str]:
 
 def as_word(value: object) -> str:
     """A value as it would be typed after `--set KEY=`. Text is taken to be typed already."""
+    if is_frame(value):
+        return file_of(value)
+    if callable(value):
+        return name_of(value)
     return str(value) if isinstance(value, str | Path) else _toml(value)
 
 
 def _toml(value: object) -> str:
+    if is_frame(value) or callable(value):
+        return json.dumps(as_word(value), ensure_ascii=False)
     if isinstance(value, Mapping):
         return "{" + ", ".join(f"{key} = {_toml(each)}" for key, each in value.items()) + "}"
     if isinstance(value, list | tuple):

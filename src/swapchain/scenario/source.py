@@ -9,8 +9,10 @@ from pathlib import Path
 from typing import Any
 
 from swapchain.errors import BadInput
-from swapchain.scenario.rules import shown, suggest
-from swapchain.scenario.schema import LAYOUTS, flatten
+from swapchain.plugins.names import FunctionName
+from swapchain.scenario.cells import ROWS, with_cells
+from swapchain.scenario.rules import NodeName, shown, suggest
+from swapchain.scenario.schema import LAYOUTS, RULES, flatten
 from swapchain.scenario.tables import Table, read_table, read_text
 
 FILE_KEYS = {f"{layout.section}.{name}": name for name, layout in LAYOUTS.items()}
@@ -63,6 +65,9 @@ class Source:
         if one := re.fullmatch(r"fault(?:\.(\d{1,9})|\[(\d{1,9})\])\.(\w+)", key):
             self._override_fault(key, int(one[1] or one[2]), one[3], value)
             return
+        if is_of_a_part(key):
+            (self._override_parameter if key.startswith("protocol.") else self._override_cells)(key, value)
+            return
         for dotted, checked in flatten("--set", {key: value}).items():
             self.keys[dotted] = self._locate(dotted, checked) if dotted in FILE_KEYS and checked else checked
 
@@ -72,12 +77,33 @@ class Source:
             raise BadInput(f"--set: {key}: the scenario has {len(faults)} faults, numbered from 0")
         faults[number][inner] = value
 
+    def _override_cells(self, key: str, value: object) -> None:
+        name, names = ROWS[key.partition(".")[0]].table, NodeName(self.table("nodes").values("name"))
+        self.tables[name] = with_cells(self.table(name), names, key, value)
+        self.keys.pop(f"{LAYOUTS[name].section}.{name}", None)
+
+    def _override_parameter(self, key: str, value: object) -> None:
+        section, function, parameter = key.split(".", 2)
+        owner = f"{section}.{function}"
+        if ":" not in self.keys.get(owner, ""):
+            raise BadInput(
+                f'--set: {key}: only a function of your own has parameters; set {owner} to "module:function"'
+            )
+        name = FunctionName.parse(self.keys[owner])
+        name = name._replace(parameters={**name.parameters, parameter: value})
+        self.keys[owner] = RULES[owner].at(f"--set: {key}", str(name))
+
     def _locate(self, key: str, name: str) -> str:
         """A file named on the command line may be beside the scenario, or where the user stands."""
         found = {path.resolve() for path in (self.folder / name, Path(name)) if path.exists()}
         if len(found) > 1:
             raise BadInput(f"--set: {key}: could be {' or '.join(sorted(map(str, found)))}; give a full path")
         return str(found.pop()) if found else name
+
+
+def is_of_a_part(key: str) -> bool:
+    """Whether it names a cell of a table, or a parameter of a function."""
+    return re.match(rf"\s*({'|'.join(ROWS)}|protocol\.(policy|route|order))\.", key) is not None
 
 
 def _odd_character(text: str, error: str) -> str:

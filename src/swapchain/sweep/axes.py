@@ -27,7 +27,7 @@ def parse_axes(texts: Iterable[str]) -> dict[str, list[str]]:
 
 
 def _split(text: str) -> list[str]:
-    """At each comma that is not inside a TOML list, table or string."""
+    """At each comma that is not inside a TOML list, table or string, or a function's parameters."""
     words: list[str] = []
     for part in text.split(","):
         if words and _unfinished(words[-1]):
@@ -41,7 +41,7 @@ def _unfinished(word: str) -> bool:
     try:
         tomllib.loads(f"value = {word}")
     except tomllib.TOMLDecodeError:
-        return word.startswith(("[", "{", '"', "'"))
+        return word.startswith(("[", "{", '"', "'")) or (":" in word and word.count("(") > word.count(")"))
     return False
 
 

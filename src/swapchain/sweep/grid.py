@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.plugin import own_code
+from swapchain.scenario.objects import is_frame
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.scenario.settings import as_word
@@ -144,7 +145,7 @@ def make_grid(
 
 
 def _is_list(values: object) -> bool:
-    return isinstance(values, Iterable) and not isinstance(values, str)
+    return isinstance(values, Iterable) and not isinstance(values, str) and not is_frame(values)
 
 
 def _seeds(seeds: int | Iterable[Any]) -> Sequence[int]:

@@ -13,6 +13,7 @@ from swapchain.formats.scenario_model import Ask, Demand, Scenario
 from swapchain.scenario.rules import NodeName, Number, nearest, suggest
 from swapchain.scenario.schema import MAX_CLIENTS, MAX_MS, RULES
 from swapchain.scenario.settings import Where, as_word, load
+from swapchain.scenario.source import is_of_a_part
 
 SCENARIO: Final = "scenario"  # the key that chooses among several scenarios
 ENDS: Final = ("src", "dst")  # the keys that put all the load between two sites
@@ -83,6 +84,8 @@ class Sources:
         if self.shape == "chain":  # its own demand would change with its length
             own = {"src": "west", "dst": "east"} | own
         if own.keys() & ENDS:
+            if lost := [key for key in map(_key, changes) if key.startswith("demand.")]:
+                raise BadInput(f"{lost[0]}: has no effect, because src and dst replace the demand")
             return _between(scenario, own, any(_key(text) == _DEADLINE for text in changes))
         if _CLIENTS in own and not self.shape:
             raise BadInput("clients: goes with src and dst, or with a network to generate")
@@ -97,7 +100,7 @@ class Sources:
         from swapchain.networks import shapes
 
         for key in map(_key, changes):
-            if key in RULES or key.startswith("fault"):
+            if key in RULES or key.startswith("fault") or is_of_a_part(key):
                 continue
             owners = [shape for shape in shapes.SHAPES if key in shapes.options(shape)]
             if owners and not self.shape:

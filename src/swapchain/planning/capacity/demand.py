@@ -3,11 +3,13 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
+from swapchain.errors import BadInput
 from swapchain.formats.entries import GRADES, REASONS
 from swapchain.formats.scenario_model import Ask, micros
 from swapchain.planning.deadlines import within
 from swapchain.planning.network import Network
-from swapchain.planning.planner import Planner, PlanSet, need_of
+from swapchain.planning.planner import Need, Planner, PlanSet, need_of
+from swapchain.scenario.rules import suggest, tidy
 
 
 @dataclass(frozen=True)
@@ -21,13 +23,55 @@ class DemandClass:
 
     @property
     def verdict(self) -> str:
-        """The grade of its pairs, or the reason for its refusal."""
-        return GRADES[self.offer.grade()] if self.offer.serves() else REASONS[self.offer.reason]
+        return verdict_of(self.offer)
 
 
 def others_open(network: Network, clients: int, rate_per_s: float) -> int:
     """The requests that a new one finds open, if an arrival stays for a base timeout."""
     return max(clients - 1, 0) + int(rate_per_s * network.base_timeout / 1e6)
+
+
+@dataclass(frozen=True)
+class Between:
+    """The planner's answer for two sites, with as many pairs wanted and as much time as the load has between them."""
+
+    src: int
+    dst: int
+    pairs: int
+    allowed: int
+    offer: PlanSet
+
+
+def between(planner: Planner, a: str, b: str, need: Need) -> Between:
+    network, scenario = planner.network, planner.network.scenario
+    src, dst = _site(network, a), _site(network, b)
+    if src == dst:
+        raise BadInput(f"A and B are the same site, {network.names[src]}")
+    rows = [row for row in scenario.demand if {row.ask.src, row.ask.dst} == {src, dst}]
+    asks = [row.ask for row in rows] + [
+        r.ask for r in scenario.arrivals if {r.ask.src, r.ask.dst} == {src, dst}
+    ]
+    rate = sum(row.expected_arrivals(scenario.duration_ms) for row in rows) * 1000 / scenario.duration_ms
+    pairs = max((ask.pairs for ask in asks), default=scenario.load.pairs)
+    pairs += others_open(network, sum(row.clients for row in rows), rate)
+    allowed = micros(max((ask.deadline_ms for ask in asks), default=scenario.load.deadline_ms))
+    return Between(src, dst, pairs, allowed, within(network, planner.offer(src, dst, need, pairs), allowed))
+
+
+def _site(network: Network, name: str) -> int:
+    numbers = {known.casefold(): number for number, known in enumerate(network.names)}
+    number = numbers.get(tidy(name).casefold())
+    if number is None or not network.is_endpoint[number]:
+        sites = [network.names[site] for site in network.endpoints]
+        raise BadInput(
+            f"{name!r} is {'no site' if number is None else 'a relay, not a site'}{suggest(name, sites)}"
+        )
+    return number
+
+
+def verdict_of(offer: PlanSet) -> str:
+    """The grade of its pairs, or the reason for its refusal."""
+    return GRADES[offer.grade()] if offer.serves() else REASONS[offer.reason]
 
 
 def demand_classes(planner: Planner) -> list[DemandClass]:

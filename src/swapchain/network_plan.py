@@ -1,0 +1,120 @@
+"""What `swapchain plan` prints, as Python sees it."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import polars as pl
+from msgspec.structs import asdict
+
+from swapchain.errors import BadInput, RunFailed
+from swapchain.formats.scenario_model import Ask
+from swapchain.planning.capacity.ceiling import Ceiling, ceiling
+from swapchain.planning.capacity.demand import DemandClass, between, demand_classes, verdict_of
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Planner, PlanSet, need_of
+from swapchain.plugins.mistakes import describe_mistakes
+from swapchain.protocol.rehearsal.estimate import estimate
+from swapchain.scenario.settings import Overrides, Where, load
+
+
+@dataclass(frozen=True)
+class RoutePlan:
+    """For a refusal, `note` says why, and the fields after it are empty."""
+
+    verdict: str  # the grade of the pairs, or the reason for the refusal
+    note: str
+    route: list[str]
+    circuit: bool | None
+    fidelity: float | None
+    pairs_per_s: float | None
+
+
+class NetworkPlan:
+    """Each part is worked out when it is first read."""
+
+    def __init__(self, planner: Planner) -> None:
+        self._planner, self._network = planner, planner.network
+        self.scenario = planner.network.scenario
+
+    def between(self, a: str, b: str) -> RoutePlan:
+        """For a request as `[load]` describes it, if the two sites have the route to themselves."""
+        need = need_of(Ask(0, 0, **asdict(self.scenario.load)))
+        offer = between(self._planner, str(a), str(b), need).offer
+        found = estimate(self._network, offer) if offer.serves() else None
+        self._raise_mistakes()
+        return RoutePlan(
+            **self._route(offer),
+            fidelity=found.fidelity if found else None,
+            pairs_per_s=found.rate * 1e6 if found else None,
+        )
+
+    @cached_property
+    def demand(self) -> pl.DataFrame:
+        """A row for each kind of request in the load, with its verdict and its first route."""
+        names = self._network.names
+        rows = [
+            asdict(each.ask)
+            | {"src": names[each.ask.src], "dst": names[each.ask.dst], "clients": each.clients}
+            | {"trace_rows": each.arrivals, "rate_per_s": each.rate_per_s, **self._route(each.offer)}
+            | {"fidelity": each.offer.fidelity(self._network) if each.offer.serves() else None}
+            for each in self._asked
+        ]
+        types = {"route": pl.List(pl.String), "circuit": pl.Boolean(), "fidelity": pl.Float64()}
+        return pl.DataFrame(rows, schema_overrides=types, infer_schema_length=None)
+
+    @cached_property
+    def nodes(self) -> pl.DataFrame:
+        """Each node's use at the ceiling, and the requests a second that one more memory would add."""
+        nodes, found = self.scenario.nodes, self._ceiling
+        return pl.DataFrame(
+            {field: [getattr(node, field) for node in nodes] for field in ("name", "role", "memories")}
+            | {"memory_use": found.use if found else 0.0, "worth_per_s": abs(found.worth) if found else 0.0}
+        )
+
+    @property
+    def ceiling_per_s(self) -> float:
+        return self._ceiling.rate if self._ceiling else 0.0
+
+    @property
+    def served_share(self) -> float:
+        """At most this share of the demand can be served."""
+        return (
+            min(self._ceiling.served / sum(each.weight for each in self._asked), 1.0)
+            if self._ceiling
+            else 0.0
+        )
+
+    @cached_property
+    def _asked(self) -> list[DemandClass]:
+        if not (asked := demand_classes(self._planner)):
+            raise BadInput(
+                f"{self.scenario.name} has no load to plan for; name two sites, as in between(a, b)"
+            )
+        self._raise_mistakes()
+        return asked
+
+    @cached_property
+    def _ceiling(self) -> Ceiling | None:
+        routed = [each for each in self._asked if each.offer.serves()]
+        found = ceiling(self._planner, routed) if routed else None
+        self._raise_mistakes()
+        return found
+
+    def _route(self, offer: PlanSet) -> dict[str, Any]:
+        served = offer.serves()
+        return {
+            "verdict": verdict_of(offer),
+            "note": offer.note,
+            "route": [self._network.names[node] for node in offer.nodes()] if served else [],
+            "circuit": bool(offer.circuits) if served else None,
+        }
+
+    def _raise_mistakes(self) -> None:
+        if (mistakes := self._planner.mistakes).count:
+            raise RunFailed(describe_mistakes(mistakes.count, mistakes.first))
+
+
+def plan(scenario: Where = None, overrides: Overrides = ()) -> NetworkPlan:
+    """Plans a scenario without running it, as `swapchain plan` does. The arguments are those of `load`."""
+    return NetworkPlan(Planner(Network(load(scenario, overrides))))
