@@ -56,7 +56,9 @@ cause: about 75 pages of the saver's own tables, 70 of its code and 35 for namin
 
 **`messages_per_request`** was blamed on recoveries, and on the engines' stopping at different times. But an unbroken `run` differed too, and from one
 time to the next. A needless repeat is counted as it is read, and a node that is killed may or may not have read it. Senders now do the counting.
-What remains is a network that is still talking at the end, as around a node that stays dead: 61,687 against 61,663 in one case.
+We took the rest for a matter of nodes that stay dead, until the third run with random faults differed by 48 messages in 1.7 million: on a lossy channel a few
+follow the last answer. The engines cannot cheaply stop at one time, since each host knows only of its own nodes. So both note their counts at the same steps of
+the drain, and the figure is that of the first step at which all clients had their answers. Rounding it would still have differed in one run in 25.
 
 **A death shorter than a link's delay.** We had called this a limit of `run`, but `sim` had it too. A neighbour may be a link's delay ahead
 of a node. If that node dies unforeseen and is back sooner, the neighbour has already sent to the old incarnation what the new one should get.

@@ -1,8 +1,5 @@
 """The promises that only a story tests. Each function's docstring is its promise."""
 
-from math import isclose
-from typing import Any
-
 from witness.record import History
 from witness.verdict import Verdict
 
@@ -38,21 +35,13 @@ def takeover(history: History, verdict: Verdict) -> None:
             verdict.counts[f"other clients' waits {when} (p50 {p50:.2f} s, p99 {p99:.2f} s)"] += len(waits)
 
 
-def _alike(key: str, expected: Any, found: Any) -> bool:
-    if key == "messages_per_request" and expected and found:  # a few are sent while the engine stops
-        return isclose(expected, found, rel_tol=0.001)
-    return bool(expected == found)
-
-
 def same_as_sim(history: History, verdict: Verdict) -> None:
     """Whatever befalls its machines, every host of a `run` ends well, with `sim`'s figures and traces."""
     for sim in history.notes("sim"):
         for line in history.notes("run"):
             expected, result = sim.message["result"], line.message["result"]
             differing = {
-                key: (value, result.get(key))
-                for key, value in expected.items()
-                if not _alike(key, value, result.get(key))
+                key: (value, result.get(key)) for key, value in expected.items() if value != result.get(key)
             }
             verdict.counts["hosts"] += 1
             verdict.expect(not differing, "the run differs from sim", differing)

@@ -24,6 +24,7 @@ FAULTS = (
 )
 SCENARIO = ("demo", "--set", "duration_ms=3000", "--set", f"fault=[{', '.join(FAULTS)}]")
 FIGURES = ("submitted", "delivered", "pairs_delivered", "by_hops", "wait_ms", "faults_fired", "real_faults")
+FIGURES += ("messages_per_request",)
 
 
 @pytest.fixture(scope="module")

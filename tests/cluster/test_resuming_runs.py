@@ -28,7 +28,7 @@ def assert_same(rig, path, other):
     summary, expected = rig.summary(path), rig.summary(other)
     assert_clean(summary)
     assert summary["rates_trusted"] and not summary["node_crashes"] and not summary["interrupted"]
-    for key in ("delivered", "wait_ms", "faults_fired", "refusal_notes"):
+    for key in ("delivered", "wait_ms", "faults_fired", "refusal_notes", "messages_per_request"):
         assert summary[key] == expected[key]
     assert not (path / "checkpoints").exists()
 
@@ -52,8 +52,6 @@ def test_every_process_killed_at_random_moments(rig):
     rig.release()
     assert "Going on from the checkpoint" in rig.do("run", "--resume", rig.out, *OFTEN)
     assert_same(rig, rig.out, rig.path / "unbroken")
-    messages = [RunFolder(path).facts().messages for path in (rig.out, rig.path / "unbroken")]
-    assert messages[0] == messages[1]
     assert "only audited" in rig.do("run", "--resume", rig.out)
 
 
@@ -67,8 +65,7 @@ def test_a_node_that_is_back_within_a_links_delay_gives_sims_traces_and_messages
     for engine in ("sim", "run"):
         rig.do(engine, "demo", *(f"--set={setting}" for setting in settings), "--out", engine)
     assert_same(rig, rig.path / "run", rig.path / "sim")
-    ours, theirs = RunFolder(rig.path / "run"), RunFolder(rig.path / "sim")
-    assert len(ours.faults()) == 16 and ours.facts().messages == theirs.facts().messages
+    assert len(RunFolder(rig.path / "run").faults()) == 16
 
 
 def test_sigterm_to_all_processes_logs_no_crash_and_can_be_resumed(rig):

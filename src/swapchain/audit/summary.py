@@ -20,7 +20,7 @@ from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
 from swapchain.errors import RunFailed
 from swapchain.files.durable import sync
-from swapchain.formats.folder import EngineFacts, RunFolder, Setback
+from swapchain.formats.folder import DrainCounts, EngineFacts, RunFolder, Setback
 from swapchain.formats.scenario_model import micros
 from swapchain.plugins.mistakes import describe_mistakes
 
@@ -165,6 +165,8 @@ def summarise(
     pair_rate = sum(share.pairs for share in by_kind.values()) / seconds
     wait_ms, wait_at_least, expired_share = _wait_figures(waits)
     served = _served(context, trace_states, totals, window)
+    drain = DrainCounts.of_all([facts.drain]).messages
+    messages = drain[0][1] if drain else facts.messages
     late_share = facts.late_messages / max(facts.messages, 1)
     findings = Findings()
     findings.merge(totals.findings)
@@ -203,7 +205,7 @@ def summarise(
         by_kind=by_kind,
         starved_clients=int(np.count_nonzero(served == 0)),
         slowest_client_per_sim_s=_percentile(served, 1) / seconds if len(served) else None,
-        messages_per_request=facts.messages / counts["delivered"]
+        messages_per_request=messages / counts["delivered"]
         if counts["delivered"] and context.facts
         else None,
         late_share=late_share,

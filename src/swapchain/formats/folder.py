@@ -47,13 +47,29 @@ class Setback(Struct):
     redone: float
 
 
+class DrainCounts(Struct):
+    """The engines stop at different times, perhaps amid some last messages. These let both count to the same one."""
+
+    answered: int | None = None  # when the built-in clients had their answers, and no fault was still to end
+    messages: list[tuple[int, int]] = []  # times, and how many had been sent by then
+
+    @classmethod
+    def of_all(cls, parts: list["DrainCounts"]) -> "DrainCounts":
+        """With only the count at the time when all were answered, if there is one."""
+        times = [part.answered for part in parts if part.answered is not None]
+        if len(times) < len(parts):
+            return cls()
+        counts = (max(count for time, count in part.messages if time <= max(times)) for part in parts)
+        return cls(max(times), [(max(times), sum(counts))])
+
+
 class EngineFacts(Struct):
     """`engine.json`: what only the engine can know. Written when the nodes have stopped."""
 
     processes: int
     speed: float
     end: int  # microseconds
-    messages: int = 0  # message-hops handled
+    messages: int = 0  # message-hops sent
     late_messages: int = 0
     wall_s: float = 0.0
     startup_wall_s: float = 0.0
@@ -69,6 +85,7 @@ class EngineFacts(Struct):
     machines: int = 1
     recoveries: int = 0  # times that the run went back to a checkpoint
     setbacks: list[Setback] = []
+    drain: DrainCounts = msgspec.field(default_factory=DrainCounts)
     disk_full: bool = False  # when the nodes were stopped
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
 

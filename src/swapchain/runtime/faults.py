@@ -6,7 +6,7 @@ from heapq import heappop, heappush
 
 import rustworkx
 
-from swapchain.formats.folder import FaultEvent
+from swapchain.formats.folder import DrainCounts, FaultEvent
 from swapchain.formats.scenario_model import Fault, Scenario, micros
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER
@@ -66,6 +66,7 @@ class FaultSchedule:
 
     def __init__(self, faults: Sequence[Fault]) -> None:
         self._heap = sorted((micros(f.at_ms), number, False, f.nodes) for number, f in enumerate(faults))
+        self.last_undo = -1  # its time, whether or not that has come
 
     def next_time(self) -> int:
         return self._heap[0][0] if self._heap else NEVER
@@ -76,6 +77,7 @@ class FaultSchedule:
 
     def add(self, time: int, number: int, undo: bool, nodes: tuple[int, ...]) -> None:
         heappush(self._heap, (time, number, undo, nodes))
+        self.last_undo = max(self.last_undo, time if undo else -1)
 
     def fired(self, time: int, number: int, fault: Fault, nodes: tuple[int, ...]) -> None:
         if fault.for_ms is not None:
@@ -83,6 +85,7 @@ class FaultSchedule:
 
     def forget(self, numbers: set[int]) -> None:
         self._heap = sorted(entry for entry in self._heap if entry[1] not in numbers)
+        self.last_undo = max([time for time, _, undo, _ in self._heap if undo], default=-1)
 
     def healing(self) -> bool:
         return any(undo for _, _, undo, _ in self._heap)
@@ -93,7 +96,18 @@ class Drain:
 
     def __init__(self, network: Network, last_change: int) -> None:
         self._allowance = drain_allowance(network)
-        self._last_change = last_change
+        self._last_change = self._noted = last_change
+        self._step = network.base_timeout
+        self.counts = DrainCounts()
+
+    def note(self, now: int, messages: int, answered: bool) -> None:
+        """At each later multiple of the base timeout from its start, but for those that nothing came before."""
+        if now > self._noted:
+            time, self._noted, counts = min(now, self._noted + self._step), now, self.counts
+            if not counts.messages or counts.messages[-1][1] != messages:
+                counts.messages.append((time, messages))
+            if answered and counts.answered is None:
+                counts.answered = time
 
     def over(self, now: int, healing: bool, settled: bool) -> bool:
         if healing:

@@ -172,9 +172,13 @@ class Simulation:
         drain = self._draining = self._draining or Drain(self._network, self._now)
         while True:
             settled = all(runtime.settled() for runtime in self._scheduler.runtimes if runtime is not None)
-            healing = self._schedule.healing()
+            healing, runtimes = self._schedule.healing(), enumerate(self._scheduler.runtimes)
+            alive = {node: runtime for node, runtime in runtimes if runtime is not None}
+            sites = [r.site for node, r in alive.items() if r.site and not self._scheduler.paused[node]]
+            messages = self._facts.messages + sum(runtime.messages for runtime in alive.values())
+            drain.note(self._now, messages, not healing and all(site.settled() for site in sites))
             if drain.over(self._now, healing, settled):
-                self._draining = None
+                self._draining, self._facts.drain = None, drain.counts
                 return
             self._run_until(
                 self._step(self._network.base_timeout, NEVER if healing else drain.deadline()), progress

@@ -45,7 +45,7 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import RpcConnection, ask
 from swapchain.cluster.run_dir import scratch_of
 from swapchain.errors import RunFailed
-from swapchain.formats.folder import EngineFacts
+from swapchain.formats.folder import DrainCounts, EngineFacts
 
 Result = tuple[list[TraceState], PartialResult]
 
@@ -138,6 +138,7 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
         node_errors=[error for part in parts for error in part.node_errors],
         end=max(part.end for part in parts),
         messages=sum(part.messages for part in parts),
+        drain=DrainCounts.of_all([part.drain for part in parts]),
         late_messages=sum(part.late_messages for part in parts),
         cpu_s=sum(part.cpu_s for part in parts),
         peak_memory_mb=sum(part.peak_memory_mb for part in parts),

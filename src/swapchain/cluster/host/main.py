@@ -385,6 +385,8 @@ class Host:
         generation = self._config.generation
         facts.recoveries = generation.recoveries if generation else self._checkpointer.files.resumes()
         facts.load_stopped = self._controller.load_stopped
+        if (drain := self._controller.drain) and not self._config.options.stay_up:
+            facts.drain = drain.counts
         facts.messages, facts.late_messages = (
             processes.total(counter_layout.MESSAGES),
             processes.total(counter_layout.LATE),

@@ -52,7 +52,7 @@ class RunController:
         self._bridge = bridge
         self._majority = majority
         self._grants = grants
-        self._drain: Drain | None = None
+        self.drain: Drain | None = None
         # When to start the drain and, after that, when to look next whether it is over.
         self._next_check = NEVER if self._options.stay_up else asking_ends(network.scenario)
         self._ranks_present: set[int] = set()
@@ -104,7 +104,7 @@ class RunController:
             self._skipped_to = self._bridge.skip_to()
             self._injector.skip_to(self._skipped_to)
         self._injector.real.note_outages(self._bridge.take_outages())
-        if self._drain is not None:
+        if self.drain is not None:
             self._injector.real.end_long_stops()
         self._count_deliveries()
         if self._context.mirrored:
@@ -139,23 +139,27 @@ class RunController:
             own.usual_speed = max(state.usual_speed for state in self._membership.present().values())
         if self._behind():
             return None
-        if self._bridge.silent() or (real.healing() if self._drain is not None else real.in_force()):
+        if self._bridge.silent() or (real.healing() if self.drain is not None else real.in_force()):
             return self._options.speed or own.usual_speed or _GUESSED_SPEED
         if speed := self._time.steady_speed():
             own.usual_speed = min(speed, self._options.fastest)
-        if self._drain is not None:  # which goes as fast as it can, whatever the user's speed
+        if self.drain is not None:  # which goes as fast as it can, whatever the user's speed
             return None
         return self._options.speed or (self._options.fastest if self._options.stay_up else None)
 
     def _check_drain(self) -> None:
         """No node here is at work, so what they say of themselves is true of one and the same time."""
         own, now, base_timeout = self._membership.state, self._time.reached(), self._network.base_timeout
-        widened = self._processes.ask_all_if_due()
-        if self._drain is None:
-            own.phase, self._drain = "draining", Drain(self._network, now)
+        faulty = self._injector.schedule.last_undo >= now
+        widened = not faulty and self._processes.ask_all_if_due()
+        if self.drain is None:
+            own.phase, self.drain = "draining", Drain(self._network, now)
             self._processes.drain(stop_asking=own.closing)
         elif not widened:
-            own.settled_since = NEVER if self._processes.unsettled() else min(own.settled_since, now)
+            own.settled_since = (
+                NEVER if faulty or self._processes.unsettled() else min(own.settled_since, now)
+            )
+        self.drain.note(now, self._processes.total(counter_layout.MESSAGES), widened)
         own.reported, own.healing = now, self._injector.healing()
         present = self._present()
         arrived, self._ranks_present = present.keys() - self._ranks_present, set(present)
@@ -165,12 +169,13 @@ class RunController:
         # A message that was on its way when all were settled has arrived by now, and unsettled nobody.
         settled = min(s.reported for s in states) > max(s.settled_since for s in states)
         settled = settled and len(present) == len(self._context.ranks)
-        own.done = self._drain.over(now, unready, settled)
+        own.done = self.drain.over(now, unready, settled)
         # Machines that share no link are at different times, so each uses up its own allowance.
         self.over = own.done and (settled or all(s.done for s in states))
         upcoming = min(self._context.bounds.earliest(), self._injector.schedule.next_time())
         idle = (own.settled_since == NEVER and not widened) or own.healing
-        self._next_check = max(now + base_timeout, min(upcoming, self._drain.deadline()) if idle else 0)
+        steps = (min(upcoming, self.drain.deadline()) - now) // base_timeout if idle else 1
+        self._next_check = now + max(steps, 1) * base_timeout
 
     def _count_deliveries(self) -> None:
         deliveries, wall = self._deliveries, monotonic()
