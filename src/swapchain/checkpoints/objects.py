@@ -91,12 +91,12 @@ def fields_of(name: str, owner: object) -> dict[str, object]:
 
 
 def constants() -> dict[str, object]:
-    """For `names`: the modules' own objects, which may be compared by identity."""
+    """For `names`: the modules' own objects, which may be compared by identity, and the built-in policies."""
     return {
         f"{module.__name__}:{name}": value
         for module in _modules()
         for name, value in vars(module).items()
-        if not name.startswith("__") and not isinstance(value, _VALUES) and not callable(value)
+        if not name.startswith("__") and not isinstance(value, _VALUES) and (name == "policy" or not callable(value))
         and type(value).__module__ != "typing"
     }  # fmt: skip
 
