@@ -23,7 +23,8 @@ terms, also after restarts and wipes. After a crash the client resumes from its 
 | 6% | Late ledger updates, as below, with no loss and no link repair. |
 | 12% | Leases are long, and a site is cut off, in one direction or both, just as its pairs are being committed. |
 | 8% | Leases are long, and a site restarts at once while its peers hold its pairs. One of them may not answer. |
-| 52% | Up to 20 [faults](../docs/scenarios.md#faults) of any kind, of which some wait for [a bad moment](../docs/faults.md#crashing-at-a-bad-moment) or strike just as the last one ends. Disks may be full for a while. |
+| 4% | The nodes of a long route restart at once, while bookings are on their way to them. |
+| 48% | Up to 20 [faults](../docs/scenarios.md#faults) of any kind, of which some wait for [a bad moment](../docs/faults.md#crashing-at-a-bad-moment) or strike just as the last one ends. Disks may be full for a while. |
 
 The last kind may also have these sequences, which chance alone would hardly ever make.
 
@@ -65,7 +66,7 @@ about that ledger again. Only then are its keys, events and verdicts not judged.
 
 ## How often a planted bug is found
 
-A bug that one case in 400 finds is lost by the next change to the draws, and its test takes minutes. Five were like that. Each needed a
+A bug that one case in 400 finds is lost by the next change to the draws, and its test takes minutes. Six were like that. Each needed a
 moment that no kind of case aimed at, or missed it for a plain reason.
 
 | Planted bug | Why it was rare | Found now, by the kind that aims at it |
@@ -75,8 +76,9 @@ moment that no kind of case aimed at, or missed it for a plain reason.
 | An update to an earlier incarnation is taken in | The ledger must grow between the two deaths, and link repair must not resend the held update. | 12 of 20 |
 | A lease on the herald outlives its round | A cancel must fall between two rounds of one link. | 17 of 30 |
 | A relay forwards only some results | With time to spare, a query repairs it. None of 50 cases with no fault found it. | 21 of 30 |
+| A restarted node answers old chains | The booking must be on an earlier link than the node's own as it dies. | 11 of 25 |
 
-That is 2.7 to 4.2% of all cases for each, so 400 miss one less than once in 50,000 times. The slowest of these tests took 300 s before, and takes under a
+That is 1.8 to 4.2% of all cases for each, so 400 miss the rarest less than once in a thousand times, even if no other kind finds it. The slowest of these tests took 300 s before, and takes under a
 minute. Trying the known seed first would have been quicker still, but is a hint, and would have left the explorer as blind as it was.
 
 ## Shrinking and replaying

@@ -382,6 +382,9 @@ def test_hosts_that_drop_their_traces_find_what_sim_does(rig, fleet, scheduler):
 def test_dropped_traces_and_a_lost_machine_make_no_false_violation(rig, fleet, comes_back, scheduler):
     options, old = ("--up", "--speed", "auto", "--wait", "240", "--drop-traces", *FOREVER), rig.path / "old"
     options += ("--set", "load.deadline_ms=200", "--set", f"protocol.scheduler={scheduler}")
+    rig.run_first(
+        "import swapchain.audit.schedule as schedule; schedule._REST = 0"
+    )  # however slow a round is
     for rank in range(3):
         fleet.start(rank, *options)
     until(lambda: rounds(fleet.folder(1)), "a round is done")

@@ -82,6 +82,13 @@ def test_a_large_run_that_is_read_in_stretches_gives_the_same_costs(monkeypatch,
     assert swapchain.Run(run.path).faults.equals(run.faults)
 
 
+def test_a_fault_that_several_hosts_have_logged_is_listed_once(rough, copy):
+    run = swapchain.Run(copy)
+    for host in (1, 2):
+        run.folder.log_faults(rough.folder.faults(), host)
+    assert run.faults.equals(rough.faults)
+
+
 def test_a_report_says_when_rows_are_missing(dropped, monkeypatch):
     monkeypatch.setattr(results, "last_round", saved.last_round, raising=False)
     shutil.rmtree(dropped.path / "results")

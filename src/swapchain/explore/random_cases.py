@@ -16,6 +16,7 @@ from swapchain.explore.early_cancels import draw_early_cancels, with_many_rounds
 from swapchain.explore.held_pairs import draw_held_pairs
 from swapchain.explore.late_updates import draw_late_updates, with_late_messages
 from swapchain.explore.lost_commits import draw_lost_commits, with_long_leases
+from swapchain.explore.quick_restarts import draw_quick_restarts, with_timetables
 from swapchain.explore.random_circuits import may_give_no_pair, with_circuits
 from swapchain.explore.random_clients import draw_steps, submit
 from swapchain.explore.random_faults import FaultMix
@@ -52,10 +53,12 @@ _AIMED: Final = {
     "late updates": _Aim(draw_small_network, with_late_messages, draw_late_updates),
     "early cancels": _Aim(draw_small_network, with_many_rounds, draw_early_cancels),
     "tight circuits": _Aim(draw_long_network, with_tight_circuits, draw_far_requests),
+    "quick restarts": _Aim(draw_long_network, with_timetables, draw_quick_restarts),
 }
 # With their shares of the cases.
 _KINDS: Final = {
-    "mixed faults": 0.52,
+    "mixed faults": 0.48,
+    "quick restarts": 0.04,
     "no fault": 0.1,
     "held pairs": 0.08,
     "lost commits": 0.12,

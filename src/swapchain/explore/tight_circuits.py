@@ -16,20 +16,20 @@ from swapchain.planning.network import Network
 from swapchain.planning.routes.router import Router
 
 
-def _longest_route(scenario: Scenario) -> tuple[int, ...]:
+def longest_route(scenario: Scenario) -> tuple[int, ...]:
     router = Router(network := Network(scenario))
     return max((router.fastest(a, b) for a, b in permutations(network.endpoints, 2)), key=len)
 
 
 def draw_long_network(rng: Random) -> Scenario:
-    while len(_longest_route(scenario := draw_network(rng))) < 5:
+    while len(longest_route(scenario := draw_network(rng))) < 5:
         pass
     return scenario
 
 
 def with_tight_circuits(rng: Random, scenario: Scenario) -> Scenario:
     scenario = replace(scenario, channel=replace(scenario.channel, loss=0.0, jitter_ms=0.0))
-    crossing = sum(max(span.out, span.back) for span in Network(scenario).along(_longest_route(scenario)))
+    crossing = sum(max(span.out, span.back) for span in Network(scenario).along(longest_route(scenario)))
     fade = round_ms(max(crossing / 1000, 4 * scenario.hardware.attempt_ms, 0.1) * rng.uniform(1.5, 3))
     hardware = replace(scenario.hardware, fade_ms=fade, fade_spread_ms=0, clock_error_ms=round(fade / 500, 3))
     return replace(
@@ -41,7 +41,7 @@ def with_tight_circuits(rng: Random, scenario: Scenario) -> Scenario:
 
 def draw_far_requests(rng: Random, scenario: Scenario) -> tuple[tuple[Fault, ...], list[ClientStep]]:
     """One in each direction of the longest route. The second's deadline passes while its pairs are under way."""
-    route, unit, steps = _longest_route(scenario), time_scale(scenario), list[ClientStep]()
+    route, unit, steps = longest_route(scenario), time_scale(scenario), list[ClientStep]()
     for src, dst, deadline in ((route[0], route[-1], 20), (route[-1], route[0], rng.uniform(1, 4))):
         hold = round_ms(scenario.hardware.fade_ms / 100)
         ask = Ask(src, dst, "keep", 60, round_ms(deadline * unit), hold, min_fidelity=0)

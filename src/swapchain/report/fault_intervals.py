@@ -56,8 +56,8 @@ def fault_intervals(events: Sequence[FaultEvent]) -> list[FaultInterval]:
     holding: dict[tuple[object, ...], FaultInterval] = {}
     for event in events:
         key = event.fault, event.nodes, event.links
-        if not event.undone:
+        if not event.undone and key not in holding:  # every host logs a fault on links
             found.append(holding.setdefault(key, FaultInterval(event)))
-        elif key in holding:
+        elif event.undone and key in holding:
             holding.pop(key).stop_ms = event.time / 1000
     return found
