@@ -115,7 +115,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [judging-ends-that-differ](judging-ends-that-differ.md): When the auditor may blame the protocol.
 - [auditing-circuits](auditing-circuits.md): Auditing many pairs under one identity.
 - [audit-speed](audit-speed.md): Halving the audit's CPU time. *Partly replaced by [streaming-audit](streaming-audit.md).*
-- [streaming-audit](streaming-audit.md): Checks on columns, and rounds that keep only what is open.
+- [streaming-audit](streaming-audit.md): Checks on columns, and rounds that keep only what is open. *Partly replaced by the next.*
+- [outside-ledgers-in-rounds](outside-ledgers-in-rounds.md): Letting outside clients' requests go, and checking what is told again.
 
 ## Other checks
 
@@ -152,6 +153,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [report-page](report-page.md): The report, and drawing one pair. *Partly replaced by [results-as-columns](results-as-columns.md).*
 - [report-answers](report-answers.md): Who suffered, what a fault cost, and why a pair was void.
 - [results-as-columns](results-as-columns.md): Results as Parquet files, and a report that streams them.
+- [what-a-fault-hit](what-a-fault-hit.md): A fault's cost without the traces.
 - [figures-that-misled](figures-that-misled.md): True numbers that a reader would take for others.
 - [sweeps](sweeps.md): Grids of runs that can be resumed.
 - [rate-against-distance](rate-against-distance.md): The field's standard figure in one command.
