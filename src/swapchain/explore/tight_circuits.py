@@ -32,9 +32,10 @@ def with_tight_circuits(rng: Random, scenario: Scenario) -> Scenario:
     crossing = sum(max(span.out, span.back) for span in Network(scenario).along(longest_route(scenario)))
     fade = round_ms(max(crossing / 1000, 4 * scenario.hardware.attempt_ms, 0.1) * rng.uniform(1.5, 3))
     hardware = replace(scenario.hardware, fade_ms=fade, fade_spread_ms=0, clock_error_ms=round(fade / 500, 3))
+    disk = min(hardware.disk_ms, round_ms(fade / 10))  # or the case would last for millions of tries
     return replace(
         scenario,
-        hardware=replace(hardware, swap_success=max(hardware.swap_success, 0.7)),
+        hardware=replace(hardware, swap_success=max(hardware.swap_success, 0.7), disk_ms=disk),
         protocol=replace(scenario.protocol, scheduler="greedy", commit="leased", policy="", cutoff_ms=None),
     )
 
