@@ -86,3 +86,21 @@ All of these had four hosts on four cores of a busy machine, compiled, and are o
 **`continental` missed the ten seconds there.** Four were silence and two the hosts' own restart. Up to eight went on restoring and on starting 920 processes
 on those four cores, and four on reconciling. We had forgotten that reconciling takes simulated time, up to 0.6 s, which the default speed
 stretches tenfold. So hosts now run unpaced for twelve base timeouts after a takeover. A lease still lasts its wall time meanwhile.
+
+## The outside check
+
+`lost-machine` times the takeover with clients that share no code with ours, under more load than the network can carry.
+
+| Seed | Moved sites serve after | Other clients' p99, in the 10 s before and the 20 s after |
+|---|---|---|
+| 1, before the hosts ran unpaced | 5.8 s | 4.7 and 6.6 s |
+| 2 and 3 at once, on three cores of an overloaded machine | **11.7** and 8.9 s | 2.7 and 8.8 s; 46.9 and 13.9 s |
+| 2 alone, on four cores | 6.4 s | 0.9 and 2.4 s |
+
+In the run that missed, the decision came on time, and five seconds went by before the first site listened again. We put that down to the
+cores, since the same seed alone was 5.3 s quicker; we did not profile it. Every other check held in all four.
+
+With takeovers on, the four stories of machine faults held, and so did five runs with 19 random episodes on three to five hosts. Takeovers happened in
+each of the five. Once nodes have moved, those stories no longer bring a machine back to its own nodes, so the tests keep running them with none.
+
+What each write's wait for the mirror costs at `--speed auto` was not measured.
