@@ -70,6 +70,15 @@ A plain circuit swaps a half at once, and hears if the other side never had it. 
 At 3% loss without link repair and with `fade_ms = 4000`, the longest wait was 2,797, 605 and 2,826 ms in three seeds. A cut-off at 1.5 times the rehearsal's oldest segment
 made that 544, 383 and 538. Without loss, it and the margins cost 2% of the rate in one of nine runs, and nothing in seven; in the ninth the scheme had changed.
 
+That cut-off was itself the next fault. It was taken from the age of the *kept* halves, and on one short link the kept half is always new: it is the spent one that waits.
+So it came to a few microseconds, and eight of 11,200 explored cases discarded every half. Drawn lines had not shown it, because their delays were not tiny beside their ticks and
+clock errors. It now counts every segment's age, two periods and four clock errors. The same search found two more ways to accept a request in vain:
+
+- A calendar limits a circuit to 16,384 slots, which was less than the wait for a first pair. Such a scheme no longer counts as working.
+- An end gives up a half that is too old to lease, although it could still be spent. The rehearsal now does the same.
+
+The lesson is that a rehearsal of whole segments must copy each limit that the nodes apply, and nothing falls back to chains if it is wrong.
+
 ## The auditor
 
 It replays each pair's tree in plain Python, with the chances of the sixteen pairs of errors where the protocol has eigenvalues. A spent half's row names the half that it
