@@ -65,7 +65,7 @@ def test_data_frames_are_tables():
 
 
 def test_plan_gives_routes_refusals_and_the_ceiling():
-    plan = swapchain.plan("line8", {"node.r4.memories": 4})
+    plan = swapchain.plan("line8", {"node.r4.memories": 2})
     route = plan.between("west", "east")
     assert (route.route[0], len(route.route)) == ("west", 9) and route.pairs_per_s > 0
     assert plan.demand["clients"].sum() == 64 and plan.served_share == pytest.approx(1)
