@@ -17,6 +17,7 @@ _MODULES = {
     "write_scenario": "scenario.write",
     "from_networkx": "networks.graphs",
     "plan": "network_plan",
+    "buy": "purchase.result",
     "simulate": "api",
     "run_cluster": "api",
     "run_sweep": "api",

@@ -14,7 +14,7 @@ from typing import Annotated
 import typer
 
 from swapchain import __version__
-from swapchain.cli import check, explore, live, networks, plan, report, run, sim, sweep
+from swapchain.cli import buy, check, explore, live, networks, plan, report, run, sim, sweep
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.errors import BadInput
 from swapchain.failures import explain
@@ -61,6 +61,7 @@ app.command("explore")(explore.explore)
 app.command("report")(report.report)
 app.command("explain")(report.explain)
 app.command("plan")(plan.plan)
+app.command("buy")(buy.buy)
 app.command("sweep")(sweep.sweep)
 app.add_typer(networks.generate, name="generate")
 app.command("import")(networks.import_network)

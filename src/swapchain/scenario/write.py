@@ -28,8 +28,7 @@ def write_scenario(scenario: Scenario, folder: str | Path) -> Path:
     """Writes a scenario into a new or empty folder, and returns the path of its TOML file."""
     folder, source = Path(folder), to_source(scenario)
     resolve(source)  # a scenario built in code has not been checked yet
-    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
-        raise BadInput(f"{folder}: is not an empty folder, and is never overwritten; choose another")
+    check_is_new(folder)
     folder.mkdir(parents=True, exist_ok=True)
     document = _document(scenario)
     if scenario.name == folder.absolute().name:
@@ -42,6 +41,11 @@ def write_scenario(scenario: Scenario, folder: str | Path) -> Path:
                 csv.writer(file, lineterminator="\n").writerows([list(table.columns), *rows])
     (folder / "scenario.toml").write_bytes(msgspec.toml.encode(document))
     return folder / "scenario.toml"
+
+
+def check_is_new(folder: Path) -> None:
+    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        raise BadInput(f"{folder}: is not an empty folder, and is never overwritten; choose another")
 
 
 def _document(scenario: Scenario) -> dict[str, Any]:
