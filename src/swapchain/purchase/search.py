@@ -1,6 +1,6 @@
 """Chooses the purchases to try. journal/what-to-buy.md has the options that were compared.
 
-Each run shows how many halves every node held. Memories go to the nodes that would be fullest at that use, and the
+Each run shows how many halves every node held. Memories go to the nodes with the least to spare at that use, and the
 search narrows their number. Then it takes back what single nodes can spare, for as long as its effort lasts.
 """
 
@@ -18,7 +18,8 @@ from swapchain.scenario.schema import MEMORIES
 MOST: Final = int(MEMORIES.high)
 _RECORDS: Final = 20_000_000  # for an effort of 1
 _RUNS: Final = 150
-_CLOSE: Final = 0.05  # of the purchase; a narrower bracket is within the noise of a run
+_CLOSE: Final = 0.1  # of the purchase; a narrower bracket is within the noise of a run
+_BOOKED: Final = 2  # about so much memory time is booked, for each unit in which a half is held
 _RAISE: Final = 0.1  # of the purchase, after a first check that fails
 
 
@@ -37,6 +38,7 @@ class Search:
     def __init__(self, trials: Trials, effort: float) -> None:
         self._trials, self._effort = trials, effort
         self._most: Memories = np.full_like(trials.owned, MOST)
+        self._relays = np.array([not node.endpoint for node in trials.scenario.nodes])
 
     def run(self) -> Found:
         trials = self._trials
@@ -46,6 +48,7 @@ class Search:
             if before.met:
                 return Found(before, before, False)
         ample = self._reachable(trials.check(self._most) if before.is_check else trials.attempt(self._most))
+        trials.leave_margin(ample.wait_ms)
         best, exhausted = self._trim(self._narrow(before, ample))
         return Found(before, self._confirm(best, ample), exhausted)
 
@@ -66,22 +69,23 @@ class Search:
         )
 
     def _narrow(self, missed: Trial, ample: Trial) -> Trial:
-        """Doubles the purchase until it meets the goal, and then closes in from both sides."""
+        """Multiplies the purchase until it meets the goal, and then closes in from both sides."""
         owned, best = self._trials.owned, ample
-        full = max(float((missed.held / owned).max()), float((ample.held / MOST).max()), 1e-9)
+        full = max(float((missed.held / owned).max()), 0.5 / _BOOKED)
         count, held = max(ceil(np.maximum(ample.held / full - owned, 0).sum()), 1), ample.held
         while best is ample or not (
             self._spent() or best.added - missed.added <= max(_CLOSE * best.added, 1)
         ):
-            trial = self._trials.attempt(allot(owned, held, count))
+            trial = self._trials.attempt(allot(owned, self._relays, held, count))
             if trial.met:
                 best, held = trial, trial.held
             elif trial.added < count:  # every node that is used has all that it can
-                return ample
+                return best
             else:
                 missed = trial
             if best is ample:  # a node that no route can use yet must get its share too
-                count, held = 2 * count, (trial.held + ample.held) / 2
+                far = trial.wait_ms > 2 * self._trials.aim_ms
+                count, held = (4 if far else 2) * count, (trial.held + ample.held) / 2
             else:
                 count = self._between(missed, best)
         return best
@@ -89,8 +93,8 @@ class Search:
     def _between(self, missed: Trial, met: Trial) -> int:
         """Where the goal would lie if the wait fell exponentially, but not close to either end."""
         share = 0.5
-        if missed.wait_ms < inf and met.wait_ms > 0:
-            share = log(missed.wait_ms / self._trials.goal.wait_ms) / log(missed.wait_ms / met.wait_ms)
+        if 0 < met.wait_ms < missed.wait_ms < inf:
+            share = log(missed.wait_ms / self._trials.aim_ms) / log(missed.wait_ms / met.wait_ms)
         count = round(missed.added + min(max(share, 0.25), 0.75) * (met.added - missed.added))
         return min(max(count, missed.added + 1), met.added - 1)
 
@@ -119,17 +123,20 @@ class Search:
             failures += 1
             if failures == 3:
                 ample = self._reachable(ample if ample.is_check else trials.check(self._most))
-            more = allot(check.memories, (check.held + ample.held) / 2, step)
+            more = allot(check.memories, self._relays, (check.held + ample.held) / 2, step)
             if (more == check.memories).all():
                 return self._reachable(trials.check(self._most))
             check, step = trials.check(more), 2 * step
         return check
 
 
-def allot(owned: Memories, held: NDArray[np.float64], count: int) -> Memories:
-    """Adds so many memories, each to the node that is then fullest. One that held nothing gets none."""
-    nodes = np.flatnonzero(held > 0)
-    sizes = np.arange(1, MOST)
-    fullness = np.where(sizes >= owned[nodes, None], held[nodes, None] / sizes, 0).ravel()
-    chosen = np.argsort(-fullness, kind="stable")[: min(count, np.count_nonzero(fullness))]
+def allot(owned: Memories, relays: NDArray[np.bool_], held: NDArray[np.float64], count: int) -> Memories:
+    """Adds so many memories, each to the node that then has the least to spare. One that held nothing gets none.
+
+    As in Erlang's square-root rule, what is spare counts in deviations of the load. A relay's memories work in pairs.
+    """
+    nodes, sizes = np.flatnonzero(held > 0), np.arange(1, MOST)
+    load, usable = _BOOKED * held[nodes, None], np.where(relays[nodes, None], sizes // 2 * 2, sizes)
+    spare = np.where(sizes >= owned[nodes, None], (usable - load) / np.sqrt(load), inf).ravel()
+    chosen = np.argsort(spare, kind="stable")[: min(count, np.count_nonzero(spare < inf))]
     return owned + np.bincount(nodes[chosen // len(sizes)], minlength=len(owned))

@@ -23,6 +23,7 @@ Memories = NDArray[np.int64]  # for each node
 _LATE_REQUESTS: Final = 100  # a trial is long enough for so many to lie beyond the percentile
 _FEWEST_REQUESTS: Final = 5000
 _MOST_SEEDS: Final = 3
+_MARGIN: Final = 0.1
 # Both engines give the same result. From this size on, `run` gives it sooner.
 _CLUSTER_CORES: Final = 12
 _CLUSTER_NODES: Final = 300
@@ -57,12 +58,18 @@ class Trials:
     def __init__(self, scenario: Scenario, goal: Goal, on_trial: Callable[[Trial], None]) -> None:
         self.scenario, self.goal, self._on_trial = scenario, goal, on_trial
         self.owned: Memories = np.array([node.memories for node in scenario.nodes], np.int64)
+        self.aim_ms = goal.wait_ms  # for a trial that is not the check
         self.runs = 0
         self.records = 0  # of all traces so far: a measure of work that is the same on every machine
         self._short = _shortened(scenario, goal)
         instant = any(min(link.delay_ab_ms, link.delay_ba_ms) == 0 for link in scenario.links)
         large = len(scenario.nodes) >= _CLUSTER_NODES and usable_cores() >= _CLUSTER_CORES
         self._engine = run_cluster if large and not instant else simulate
+
+    def leave_margin(self, least_ms: float) -> None:
+        """A shortened trial has one seed, and its check is dear. So it aims a little towards the least wait."""
+        if self._short:
+            self.aim_ms -= _MARGIN * (self.aim_ms - least_ms)
 
     def attempt(self, memories: Memories) -> Trial:
         """The worst of a few seeds. It stops at one that misses the goal, or once it has seen enough requests."""
@@ -96,9 +103,8 @@ class Trials:
             raise BadInput(f"{scenario.name}: no request is made between warmup_ms and duration_ms")
         held = run.nodes["memory_use"].to_numpy() * memories
         added = int((memories - self.owned).sum())
-        return Trial(
-            memories, added, wait_ms, wait_ms <= self.goal.wait_ms, held, requests, undelivered, is_check
-        )
+        met = wait_ms <= (self.goal.wait_ms if is_check else self.aim_ms)
+        return Trial(memories, added, wait_ms, met, held, requests, undelivered, is_check)
 
 
 def with_memories(scenario: Scenario, memories: Sequence[int] | Memories) -> Scenario:
@@ -122,7 +128,7 @@ def _shortened(scenario: Scenario, goal: Goal) -> Scenario | None:
 def _measure(run: Run, start: float, stop: float, percentile: float) -> tuple[float, int, str]:
     """The wait, the number of requests, and those that were not delivered.
 
-    A closed-loop client that is refused for good asks only once, perhaps in the warm-up. So it fails the trial by itself.
+    A closed-loop client that is refused for good asks only once, perhaps in the warm-up, so that fails the trial.
     """
     turned_away = pl.col("client").is_not_null() & pl.col("reason").cast(pl.String).is_in(
         [REASONS[reason] for reason in PERMANENT]
