@@ -2,6 +2,9 @@ import pytest
 
 from swapchain.client_protocol import messages
 from swapchain.formats.records import OUTSIDE
+from swapchain.planning.network import Network
+from swapchain.planning.planner import Need, Planner
+from swapchain.scenario.load import load_scenario
 
 
 def test_both_sites_hear_one_history_and_the_auditor_agrees(lab):
@@ -54,6 +57,16 @@ def test_pairs_that_are_not_entangled_are_given_only_to_a_client_that_asks_for_a
     first = client.call("submit", **terms, min_fidelity=0)
     assert client.nth("delivered")["fidelity"] < 0.5
     assert client.call("submit", **terms)["request"] == first["request"]
+
+
+def test_the_default_hold_is_shortened_rather_than_purify(make_lab):
+    settings = ("hardware.fade_ms=2000", "hardware.coherence_ms=20000", "hardware.link_fidelity=0.95")
+    client = make_lab(*settings, scenario="skew12").connect("west")
+    planner = Planner(Network(load_scenario("skew12", settings)))
+    ends = [planner.network.names.index(site) for site in ("west", "east")]
+    least = planner.offer(*ends, Need(False, 5000, False, 1)).nearest.fidelity + 1e-5
+    assert planner.offer(*ends, Need(False, 5000, False, least)).purifies()
+    assert client.call("submit", peer="east", key="k", min_fidelity=least)["hold_ms"] == 2
 
 
 def test_the_scenario_sets_the_fidelity_of_a_request_that_names_none(make_lab):

@@ -151,11 +151,14 @@ class RequestHandler:
         endpoint.submit(now, peer, request)
 
     def _longest_hold(self, peer: int, request: Request) -> int:
-        route_set = self._endpoint.scheduler.route_set
-        return next(
-            (hold for hold in _HOLDS if route_set(peer, replace(request, hold=hold)).offer.serves()),
-            _HOLDS[-1],
-        )
+        """A shorter one is better than one that takes purification."""
+        purified = []
+        for hold in _HOLDS:
+            offer = self._endpoint.scheduler.route_set(peer, replace(request, hold=hold)).offer
+            if offer.plans:
+                return hold
+            purified += [hold] * offer.purifies()
+        return max(purified, default=_HOLDS[-1])
 
     def _answer(self, now: int, subscription: Subscription, command: Submit | Ask, status: Status) -> None:
         if isinstance(command, Submit) and (options := _differences(command, status)):
