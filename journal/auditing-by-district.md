@@ -18,6 +18,15 @@ equal ranges, so the work stays even and only more rows travel.
 **A wrong guess.** We took the ledgers' open entries for some 50 MB of that checkpoint, and built a way to keep them with their
 buckets. The whole file was 4.7 MB on `continental`, so that was taken out again before it was committed.
 
+These were single runs on four virtual machines of 8 cores, whose speed varies by a fifth. We did not time the changes one by one.
+
+| | Before | After |
+|---|---|---|
+| A live round of `continental`, wall s | 19 | 10 to 12, of which 2.4 were the sending back that was dropped afterwards |
+| The last audit of 4 simulated seconds of the fourfold network, with four hosts on each machine | 6.5 | 5.7 |
+
+Each phase still starts a new process on each host, which takes about 0.3 s to load its modules. Starting those ahead of time was not built.
+
 ## Start-up
 
 Each host still does some work for the whole network. These are CPU seconds for `generate continental --scale 10` on 40 machines.

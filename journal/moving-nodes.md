@@ -20,10 +20,10 @@ for those seconds costs what running them twice does, so they simply run on.
 A core with no work spins, so CPU time says nothing. Each host instead looks 40 times a second at how many of its nodes are awake, up
 to the number of its cores. That counts a node that waits for a core too, as it does beside a busy program. The tallies ride on the heartbeats.
 
-A machine's new share is its old one divided by how busy it has been. When to move is the problem of renting or buying skis: a machine
+A machine's new share is its old one divided by the square of how busy it has been. When to move is the problem of renting or buying skis: a machine
 may be slow for a moment only, and a move has a price. So the first host adds up what an even placement would have saved, over each of
 a dozen spans of the past. It asks for a move once that is half of a move's cost, and one whole cost more for each move of the last five minutes. The
-first five points of difference do not count, since no placement does better.
+first few points of difference do not count, since no placement does better.
 
 Two mistakes showed at once:
 
@@ -50,7 +50,40 @@ during the rest of the run. Giving a slow machine's surplus only to its neighbou
 
 METIS has no fixed vertices. So the far 40% of each side becomes one vertex, too heavy to share a side with the other. A machine that
 joins has no side yet. With a vertex that had no links, METIS gave it all of a neighbour's nodes or a scattered half, so it now starts from one
-node where borders meet. Shifting takes 0.1 s on 16 machines, and 0.3 to 0.6 s on 40.
+node where borders meet. Shifting takes 0.1 s on 16 machines, and 0.3 to 0.6 s on 40. Weighing the network first takes
+up to 1.8 s, so the two likeliest proposers do that ahead of time. Otherwise the next keeper's turn to propose would come before the first had finished.
 
 A loss uses the same shift. It used to divide the map anew by cores alone, which also forgot the speeds that were measured at the start.
 
+## On real machines
+
+These are runs of `continental` on four virtual machines of 8 cores. Each move stopped the run for 3.2 to 4.5 s, and 1.3 to 2.8 s were done again. Every
+run was audited clean. In one, a machine was slow of its own accord, and moving 22% of its work took the speed from about 0.45 to 0.58.
+
+**A machine that waits does not look idle.** With eight busy programs on one machine the speed halved, but the others' busy share fell only from
+0.87 to 0.62. With time to spare they take more and shorter turns. So the first moves came late, and took a quarter of the work where half was due.
+
+| Signal on the three other machines | At a speed of 0.71 | At 0.35 | Ratio, which should be 0.49 |
+|---|---|---|---|
+| Nodes awake, up to the cores | 0.87, 0.87, 0.95 | 0.64, 0.59, 0.70 | 0.72 |
+| Its square (chosen) | | | 0.52 |
+| Share of the time with work for every core | 0.57, 0.63, 0.82 | 0.28, 0.28, 0.34 | 0.45 |
+| Nodes awake, without a limit | 14, 17, 23 | 8, 9, 9 | 0.49 |
+
+The last two would have done too. We kept the first, which was the steadiest, and squared it. The difference that does not count is then ten points.
+
+**Less work does not help beside a busy program.** This we had not expected at all.
+
+| The busy machine's share | Speed, first run | Second run |
+|---|---|---|
+| Whole, before the programs started | 0.82 | 0.75 |
+| Whole | 0.38 | 0.41 |
+| 73% | 0.38 | 0.35 |
+| 55%, and 36% in the second run | 0.33 | 0.44 |
+
+Our reading is that a woken node waits for the program's time slice to end, and its neighbours on other machines wait with it. That would not depend
+on how many nodes there are. So such a machine now *rests*: the next generation leaves it out, as if it were lost. Three machines should then hold about
+0.6, and 15 of 16 should lose 6%. A member with no nodes was no option, since nothing would hold its clock back.
+
+We do not try to tell a busy neighbour from a slow processor. On eight machines or more, resting costs at most 8% more than the right smaller share, which
+is less than a second move and the wait for it. On fewer, a smaller share is tried first. Shorter time slices for the nodes might cure the cause on recent kernels, and were not tried.
