@@ -16,6 +16,7 @@ from swapchain.audit.pipeline.checkpoint import Round, RoundExchange, checkpoint
 from swapchain.audit.pipeline.exchange import Exchange, Spool
 from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
+from swapchain.audit.routes import RouteCounts
 from swapchain.audit.rows import PAIR, REQUEST, Rows, join
 from swapchain.audit.summary import Summary, summarise
 from swapchain.formats.folder import RunFolder
@@ -41,6 +42,7 @@ class LastRound:
     crossings: list[bytes]
     busy: list[int]
     earlier_rounds: int
+    routes: RouteCounts
 
 
 def audit(folder: RunFolder, workers: int | None = None) -> Summary:
@@ -105,6 +107,7 @@ def last_round(
         totals.crossings,
         [state.busy for state in trace_states],
         earlier.rounds,
+        totals.routes,
     )
 
 

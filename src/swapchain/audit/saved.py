@@ -15,6 +15,7 @@ from msgspec import Struct
 from swapchain import __version__
 from swapchain.audit import live
 from swapchain.audit.check import LastRound, last_round
+from swapchain.audit.routes import RouteUse
 from swapchain.audit.rows import PAIR, REQUEST
 from swapchain.audit.summary import Summary
 from swapchain.formats.folder import RunFolder
@@ -33,6 +34,7 @@ class Saved(Struct):
     busy: list[int]
     earlier_rounds: int
     sizes: list[int]  # of that part's files
+    routes: list[RouteUse]
 
 
 def conclude(folder: RunFolder) -> Summary:
@@ -55,9 +57,8 @@ def save(path: Path, last: LastRound, evidence: str) -> Saved:
     from swapchain.audit.columns import write_part
 
     files = write_part((path / FILE).parent, "last", last.requests, last.pairs, last.crossings)
-    saved = Saved(
-        evidence, last.summary, last.busy, last.earlier_rounds, [file.stat().st_size for file in files]
-    )
+    sizes = [file.stat().st_size for file in files]
+    saved = Saved(evidence, last.summary, last.busy, last.earlier_rounds, sizes, list(last.routes.uses()))
     (path / FILE).write_bytes(msgspec.json.encode(saved))
     return saved
 

@@ -26,9 +26,11 @@ with SEAL is incomplete.
     OUTCOME    request  -              -        far end    reason    outcome
     SEAL       -        -              -        -          -         -
     PAIR       circuit  pair           memory   far end    try       -
-    CIRCUIT    circuit  last load      -        far end    -         -
+    CIRCUIT    circuit  last load      low      far end    high      -
     CANCEL     request  -              -        far end    -         -
     PURIFY     circuit  -              memory   memory     step      bit
+    ROUTE      tag      eight bytes    part     far end    length    -
+    BOOKED     tag      chains         -        far end    -         -
 
 SWAP, MEASURE, TELEPORT and RELEASE empty the memories that they name. PURIFY is this node's side of a DEJMPS step: it
 keeps the half in its first memory, whose earlier steps it counts, and measures the one in its second.
@@ -49,6 +51,10 @@ the follower just before the COMMIT. That COMMIT has the pair's expiry as its va
 Two leases that meet too late for a pair leave no COMMIT, and both halves are released. There is no DECIDE. An ABORT
 has the memory, neighbour and try of the half whose segment this node discards. CIRCUIT: the sequencer booked or
 extended a circuit, for which no node loads a memory after that clock reading.
+
+ROUTE records, in the order of their parts, spell a `routes.BookedRoute` that the site is about to book. A CIRCUIT
+names its route by the tag `low + 65536 * high`. BOOKED: the site has booked so many more chains on that route. It is
+written for the first, and then whenever they have grown by a quarter. Folders before format 5 have no routes.
 
 OPEN, REFUSE, ACCEPT, DELIVER, VOID and OUTCOME are what the site's applications were told; both ends are
 told all but refusals. A client that sends its key again repeats SUBMIT and is told again. `client` is a
@@ -87,6 +93,8 @@ PAIR: Final = 20
 CIRCUIT: Final = 21
 CANCEL: Final = 22
 PURIFY: Final = 23
+ROUTE: Final = 24
+BOOKED: Final = 25
 
 IN_CIRCUIT: Final = 32  # a flag of LOAD and LEASE
 

@@ -13,6 +13,11 @@ def find_policy(order: str, name: str, mistakes: Mistakes) -> Policy:
     return CustomPolicy(name, mistakes) if name else _BUILT_IN.get(order, nested.policy)
 
 
+def policy_name(order: str, name: str) -> str:
+    """Of the one that `find_policy` finds."""
+    return name or (order if order in _BUILT_IN else "nested")
+
+
 def least_reach(policy: Policy, place: int, reach: tuple[int, int]) -> tuple[int, int] | None:
     """For a policy that is known to do nothing but swap, the places that a segment must reach for it to look at one."""
     if policy is nested.policy:

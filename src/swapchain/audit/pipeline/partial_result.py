@@ -10,6 +10,7 @@ from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.findings import Findings, Provisional
 from swapchain.audit.key_rate import Errors, add_errors, errors_of
 from swapchain.audit.pipeline.waits import WAITS, condensed
+from swapchain.audit.routes import RouteCounts
 from swapchain.audit.rows import NONE, OUTCOMES, REFUSED, Rows, distinct, pick
 from swapchain.formats import entries as e
 
@@ -27,6 +28,7 @@ class PartialResult(Struct):
     errors: Errors = {}  # of the pairs that were delivered in that window
     stranded: list[tuple[int, int, int]] = []  # a site, and from when until when it held a stranded half
     peak_stranded: int = 0  # sites, among the spans that have been let go
+    routes: RouteCounts = field(default_factory=RouteCounts)
     requests: list[bytes] = []  # `REQUEST`, `PAIR` and `CROSSING` rows, if they were asked for
     pairs: list[bytes] = []
     crossings: list[bytes] = []
@@ -48,6 +50,7 @@ class PartialResult(Struct):
         self.turned_away |= other.turned_away
         self.waits += other.waits
         self.stranded += other.stranded
+        self.routes.merge(other.routes)
         self.requests += other.requests
         self.pairs += other.pairs
         self.crossings += other.crossings

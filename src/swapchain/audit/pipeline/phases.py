@@ -122,7 +122,7 @@ class Auditor:
         totals, source = PartialResult(), str(trace_states[0].node)
         out = {table: Scatter(self.exchange, table, source) for table in ("halves", "acts", "told", "disks")}
         for trace_state in trace_states:
-            peers = self._map_trace(trace_state, out, totals.findings)
+            peers = self._map_trace(trace_state, out, totals)
             if self.context.endpoint[trace_state.node]:
                 min_delays = delays_near(self.context, trace_state.node, peers)
                 self.exchange.write("min-delays", 0, source, min_delays.tobytes())
@@ -131,12 +131,12 @@ class Auditor:
             scatter.flush()
         return trace_states, totals
 
-    def _map_trace(self, trace_state: TraceState, out: dict[str, Scatter], findings: Findings) -> set[int]:
+    def _map_trace(self, trace_state: TraceState, out: dict[str, Scatter], totals: PartialResult) -> set[int]:
         """Returns the far ends of the node's leases."""
         peers: set[int] = set()
 
         def follow(chunk: Rows, faded_by: int) -> None:
-            trace_chunk = TraceChunk(self.context, trace_state, chunk, findings)
+            trace_chunk = TraceChunk(self.context, trace_state, chunk, totals.findings)
             trace_chunk.check()
             claims, halves = trace_chunk.claims(), trace_chunk.close(faded_by)
             peers.update(np.flatnonzero(np.bincount(claims["b"])).tolist())
@@ -153,6 +153,7 @@ class Auditor:
                 follow(last, -NEVER)
             last = chunk
             if self.context.endpoint[trace_state.node]:
+                totals.routes.read(trace_state.node, chunk)
                 last = self._map_endpoint_records(trace_state, chunk, out, peers)
             trace_state.note(chunk)
             trace_state.read = first + len(chunk)
@@ -207,6 +208,7 @@ class Auditor:
         halves, acts = self.chain_rows(bucket, totals)
         in_circuit = halves["flags"] & r.IN_CIRCUIT > 0
         if in_circuit.any() or _OF_CIRCUITS.take(acts["kind"]).any():
+            totals.routes.count_circuits(halves, acts)
             made = pick(acts, acts["kind"] == IDENTITY)
             check_pair_identities(self.context, made, distinct(halves["chain"].copy()), totals.findings)
             acts = pick(acts, (acts["kind"] != IDENTITY) & (acts["kind"] != r.CIRCUIT))

@@ -18,6 +18,7 @@ from swapchain.protocol.ledger.peer_state import PeerState
 from swapchain.protocol.nodes.chain_manager import ChainManager
 from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.nodes.relay import RelayNode
+from swapchain.protocol.route_records import record_circuit_route
 from swapchain.protocol.scheduling.job import Booking
 from swapchain.protocol.scheduling.pair_queue import CircuitBooking, PairQueue
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -38,7 +39,8 @@ class CircuitManager(EndOwner):
         self._scheduler: Final = scheduler
         self._peer_states: Final = peer_states
         self._chain_manager: Final = chain_manager
-        self._plans: Final[dict[CircuitPlan, tuple[int, CircuitNodePlan]]] = {}  # with the table's identity
+        # With the table's identity, and its route's tag in the trace.
+        self._plans: Final[dict[CircuitPlan, tuple[int, int, CircuitNodePlan]]] = {}
         self._plans_until = 0
 
     def want(self, now: int, bookings: list[Booking]) -> None:
@@ -76,14 +78,15 @@ class CircuitManager(EndOwner):
             self._plans_until = now + _PLANS_KEPT * context.network.base_timeout
             self._plans.clear()
         if plan not in self._plans:
-            self._plans[plan] = circuit, CircuitNodePlan(context, plan.table)
-        table_id, node_plan = self._plans[plan]
+            tag = record_circuit_route(context, plan)
+            self._plans[plan] = circuit, tag, CircuitNodePlan(context, plan.table)
+        table_id, tag, node_plan = self._plans[plan]
         bases = [BASES[name] for name in booking.job.bases or ""]
         booking.seniority = booking.seniority // ID_NODES * ID_NODES + context.me
         self._node.prune(now)
         end = SequencerEnd(context, booking, node_plan, self._identities, self._node.sharing, bases, self)
         self._node.circuits[circuit] = end
-        context.trace.record(records.CIRCUIT, circuit, end.end, 0, end.peer)
+        context.trace.record(records.CIRCUIT, circuit, end.end, tag & 0xFFFF, end.peer, tag >> 16)
         booking.review = end.review
         booking.queue.on_booked(now, booking)
         payload = self._chain_manager.ledger_payload(now, self._peer_states[end.peer])

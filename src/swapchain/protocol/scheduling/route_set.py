@@ -4,6 +4,7 @@ from typing import Final
 
 from mypy_extensions import i64
 
+from swapchain.formats import records
 from swapchain.formats.entries import CONFIRMED, Request
 from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.routes.router import Avoid, Path, Router, touches
@@ -13,6 +14,7 @@ from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.timetables.stays import chains_to_fill, least_spacing
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.node_plan import NodePlan, second_route_loop
+from swapchain.protocol.route_records import record_route
 from swapchain.protocol.routing.pricing import HeardPrices
 from swapchain.protocol.scheduling.route import Route
 
@@ -52,6 +54,10 @@ class RouteState(Route):
         self._avoid: Avoid | None = None  # when they were last checked
         self._gap = -1.0  # between chains that keep the fullest relay busy; found on first use
         self._load = 0.0
+        self._context: Final = context
+        self._tag: i64 = 0  # of its route in the trace
+        self._sent: i64 = 0  # bookings
+        self._recorded: i64 = 0  # of those
 
     def encoded_table(self, avoid: Avoid) -> bytes:
         """The timetable to send. Its second routes are found on first use, and again when they are out of date."""
@@ -77,6 +83,16 @@ class RouteState(Route):
             self._gap = least_spacing(self._network, self.node_plan.nodes, self.plan.booked_times())
         self.busy_until = max(self.busy_until, float(now)) + chains * self._gap
         self._load += chains * self._gap
+        if chains > 0:
+            self._sent += chains
+            if 4 * self._sent >= 5 * self._recorded:
+                self._record_bookings()
+
+    def _record_bookings(self) -> None:
+        if not self._recorded:
+            self._tag = record_route(self._context, self.nodes)
+        self._context.trace.record(records.BOOKED, self._tag, self._sent - self._recorded, 0, self.nodes[-1])
+        self._recorded = self._sent
 
     def take_load(self) -> float:
         """For how long its bookings since the last call would fill its fullest relay."""
