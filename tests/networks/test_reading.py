@@ -241,7 +241,7 @@ def test_sndlibs_drawings_are_not_taken_for_degrees():
         ("a.json", b'{"nodes": [], "adjacency": []}', "adjacency JSON"),
         ("a.gml", gzip.compress(b"graph []"), "is a gzip file"),
         ("a.gml", graphml("", "").encode(), "holds GraphML, so its name must end in .graphml"),
-        ("a.csv", b"a,b\n", "is a table"),
+        ("a.shp", b"\0", "is a GIS file"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )

@@ -89,7 +89,11 @@ def continental(
 
 def import_network(
     source: Annotated[
-        str, typer.Argument(help="A .graphml, .gml or .json file, or a topohub name such as topozoo/Surfnet.")
+        str,
+        typer.Argument(
+            help="A graph (.graphml, .gml, .json), a list of fibres (.csv, .xlsx, .ods), a map of them (.geojson), "
+            "or a topohub name such as topozoo/Surfnet."
+        ),
     ],
     sites: Annotated[
         str | None,
@@ -120,7 +124,7 @@ def import_network(
     out: Out = None,
     overrides: SetOption = None,
 ) -> None:
-    """Write a scenario from a graph file or a topohub network."""
+    """Write a scenario from a graph, a list or map of fibres, or a topohub network."""
     from swapchain.networks.files import read_graph
 
     graph = read_graph(source)

@@ -30,6 +30,20 @@ MS = _units(
 DEGREES = _units({"deg degrees": 1})
 SHARE = _units({"pct percent": 0.01})
 
+WITH_UNIT = re.compile(r"(.*\d)\s*(\D+)")
+
+
+class Cell(str):
+    """A spreadsheet's text, with its column's decimal mark if that is known, and any reason not to use it."""
+
+    decimal: str | None
+    doubt: str
+
+    def __new__(cls, text: str, decimal: str | None, doubt: str = "") -> "Cell":
+        cell = super().__new__(cls, text)
+        cell.decimal, cell.doubt = decimal, doubt
+        return cell
+
 
 @lru_cache(maxsize=4096)
 def fold(name: str) -> str:
@@ -87,19 +101,24 @@ class Attributes:
         if found is None:
             return None
         name, unit, value = self.names[found], quantity.names[found][1], self.value(found)
-        if isinstance(value, str) and (parts := re.fullmatch(r"(.*\d)\s*(\D+)", value.strip())):
+        if isinstance(value, Cell) and value.doubt:
+            raise BadInput(f"{self.place}: {name}: {value.doubt}; rename one of them")
+        decimal = value.decimal if isinstance(value, Cell) else "."
+        if isinstance(value, str) and (parts := WITH_UNIT.fullmatch(value.strip())):
             value, unit = (parts[1], fold(parts[2])) if fold(parts[2]) in quantity.units else (value, unit)
         if bare_unit and not unit:
             self._usage.used[name] = f" (as {bare_unit})"
         size = quantity.units.get(unit or bare_unit or "", 1)
-        return Reading(checked(f"{self.place}: {name}", value, quantity.rule, size), name, bool(unit))
+        return Reading(
+            checked(f"{self.place}: {name}", value, quantity.rule, size, decimal), name, bool(unit)
+        )
 
 
-def checked(place: str, value: Any, rule: Number, size: float = 1) -> float:
+def checked(place: str, value: Any, rule: Number, size: float = 1, decimal: str | None = ".") -> float:
     """Graph files often hold their numbers as text, and graphs made in Python as NumPy's scalars."""
     try:
         if isinstance(value, str):
-            value = read_number(tidy(value), ".")
+            value = read_number(tidy(value), decimal)
         elif getattr(value, "shape", None) == ():
             value = value.item()
         if size != 1:

@@ -35,6 +35,14 @@ _ATTENUATION = Quantity(["attenuation_db_per_km", "attenuation_db_km"], _COLUMNS
 _MODES = Quantity(["modes"], _COLUMNS["modes"])
 
 
+class DrawnLength(float):
+    """The kilometres along an edge's line on a map, as its attribute `geometry`."""
+
+
+def is_length(name: str) -> bool:
+    return fold(name) in _LENGTH.names
+
+
 @dataclass
 class EdgeValues:
     """A link between two names, in their sorted order. What the graph does not give is None."""
@@ -86,10 +94,23 @@ class EdgeReader:
         self.assumed_km = False  # whether some length stated no unit, and was taken as km
 
     def read(
-        self, edge: Attributes, direct_km: float | None, forward: bool, directed: bool, ordered: bool
+        self,
+        edge: Attributes,
+        direct_km: float | None,
+        drawn: float | None,
+        forward: bool,
+        directed: bool,
+        ordered: bool,
     ) -> EdgeValues:
         """`forward` is whether the edge starts at the link's first name, and `ordered` whether that is known."""
         km = self._km(edge, direct_km)
+        if drawn and km is None:
+            km = float(edge.value("geometry"))
+        elif drawn and km is not None and km < drawn / 2:
+            raise BadInput(
+                f"{edge.place}: cannot be {km:g} km long, since its line is {drawn:,.1f} km long; "
+                "to measure the lines, add --length geometry"
+            )
         both, ab, ba = (
             self._ms(edge, way, direct_km if km is None else km) for way in (_DELAY, _DELAY_AB, _DELAY_BA)
         )

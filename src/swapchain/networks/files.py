@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import csv
+import json
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -12,31 +14,58 @@ import networkx as nx
 import topohub
 
 from swapchain.errors import BadInput
-from swapchain.networks.readers import node_link_graph, read_gml, read_graphml, read_json, unreadable
+from swapchain.networks.fibre_list import read_csv, read_workbook
+from swapchain.networks.geojson import geojson_graph, is_geojson
+from swapchain.networks.readers import json_graph, node_link_graph, read_gml, read_graphml, unreadable
 from swapchain.scenario.rules import suggest
-from swapchain.scenario.tables import read_bytes
+from swapchain.scenario.tables import read_bytes, read_text
+
+
+def _read_json(path: Path) -> nx.Graph[Any]:
+    data = json.loads(read_text(path))
+    if not is_geojson(data):
+        return json_graph(path, data)
+    try:
+        return geojson_graph(data)
+    except MALFORMED as error:
+        raise unreadable(path, "GeoJSON", error) from None
+
 
 # NetworkX's readers check little, so a malformed file surfaces as any of these.
-MALFORMED = (nx.NetworkXError, ParseError, ValueError, LookupError, TypeError, AttributeError, RecursionError)
+MALFORMED = (
+    nx.NetworkXError,
+    ParseError,
+    ValueError,
+    LookupError,
+    TypeError,
+    AttributeError,
+    RecursionError,
+    csv.Error,
+)
 READERS: dict[str, Callable[[Path], nx.Graph[Any]]] = {
     "GraphML": read_graphml,
     "GML": read_gml,
-    "node-link JSON": read_json,
+    "node-link JSON": _read_json,
+    "GeoJSON": _read_json,
+    "a list of fibres": read_csv,
+    "a workbook": read_workbook,
 }
 SUFFIXES = {".graphml": "GraphML", ".xml": "GraphML", ".gml": "GML", ".json": "node-link JSON"}
+SUFFIXES |= {".geojson": "GeoJSON", ".csv": "a list of fibres", ".tsv": "a list of fibres"}
+SUFFIXES |= dict.fromkeys((".xlsx", ".xlsm", ".xls", ".ods"), "a workbook")
 
-_OWN_TABLES = "; a scenario's own nodes and links are CSV files, which need no import"
+_JSON = ("node-link JSON", "GeoJSON")
 _SNDLIB = "; SNDlib's own networks import by name, as in sndlib/polska"
+_TO_GEOJSON = "; export it as GeoJSON"
 _UNPACK = "; unpack it first"
 # Formats that are not read: a name, a pattern for the text, the usual suffixes, and advice.
 _OTHERS = [
     ("a gzip file", rb"\A\x1f\x8b", ".gz .graphmlz", _UNPACK),
-    ("a spreadsheet", rb"(?s)\APK.*(xl/workbook|opendocument\.spreadsheet)", ".xlsx .xls .ods", _OWN_TABLES),
     ("a zip archive", rb"\APK\x03\x04", ".zip", _UNPACK),
     ("in SNDlib's native format", rb"\?SNDlib native format", "", _SNDLIB),
     ("in SNDlib's XML format", rb"<networkStructure\b", "", _SNDLIB),
     ("GEXF", rb"<gexf\b", ".gexf", ""),
-    ("KML", rb"<kml\b", ".kml .kmz", ""),
+    ("KML", rb"<kml\b", ".kml .kmz", _TO_GEOJSON),
     ("OpenStreetMap XML", rb"<osm\b", ".osm", ""),
     ("a web page", rb"(?i)<!doctype html|<html\b", ".html", "; download the raw file"),
     ("a Git LFS pointer", rb"\Aversion https://git-lfs", "", "; fetch the file itself"),
@@ -44,16 +73,19 @@ _OTHERS = [
     ("Pajek", rb"(?im)^\*vertices\b", ".net .paj", ""),
     ("BRITE", rb"\ATopology: \(", ".brite", ""),
     ("a Matrix Market file", rb"\A%%MatrixMarket", ".mtx", ""),
-    ("GeoJSON", rb'"type"\s*:\s*"FeatureCollection"', ".geojson", ""),
+    ("TopoJSON", rb'"type"\s*:\s*"Topology"', ".topojson", _TO_GEOJSON),
+    ("a GIS file", None, ".shp .gpkg", _TO_GEOJSON),
     ("Cytoscape JSON", rb'"elements"\s*:\s*[\[{]', ".cyjs", ""),
     ("NetworkX's adjacency JSON", rb'"adjacency"\s*:\s*\[', "", "; write it with node_link_data"),
-    ("a table", None, ".csv .tsv", _OWN_TABLES),
     ("an edge list", None, ".edgelist .edges .ncol", ""),
     ("YAML", None, ".yaml .yml", ""),
     ("a Python pickle", None, ".pickle .pkl .gpickle", "; load it, and call swapchain.from_networkx"),
     ("TOML", None, ".toml", "; a scenario needs no import"),
 ]
-_WE_READ = "GraphML (.graphml, .xml), GML (.gml), and node-link JSON or SeQUeNCe topologies (.json)"
+_WE_READ = (
+    "GraphML (.graphml, .xml), GML (.gml), node-link JSON or SeQUeNCe topologies (.json), GeoJSON (.geojson), "
+    "and lists of fibres (.csv, .tsv, .xlsx, .xls, .ods)"
+)
 
 
 def read_graph(source: str | Path) -> nx.Graph[Any]:
@@ -83,7 +115,13 @@ def _other_format(path: Path, tried: str | None) -> str | None:
     start = read_bytes(path)[: 1 << 20]
     if not start.strip():
         return "is empty"
-    if tried != SUFFIXES[".json"] and re.search(rb'"(qconnections|qchannels)"\s*:', start):
+    if re.search(rb"(?s)\APK.*(xl/workbook|opendocument\.spreadsheet)", start):
+        return (
+            None if tried == SUFFIXES[".xlsx"] else "holds a workbook, so its name must end in .xlsx or .ods"
+        )
+    if tried not in _JSON and re.search(rb'"type"\s*:\s*"FeatureCollection"', start):
+        return "holds GeoJSON, so its name must end in .geojson"
+    if tried not in _JSON and re.search(rb'"(qconnections|qchannels)"\s*:', start):
         return "holds a SeQUeNCe topology, so its name must end in .json"
     own = (
         (".graphml", rb"<graphml\b"),
@@ -92,7 +130,9 @@ def _other_format(path: Path, tried: str | None) -> str | None:
     )
     by_text = [other for other in _OTHERS if other[1] and re.search(other[1], start)]
     for suffix, pattern in () if by_text else own:
-        if SUFFIXES[suffix] != tried and re.search(pattern, start[:20_000]):
+        if SUFFIXES[suffix] not in (_JSON if tried in _JSON else [tried]) and re.search(
+            pattern, start[:20_000]
+        ):
             return f"holds {SUFFIXES[suffix]}, so its name must end in {suffix}"
     for name, _, _, advice in by_text or [o for o in _OTHERS if path.suffix.casefold() in o[2].split()]:
         return f"is {name}, and import reads only {_WE_READ}{advice}"

@@ -44,7 +44,7 @@ class Geometry:
                 self.flat |= {name: (x * KM[unit], y * KM[unit]) for name, (x, y) in self.sketch.items()}
             self.sketch = {}
         # A node whose "degrees" are none. Then nobody's are, or else that one is a mistake.
-        self.off_globe = next((name for name, at in self.globe.items() if not _on_globe(at)), None)
+        self.off_globe = next((name for name, at in self.globe.items() if not on_globe(at)), None)
         if self.off_globe is not None:
             self.sketch, self.globe = self.globe, {}
 
@@ -59,7 +59,7 @@ class Geometry:
         """Pixels and grids are whole numbers, and layout programs draw within a square of side 2."""
         values = [value for point in self.sketch.values() for value in point]
         drawn = all(value == int(value) for value in values) or all(abs(value) <= 1 for value in values)
-        return not drawn and all(map(_on_globe, self.sketch.values()))
+        return not drawn and all(map(on_globe, self.sketch.values()))
 
     def are_misread_sketch(self, lengths: Mapping[Ends, float]) -> bool:
         """Whether these lengths come from taking a drawing for degrees, as TopoHub does with part of SNDlib."""
@@ -87,7 +87,7 @@ class Geometry:
         laplacian = nx.laplacian_matrix(graph.subgraph(rest + placed), rest + placed).astype(float)[
             : len(rest)
         ]
-        pull = -laplacian[:, len(rest) :] @ (known if self.flat else _to_vectors(known))
+        pull = -laplacian[:, len(rest) :] @ (known if self.flat else to_vectors(known))
         found = splu(laplacian[:, : len(rest)].tocsc()).solve(pull)
         points.update(
             zip(rest, map(tuple, (found if self.flat else _to_degrees(found)).tolist()), strict=True)
@@ -118,7 +118,7 @@ def _between(points: Mapping[str, Point], lengths: Mapping[Ends, float]) -> list
     ]
 
 
-def _on_globe(point: Point) -> bool:
+def on_globe(point: Point) -> bool:
     return -180 <= point[0] <= 360 and abs(point[1]) <= 90
 
 
@@ -146,7 +146,7 @@ def _sketch(nodes: Mapping[str, Attributes]) -> dict[str, Point]:
     return points
 
 
-def _to_vectors(degrees: np.ndarray) -> np.ndarray:
+def to_vectors(degrees: np.ndarray) -> np.ndarray:
     """Unit vectors have a mean on both sides of the date line, and longitudes do not."""
     lon, lat = np.radians(degrees).T
     return np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])

@@ -24,6 +24,7 @@ class Provenance:
     edges: Usage = field(default_factory=Usage)
     dropped: list[str] = field(default_factory=list)  # whatever else was left out
     made_up: list[str] = field(default_factory=list)
+    remarks: list[str] = field(default_factory=list)
 
     def lines(self) -> list[str]:
         used, rejected, unread = [], [], []
@@ -36,6 +37,7 @@ class Provenance:
         return [
             f"Used: {_listed(sorted(used)) or 'only nodes and links'}. Ignored: {_listed(ignored) or 'nothing'}.",
             f"Made up: {'; '.join(self.made_up)}.",
+            *self.remarks,
         ]
 
 

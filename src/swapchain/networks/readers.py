@@ -5,7 +5,6 @@ A reader raises `ValueError`, or whatever NetworkX does, with the cause.
 
 from __future__ import annotations
 
-import json
 import re
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -76,18 +75,17 @@ def read_gml(path: Path) -> nx.Graph[Any]:
     """NetworkX reads 2e+02 as 2, and refuses parallel edges unless the file declares them, as few do."""
     text = read_text(path)
 
-    def mended(word: re.Match[str]) -> str:
-        if word["opening"]:
+    def mended(found: re.Match[str]) -> str:
+        if found["opening"]:
             return "graph [ multigraph 1 directed 1 "
-        return f"{word[0]}.0" if word["digits"] else "NAN" if word["nan"] else word[0]
+        return f"{found[0]}.0" if found["digits"] else "NAN" if found["nan"] else found[0]
 
     graph: nx.Graph[Any] = nx.parse_gml(_GML_WORD.sub(mended, text), label="id")
-    graph.graph["directed"] = any(word["directed"] for word in _GML_WORD.finditer(text))
+    graph.graph["directed"] = any(found["directed"] for found in _GML_WORD.finditer(text))
     return graph
 
 
-def read_json(path: Path) -> nx.Graph[Any]:
-    data = json.loads(read_text(path))
+def json_graph(path: Path, data: Any) -> nx.Graph[Any]:
     if not is_sequence(data):
         return node_link_graph(data)
     try:
@@ -110,10 +108,10 @@ def node_link_graph(data: Any) -> nx.Graph[Any]:
         return node_link_graph(parts["graph"])
     nodes = [_flat(node) if isinstance(node, dict) else {"id": node} for node in _list(parts, "nodes")]
     edges = [_edge(edge) for edge in _list(parts, "links" if "links" in parts else "edges")]
-    ends = [(_word(a), _word(b)) for a, b, _ in edges]
+    ends = [(word(a), word(b)) for a, b, _ in edges]
     columns = [{fold(key): value for key, value in node.items()} for node in nodes]
     schemes = [
-        [_word(node[key]) for node in columns]
+        [word(node[key]) for node in columns]
         for key in ("id", "key", "name", "label")
         if all(node.get(key) is not None for node in columns)
     ]
@@ -157,12 +155,12 @@ def _edge(edge: Any) -> tuple[Any, Any, dict[str, Any]]:
     raise ValueError(f'the link {shown(edge)} lacks "source" or "target"')
 
 
-def _word(key: Any) -> str:
+def word(key: Any) -> str:
     """1, 1.0 and "1" are one node. NetworkX writes a tuple as a list, and D3 an end as its whole node."""
     if isinstance(key, dict) and "id" in key:
-        return _word(key["id"])
+        return word(key["id"])
     if isinstance(key, list):
-        return "-".join(map(_word, key))
+        return "-".join(map(word, key))
     return tidy(str(int(key) if isinstance(key, float) and key.is_integer() else key))
 
 

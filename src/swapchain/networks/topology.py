@@ -13,7 +13,7 @@ import networkx as nx
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Hardware
 from swapchain.networks.attributes import Attributes, fold
-from swapchain.networks.edges import EdgeReader, EdgeValues
+from swapchain.networks.edges import DrawnLength, EdgeReader, EdgeValues
 from swapchain.networks.geometry import LENGTH, Ends, Geometry
 from swapchain.networks.provenance import Provenance, counted
 from swapchain.scenario.rules import FORMULA_OR_COMMENT, shown, suggest, tidy
@@ -41,7 +41,7 @@ def check_size(nodes: int, links: int) -> None:
 
 def is_junction(node: Attributes) -> bool:
     """The Topology Zoo's "hyperedge" nodes stand for a fork in a cable, not for a place."""
-    return str(node.value("hyperedge")).casefold() in ("1", "true")
+    return str(node.value("hyperedge", "junction")).casefold() in ("1", "true")
 
 
 class Topology:
@@ -94,7 +94,10 @@ class Topology:
                 continue
             ends = min(a, b), max(a, b)
             edge = Attributes(f"link {a!r} to {b!r}", data, self.provenance.edges)
-            values = reader.read(edge, self._geometry.distance_km(a, b), a < b, directed, graph.is_directed())
+            drawn = line if isinstance(line := data.get("geometry"), DrawnLength) else None
+            values = reader.read(
+                edge, drawn or self._geometry.distance_km(a, b), drawn, a < b, directed, graph.is_directed()
+            )
             link_values[ends] = link_values[ends].merged(values) if ends in link_values else values
             kept.add((a, b) if directed else ends)
             given.update(edge.names.values())
@@ -107,6 +110,8 @@ class Topology:
         loops = nx.number_of_selfloops(graph)
         surplus = (loops, "loop"), (graph.number_of_edges() - loops - len(kept), "parallel link")
         self.provenance.dropped += [counted(count, thing) for count, thing in surplus if count]
+        if (parts := nx.number_connected_components(nx.Graph(list(link_values)))) > 1:
+            self.provenance.remarks.append(f"The network is in {parts:,} parts, which no link joins.")
         lengths = {ends: values.km or 0 for ends, values in link_values.items()}
         if reader.assumed_km and self._geometry.look_like_metres(lengths):
             raise BadInput(
