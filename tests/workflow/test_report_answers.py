@@ -10,17 +10,23 @@ from math import ceil
 from pathlib import Path
 
 import networkx as nx
+import numpy as np
+import polars as pl
 import pytest
 from msgspec.structs import replace
 
 import swapchain
+from swapchain.audit import live
 from swapchain.audit.context import RunContext
+from swapchain.audit.rows import RECORD
+from swapchain.formats import records
 from swapchain.networks import shapes
 from swapchain.report.pair_timeline import PairTimeline
 
 pytestmark = pytest.mark.needs("chromium")
 
 PHONE, TABLET, DESKTOP = 360, 768, 1280
+A4 = 718  # pixels between a printer's margins
 COLUMN_POINTS = 3.4 * 72
 CRASHED = ["r0572", "r0085", "r0226", "r0165", "r0315", "e0082"]
 SHORT = {
@@ -45,7 +51,7 @@ LONG_NAMES = [
 FLAWS = """() => {
   const flaws = [], box = element => element.getBoundingClientRect();
   if (document.documentElement.scrollWidth > innerWidth) flaws.push('the page scrolls sideways');
-  for (const part of document.querySelectorAll('td, th, figure, .scroll, .sideways'))
+  for (const part of document.querySelectorAll('td, th, figure, .sideways'))
     if (part.scrollWidth > part.clientWidth + 1) flaws.push('too wide: ' + part.textContent.slice(0, 60));
   for (const svg of document.querySelectorAll('svg')) {
     const frame = box(svg), texts = frame.width ? [...svg.querySelectorAll('text')] : [];
@@ -116,26 +122,32 @@ def number(text):
 
 
 def test_who_is_served_worst(run, report, view):
-    between = defaultdict(list)
+    between, (start, stop) = defaultdict(list), run.window_ms
     for request in run.requests.to_dicts():
-        between[" and ".join(sorted([request["src"], request["dst"]]))].append(request)
+        if start <= request["submitted_ms"] < stop:
+            between[" and ".join(sorted([request["src"], request["dst"]]))].append(request)
     expected = {}
     for sites, requests in between.items():
         outcomes = [request["outcome"] for request in requests]
         waits = [each["wait_ms"] for each in requests if None not in (each["accepted_ms"], each["wait_ms"])]
-        counts = [len(requests), outcomes.count("delivered"), outcomes.count("refused")]
-        expected[sites] = (*counts, rank(waits, 99) if waits else 0)
-    order = sorted(
-        expected, key=lambda sites: (expected[sites][1] / expected[sites][0], -expected[sites][3], sites)
-    )
+        expected[sites] = (len(requests), outcomes.count("delivered"), rank(waits, 99) if waits else 0)
+    ranks = {sites: (delivered / submitted, -p99) for sites, (submitted, delivered, p99) in expected.items()}
     page = view(report)
-    rows = cells(page, "#served")
-    assert [row[0] for row in rows] == order[:10]
-    for sites, _, submitted, delivered, refused, _, _, p99 in rows:
-        shown = [*map(number, (submitted, delivered, refused)), 0 if p99 == "-" else number(p99)]
-        assert shown == pytest.approx(expected[sites], abs=0.5)
     _, everyone = downloaded(page, page.locator("#served a[download]"))
-    assert [f"{row['a']} and {row['b']}" for row in everyone] == order
+    order = [f"{row['a']} and {row['b']}" for row in everyone]
+    assert [ranks[sites] for sites in order[: len(ranks)]] == sorted(ranks.values())
+    assert sum(int(row["submitted"]) for row in everyone) == run.summary.submitted
+    rows, use = cells(page, "#worst"), dict(run.nodes.select("name", "memory_use").rows())
+    assert [row[0].split("\n")[0] for row in rows] == order[: min(len(ranks), 10)]
+    for why, submitted, delivered, lost, _, p99 in rows:
+        sites = why.split("\n")[0]
+        shown = [number(submitted), number(delivered), 0 if p99 == "-" else number(p99)]
+        assert shown == pytest.approx(expected[sites], abs=0.5)
+        named = [word for count, word in re.findall(r"(\d+) (\w+)", lost) for _ in range(int(count))]
+        assert sorted(named) == sorted(r["outcome"] for r in between[sites] if r["outcome"] != "delivered")
+        route = re.search(r": (\w+(?: \u2013 \w+)+) \(", why)[1].split(" \u2013 ")
+        assert " and ".join(sorted([route[0], route[-1]])) == sites
+        assert f"Busiest on the way: {max(route, key=use.get)}," in why
 
 
 def test_the_busiest_relays_and_sites_are_ranked_apart_and_named_on_the_map(run, report, view):
@@ -167,7 +179,7 @@ def test_what_the_fault_cost(run, report, view):
     assert 0 < len(took) <= number(hit) < run.site_pairs.height
     cost = run.faults.row(0, named=True)
     never = cost["never_served_again"]
-    assert longest == (f"{never} never" if never else f"{cost['served_again_max_ms']:,.0f} ms")
+    assert longest.split("\n")[0] == (f"{never} never" if never else f"{cost['served_again_max_ms']:,.0f} ms")
     assert never or min(took) <= cost["served_again_max_ms"]
 
 
@@ -185,9 +197,10 @@ def test_a_fault_costs_only_those_whose_route_it_held(view):
     run = swapchain.simulate(lines, settings)
     theirs = run.pairs.filter(a=near, status="delivered").to_dicts()
     again = min(pair["delivered_ms"] for pair in theirs if pair["loaded_a_ms"] > 600)
+    last = " and ".join(sorted([near, far]))
     kill, cut = cells(view(run.report()), "#faults")
-    assert kill[4:7] == ["1", f"{again - 300:,.0f} ms", f"{again - 300:,.0f} ms"]
-    assert cut[3:7] == ["the end", "1", "never", "1 never"]
+    assert kill[4:7] == ["1", f"{again - 300:,.0f} ms", f"{again - 300:,.0f} ms\n{last}"]
+    assert cut[3:7] == ["the end", "1", "never", f"1 never\n{last}"]
     lost = [each for each in run.requests.to_dicts() if each["outcome"] != "delivered"]
     assert number(cut[7]) == sum((each["ended_ms"] or 1200) >= 1200 for each in lost) > 0
     run.folder.trace([node.name for node in lines.nodes].index("yr2")).unlink()
@@ -219,6 +232,127 @@ def test_the_time_after_a_request_that_was_not_delivered_is_part_of_it():
     assert cost["served_again_max_ms"] == pytest.approx(
         run.pairs["delivered_ms"].max() - lost["submitted_ms"]
     )
+
+
+def star(trace, **settings):
+    """Four sites, each two links from a hub."""
+    graph = nx.Graph([pair for site in "ABCD" for pair in ((site, f"r{site}"), (f"r{site}", "hub"))])
+    nx.set_node_attributes(graph, dict.fromkeys("ABCD", "endpoint"), "role")
+    Path("requests.csv").write_text("at_ms,src,dst,min_fidelity,deadline_ms\n" + trace)
+    load = {"load.demand": "", "load.trace": "requests.csv", "duration_ms": 1500, "warmup_ms": 500}
+    return swapchain.simulate(swapchain.from_networkx(graph, km=20), load | settings)
+
+
+def test_sites_that_got_nothing_have_their_cause_and_the_warm_up_puts_nobody_first(view):
+    """A's one request is refused in the warm-up. D's second expires, since its relay has died."""
+    trace = "0,A,B,0.9999,\n600,B,C,,\n100,C,D,,300\n700,C,D,,300\n"
+    fault = {"at_ms": 705, "do": "kill", "nodes": ["rD"], "for_ms": 700}
+    run = star(trace=trace, fault=[fault])
+    assert run.site_pairs.select("a", "b").rows() == [("C", "D"), ("B", "C"), ("A", "B")]
+    page = view(run.report())
+    (why, *figures), _ = cells(page, "#worst")
+    lost = run.requests.filter(submitted_ms=700)["outcome"].item()
+    assert [text.split("\n")[0] for text in figures[:3]] == ["1", "0", f"1 {lost}"] and lost != "delivered"
+    assert "2 requests at set times: 1 keep pair within 300 ms" in why
+    assert "Route, as chains: C-rC-hub-rD-D (4 hops)" in why.replace(" \u2013 ", "-")
+    ((why, _, _, lost, _, _),) = cells(page, "#unserved")
+    assert lost == "1 refused\nlow_fidelity" and "fidelity 0.9999" in why
+    assert "No booking is on record. Quickest path: A-rA-hub-rB-B" in why.replace(" \u2013 ", "-")
+    assert "None: only chains were booked, on 2 routes." in page.locator("#circuits").inner_text()
+    assert flaws(page) == {}
+
+
+def test_clients_and_rates_are_named_with_what_they_ask_for(view):
+    Path("demand.csv").write_text("src,dst,clients,rate_per_s,pairs\nwest,east,2,,3\neast,west,,40,1\n")
+    network = swapchain.from_networkx(shapes.chain(3))
+    run = swapchain.simulate(network, {"duration_ms": 700, "load.demand": "demand.csv"})
+    asked = [text.split(" within")[0] for text in view(run.report()).locator(".asked").all_inner_texts()]
+    assert asked == [
+        "Demand of 2 clients: 3 keep pairs",
+        "Demand of 40.0 requests a second on average: 1 keep pair",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("settings", "terms"),
+    [
+        ({"protocol.order": "parallel", "protocol.cutoff_ms": 20}, ["parallel", "4", "20 ms"]),
+        ({"protocol.order": "sequential", "protocol.cutoff_ms": 30}, ["sequential", "((2 1) 1)", "30 ms"]),
+        ({"protocol.policy": "swapchain.policies.swap_asap:policy"}, ["swapchain.policies.swap_asap:policy"]),
+        ({"load.min_fidelity": 0.975, "hardware.fade_ms": 500, "hardware.coherence_ms": 1e5}, ["nested"]),
+    ],
+    ids=["parallel", "sequential", "own policy", "purified"],
+)
+def test_the_routes_that_ran_as_circuits(settings, terms, view):
+    network = swapchain.from_networkx(shapes.chain(4, km=20))
+    run = swapchain.simulate(network, settings | {"duration_ms": 600})
+    page = view(run.report())
+    rows = cells(page, "#circuit-routes")
+    route, *shown, purified, _, _ = rows[0]
+    traces = [np.fromfile(run.folder.trace(node), RECORD)["kind"] for node in range(len(network.nodes))]
+    kinds = np.concatenate(traces).tolist()
+    assert route.replace(" \u2013 ", " ").split("\n")[0] in ("west r1 r2 r3 east", "east r3 r2 r1 west")
+    assert shown[: len(terms)] == terms and sum(number(row[5]) for row in rows) == kinds.count(
+        records.CIRCUIT
+    )
+    assert sum(number(row[6]) for row in rows) == run.summary.pairs_delivered > 0
+    if "load.min_fidelity" in settings:
+        steps = sum(number(row[4]) for row in rows if row[4] != "no")
+        assert steps == pytest.approx(kinds.count(records.PURIFY) / 2, rel=0.02)
+        assert "Rounds of purification" in route
+    else:
+        assert purified == "no"
+    assert flaws(page) == {}
+
+
+def test_routes_are_those_that_were_booked_also_once_the_traces_are_dropped(monkeypatch, view):
+    """No plan has the way round the dead relay."""
+    ring = swapchain.from_networkx(nx.cycle_graph(5), sites=[0, 2], km=20)
+    fault = {"at_ms": 300, "do": "kill", "nodes": ["1"]}
+    run = swapchain.simulate(ring, {"protocol.cutoff_ms": 40, "duration_ms": 1500, "fault": [fault]})
+    made = dict(run.routes.select(pl.col("route").list.len() - 1, "pairs_made").rows())
+    delivered = dict(run.pairs.filter(status="delivered")["hops"].value_counts().rows())
+    assert set(delivered) == {4, 5} and made == pytest.approx(delivered, abs=run.summary.pairs_one_sided)
+    monkeypatch.setattr("swapchain.audit.pipeline.checkpoint._PATIENCE", 4)
+    for until in (500_000, 1_000_000, 1_400_000):
+        live.advance(run.folder, until)
+    dropped = swapchain.Run(run.path)
+    assert not np.fromfile(run.folder.trace(0), RECORD)["kind"][0] and dropped.routes.equals(run.routes)
+    assert len(cells(view(dropped.report()), "#circuit-routes")) == 2
+
+
+def test_every_fault_shows_on_a_phone_and_in_print_or_the_page_says_how_many_more(view):
+    """The first lasts until after the next two have begun."""
+    faults = [{"at_ms": 100 * n, "do": "pause", "nodes": ["r2"], "for_ms": 1} for n in range(2, 24)]
+    faults = [{"at_ms": 100, "do": "kill", "nodes": ["r1"], "for_ms": 205}, *faults]
+    network = swapchain.from_networkx(shapes.chain(4, km=20))
+    run = swapchain.simulate(network, {"duration_ms": 2400, "fault": faults})
+    page = view(run.report())
+    on_show = """rows => rows.filter(row => {
+      row.scrollIntoView({block: 'center'});
+      const box = row.getBoundingClientRect(), all = document.querySelector('#costs').getBoundingClientRect();
+      const scrolled = [...document.querySelectorAll('main *')].some(part => part.scrollTop);
+      return row.checkVisibility() && !scrolled && box.right <= all.right;
+    }).length"""
+    for media, width in (("screen", PHONE), ("print", A4)):
+        page.emulate_media(media=media)
+        page.set_viewport_size({"width": width, "height": 800})
+        assert page.eval_on_selector_all("#costs tbody tr", on_show) == 20
+        assert page.locator("#costs summary").inner_text() == "3 more faults"
+    assert unfold(page).eval_on_selector_all("#costs tbody tr", on_show) == 23
+    assert page.evaluate(FLAWS) == []
+    page.emulate_media(media="screen")
+    assert flaws(page) == {}
+    longest = [row[6].split("\n")[1:] for row in cells(page, "#costs")]
+    assert longest[0] == ["east and west", "spans faults 2 to 3"] and longest[-1] == ["east and west"]
+
+
+def test_a_node_that_is_a_site_and_a_relay_is_on_the_map(view):
+    graph = nx.path_graph(3)
+    nx.set_node_attributes(graph, "both", "role")
+    run = swapchain.simulate(swapchain.from_networkx(graph, km=20), {"duration_ms": 600})
+    page = view(run.report())
+    assert page.locator("#map .wide a").count() == len(cells(page, "#busiest-sites")) - 1 == 3
 
 
 def test_each_void_pair_has_one_sentence_that_names_a_message(run, report, view):

@@ -1,6 +1,10 @@
 """How a trace describes a route that its site has booked. ROUTE records hold this as MessagePack."""
 
+from typing import Final
+
 from msgspec import Struct
+
+ROUTES_FROM_FORMAT: Final = 5  # of the run folder
 
 
 class CircuitTerms(Struct, array_like=True, frozen=True):

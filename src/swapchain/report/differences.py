@@ -47,7 +47,7 @@ def _section(scenario: Scenario, section: str) -> dict[str, Setting]:
     settings = {}
     for key, value in msgspec.structs.asdict(getattr(scenario, section)).items():
         used = sorted(set(_cells(scenario, section, key))) or [value]
-        settings[key] = Setting(used, _column_text(used) if len(used) > 1 else value_text(used[0]))
+        settings[key] = Setting(used, column_text(used) if len(used) > 1 else value_text(used[0]))
     return settings
 
 
@@ -159,10 +159,10 @@ def _tables(scenario: Scenario) -> dict[str, list[dict[str, Any]]]:
 
 def _columns(table: str, rows: list[dict[str, Any]]) -> dict[str, Setting]:
     columns = {key: [row[key] for row in rows] for key in rows[0]}
-    return {f"{table}: {key}": Setting(cells, _column_text(cells)) for key, cells in columns.items()}
+    return {f"{table}: {key}": Setting(cells, column_text(cells)) for key, cells in columns.items()}
 
 
-def _column_text(cells: list[Any]) -> str:
+def column_text(cells: list[Any]) -> str:
     own = sorted({cell for cell in cells if cell is not None and cell != _Default()})
     if len(own) <= _MOST_LISTED:
         texts = list(map(value_text, own))

@@ -6,6 +6,7 @@ older one may get through before the fault is felt. Time in which all their requ
 does not count.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from itertools import groupby
 from typing import Any, Final
@@ -35,14 +36,25 @@ _SCHEMA: Final = {
     "never_served_again": pl.Int64,
     "requests_not_delivered": pl.Int64,
     "pairs_void": pl.Int64,
+    "served_last_a": pl.String,
+    "served_last_b": pl.String,
+    "later_faults_spanned": pl.Int64,
 }
 
 
-def fault_cost_frame(run: RunResults, faults: Sequence[FaultInterval]) -> pl.DataFrame:
+def fault_cost_frame(
+    run: RunResults, faults: Sequence[FaultInterval], most: int | None = None
+) -> pl.DataFrame:
     """A fault's costs are null if a trace that would show whom it hit is missing, or a ledger is."""
-    names = [node.name for node in run.scenario.nodes]
+    names, starts = [node.name for node in run.scenario.nodes], [interval.start_ms for interval in faults]
+    faults = faults[:most]
     known = {number: interval for number, interval in enumerate(faults, 1) if _is_known(run, interval)}
     costs = dict(zip(known, _costs(run, list(known.values())), strict=True)) if known else {}
+    for number, cost in costs.items():
+        if cost["site_pairs_hit"]:
+            last = sorted(names[site] for site in divmod(cost["last_sites"], ID_NODES))
+            cost["served_last_a"], cost["served_last_b"] = last
+            cost["later_faults_spanned"] = max(bisect_left(starts, cost["last_again_ms"]) - number, 0)
     rows = [
         {
             "fault": number,
@@ -188,8 +200,9 @@ class _Costs:
             .with_columns(pl.col("again_ms").fill_null(np.inf))
             .filter(pl.col("submitted_ms") <= pl.col("again_ms").clip(interval.stop_ms))
             .group_by("sites")
-            .agg(pl.min("submitted_ms"), pl.sum("lost"), took_ms=waited)
+            .agg(pl.min("submitted_ms", "again_ms"), pl.sum("lost"), took_ms=waited)
             .filter(pl.col("submitted_ms") <= interval.stop_ms)
+            .sort("took_ms", "lost", "sites")
         )
         voids = self._voids.filter(
             pl.col("sites").is_in(hit["sites"].implode()),
@@ -203,6 +216,8 @@ class _Costs:
             never_served_again=pl.col("took_ms").is_infinite().sum(),
             requests_not_delivered=pl.sum("lost"),
             pairs_void=voids.height,
+            last_sites=pl.last("sites"),
+            last_again_ms=pl.last("again_ms"),
         ).row(0, named=True)
 
     def _exposed(self, interval: FaultInterval) -> pl.Expr:

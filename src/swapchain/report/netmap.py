@@ -39,9 +39,13 @@ class Label(NamedTuple):
     tip: Rows | None  # where a line from its node ends, unless it lies right beside the node
 
 
+def of_role(nodes: pl.DataFrame, role: str) -> pl.DataFrame:
+    """With each one's number, as `node`. A node that is both counts as a site."""
+    return nodes.with_row_index("node").filter(pl.col("role").replace("both", "endpoint") == role)
+
+
 def busiest(nodes: pl.DataFrame, role: str) -> pl.DataFrame:
-    """With each one's number, as `node`."""
-    used = nodes.with_row_index("node").filter(pl.col("memory_use") > 0, role=role)
+    used = of_role(nodes, role).filter(pl.col("memory_use") > 0)
     return used.sort("memory_use", descending=True, maintain_order=True).head(BUSIEST)
 
 
@@ -60,8 +64,7 @@ def network_map(nodes: pl.DataFrame, links: Sequence[Link], width: float) -> Fig
     scale = Normalize(0, max(use.max(), 0.01))
     key: list[tuple[Artist, str]] = []
     for role, word, marker, edge, size in _ROLES:
-        chosen = (nodes["role"] == role).to_numpy()
-        order = np.flatnonzero(chosen)[np.argsort(use[chosen])]  # the busiest on top
+        order = of_role(nodes, role).sort("memory_use")["node"].to_numpy()  # the busiest on top
         style: dict[str, Any] = {"cmap": "YlOrRd", "edgecolors": edge, "linewidths": 0.1 + 0.6 * crowding}
         dots = axes.scatter(
             points[order, 0],
@@ -109,7 +112,7 @@ def _lay_out(nodes: pl.DataFrame, width: float, diameter: float) -> tuple[Rows, 
 def _place_labels(nodes: pl.DataFrame, points: Rows, room: Rows, diameter: float) -> list[Label] | None:
     """None if one of the busiest has no place. A small network's other nodes are named where there is room."""
     first = [node for role, *_ in _ROLES for node in busiest(nodes, role)["node"]]
-    sites = np.flatnonzero(nodes["role"] == "endpoint").tolist()
+    sites = of_role(nodes, "endpoint")["node"].to_list()
     others = [*sites, *(range(nodes.height) if nodes.height <= _MOST_NAMED else ())]
     first.sort(
         key=lambda node: -(text_width(nodes["name"][node], True) // _LABEL_WIDTH)

@@ -17,6 +17,7 @@ from matplotlib.figure import Figure
 from swapchain import __version__
 from swapchain.errors import BadInput
 from swapchain.figure_text import ms_text, number_text, rate_text, share_text
+from swapchain.networks.provenance import counted
 from swapchain.report.figures import FORMATS, inline, save, styled
 from swapchain.report.labels import FONT, POINTS, fonts_for
 from swapchain.report.panels import COLUMN, WIDE
@@ -90,7 +91,7 @@ class PageWriter:
             trim_blocks=True,
             lstrip_blocks=True,
         )
-        pages.filters.update(n=number_text, ms=ms_text, rate=rate_text, share=share_text)
+        pages.filters.update(n=number_text, ms=ms_text, rate=rate_text, share=share_text, counted=counted)
         self._out.parent.mkdir(parents=True, exist_ok=True)
         text = pages.get_template(template).render(version=__version__, **values)
         self._out.write_text(text, encoding="utf-8")

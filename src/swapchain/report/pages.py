@@ -11,6 +11,7 @@ from swapchain.audit.context import RunContext
 from swapchain.audit.rows import REFUSED
 from swapchain.errors import BadInput
 from swapchain.formats.entries import DELIVERED, REASONS
+from swapchain.formats.routes import ROUTES_FROM_FORMAT
 from swapchain.report import charts, netmap, pair_text, select_pairs
 from swapchain.report.chart_tables import hops_table, time_table
 from swapchain.report.differences import settings_used
@@ -25,10 +26,10 @@ from swapchain.report.results import RunResults
 from swapchain.report.spacetime import spacetime, stroke_table
 from swapchain.report.tallies import wait_figures
 from swapchain.report.void_reason import void_reasons
+from swapchain.report.worst_served import worst_served
 
 _VOIDS_DRAWN: Final = 3
-_MOST_LISTED: Final = 200  # faults, and void pairs
-_WORST_LISTED: Final = 10
+_MOST_LISTED: Final = 200  # faults, circuits' routes, and void pairs
 
 
 def write_report(run: RunResults, out: Path, figure_format: str | None = None) -> Path:
@@ -47,9 +48,10 @@ def write_report(run: RunResults, out: Path, figure_format: str | None = None) -
                 for at, name in enumerate(context.names)
                 if context.endpoint[at] and not run.folder.trace(at).exists()
             ],
-            worst=run.site_pairs.head(_WORST_LISTED).to_dicts(),
+            **worst_served(run),
             site_pairs=page.csv("site-pairs", run.site_pairs),
             **_bottleneck(page, run, context),
+            **_circuits(page, run, context),
             **_over_time(page, run, context),
             hops=page.chart("hops", table := hops_table(run), partial(charts.by_hops, table)),
             reasons=_reasons(run),
@@ -82,15 +84,28 @@ def _bottleneck(page: PageWriter, run: RunResults, context: RunContext) -> dict[
         "map": page.chart("map", nodes, draw, partial(netmap.with_tooltips, nodes=nodes)),
         "own_positions": own_positions,
         "busiest": {
-            word: (netmap.busiest(nodes, role).to_dicts(), nodes.filter(role=role)["memory_use"].median())
+            word: (netmap.busiest(nodes, role).to_dicts(), netmap.of_role(nodes, role)["memory_use"].median())
             for word, role in (("relay", "relay"), ("site", "endpoint"))
         },
     }
 
 
+def _circuits(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
+    circuits, header = run.routes.filter("circuit").drop("circuit"), context.header
+    return {
+        "circuits": circuits.head(_MOST_LISTED).to_dicts(),
+        "circuit_rows": circuits.height,
+        "circuit_routes": circuits["route"].n_unique(),
+        "circuit_pairs": circuits["pairs_made"].sum(),
+        "route_count": run.routes["route"].n_unique(),
+        "routes_recorded": (header.first_format or header.format) >= ROUTES_FROM_FORMAT,
+        "circuits_csv": page.csv("circuits", circuits.with_columns(pl.col("route").list.join(" - "))),
+    }
+
+
 def _over_time(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
     faults, table = fault_intervals(context.faults), time_table(run)
-    costs = fault_cost_frame(run, faults[:_MOST_LISTED])
+    costs = fault_cost_frame(run, faults, _MOST_LISTED)
     return {
         "time": page.chart("time", table, partial(charts.over_time, table, run.window_ms, faults)),
         "bin_ms": table["to_ms"][0],
@@ -130,7 +145,7 @@ def _pair(page: PageWriter, timeline: PairTimeline) -> dict[str, Any]:
 def _waits(run: RunResults) -> dict[str, Any]:
     """The summary's waits are of the measurement window. These say what that leaves out."""
     waited, refused, count = pl.col("wait_ms").is_not_null(), pl.col("outcome") == REFUSED, pl.col("count")
-    counted = int(run.window_tally["count"].sum())
+    counted = count.filter(waited, "inside").sum()
     return (
         run.tally.sort("wait_ms")
         .select(

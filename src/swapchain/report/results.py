@@ -16,6 +16,7 @@ from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.audit.summary import Summary
 from swapchain.report.frames import node_frame, pair_frame, request_frame
 from swapchain.report.merged_folder import open_run
+from swapchain.report.routes import route_frame
 from swapchain.report.site_pairs import site_pair_frame, with_sites
 from swapchain.report.tallies import collected, tally_requests, within
 
@@ -126,9 +127,11 @@ class RunResults:
 
     @cached_property
     def tally(self) -> pl.DataFrame:
-        """All requests, counted by their sites, what became of them and their waits."""
-        keys = map(pl.col, ("src", "dst", "reason", "hops"))
-        return tally_requests(self.request_batches(), self.large, *keys)
+        """All requests, counted by their sites, their outcomes and waits, and whether they were `inside` the window."""
+        keys, inside = map(pl.col, ("src", "dst", "reason", "hops")), within("submitted", self.window_ms)
+        return tally_requests(
+            self.request_batches(), self.large, *keys, inside.fill_null(False).alias("inside")
+        )
 
     @cached_property
     def window_tally(self) -> pl.DataFrame:
@@ -148,6 +151,11 @@ class RunResults:
     def site_pairs(self) -> pl.DataFrame:
         """A row for each two sites with a request between them. The worst served come first."""
         return site_pair_frame(self.tally, self.scenario)
+
+    @cached_property
+    def routes(self) -> pl.DataFrame:
+        """A row for each route that was booked for chains, and for each way in which one ran as a circuit."""
+        return route_frame(self.scenario, self._saved.routes)
 
     @cached_property
     def fidelity(self) -> float | None:

@@ -1,5 +1,7 @@
 """How well each pair of sites was served."""
 
+from typing import Final
+
 import polars as pl
 
 from swapchain.audit.rows import REFUSED
@@ -8,6 +10,10 @@ from swapchain.formats.scenario_model import Scenario
 from swapchain.report.frames import OUTCOME_NAMES, label, node_name
 from swapchain.report.tallies import counted_percentile, wait_figures
 
+WINDOW: Final = (
+    "window_"  # before the columns that count only the requests submitted in the measurement window
+)
+
 
 def with_sites(frame: pl.DataFrame, one: str = "src", other: str = "dst") -> pl.DataFrame:
     """With the two sites as `a` and `b`, in order of name or number, whichever of them asked."""
@@ -15,9 +21,20 @@ def with_sites(frame: pl.DataFrame, one: str = "src", other: str = "dst") -> pl.
 
 
 def site_pair_frame(tally: pl.DataFrame, scenario: Scenario) -> pl.DataFrame:
-    """Over the whole run. The worst served come first: by the share delivered, and then by the p99 wait."""
-    tally, sites, count = with_sites(tally), ("a", "b"), pl.col("count")
+    """The worst served come first: by the share delivered, and then by the p99 wait.
+
+    Only requests of the measurement window rank them. Sites that made none come last.
+    """
+    tally, sites, count = with_sites(tally).sort("wait_ms"), ("a", "b"), pl.col("count")
     outcomes = ("delivered", "refused", "expired", "failed", "unsettled")
+    figures = [
+        count.sum().alias("submitted"),
+        *(count.filter(outcome=OUTCOME_NAMES.index(name)).sum().alias(name) for name in outcomes),
+        *wait_figures(50, 99),
+        pl.sum("pairs").alias("pairs_delivered"),
+    ]
+    in_window = tally.filter("inside").group_by(sites).agg(figures)
+    in_window = in_window.select(*sites, pl.exclude(sites).name.prefix(WINDOW))
     routes = tally.filter(pl.col("hops") > 0).group_by(*sites, "hops").agg(count.sum()).sort("hops")
     refusals = (
         tally.filter(pl.col("reason") > 0, outcome=REFUSED)
@@ -25,25 +42,22 @@ def site_pair_frame(tally: pl.DataFrame, scenario: Scenario) -> pl.DataFrame:
         .agg(count.sum())
         .sort("count", "reason", descending=[True, False])
     )
+    ranks = [
+        rank
+        for of in (WINDOW, "")
+        for rank in (pl.col(f"{of}delivered") / pl.col(f"{of}submitted"), -pl.col(f"{of}wait_p99_ms"))
+    ]
     return (
-        tally.sort("wait_ms")
-        .group_by(sites)
-        .agg(
-            count.sum().alias("submitted"),
-            *(count.filter(outcome=OUTCOME_NAMES.index(name)).sum().alias(name) for name in outcomes),
-            *wait_figures(50, 99),
-            pairs_delivered=pl.sum("pairs"),
-        )
+        tally.group_by(sites)
+        .agg(figures)
         .join(routes.group_by(sites).agg(counted_percentile("hops", 50).cast(pl.Int64)), on=sites, how="left")
         .join(refusals.group_by(sites).agg(pl.first("reason")), on=sites, how="left")
+        .join(in_window, on=sites, how="left")
         .with_columns(a=node_name(scenario, "a"), b=node_name(scenario, "b"))
         .pipe(with_sites, "a", "b")
         .select(*(first := (*sites, "hops", "submitted", *outcomes, "reason")), pl.exclude(first))
-        .sort(
-            pl.col("delivered") / pl.col("submitted"),
-            -pl.col("wait_p99_ms"),
-            "a",
-            "b",
-            nulls_last=True,
+        .sort(*ranks, "a", "b", nulls_last=True)
+        .with_columns(
+            pl.col(WINDOW + name).fill_null(0) for name in ("submitted", *outcomes, "pairs_delivered")
         )
     )
