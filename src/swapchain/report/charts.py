@@ -57,7 +57,7 @@ def over_time(
     key.append((Patch(color=GREY, alpha=0.25, lw=0), "warm-up, drain"))
     if faults:
         key.append((Patch(color=RED, alpha=0.2, lw=0), "fault"))
-    figure = arrange(panels, PANEL_HEIGHT, key, above=LINE + 4 if faults else 6)
+    figure = arrange(panels, PANEL_HEIGHT, key, above=LINE if faults else 0)
     _label_faults(rates, faults, end_ms / (rates.get_position().width * width))
     return figure
 
@@ -136,12 +136,12 @@ def by_hops(table: pl.DataFrame, width: float) -> Figure:
     key += mark_at_least(waits, table, beside_hops, "wait_p50", "wait_p99")
     counts.set_ylim(0, 1.05 * below.max(initial=0) or 1)
     from_zero(waits)
-    return arrange(panels, PANEL_HEIGHT, key, across=width == WIDE)
+    return arrange(panels, PANEL_HEIGHT, key)
 
 
 def hops_panels(table: pl.DataFrame, width: float, *titles: str) -> list[Axes]:
     """One for the rate, and one for each title."""
-    panels, hops = new_panels(width, RATE_TITLE, *titles), table["hops"].to_list()
+    panels, hops = new_panels(width, RATE_TITLE, *titles, across=width == WIDE), table["hops"].to_list()
     for axes in panels:
         axes.set(xlabel="hops", xlim=(min(hops, default=1) - 0.7, max(hops, default=1) + 0.7))
         axes.xaxis.set_major_locator(MaxNLocator(5, integer=True, min_n_ticks=1))

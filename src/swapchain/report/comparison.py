@@ -19,7 +19,7 @@ from swapchain.report.differences import differences
 from swapchain.report.figures import BLUE, GREEN, INK, ORANGE, PURPLE, RED, SKY
 from swapchain.report.netmap import busiest
 from swapchain.report.page_writer import PageWriter, drawing
-from swapchain.report.panels import WIDE, Key, arrange, new_panels
+from swapchain.report.panels import Key, arrange, new_panels
 from swapchain.report.results import RunResults
 
 _COLOURS: Final = (BLUE, ORANGE, GREEN, RED, PURPLE, SKY, INK)
@@ -165,4 +165,4 @@ def _by_hops(table: pl.DataFrame, series: Sequence[Series], width: float) -> Fig
     charts.from_zero(panels[0])
     charts.from_zero(panels[1])
     key = [*_key(series, markers=True), *charts.mark_at_least(panels[1], table, pl.col("hops"), "wait_p50")]
-    return arrange(panels, charts.PANEL_HEIGHT, key, across=width == WIDE)
+    return arrange(panels, charts.PANEL_HEIGHT, key)

@@ -54,10 +54,8 @@ def _section(scenario: Scenario, section: str) -> dict[str, Setting]:
 def _cells(scenario: Scenario, section: str, key: str) -> list[Any]:
     """The values of the rows for which this key is only the default."""
     if section == "load":
-        asks = [row.ask for row in scenario.demand if row.clients or row.rate_per_s] + [
-            row.ask for row in scenario.arrivals
-        ]
-        return [getattr(ask, key) for ask in asks]
+        demand = [row for row in scenario.demand if row.clients or row.rate_per_s]
+        return [getattr(row.ask, key) for rows in (demand, scenario.arrivals) for row in rows]
     if key in ("relay_memories", "endpoint_memories"):
         return [node.memories for node in scenario.nodes if node.endpoint == (key == "endpoint_memories")]
     if key in COLUMNS:

@@ -18,7 +18,7 @@ from swapchain.audit.rows import Rows
 from swapchain.formats.scenario_model import Link
 from swapchain.report.figures import BLUE, INK
 from swapchain.report.labels import LINE, text_height, text_width, wrapped
-from swapchain.report.panels import WIDE, add_key, place
+from swapchain.report.panels import WIDE, add_key
 
 BUSIEST: Final = 5  # of each role
 _MOST_NAMED: Final = 40
@@ -85,14 +85,19 @@ def network_map(nodes: pl.DataFrame, links: Sequence[Link], width: float) -> Fig
 
     bottom = add_key(figure, key) + _SCALE_HEIGHT
     figure.set_figheight((bottom + height) / 72)
-    place(axes, 0, bottom, width, height)
+    _place(axes, 0, bottom, width, height)
     bar = figure.add_axes((0, 0, 1, 1))
-    place(bar, width / 2 - 100, bottom - 11, 200, 6)
+    _place(bar, width / 2 - 100, bottom - 11, 200, 6)
     ticks = MaxNLocator(5, steps=[1, 2, 5, 10])
     percent = PercentFormatter(1, 0 if use.max() > 0.05 else 1)
     colours = figure.colorbar(dots, bar, orientation="horizontal", ticks=ticks, format=percent)
     colours.set_label("memory use; the busiest are named in bold")
     return figure
+
+
+def _place(axes: Axes, left: float, bottom: float, width: float, height: float) -> None:
+    across, up = (length * 72 / axes.figure.dpi for length in axes.figure.bbox.size)
+    axes.set_position((left / across, bottom / up, width / across, height / up))
 
 
 def _lay_out(nodes: pl.DataFrame, width: float, diameter: float) -> tuple[Rows, float, list[Label]]:

@@ -1,7 +1,6 @@
 """Lays out a figure's panels and its key for a given width. Lengths are in points.
 
-The margins are worked out from the labels, because Matplotlib's own layouts draw a figure twice, and misjudge
-any text that the browser will set in another font.
+Matplotlib sets the margins. It cannot choose a key's columns, or a figure's height.
 """
 
 from collections.abc import Sequence
@@ -11,14 +10,14 @@ from typing import Final
 from matplotlib.artist import Artist
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.layout_engine import ConstrainedLayoutEngine
 from matplotlib.ticker import Formatter, MaxNLocator
 
 from swapchain.report.labels import LINE, POINTS, text_height, text_width, wrapped
 
 COLUMN: Final = 3.4 * 72  # one column of a two-column paper, and about the width of a phone
 WIDE: Final = 7.0 * 72  # both columns
-_RIGHT: Final = 6.0
-_BELOW: Final = 2 * LINE + 12  # the x axis's numbers and title
+_X_AXIS: Final = 2 * LINE + 8  # its numbers and title
 _HANDLE: Final = 2.6 * POINTS  # a key's sample, and the gap after it
 _GAP: Final = 1.2 * POINTS  # between a key's columns
 _STEPS: Final = (1, 2, 2.5, 5, 10)
@@ -37,11 +36,12 @@ class _Numbers(Formatter):
         return [f"{value:z,.{decimals}f}" for value in values]
 
 
-def new_panels(width: float, *titles: str) -> list[Axes]:
-    """A new figure's panels, one for each title of a y axis. `arrange` then places them."""
-    figure = Figure((width / 72, 1))
-    panels = [figure.add_axes((0, 0, 1, 1), ylabel=title) for title in titles]
-    for axes in panels:
+def new_panels(width: float, *titles: str, across: bool = False) -> list[Axes]:
+    """A new figure's panels, one for each title of a y axis, one under another or else `across`."""
+    shape = (1, len(titles)) if across else (len(titles), 1)
+    panels = list(Figure((width / 72, 1)).subplots(*shape, squeeze=False).flat)
+    for axes, title in zip(panels, titles, strict=True):
+        axes.set_ylabel(title)
         axes.yaxis.set_major_locator(MaxNLocator(5, steps=_STEPS))
         axes.xaxis.set_major_locator(MaxNLocator(5 if width == COLUMN else 8, steps=_STEPS))
         for axis in (axes.xaxis, axes.yaxis):
@@ -49,38 +49,25 @@ def new_panels(width: float, *titles: str) -> list[Axes]:
     return panels
 
 
-def arrange(
-    panels: Sequence[Axes], height: float, key: Key, *, across: bool = False, above: float = 6
-) -> Figure:
-    """Gives each panel that height, one under another or else `across`, with the key below them all."""
-    figure = panels[0].get_figure(root=True)
-    assert figure is not None
-    width, bottom = figure.get_figwidth() * 72, add_key(figure, key) + _BELOW
-    lefts = [_left_margin(axes) for axes in panels]
-    step = height + 12
-    figure.set_figheight((bottom + height + step * (0 if across else len(panels) - 1) + above) / 72)
-    for number, axes in enumerate(panels):
-        numbers = max(map(text_width, _tick_labels(axes, "x")), default=0)
-        right = max(_RIGHT, numbers / 2 + 1)
-        if across:
-            cell = width / len(panels)
-            place(axes, number * cell + lefts[number], bottom, cell - lefts[number] - right - _RIGHT, height)
-        else:
-            lower = len(panels) - 1 - number
-            place(axes, max(lefts), bottom + step * lower, width - max(lefts) - right, height)
-            title = text_height(axes.get_ylabel()) + 1
-            axes.yaxis.set_label_coords((title - max(lefts)) / (width - max(lefts) - right), 0.5)
-            if lower:
-                axes.tick_params(labelbottom=False)
-                axes.set_xlabel("")
-        if (room := int(axes.get_position().width * width / (numbers + POINTS))) < len(axes.get_xticks()) - 2:
+def arrange(panels: Sequence[Axes], height: float, key: Key, above: float = 0) -> Figure:
+    """Gives each panel about that height, with the key below them all and some room `above`."""
+    figure, grid = panels[0].get_figure(root=True), panels[0].get_gridspec()
+    assert figure is not None and grid is not None
+    below, inside = add_key(figure, key), grid.nrows * (height + LINE) + _X_AXIS
+    figure.set_figheight((total := below + inside + above) / 72)
+    for axes in panels[:-1] if grid.nrows > 1 else ():
+        axes.set_xlabel("")
+        axes.tick_params(labelbottom=False)
+    figure.align_ylabels()
+    # Once, and not at each saving.
+    ConstrainedLayoutEngine(rect=(0, below / total, 1, inside / total), wspace=0.06).execute(figure)
+    for axes in panels:
+        ticks = list(axes.get_xticks())
+        widest = max(map(text_width, axes.xaxis.get_major_formatter().format_ticks(ticks)), default=0)
+        room = int(axes.get_position().width * figure.get_figwidth() * 72 / (widest + POINTS))
+        if room < len(ticks) - 2:
             axes.locator_params("x", nbins=max(room, 1))
     return figure
-
-
-def place(axes: Axes, left: float, bottom: float, width: float, height: float) -> None:
-    across, up = (length * 72 / axes.figure.dpi for length in axes.figure.bbox.size)
-    axes.set_position((left / across, bottom / up, width / across, height / up))
 
 
 def add_key(figure: Figure, key: Key) -> float:
@@ -107,19 +94,7 @@ def add_key(figure: Figure, key: Key) -> float:
         borderpad=0.2,
         borderaxespad=0.1,
     )
+    legend.set_in_layout(False)
     for line in legend.get_lines():
         line.set_linewidth(min(line.get_linewidth(), 7))
     return ceil(max(sum(text_height(label) + 0.25 * POINTS for label in column) for column in columns)) + 3
-
-
-def _left_margin(axes: Axes) -> float:
-    numbers = max(map(text_width, _tick_labels(axes, "y")), default=0)
-    bold = any(label.get_fontweight() == "bold" for label in axes.get_yticklabels())
-    return (
-        numbers * (1.15 if bold else 1) + 9 + (text_height(axes.get_ylabel()) + 4 if axes.get_ylabel() else 0)
-    )
-
-
-def _tick_labels(axes: Axes, side: str) -> list[str]:
-    axis = axes.xaxis if side == "x" else axes.yaxis
-    return axis.get_major_formatter().format_ticks(list(axis.get_majorticklocs()))

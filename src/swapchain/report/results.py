@@ -128,23 +128,25 @@ class RunResults:
     @cached_property
     def tally(self) -> pl.DataFrame:
         """All requests, counted by their sites, their outcomes and waits, and whether they were `inside` the window."""
-        keys, inside = map(pl.col, ("src", "dst", "reason", "hops")), within("submitted", self.window_ms)
-        return tally_requests(
-            self.request_batches(), self.large, *keys, inside.fill_null(False).alias("inside")
-        )
+        keys = map(pl.col, ("src", "dst", "measure", "reason", "hops"))
+        inside = within("submitted", self.window_ms).fill_null(False).alias("inside")
+        return with_sites(tally_requests(self.request_batches(), self.large, *keys, inside))
 
     @cached_property
     def window_tally(self) -> pl.DataFrame:
         """The requests whose waits the summary counts, by kind and hops, in order of wait."""
-        inside = (rows.filter(within("submitted", self.window_ms)) for rows in self.request_batches())
-        unrouted = pl.col("hops") == 0
-        keys = (pl.col("measure"), pl.col("hops"), pl.when(unrouted).then(pl.col("src", "dst")))
-        shortest = with_sites(self.tally.filter(~unrouted)).group_by("a", "b").agg(shortest=pl.min("hops"))
+        routed = pl.col("hops") > 0
+        shortest = self.tally.filter(routed).group_by("a", "b").agg(shortest=pl.min("hops"))
         return (
-            with_sites(tally_requests(inside, self.large, *keys).drop_nulls("wait_ms"))
-            .join(shortest, on=["a", "b"], how="left")
-            .with_columns(hops=pl.when(unrouted).then("shortest").otherwise("hops"))
+            self.tally.lazy()
+            .filter("inside", pl.col("wait_ms").is_not_null())
+            .join(shortest.lazy(), on=["a", "b"], how="left")
+            .group_by(
+                "measure", "outcome", "wait_ms", hops=pl.when(routed).then("hops").otherwise("shortest")
+            )
+            .agg(pl.sum("count", "total"))
             .sort("wait_ms")
+            .collect()
         )
 
     @cached_property

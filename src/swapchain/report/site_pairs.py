@@ -25,7 +25,7 @@ def site_pair_frame(tally: pl.DataFrame, scenario: Scenario) -> pl.DataFrame:
 
     Only requests of the measurement window rank them. Sites that made none come last.
     """
-    tally, sites, count = with_sites(tally).sort("wait_ms"), ("a", "b"), pl.col("count")
+    tally, sites, count = tally.sort("wait_ms"), ("a", "b"), pl.col("count")
     outcomes = ("delivered", "refused", "expired", "failed", "unsettled")
     figures = [
         count.sum().alias("submitted"),

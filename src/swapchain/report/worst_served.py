@@ -45,7 +45,7 @@ class _Causes:
     def __init__(self, run: RunResults) -> None:
         self._run = run
         self._numbers = {node.name: number for number, node in enumerate(run.scenario.nodes)}
-        self._lost = with_sites(run.tally.filter(pl.col("outcome") != DELIVERED))
+        self._lost = run.tally.filter(pl.col("outcome") != DELIVERED)
         outside = run.rows("requests").filter(client=OUTSIDE)
         self._outside = with_sites(collected(outside.group_by("src", "dst", "measure", "asked").len()))
 
