@@ -150,8 +150,12 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [reading-peoples-files](reading-peoples-files.md): Tables that come from spreadsheets.
 - [importing-graphs](importing-graphs.md): Importing other people's graphs.
 - [sequence-topologies](sequence-topologies.md): Importing SeQUeNCe's topologies.
+- [importing-fibres](importing-fibres.md): Importing spreadsheets and GeoJSON, and when two lines meet.
 - [report-page](report-page.md): The report, and drawing one pair. *Partly replaced by [results-as-columns](results-as-columns.md).*
-- [report-answers](report-answers.md): Who suffered, what a fault cost, and why a pair was void.
+- [report-answers](report-answers.md): Who suffered, what a fault cost, and why a pair was void. *Partly replaced by [who-is-served-worst](who-is-served-worst.md) and [simpler-report](simpler-report.md).*
+- [booked-routes](booked-routes.md): Recording which routes a run booked, and its circuits' terms.
+- [who-is-served-worst](who-is-served-worst.md): Ranking sites without the warm-up, and a table of faults that hides nothing.
+- [simpler-report](simpler-report.md): Where Matplotlib's layout serves, and one tally for all tables.
 - [results-as-columns](results-as-columns.md): Results as Parquet files, and a report that streams them.
 - [what-a-fault-hit](what-a-fault-hit.md): A fault's cost without the traces.
 - [figures-that-misled](figures-that-misled.md): True numbers that a reader would take for others.

@@ -1,5 +1,8 @@
 # Answering a researcher's next question
 
+[A simpler report](simpler-report.md) replaces what this says of margins and Matplotlib's layouts, and
+[who is served worst](who-is-served-worst.md) what it says of that ranking.
+
 ## The problem
 
 Tried in a browser as a new user would, the [first page](report-page.md) gave the verdict and the rate, and then ran out.

@@ -80,7 +80,3 @@ def inline(figure: Figure) -> str:
     svg = re.sub(r"\n *", " ", text.getvalue())
     svg = re.sub(r'(?<= [dxy]=")[^"<>]*(?="[^<>]*/>)', lambda found: _DIGITS.sub("", found[0]), svg)
     return re.sub(r' width="[^"]*" height="[^"]*"', "", svg[svg.index("<svg") :], count=1)
-
-
-def short(name: str, length: int = 24) -> str:
-    return name if len(name) <= length else f"{name[: length - 1]}…"
