@@ -20,15 +20,14 @@ for those seconds costs what running them twice does, so they simply run on.
 A core with no work spins, so CPU time says nothing. Each host instead looks 40 times a second at how many of its nodes are awake, up
 to the number of its cores. That counts a node that waits for a core too, as it does beside a busy program. The tallies ride on the heartbeats.
 
-A machine's new share is its old one divided by the square of how busy it has been. When to move is the problem of renting or buying skis: a machine
-may be slow for a moment only, and a move has a price. So the first host adds up what an even placement would have saved, over each of
-a dozen spans of the past. It asks for a move once that is half of a move's cost, and one whole cost more for each move of the last five minutes. The
-first few points of difference do not count, since no placement does better.
+Our first rule for when to move (473ed3f) was that of renting or buying skis. The first host added up what an even placement would have saved, over each of
+a dozen spans of the past. It asked for a move once that was half of a move's cost, and one whole cost more for each move of the last five minutes. Every
+machine then got a new share. That rule [did harm](#the-rule-that-did-harm), and was replaced.
 
-Two mistakes showed at once:
+Two mistakes in it showed at once:
 
 - The span that had lost most began before the machine turned slow, so a machine at half speed was given 0.61 of a share. The factors
-  now come from the later half of that span.
+  were then taken from the later half of that span.
 - The time that was left was worked out from the last second's speed, which is near zero during a checkpoint. On four real machines
   that caused a move of 11% with 35 s to go. It now uses the generation's mean speed.
 
@@ -70,7 +69,7 @@ run was audited clean. In one, a machine was slow of its own accord, and moving 
 | Share of the time with work for every core | 0.57, 0.63, 0.82 | 0.28, 0.28, 0.34 | 0.45 |
 | Nodes awake, without a limit | 14, 17, 23 | 8, 9, 9 | 0.49 |
 
-The last two would have done too. We kept the first, which was the steadiest, and squared it. The difference that does not count is then ten points.
+The last two would have done too. We kept the first, which was the steadiest, and squared it.
 
 **Less work does not help beside a busy program.** This we had not expected at all.
 
@@ -87,3 +86,19 @@ on how many nodes there are. So such a machine now *rests*: the next generation 
 
 We do not try to tell a busy neighbour from a slow processor. On eight machines or more, resting costs at most 8% more than the right smaller share, which
 is less than a second move and the wait for it. On fewer, a smaller share is tried first. Shorter time slices for the nodes might cure the cause on recent kernels, and were not tried.
+
+## The rule that did harm
+
+We had tried it mostly on machines that we had made slow. On ordinary shared ones it moved too. One run of 40 simulated seconds on four machines made a
+move and delivered 13,700 requests a wall second, where another with none delivered 21,400. A long run on eight fell from 17,000 to between 12,000 and 14,000 after three moves.
+We did not separate how much of that the moves caused, and how much the slowness that set them off. But the rule's premise was wrong: a sum of small past losses says little
+of the future when speeds wander, and a placement that is fitted to one moment is worse than an even one at the next.
+
+| Option | Verdict |
+|---|---|
+| Undo a move that has not raised the speed | The speed wanders by a fifth anyway, so the verdict would often be wrong, and each wrong one costs another move. Not built. |
+| Move only on strong and lasting evidence (chosen) | One and the same machine must be saturated, and manage under 60% of its share, in each of five periods of 4 s. Only its own share changes. |
+
+Copying a checkpoint lasts for one or two such periods. A round of the live audit can last for all five, so two must be free of one. The price is
+that a machine at half speed now costs 10 s before anything is done. With the move and the rest, one of 16 should cost a run of three minutes about 14%, where we wanted 10%, and
+a long run 6 to 10%.

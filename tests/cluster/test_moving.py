@@ -16,18 +16,20 @@ ASK_FOR_MOVES = """
 from swapchain.cluster.host.balance import Balance
 
 def ask(self, nodes, cost, moves):
-    self.weigh = lambda tallies, left: {{0: 1.0, 1: 0.3, 2: 1.0}} if {wanted} else {{}}
+    self.weigh = lambda *_: {{0: 1.0, 1: 0.3, 2: 1.0}} if {wanted} else {{}}
 
 Balance.__init__ = ask
 """
 
 
-def first_move(busy, moves=0, left=1000, nodes=NODES):
+def first_move(busy, moves=0, left=1000, nodes=NODES, auditing=lambda second: False):
     """`busy` gives a rank's share at a second. Returns the second and the factors, if there is a move in 200."""
     balance, worked = Balance(nodes, 6.0, moves), dict.fromkeys(nodes, 0.0)
     for beat in range(1, 800):
         worked = {rank: so_far + busy(rank, beat / 4) / 4 for rank, so_far in worked.items()}
-        if factors := balance.weigh({rank: (its, beat / 4) for rank, its in worked.items()}, left):
+        if factors := balance.weigh(
+            {rank: (its, beat / 4) for rank, its in worked.items()}, left, auditing(beat / 4)
+        ):
             return beat / 4, factors
     return None
 
@@ -36,32 +38,36 @@ def slow_between(start, end):
     return lambda rank, second: (1.0 if rank == 3 else 0.7) if start < second <= end else 0.9
 
 
-def test_a_machine_that_turns_slow_soon_gets_half_as_much():
+def test_a_machine_that_stays_slow_gets_half_as_much_and_the_others_keep_their_shares():
     second, factors = first_move(slow_between(60, 1000))
-    assert 65 < second < 70
-    assert factors[3] / factors[0] == pytest.approx(0.5, abs=0.1)
-    assert first_move(slow_between(60, 1000), moves=1)[0] > second + 10
+    assert second == 80 and factors == pytest.approx(dict.fromkeys(NODES, 1.0) | {3: 0.49})
+    assert first_move(slow_between(60, 1000), moves=1)[0] == 100
+    assert first_move(slow_between(60, 1000), auditing=lambda second: second <= 100)[0] == 108
 
 
 def test_no_move_is_made_that_would_not_pay():
-    assert first_move(slow_between(60, 64)) is None
+    assert first_move(slow_between(60, 76)) is None
+    assert first_move(lambda rank, second: slow_between(0, 16)(rank, second % 20)) is None
+    assert first_move(lambda rank, second: 1.0 if rank == 3 else 0.82) is None
+    assert first_move(lambda rank, second: 0.6 if rank == 3 else 0.2) is None
+    assert first_move(slow_between(60, 1000), nodes={3: 900}) is None
     assert first_move(slow_between(60, 1000), left=15) is None
     assert first_move(slow_between(60, 1000), nodes=dict.fromkeys(range(4), 5)) is None
     assert first_move(lambda rank, second: 0.9 - 0.05 * (rank % 2)) is None
-    assert first_move(lambda rank, second: 1.0 if rank == int(second) % 16 else 0.7) is None
+    assert first_move(lambda rank, second: 1.0 if rank == second // 12 % 16 else 0.7) is None
     assert first_move(lambda rank, second: 0.0) is None
 
 
 def test_a_machine_rests_if_less_work_did_not_help_or_there_are_many():
-    def slow(count, factor=0.5):
-        return dict.fromkeys(range(count), 1.1) | {1: factor}
+    def slow(count):
+        return dict.fromkeys(range(count), 1.0) | {1: 0.5}
 
     four, sixteen, two = Rests(4), Rests(16), Rests(2)
-    assert [four.choose(slow(4, factor)) for factor in (0.5, 0.8, 0.5)] == [None, None, 1]
+    assert [four.choose(slow(4)), four.choose(slow(4))] == [None, 1]
     assert [four.choose(slow(3)), two.choose(slow(2)), two.choose(slow(2))] == [
         None
     ] * 3  # no majority is left
-    assert [sixteen.choose(slow(16, factor)) for factor in (0.5, 0.8)] == [1, None]
+    assert sixteen.choose(slow(16)) == 1
     for began, length in ((0, 300), (1000, 600)):
         sixteen.begin(1, began)
         assert [sixteen.resting(began + length + step) for step in (-1, 1)] == [{1}, set()]

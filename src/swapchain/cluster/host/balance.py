@@ -1,54 +1,57 @@
 """Says when it pays to move nodes away from a machine that holds the others up.
 
-The machines go through simulated time together, so each waits for the busiest. A move stops the run for a while, and
-a machine may be slow only for a moment. So it is made once the waiting has lost a good part of what it would cost.
+Shared machines change speed from second to second, and the run's own copying and auditing slow them unevenly. A move
+that answers such noise costs its own time, and leaves a worse placement. So it takes strong and lasting evidence.
 """
 
-from collections import deque
-from typing import Final
+from statistics import median
+from typing import Final, NamedTuple
 
 Tally = tuple[float, float]  # the wall seconds for which a machine's cores have had work, and out of how many
 
 _LEAST_NODES: Final = 25  # on each machine; with fewer, it is round trips that set the pace
 _POWER: Final = 2  # a machine with time to spare takes more and shorter turns, so its need goes by this power
-_WITHIN_REACH: Final = 0.1  # no placement makes the machines more equally busy than this
-_MOST_FACTOR: Final = 4.0  # by which one move changes a share
-_MEMORY: Final = 1024  # readings
+_SATURATED: Final = 0.9
+_SLOW: Final = 0.6  # of its share, a slow machine manages less than this in the time that the others need
+_LEAST_FACTOR: Final = 0.25
+_PERIOD: Final = 4.0  # wall seconds
+_PERIODS: Final = 5  # in a row. It doubles with each move that was made lately
+_QUIET_PERIODS: Final = 2  # of those, with no round of the live audit
+_RETURN: Final = 4  # a move must promise to save so many times its cost
+
+
+class _Period(NamedTuple):
+    slow: int
+    factor: float
+    quiet: bool
 
 
 class Balance:
     """`nodes` is how many each rank has. A move costs `cost` wall seconds, and `moves` were made lately."""
 
     def __init__(self, nodes: dict[int, int], cost: float, moves: int) -> None:
-        self._nodes = nodes
+        self._ranks = set(nodes) if sum(nodes.values()) >= _LEAST_NODES * len(nodes) > _LEAST_NODES else None
         self._cost = cost
-        self._patience = (0.5 + moves) * cost
-        self._readings: deque[dict[int, Tally]] = deque(maxlen=_MEMORY)
+        self._needed = _PERIODS << moves
+        self._before = dict.fromkeys(nodes, (0.0, 0.0))
+        self._quiet = True
+        self._periods: list[_Period] = []  # the last ones, as far back as one machine was slow in all
 
-    def weigh(self, tallies: dict[int, Tally], left: float) -> dict[int, float]:
+    def weigh(self, tallies: dict[int, Tally], left: float, auditing: bool) -> dict[int, float]:
         """The factors for the machines' shares, if a move pays with so many wall seconds `left`."""
-        if tallies.keys() != self._nodes.keys() or sum(self._nodes.values()) < _LEAST_NODES * len(tallies):
+        self._quiet &= not auditing
+        then = self._before
+        if tallies.keys() != self._ranks or any(now[1] < then[r][1] + _PERIOD for r, now in tallies.items()):
             return {}
-        self._readings.appendleft(tallies)
-        spans = {int(1.5**power) for power in range(3, 18)}
-        verdicts = {span: self._since(span) for span in spans if span < len(self._readings)}
-        if (
-            not verdicts
-            or verdicts[span := max(verdicts, key=lambda one: verdicts[one][0])][0] < self._patience
-        ):
+        busy = {r: (now[0] - then[r][0]) / (now[1] - then[r][1]) for r, now in tallies.items()}
+        slow = max(busy, key=busy.__getitem__)
+        most = busy.pop(slow)
+        factor = (median(busy.values()) / most) ** _POWER if most >= _SATURATED else 1.0
+        earlier = [period for period in self._periods if period.slow == slow]
+        periods = self._periods = [*earlier, _Period(slow, factor, self._quiet)] if factor < _SLOW else []
+        self._before, self._quiet = tallies, True
+        if len(periods) < self._needed or sum(period.quiet for period in periods) < _QUIET_PERIODS:
             return {}
-        _, gain, factors = self._since(span // 2)  # the span may begin before the machine turned slow
-        return factors if gain * left >= 2 * self._cost else {}
-
-    def _since(self, span: int) -> tuple[float, float, dict[int, float]]:
-        """The wall seconds that a better placement would have saved, their share of the time, and its factors."""
-        then, now = self._readings[span], self._readings[0]
-        seconds = min(now[rank][1] - then[rank][1] for rank in now)
-        if seconds <= 0:
-            return 0.0, 0.0, {}
-        busy = {r: ((now[r][0] - then[r][0]) / (now[r][1] - then[r][1])) ** _POWER for r in now}
-        most = max(*busy.values(), _WITHIN_REACH)
-        busy = {rank: max(share, most / _MOST_FACTOR) for rank, share in busy.items()}
-        even = sum(self._nodes.values()) / sum(self._nodes[rank] / busy[rank] for rank in busy)
-        gain = most - even - _WITHIN_REACH
-        return gain * seconds, gain, {rank: even / share for rank, share in busy.items()}
+        factor = max(median(period.factor for period in periods), _LEAST_FACTOR)
+        pays = (1 - factor) * left >= _RETURN * self._cost
+        return dict.fromkeys(tallies, 1.0) | {slow: factor} if pays else {}

@@ -14,6 +14,7 @@ from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host.balance import Balance
 from swapchain.cluster.host.checkpointer import Checkpointer
 from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.run_dir import scratch_of
 from swapchain.cores import usable_cores
 from swapchain.files.space import log
 from swapchain.runtime.faults import asking_ends
@@ -77,7 +78,9 @@ class Pulse:
         too_slow = speed > 0 and (config.options.speed is None or speed < 0.9 * config.options.speed)
         left = (asking_ends(config.scenario) - reached) / 1e6 / speed if too_slow else 0.0
         tallies = {rank: state.busy for rank, state in self._membership.present().items()}
-        if not (factors := balance.weigh(tallies, left)):
+        folder = self._context.folder
+        auditing = any(folder.path.glob(scratch_of(folder, "*").name))
+        if not (factors := balance.weigh(tallies, left, auditing)):
             return None
         self._checkpointer.wanted_from = reached
         return Move(reached, factors)

@@ -6,7 +6,6 @@ Beside a busy program, a node waits for its core at every turn, however few node
 from collections import Counter
 from typing import Final
 
-_SLOW: Final = 0.6  # a factor for its share
 _MANY: Final = 8  # of so many machines, doing without one costs less than finding out whether less would do
 _REST: Final = 300.0  # wall seconds. It doubles each time
 
@@ -26,7 +25,7 @@ class Rests:
         in_vain = slowest in self._relieved or len(factors) >= _MANY
         self._relieved.add(slowest)
         leaves_a_majority = 2 * (len(factors) - 1) > self._machines
-        return slowest if factors[slowest] < _SLOW and in_vain and leaves_a_majority else None
+        return slowest if in_vain and leaves_a_majority else None
 
     def begin(self, rank: int, now: float) -> None:
         self._until[rank] = now + _REST * 2 ** self._rests[rank]
