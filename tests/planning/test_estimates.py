@@ -51,6 +51,7 @@ def test_a_timetable_whose_late_rounds_find_no_memory_is_not_overrated(route):
     """Links of 0.03 to 0.07, and relays with three or four memories."""
     accuracy = run_path(str(Path(__file__).parents[2] / "benchmarks/plan_accuracy.py"))
     scenario = accuracy["drawn"](route)
+    scenario = replace(scenario, protocol=replace(scenario.protocol, scheduler="calendar"))
     timetables, expected = accuracy["expected"](scenario)
     rate = accuracy["delivered"](scenario, expected._replace(rate=2 * expected.rate))["rate"]
     assert 1e6 * timetable_rate(Network(scenario), timetables.plans[0]) > 2 * rate  # evenly spaced chains

@@ -53,9 +53,9 @@ def test_a_ring_of_relays_with_two_memories_does_not_stall(clients, tmp_path):
     links += [Link(6 + i, i // 2, 1, 2, 0.9, 0.99) for i in range(12)]
     demand = [Demand(Ask(6 + i, 6 + (i + 5) % 12), clients) for i in range(12)]
     scenario = Scenario(
-        tuple(nodes), tuple(links), duration_ms=8000, warmup_ms=1000, protocol=Protocol(scheduler="greedy"),
+        tuple(nodes), tuple(links), duration_ms=4000, warmup_ms=1000, protocol=Protocol(scheduler="greedy"),
         demand=tuple(demand),
     )  # fmt: skip
     summary = run(scenario, tmp_path).summary
     assert summary.delivered_per_sim_s > 40
-    assert summary.starved_clients == summary.expired == 0
+    assert summary.starved_clients == summary.expired == summary.refused == 0

@@ -3,12 +3,14 @@
 from itertools import pairwise
 
 import pytest
-from lines import KEEP, line, run
+from lines import KEEP, line, offer, run
 from msgspec.structs import replace
 
 from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, Protocol, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
+from swapchain.protocol.scheduling.circuit_pace import CircuitPace
+from swapchain.scenario.load import load_scenario
 
 
 def network(paths, memories, success, demand, delay=0.1, swap_success=0.5, **settings):
@@ -35,7 +37,7 @@ def test_an_idle_third_site_changes_nothing(tmp_path):
 
 
 def test_the_choice_depends_on_the_pairs_that_are_wanted_and_not_on_the_order_of_asking():
-    scenario = line([(1, 1)] * 3, 0.5, 8)
+    scenario = line([(1, 1)] * 3, 0.5, 16)
     rising, falling = Planner(Network(scenario)), Planner(Network(scenario))
     up = [bool(rising.offer(0, 3, KEEP, pairs).circuits) for pairs in range(1, 100)]
     down = [bool(falling.offer(3, 0, KEEP, pairs).circuits) for pairs in range(99, 0, -1)]
@@ -94,3 +96,37 @@ def test_circuits_to_different_peers_share_a_relay_by_priority(tmp_path):
     scenario = network(["ArB", "CrD", "ErF"], (32, 28), 0.1, demand, 0.5, duration_ms=6000)
     firsts = run(scenario, tmp_path).pairs["ends"][:, 0]
     assert [(firsts == 2 * n).mean() for n in range(3)] == pytest.approx([1 / 7, 2 / 7, 4 / 7], rel=0.15)
+
+
+def test_a_long_route_books_wide_circuits_and_a_short_one_narrow():
+    """A narrow circuit's long segments seldom meet before they fade."""
+    short, long = (
+        offer(line([(3, 3)] * hops, 0.9, swap_success=0.5), pairs=8).circuits[0] for hops in (3, 8)
+    )
+    assert max(short.plan(8, books=True).table.booked[1:-1]) <= 4
+    assert 8 <= max(long.plan(8, books=True).table.booked[1:-1]) <= 12
+    assert not any(long.plan(8).table.booked)
+
+
+@pytest.mark.parametrize("scheduler", ["auto", "greedy"])
+def test_circuits_book_and_pause_only_while_their_route_is_crowded(scheduler):
+    scenario = line([(1, 1)] * 4, 0.9, swap_success=0.5, protocol={"scheduler": scheduler})
+    plan, pace = offer(scenario, pairs=16).circuits[0].plan(16), CircuitPace(Network(scenario), False)
+    pace.on_ended(plan, True, 8, plan.least.rate)
+    pace.on_pair(1000.0)
+    assert not pace.books() and not pace.owes
+    pace.on_ended(plan, True, 0, plan.least.rate)
+    pace.on_pair(1000.0)
+    assert pace.books() == (pace.owes > 0) == (scheduler == "auto")
+    for _ in range(3):
+        pace.on_time()
+    assert not pace.books()
+
+
+def test_booking_pays_in_a_crowd_of_long_routes(tmp_path):
+    settings = ["hardware.swap_success=0.5", "duration_ms=3000", "warmup_ms=1000"]
+    auto, greedy = (
+        rate(load_scenario("crowd300", [*settings, f"protocol.scheduler={name}"]), tmp_path / name)
+        for name in ("auto", "greedy")
+    )
+    assert auto > 1.2 * greedy

@@ -1,6 +1,6 @@
 """The planner, which finds the routes and timetables that can serve a request, or says why there are none."""
 
-from math import fsum, inf
+from math import fsum
 from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
@@ -59,7 +59,6 @@ class PlanSet:
         self.plans = plans
         self.circuits: list[CircuitRoute] = []  # if there are any, they serve in place of the timetables
         self.circuits_from = NO_CIRCUITS  # for fewer pairs than this, the planner offers no circuits
-        self.advantage = inf  # of its circuits over timetables, if the planner had the choice
         self.choice: Choice | None = None
         self.by_circuit: PlanSet | None = None  # the offer for more
         self.reason = reason
@@ -128,12 +127,11 @@ class Planner:
         if pairs < offer.circuits_from:
             return offer
         if offer.choice is not None:
-            circuits, advantage = self._chosen_circuits(offer, offer.choice, need, pairs)
+            circuits = self._chosen_circuits(offer, offer.choice, need, pairs)
             if not circuits:
                 return offer
             if offer.by_circuit is None:
                 offer.by_circuit = self._with_circuits(offer, circuits)
-                offer.by_circuit.advantage = advantage
         return offer.by_circuit or offer
 
     def detour(self, src: int, dst: int, need: Need, avoid: Avoid, by_circuit: bool = False) -> PlanSet:
@@ -190,18 +188,16 @@ class Planner:
         purified.circuits, purified.circuits_from = [route], 0
         return purified
 
-    def _chosen_circuits(
-        self, offer: PlanSet, choice: Choice, need: Need, pairs: int
-    ) -> tuple[list[CircuitRoute], float]:
+    def _chosen_circuits(self, offer: PlanSet, choice: Choice, need: Need, pairs: int) -> list[CircuitRoute]:
         src, dst = offer.plans[0].table.nodes[0], offer.plans[0].table.nodes[-1]
         if src > dst:
             theirs = self.offer(dst, src, need, pairs)
             if not theirs.circuits:
                 offer.circuits_from = max(offer.circuits_from, theirs.circuits_from)
-            return theirs.circuits, theirs.advantage
+            return theirs.circuits
         wins = choice.circuit_wins(pairs, lambda: self._circuits(offer, need, frozenset()))
         offer.circuits_from = _circuits_from(choice)  # so that a demand that has lost is not weighed again
-        return choice.routes if wins else [], choice.advantage
+        return choice.routes if wins else []
 
     def _circuits(self, offer: PlanSet, need: Need, avoid: Avoid) -> list[CircuitRoute]:
         """Cheapest first, on the timetables' routes and on the quickest, which leaves segments most time to wait."""

@@ -26,6 +26,8 @@ _DOUBT: Final = 1.15  # a rehearsal seldom finds a circuit so many times cheaper
 _PER_NODE: Final = (
     0.035  # of a circuit's cost, if it has relays: each must find room, and takes more CPU time
 )
+_ROOMY: Final = 16  # memories. At a node with fewer, chains pack worse than their formula says
+_CRAMPED: Final = 0.5  # their cost grows by up to this power, the more their tries and swaps fail
 _CHAINS: Final = 16  # that are drawn for a timetable's mean fidelity
 
 
@@ -42,8 +44,10 @@ class Choice:
             (times[at] + network.slot) / network.memories[node] * self._tries for at, node in enumerate(nodes)
         ]
         self._least_shares: Final = _least_shares(network, plan)
+        fewest = min([network.memories[node] for node in nodes]) if len(nodes) > 2 else _ROOMY
+        unsure = 1 - plan.chance * min([span.success for span in network.along(nodes)])
+        self._cramped: Final[float] = max(_ROOMY / fewest, 1.0) ** (_CRAMPED * unsure)
         self._wins = False
-        self.advantage = 0.0  # how many times cheaper a circuit is for the fewest pairs for which it wins
         self.fewest = 1  # pairs, for which a circuit may win
         while self.fewest <= MANY and not self._may_win((1 + _GAPS) * max(self._shares), self.fewest):
             self.fewest *= 2
@@ -73,14 +77,13 @@ class Choice:
                 break
             route.rehearse()
             if route.works:
-                self.advantage = limit / self._cost_of(route, pairs)
-                return self.advantage > 1
+                return self._cost_of(route, pairs) < limit
         return False
 
     def _timetable_cost(self, gap: float, pairs: int) -> float:
         plan: Plan = self._plan
         until_open: int = plan.lead + plan.table.opens
-        return self._cost(gap, fsum(self._shares), until_open * self._tries, pairs)
+        return self._cramped * self._cost(gap, fsum(self._shares), until_open * self._tries, pairs)
 
     def _cost_of(self, route: CircuitRoute, pairs: int) -> float:
         if not route.works:

@@ -12,9 +12,11 @@ from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
 from swapchain.planning.timetables.stays import Stay
 from swapchain.planning.tries import MOST_TRIES
 
-FAIR_SHARE: Final = 0.25  # of a node, which a circuit books at most. A wider booking packs badly
+FAIR_SHARE: Final = 0.25  # of a node, which a circuit that books nothing counts on
+_MOST_BOOKED: Final = 0.75  # of a node, so that narrow circuits and chains fit beside a wide one
 STUDY_PAIRS: Final = 64  # a prescribed circuit for so many gets every memory
 _FAIR_LENGTH: Final = 0.7  # of the time that its pairs should take, whose number has been rounded up
+_IDLE: Final = 0.6  # of the time until a pair can open, which a circuit loses by filling and emptying
 _END_USE: Final = 0.6  # of an end's memories for a circuit, which it books. Relays must book all of theirs
 _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
@@ -53,11 +55,15 @@ class CircuitSize:
             self.cost_per_pair / max(estimate.werner, 0.1) ** UTILITY_EXPONENT
         )
 
+    def cost(self, pairs: int) -> float:
+        """The memory time of a pair, in a circuit that fills and empties for so many."""
+        return self.cost_per_pair * (1 + _IDLE * self.timing.opens * self.rate / pairs)
+
 
 class CircuitPlan:
     """A circuit's table for so many pairs, with what its planner expects of it.
 
-    It runs at `size` where the memories are free, and books only those of `least`.
+    It runs at `size` where the memories are free, and if it `books` at all, books only those of `least`.
     """
 
     def __init__(
@@ -68,6 +74,7 @@ class CircuitPlan:
         pairs: int,
         alone: bool = False,
         weight: float = 1.0,
+        books: bool = False,
     ) -> None:
         timing, memories = size.timing, size.memories
         network, requirements = timing.network, timing.requirements
@@ -84,10 +91,10 @@ class CircuitPlan:
         booked: list[int] = []
         for at, node in enumerate(path):
             halves = slice(max(2 * at - 1, 0), 2 * at + 1)
-            fair = max(int(FAIR_SHARE * network.memories[node]), len(memories[halves]))
-            if timing.stages:  # it makes no pair with fewer
-                fair = sum(least.memories[halves])
-            booked.append(min(min(sum(least.memories[halves]), sum(memories[halves])), fair))
+            most = max(int(_MOST_BOOKED * network.memories[node]), len(memories[halves]))
+            needed = min(sum(least.memories[halves]), sum(memories[halves]))
+            booked.append(needed if timing.stages else min(needed, most))  # it cannot purify with fewer
+        self.books: Final = books
         self.size: Final = size
         self.least: Final = least
         self.rate: Final = size.rate
@@ -95,12 +102,17 @@ class CircuitPlan:
         self.table: Final = CircuitTable(
             path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade, requirements.strict,
             requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
-            _lead(timing, links), _length(least, links, pairs, alone),
-            timing.oldest + max([link.period for link in links]), lending, tuple(booked), weight, timing.stages,
+            _lead(timing, links), _length(least, links, pairs, alone, books),
+            timing.oldest + max([link.period for link in links]), lending,
+            tuple([each * books for each in booked]), weight, timing.stages,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
-        self.booked_at_ends: Final[tuple[float, float]] = booked[0] * _END_USE, booked[-1] * _END_USE
+        # What it counts on at each end, where it runs beside others between the same sites.
+        first, last = [
+            min(booked[at], max(int(FAIR_SHARE * network.memories[path[at]]), 1)) for at in (0, -1)
+        ]
+        self.at_ends: Final[tuple[float, float]] = first * _END_USE, last * _END_USE
 
 
 def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
@@ -152,7 +164,7 @@ def _lead(timing: CircuitTiming, links: list[CircuitLink]) -> int:
     return lead + 2 * network.clock_error + network.margin
 
 
-def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool) -> int:
+def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool, books: bool) -> int:
     """About long enough for the pairs."""
     network = size.timing.network
     if is_prescribed(network) and pairs >= _LONG_STUDY:
@@ -169,7 +181,7 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
         length = min(
             wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
         )
-    if not network.greedy:
+    if books:
         length = min(length, float(_MOST_SLOTS * network.slot))
     # A try's number counts its link's successes. Half of the numbers are to spare.
     for i, link in enumerate(links):

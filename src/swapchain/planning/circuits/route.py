@@ -18,8 +18,9 @@ from swapchain.planning.tries import Hop, circuit_hop
 _MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
 # Of its fullest node. Above 1 that node has no more to give, but more memories at the others spare it waits.
 _SHARES: Final = [0.125, 0.25, 0.5, 1.0, 1.5, 3.0]
-_THRIFT: Final = 1.3  # a smaller circuit may cost so many times more a pair than a full one
+_THRIFT: Final = 1.3  # a smaller circuit may cost so many times more a pair than the best
 _FAIR_THRIFT: Final = 4.0  # and one that keeps to its fair share so many times
+_WAITING: Final = 0.1  # a client's time, as a share of a node's
 _WORTH_MORE: Final = 1.02  # more memories must raise the rate by this factor
 _WEIGHTS: Final = 4  # that are told apart, from one to twice as much
 _TREES: Final = 3  # that are rehearsed, if none of them gives a pair
@@ -58,7 +59,7 @@ class CircuitRoute:
         self.correction = 1.0
         self._sizes: Final[dict[float, CircuitSize]] = {}
         self._rehearsed = bool(network.scenario.protocol.policy)  # only the built-in ones can be
-        self._plans: Final[dict[tuple[int, bool, float], CircuitPlan]] = {}
+        self._plans: Final[dict[tuple[int, bool, float, bool], CircuitPlan]] = {}
 
     def cost_per_utility(self) -> float:
         return self.usual.cost_per_utility if self.works else inf
@@ -67,7 +68,7 @@ class CircuitRoute:
         """What the least circuit books for one pair, at these prices and for the utility that the pair gives."""
         if not self.works:
             return inf
-        memories, plan = self.timing.network.memories, self.plan(1)
+        memories, plan = self.timing.network.memories, self.plan(1, books=True)
         booked = [
             plan.table.booked[at] * prices.of(node) / memories[node] for at, node in enumerate(self.nodes)
         ]
@@ -117,25 +118,39 @@ class CircuitRoute:
     def _rehearsal(self, plan: CircuitPlan, take: int) -> Rehearsal:
         return Rehearsal(self.timing.network, plan.table, self.timing.in_turn, take)
 
-    def plan(self, pairs: int, alone: bool = False, weight: float = 1.0) -> CircuitPlan:
-        """The circuit to book when so many pairs are wanted. It is `alone` if nobody else seems to want the route.
+    def plan(self, pairs: int, alone: bool = False, weight: float = 1.0, books: bool = False) -> CircuitPlan:
+        """The circuit to run when so many pairs are wanted. It is `alone` if nobody else seems to want the route.
 
         Like demands get the very same object.
         """
-        pairs = 1 << (min(max(pairs, 1), _MOST_PAIRS) - 1).bit_length()
-        key = pairs, alone, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS)
+        pairs = min(max(pairs, 1), _MOST_PAIRS)
+        # Up to a power of two or, for a booking, to one of 1, 2, 3, 4, 6, 8, 12 and so on.
+        pairs += -pairs % (1 << max((pairs - 1).bit_length() - 2 * books, 0))
+        key = pairs, alone, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS), books
         if key not in self._plans:
             studied = is_prescribed(self.timing.network) and pairs >= STUDY_PAIRS
             size = self.usual if studied else self._size_for(pairs, inf)
-            self._plans[key] = CircuitPlan(self.nodes, size, self._size_for(pairs, FAIR_SHARE), *key)
+            wide = books and not self.timing.stages
+            least = self._thriftiest(pairs, size) if wide else self._size_for(pairs, FAIR_SHARE)
+            self._plans[key] = CircuitPlan(self.nodes, size, least, *key)
         return self._plans[key]
+
+    def _shares(self) -> list[float]:
+        """A smaller share than one memory a link would only starve the other nodes."""
+        smallest = 1 / min([self.timing.network.widest(node) for node in self.nodes])
+        return [share for share in _SHARES if 2 * share > smallest]
+
+    def _thriftiest(self, pairs: int, most: CircuitSize) -> CircuitSize:
+        """The smallest that is not wasteful. Where many segments must meet in time, only a wide circuit is cheap."""
+        sizes = [self._size(share) for share in self._shares() if share <= 1]
+        sizes = [*[size for size in sizes if size.rate < most.rate], most]
+        costs = [size.cost(pairs) + _WAITING / size.rate for size in sizes]
+        return sizes[[cost <= _THRIFT * min(costs) for cost in costs].index(True)]
 
     def _size_for(self, pairs: int, fair: float) -> CircuitSize:
         """The smallest that is not wasteful, and either makes the pairs in a crossing's time or has a `fair` share."""
         best: CircuitSize | None = None
-        # A smaller share than one memory a link would only starve the other nodes.
-        smallest = 1 / min([self.timing.network.widest(node) for node in self.nodes])
-        for share in [share for share in _SHARES if 2 * share > smallest]:
+        for share in self._shares():
             size = self._size(share)
             if best is None or size.rate > _WORTH_MORE * best.rate:
                 best = size

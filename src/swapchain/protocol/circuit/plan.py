@@ -48,7 +48,7 @@ class CircuitNodePlan(RoutePlace):
     def __init__(self, context: NodeContext, table: CircuitTable) -> None:
         network, nodes = context.network, table.nodes
         place = nodes.index(context.me)
-        limits, stays = Limits(network, table, place), [] if network.greedy else circuit_stays(table, place)
+        limits, stays = Limits(network, table, place), circuit_stays(table, place)
         protocol, at_end = network.scenario.protocol, place in (0, len(nodes) - 1)
         # Then its results carry their exact losses, from which the ends take a pair's fidelity.
         purifies = bool(table.stages) or (bool(protocol.policy) and protocol.purify != "never")
@@ -67,7 +67,7 @@ class CircuitNodePlan(RoutePlace):
         self.first_load = min([side.start for side in self.sides]) - 1
         self.memories: int = table.memories(place)
         self.fewest: int = sum([side.fewest for side in self.sides])
-        self.booked: int = 0 if network.greedy else table.booked[place]
+        self.booked: int = table.booked[place]
         self.weight: float = table.weight
         self.reach: tuple[int, int] = table.reaches[place]
         self.cutoff: i64 = table.cutoff

@@ -44,7 +44,8 @@ class SequencerEnd(CircuitEnd):
 
     def close(self, now: int) -> None:
         super().close(now)
-        self._queue.on_closed(now, self.booking, self._abort)
+        made = sum([half.terms is not None for half in self.halves.values()])
+        self._queue.on_closed(now, self.booking, self._abort, made)
 
     def review(self, now: int) -> None:
         """The queue has changed."""

@@ -1,7 +1,7 @@
 """How a node shares its memories among the circuits that are trying.
 
 They have what they have booked, and what nobody has booked until a chain books it. Each gets a memory for each link,
-and the rest goes by their weights. Under `greedy` nothing is booked, and there may be too few to go round. Then those
+and the rest goes by their weights. For those that have booked nothing there may be too few to go round. Then those
 that serve the oldest requests come first. All nodes agree on that order, so the oldest request's circuit has memories
 all along its route.
 """
@@ -67,5 +67,7 @@ class NodeSharing(MemorySharing):
 
 
 def _claim(role: CircuitRole, share: int) -> float:
-    """The least is next. This is Sainte-Laguë's method, after a first round for all."""
+    """The least is next. This is Sainte-Laguë's method, after the bookings and a first round for all."""
+    if share < role.plan.booked:
+        return share / role.plan.booked - 1
     return (share + len(role.sides) / 2) / role.plan.weight if share else 0.0

@@ -15,6 +15,7 @@ from swapchain.formats.entries import DELIVERED, EXPIRED, OPEN
 from swapchain.hardware.rng import RANGE, hash_wide
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.scheduling.circuit_routes import CircuitRouteState
 from swapchain.protocol.scheduling.forecast import FREE_PAIRS, Forecast
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.route import Route
@@ -270,7 +271,10 @@ class Admission:
 
     def _limit(self, applicant: Applicant) -> float:
         quiet = _CHAIN_TIMES * applicant.chain_time + (applicant.pairs - 1) * self.forecast.gap()
-        queueing = _QUEUE * applicant.allowed + min(float(self.backlog), _SITE_QUEUE * applicant.allowed)
+        route, backlog = applicant.route, self.backlog
+        if applicant.pairs == 1 and isinstance(route, CircuitRouteState) and route.takes_turns:
+            backlog = applicant.allowed  # those that wait for a circuit's turn are all served in it
+        queueing = _QUEUE * applicant.allowed + min(float(backlog), _SITE_QUEUE * applicant.allowed)
         return min(quiet + queueing, _NEWCOMER * applicant.allowed)
 
     def _forecast(self, now: int, applicant: Applicant) -> float:

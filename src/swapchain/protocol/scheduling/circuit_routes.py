@@ -1,11 +1,6 @@
-"""The routes on which circuits serve one kind of request to one peer, and how large those circuits may be.
+"""The routes on which circuits serve one kind of request to one peer, and which of them the next one takes."""
 
-A circuit is sized for the pairs that wait, times the set's *boldness*. That grows while circuits start on time and end
-with pairs still wanted, and falls when one has to wait for others. So two sites get all of an idle route in long
-circuits, and keep to short ones in a crowd. journal/sharing-circuits.md has the measurements.
-"""
-
-from math import inf, sqrt
+from math import fsum, inf
 from typing import Final
 
 from swapchain.planning.circuits.plan import CircuitPlan, circuit_stays, is_prescribed
@@ -17,16 +12,11 @@ from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.pricing import HeardPrices
+from swapchain.protocol.scheduling.circuit_pace import MOST_PAIRS, CircuitPace
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
-_MANY: Final = 1024  # pairs, for which a route's largest circuit is planned
-_BOLDER: Final = 4  # the factor by which boldness grows
-_STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
-_ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
-_PACING: Final = 10.0  # the pause after a pair, over what the crowded nodes charge for it
-_WORTH_A_QUEUE: Final = 3.0  # a circuit that is so many times cheaper than chains
-_LONG_QUEUE: Final = 3  # times the length of the circuit that waits
+_PRICE: Final = 3.0  # in place of `PRICE` where circuits book, and so know their routes' waits
 _BARREN: Final = 12.0  # pairs that were due, of which none came. Chance explains that once in 160,000 times
 _REST: Final = 8  # circuits that fail a site are given up for so many times as long as they cost it
 _FIRST_REPLAN: Final = 2  # circuits before another route is looked for; then twice as many
@@ -42,16 +32,22 @@ class CircuitRouteState(Route):
         self.circuits: Final = route
         self.takes = network.crossing(route.nodes) + least.table.hold
         self.pair_time = float(self.lead + max(least.first_pair, self.takes))
-        self.least_gap = 1 / max(route.plan(_MANY).rate, 1e-15)
+        self.least_gap = 1 / max(route.plan(MOST_PAIRS).rate, 1e-15)
         self.pair_cost = route.usual.cost_per_pair
+        # A relay has room for only one circuit at a time.
+        self.takes_turns: Final = any([network.memories[relay] < 4 for relay in nodes[1:-1]])
         self.rests_until = 0  # its circuits gave nothing
+        self.full_until = 0  # the booking that is under way has found no room before then
         self._context: Final = context
         self._plan: CircuitPlan | None = None
 
-    def size_for(self, pairs: int, alone: bool, weight: float) -> CircuitPlan:
+    def wait(self, now: int) -> int:
+        return max(super().wait(now), self.full_until - self.lead - now - 1)
+
+    def size_for(self, pairs: int, alone: bool, weight: float, books: bool) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
-        plan, context = self.circuits.plan(pairs, alone, weight), self._context
-        if plan is not self._plan and not context.network.greedy:
+        plan, context = self.circuits.plan(pairs, alone, weight, books), self._context
+        if plan is not self._plan:
             self.demand = MemoryDemand(context.slot, circuit_stays(plan.table, 0))
         self._plan, self.lead = plan, plan.table.lead
         return plan
@@ -74,11 +70,8 @@ class CircuitRouteSet(RouteSet):
     ) -> None:
         super().__init__(context, planner, prices, chains.peer, chains.need, offer)
         self.by_circuit = True
-        self.alone = alone  # the site has no other peer, and no circuit has been held up
-        self.boldness = _STUDY_BOLDNESS if is_prescribed(context.network) else 1
-        self.owes = 0.0  # a pause for the pairs since its last booking, if it has a weight of 1
-        self.paid_from = 0  # when it last booked
-        self._surcharge = 0.0  # that a pair costs on the cheapest route
+        self.pace: Final = CircuitPace(context.network, alone)
+        self._burden = 0.0  # of a pair on the cheapest route: its surcharge times its link pairs
         self._chains: Final = chains
         self._known: Final = self._states(offer.circuits)
         self._circuits = self._known
@@ -86,9 +79,6 @@ class CircuitRouteSet(RouteSet):
         self._missing = 0.0  # pairs that circuits should have made since the last one came
         self._missing_time = 0
         self._last_pairs = 1.0  # that the last circuit was good for
-        self._held_up = 0  # circuits since the last look for a cheaper route
-        self._filled = 0  # and those that had their routes to themselves
-        self._came = 0  # pairs since the last circuit ended
         self._look_after = _FIRST_REPLAN
 
     def serving(self, now: int) -> RouteSet:
@@ -100,30 +90,13 @@ class CircuitRouteSet(RouteSet):
 
     def on_delivered(self, now: int, first_booked: int) -> None:
         self._missing, self._missing_time = 0.0, 0
-        self._came += 1
-        if self.boldness == 1 and self._context.circuit_calendar.serves_chains(now):
-            self.owes += _PACING * self._surcharge
+        self.pace.on_pair(self._burden)
 
-    def on_ended(self, plan: CircuitPlan, on_time: bool) -> None:
-        """A circuit has run for its whole length. Under `greedy` none is held up, so its yield must show a crowd."""
-        due, greedy = plan.rate * plan.table.length, self._context.network.greedy
-        if greedy and self._came < _ALONE * due - sqrt(due):
-            self.on_held_up()
-        elif on_time and (not greedy or not self._came or is_prescribed(self._context.network)):
-            self._filled += int(self.boldness > _BOLDER)
-            self.boldness = min(self.boldness * _BOLDER, _MANY)
-        self._came = 0
-
-    def on_held_up(self) -> None:
-        """A circuit has had to wait for other bookings."""
-        self.boldness, self.alone = 1, False
-        self._held_up += 1
-
-    def on_postponed(self, now: int, delay: int, plan: CircuitPlan) -> None:
-        """A few chains fit into gaps, and need not queue behind circuits. They take over unless much dearer."""
-        if self.offer.advantage < _WORTH_A_QUEUE and delay > _LONG_QUEUE * plan.booked_for:
-            for route in self._known:
-                route.rests_until = max(route.rests_until, now + _REST * delay)
+    def on_queued(self, now: int, weight: float) -> None:
+        """A new circuit looks for room."""
+        self.pace.on_queued(now, weight)
+        for route in self._circuits:
+            route.full_until = 0
 
     def on_ran(self, now: int, route: Route, plan: CircuitPlan) -> None:
         """A circuit has run for its whole length, and pairs are still wanted."""
@@ -144,7 +117,7 @@ class CircuitRouteSet(RouteSet):
         room_from, soonest = self._room_at_sites(circuits), NEVER
         for route in self._circuits:
             ends = [room_from] + [
-                end for other, _, end in circuits if self.boldness == 1 or route.meets(other)
+                end for other, _, end in circuits if self.pace.boldness == 1 or route.meets(other)
             ]
             route.busy_until = float(max(ends) - route.lead)
             soonest = min(soonest, max(int(route.busy_until), route.rests_until if circuits else 0))
@@ -167,7 +140,7 @@ class CircuitRouteSet(RouteSet):
         rate = sum(
             [1 / route.least_gap for route in routes if route is routes[0] or not route.meets(routes[0])]
         )
-        return min(network.memories[self._context.me] + 1 + int(2 * settling * rate), _MANY)
+        return min(network.memories[self._context.me] + 1 + int(2 * settling * rate), MOST_PAIRS)
 
     def choose(self, now: int, avoid: Avoid) -> Route | None:
         if self._usable(avoid) and now >= self._reprice_at:
@@ -185,7 +158,7 @@ class CircuitRouteSet(RouteSet):
         """When so many of these circuits have ended that both sites have memories for one more like them."""
         memories, first, last = self._context.network.memories, 0.0, 0.0
         for _, plan, end in sorted(circuits, key=lambda circuit: -circuit[2]):
-            here, there = plan.booked_at_ends
+            here, there = plan.at_ends
             first, last = first + here, last + there
             if first + here > memories[self._context.me] or last + there > memories[self.peer]:
                 return end
@@ -193,14 +166,16 @@ class CircuitRouteSet(RouteSet):
 
     def _price_circuits(self, avoid: Avoid) -> None:
         """A bold set causes its routes' prices itself, so it goes by their waits."""
-        if self._held_up + self._filled >= self._look_after:
-            self._add_cheapest(self._own_prices() if self._filled > self._held_up else self._prices, avoid)
-            self._held_up, self._filled, self._look_after = 0, 0, 2 * self._look_after
-        idle, self._surcharge = Prices(self._context.network.is_endpoint), inf
+        pace = self.pace
+        if pace.held_up + pace.filled >= self._look_after:
+            self._add_cheapest(self._own_prices() if pace.filled > pace.held_up else self._prices, avoid)
+            pace.held_up, pace.filled, self._look_after = 0, 0, 2 * self._look_after
+        idle, self._burden = Prices(self._context.network.is_endpoint), inf
         for route in self._circuits:
             cost = route.circuits.cost_at(self._prices)
-            self._surcharge = min(self._surcharge, cost - route.circuits.cost_at(idle))
-            route.price = PRICE * cost / self.boldness
+            surcharge = cost - route.circuits.cost_at(idle)
+            self._burden = min(self._burden, surcharge * fsum(route.circuits.timing.used))
+            route.price = (_PRICE if pace.books() else PRICE) * cost / pace.boldness
             route.price += _SLOWNESS * self._last_pairs * route.least_gap
 
     def _own_prices(self) -> Prices:

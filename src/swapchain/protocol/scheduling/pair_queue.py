@@ -21,8 +21,7 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 from swapchain.protocol.scheduling.turns import TurnClock
 
-_PATIENCE: Final = 0.4  # of the time that a request has left for each pair
-_FEW: Final = 8  # pairs
+_PATIENCE: Final = 0.7  # of the time that a request has left for each pair
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
@@ -36,6 +35,7 @@ class CircuitBooking(Booking):
         self.queue: Final = queue
         self.requests = 1  # that waited
         self.weight = 1.0  # their priorities
+        self._pressed: Final = first.job.urgent  # it has no time to find out whether the route is crowded
         self.due = 0  # when it would start if no other booking were in its way
         self.on_time = True
         self.turn = first.turn
@@ -52,15 +52,15 @@ class CircuitBooking(Booking):
         assert isinstance(route, CircuitRouteState)
         self.pairs = self.queue.peak
         # Circuits that run side by side share memories by weight. Those that take turns get turns as long as that.
-        boldness, alone = self.circuit_set.boldness, self.circuit_set.alone
+        pace, priority = self.circuit_set.pace, self.weight / self.requests
+        pairs = self.pairs * pace.boldness
         if self.queue.greedy:  # every circuit runs at once, and one for few clients must not be crowded out
-            self.plan = route.size_for(self.pairs * boldness, alone, self.weight / self.requests)
-        elif boldness > 1:
-            self.plan = route.size_for(self.pairs * boldness, alone, self.weight)
-        else:
-            self.plan = route.size_for(
-                round(self.pairs * self.weight / self.requests), alone, float(self.requests)
-            )
+            self.plan = route.size_for(pairs, pace.alone, priority, False)
+        elif pace.books():
+            self.plan = route.size_for(round(self.pairs * priority), pace.alone, float(self.requests), True)
+        else:  # one that purifies gives nothing unless it has its memories
+            books = self._pressed or bool(route.circuits.timing.stages)
+            self.plan = route.size_for(pairs, pace.alone, pace.weight, books)
         if not self.chain:  # it has not been declined
             self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
 
@@ -155,27 +155,29 @@ class PairQueue(Timer):
         allowed = 2 * self._context.slot + (circuit.end() - circuit.start) // 8
         if circuit.on_time and circuit.start > circuit.due + allowed:
             circuit.on_time = False
-            circuit.circuit_set.on_held_up()
-        if not circuit.on_time and circuit.pairs <= _FEW and circuit.plan is not None:
-            circuit.circuit_set.on_postponed(now, circuit.start - circuit.due, circuit.plan)
+            circuit.circuit_set.pace.on_held_up()
         self._book_next(now)
 
-    def on_closed(self, now: int, circuit: CircuitBooking, abort: Abort | None) -> None:
+    def on_closed(self, now: int, circuit: CircuitBooking, abort: Abort | None, made: int) -> None:
         self._open.remove(circuit)
         circuit.review = None
         self._note_open(circuit.circuit_set)
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
+        plan, pace = circuit.plan, circuit.circuit_set.pace
+        assert isinstance(route, CircuitRouteState) and plan is not None
         if abort is not None and cause in (records.DECLINED, records.NO_HERALD) and self._queued is None:
-            self._queued = circuit
+            self._queued, route.full_until = circuit, abort.hint
             self._scheduler.on_declined(now, circuit, abort.hint)
             return
-        if abort is not None and route is not None and cause == records.UNWANTED:
+        if abort is not None and cause == records.UNWANTED:
             route.usable_from = max(route.usable_from, abort.hint)
-        if abort is None and circuit.plan is not None:
-            circuit.circuit_set.on_ended(circuit.plan, circuit.on_time)
-        if abort is None and self._ready and not self.greedy:  # there it may have had no memory
-            assert route is not None and circuit.plan is not None
-            circuit.circuit_set.on_ran(now, route, circuit.plan)
+        if circuit.on_time and plan.books:
+            pace.on_time()
+        if abort is None:
+            booked = route.circuits.plan(circuit.pairs, books=True).least
+            pace.on_ended(plan, circuit.on_time, made, booked.rate)
+        if abort is None and self._ready and plan.books:  # or it may have had no memory
+            circuit.circuit_set.on_ran(now, route, plan)
             self._hand_over(now, circuit.circuit_set.serving(now))
         if abort is None or not self.wanted():
             self.peak, self._recent_peak = self._recent_peak, self.wanted()
@@ -204,7 +206,7 @@ class PairQueue(Timer):
                 self._queued = CircuitBooking(self, first, now)
                 priorities = self._priorities()
                 self._queued.requests, self._queued.weight = len(priorities), fsum(priorities)
-                self._queued.circuit_set.owes, self._queued.circuit_set.paid_from = 0.0, now
+                self._queued.circuit_set.on_queued(now, self._queued.weight)
                 self._queued.not_before = 0 if self._ready else self._agreed_by(now, first)
                 self._queued.seniority = min([booking.since() for booking in self._waiting()])
                 self._scheduler.schedule(self._queued)
@@ -219,9 +221,9 @@ class PairQueue(Timer):
         """Crowded nodes are shared by memory time, so dear pairs come more seldom. No pause puts a deadline at risk."""
         waiting = self._waiting()
         route_set = waiting[0].route_set
-        if not isinstance(route_set, CircuitRouteSet) or not route_set.owes:
+        if not isinstance(route_set, CircuitRouteSet) or not route_set.pace.owes:
             return 0
-        until = route_set.paid_from + route_set.owes / fsum(self._priorities())
+        until = route_set.pace.paid_from + route_set.pace.owes / fsum(self._priorities())
         for booking in waiting:
             job = booking.job
             until = min(

@@ -1,0 +1,79 @@
+"""How hard two sites push their circuits, by what has become of the last ones.
+
+At first circuits book nothing, and share each node with whatever else runs there. If they have their route to
+themselves, they grow longer. If they give far less than they should, the route is *crowded*: they then book the
+memories that they need, and pause after their pairs. journal/booking-circuits-in-a-crowd.md has the measurements.
+"""
+
+from math import sqrt
+from typing import Final
+
+from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
+from swapchain.planning.network import Network
+
+MOST_PAIRS: Final = 1024  # for which a route's largest circuit is planned
+_BOLDER: Final = 4  # the factor by which boldness grows
+_STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
+_ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
+_CROWDED: Final = 0.1  # of those that a booking would give, below which its route is crowded
+_SURE: Final = 4.0  # pairs that must have been due for that
+_LASTING: Final = 0.85  # of one circuit's weight, which the next has at least
+_CALM: Final = 3  # circuits that must start on time before the route is no longer crowded
+_PACING: Final = 0.2  # the pause after a pair, over its surcharge times its link pairs
+
+
+class CircuitPace:
+    def __init__(self, network: Network, alone: bool) -> None:
+        self.alone = alone  # the site has no other peer, and no circuit has been held up
+        self.boldness = _STUDY_BOLDNESS if is_prescribed(network) else 1  # times the pairs that wait
+        self.held_up = 0  # circuits since the last look for a cheaper route
+        self.filled = 0  # and those that had their routes to themselves
+        self.owes = 0.0  # a pause for the pairs since its last booking, if it has a weight of 1
+        self.paid_from = 0  # when it last booked
+        self.weight = 0.0  # its requests' priorities. It falls slowly, since a client may be between two
+        self._network: Final = network
+        self._crowded = 0
+        self._due = 0.0  # from the circuits that have given too few
+        self._got = 0
+
+    def books(self) -> bool:
+        return self._crowded > 0 and not self._network.greedy
+
+    def on_pair(self, burden: float) -> None:
+        """`burden` is what crowded nodes charge for it, times its link pairs. So dear pairs come far more seldom."""
+        if self.books():
+            self.owes += _PACING * burden
+
+    def on_queued(self, now: int, weight: float) -> None:
+        self.weight = max(weight, _LASTING * self.weight)
+        self.owes, self.paid_from = 0.0, now
+
+    def on_time(self) -> None:
+        self._crowded = max(self._crowded - 1, 0)
+
+    def on_held_up(self) -> None:
+        self._crowded = _CALM
+        self._step_back()
+
+    def on_ended(self, plan: CircuitPlan, on_time: bool, came: int, booked_rate: float) -> None:
+        """A circuit has run for its whole length. Nothing holds up one that books nothing, so its yield must tell.
+
+        `booked_rate` is what it would have given on the memories that it could book.
+        """
+        due, network = plan.rate * plan.table.length, self._network
+        if not plan.books and came < _ALONE * due - sqrt(due):
+            self._step_back()
+        elif on_time and not self.books() and (not network.greedy or not came or is_prescribed(network)):
+            self.filled += int(self.boldness > _BOLDER)
+            self.boldness = min(self.boldness * _BOLDER, MOST_PAIRS)
+        if not plan.books and not network.greedy:
+            self._due, self._got = self._due + booked_rate * plan.table.length, self._got + came
+            too_few = self._got < _CROWDED * self._due
+            if too_few and self._due > _SURE:
+                self.on_held_up()
+            if not too_few or self._due > _SURE:
+                self._due, self._got = 0.0, 0
+
+    def _step_back(self) -> None:
+        self.boldness, self.alone = 1, False
+        self.held_up += 1
