@@ -5,6 +5,7 @@ Expected values are worked out here, row by row, from the run's requests, pairs 
 
 import csv
 import re
+import shutil
 from collections import defaultdict
 from math import ceil
 from pathlib import Path
@@ -319,6 +320,16 @@ def test_routes_are_those_that_were_booked_also_once_the_traces_are_dropped(monk
     dropped = swapchain.Run(run.path)
     assert not np.fromfile(run.folder.trace(0), RECORD)["kind"][0] and dropped.routes.equals(run.routes)
     assert len(cells(view(dropped.report()), "#circuit-routes")) == 2
+
+
+def test_an_earlier_releases_run_with_an_outside_client_claims_no_routes(view):
+    shutil.unpack_archive(Path(__file__).parents[1] / "released/format4/up.tar.xz")
+    page = view(swapchain.Run("up").report())
+    assert (
+        "did not record its routes" in (said := page.locator("#circuits").inner_text()) and "None" not in said
+    )
+    assert "Demand of outside clients: keep, measure pairs, 3, 5, 40 at a time." in page.inner_text("#served")
+    assert "No booking is on record" in page.inner_text("#served") and flaws(page) == {}
 
 
 def test_every_fault_shows_on_a_phone_and_in_print_or_the_page_says_how_many_more(view):
