@@ -100,9 +100,7 @@ class ScriptedClient:
                 self._act(connection, heappop(self._due)[2])
             if connection.sock is None:
                 self._connect(connection)
-            connection.gateway.serve(now)
-            for message in connection.receive():
-                self._hear(runtime, message)
+            self._exchange(connection)
             if not connection.busy() and not (self._due and self._due[0][0] <= runtime.now):
                 break
         # A gateway that waits for the clock stays busy, so it is asked less and less often.
@@ -111,6 +109,11 @@ class ScriptedClient:
             connection.set_timer_by(now + connection.pause)
         if self._due:
             connection.set_timer_by(self._due[0][0] + runtime.skew)
+
+    def _exchange(self, connection: "_ClientConnection") -> None:
+        connection.gateway.serve(connection.runtime.clock())
+        for message in connection.receive():
+            self._hear(connection.runtime, message)
 
     def _connect(self, connection: "_ClientConnection") -> None:
         connection.connect(self._cursors)
@@ -127,6 +130,7 @@ class ScriptedClient:
 
     def _act(self, connection: "_ClientConnection", action: ClientStep | Use) -> None:
         if isinstance(action, ClientStep) and action.command is None:
+            self._exchange(connection)  # a pair may have opened in this instant, and is never offered again
             connection.disconnect()
             self._cursors.clear()
         elif isinstance(action, ClientStep) and self._seen[_name(action)] < action.after_pairs:
