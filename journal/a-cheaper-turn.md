@@ -127,7 +127,9 @@ did that at a time. One pair differs by about 12%, so it takes a hundred pairs t
 The 1.05 did not come again in the two rows that should have repeated it, so I take it for chance. The fences' samples were stalls that moved to the next
 instruction. All of it was taken out again in 0723933.
 
-Only the profile gains. I did not keep it. A profile fits one compiler and one version of the source, so it cannot be shipped: the build would have to compile
+With the run folder in memory, where a sync costs nothing, the ratio was 1.06 over 58 pairs. So that is all that a better write log or trace could gain.
+
+Of the code's changes, only the profile gains. I did not keep it. A profile fits one compiler and one version of the source, so it cannot be shipped: the build would have to compile
 twice, with a cluster of real processes running in between. That doubles every installation's time and gives it a new way to fail, for less than two runs differ by.
 
 ## Why no more is to be had
