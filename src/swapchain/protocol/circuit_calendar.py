@@ -5,10 +5,11 @@ Circuits last long and are booked far ahead. Left alone they would fill a node, 
 
 from typing import Final
 
+from swapchain.knobs import K
 from swapchain.protocol.calendar import Calendar, MemoryDemand
 from swapchain.protocol.interfaces import Timer
 
-_ROOM: Final = 0.5  # a circuit is taken only where the others have at most this share
+_ROOM: Final = K("ROOM", 0.5)  # a circuit is taken only where the others have at most this share
 _REMEMBERED: Final = 20  # base timeouts for which a chain's booking shows that the node serves chains
 
 

@@ -11,6 +11,7 @@ from typing import Final
 
 from swapchain.formats.entries import MEASURED
 from swapchain.formats.scenario_model import micros
+from swapchain.knobs import K
 from swapchain.noise import werner_of
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.network import UTILITY_EXPONENT, Network
@@ -19,12 +20,13 @@ from swapchain.planning.timetables.plan import Plan
 from swapchain.planning.tries import circuit_hop
 
 MANY: Final = 64  # pairs; more change the choice no further
-_ANY_NODE: Final = 0.3  # the price of memory time, where that at the fullest node costs 1
-_WAITING: Final = 0.5  # and that of the client's time
+_BIAS: Final = K("BIAS", 1)
+_ANY_NODE: Final = K("ANY", 0.3)  # the price of memory time, where that at the fullest node costs 1
+_WAITING: Final = K("WAIT", 0.5)  # and that of the client's time
 _GAPS: Final = 1.5  # chains seldom leave a node's memories idle for more than so many times what they book
 _DOUBT: Final = 1.15  # a rehearsal seldom finds a circuit so many times cheaper than the formula does
 _PER_NODE: Final = (
-    0.035  # of a circuit's cost, if it has relays: each must find room, and takes more CPU time
+    K("PN", 0.035)  # of a circuit's cost, if it has relays: each must find room, and takes more CPU time
 )
 _CHAINS: Final = 16  # that are drawn for a timetable's mean fidelity
 
@@ -96,7 +98,7 @@ class Choice:
         """A circuit leases nothing until the request is on both disks."""
         nodes = len(self._shares)
         agreed = 1.5 * self._plan.round_trip + 2 * self._network.disk
-        return (1 + _PER_NODE * nodes * (nodes > 2)) * self._cost(
+        return _BIAS * (1 + _PER_NODE * nodes * (nodes > 2)) * self._cost(
             gap, memory_time, max(opens + gap, agreed), pairs
         )
 

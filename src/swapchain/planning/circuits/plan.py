@@ -4,6 +4,7 @@ from math import sqrt
 from typing import Final
 
 from swapchain.formats.scenario_model import micros
+from swapchain.knobs import K
 from swapchain.noise import fidelity_of
 from swapchain.planning.circuits.rate import CircuitRate
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
@@ -12,11 +13,13 @@ from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
 from swapchain.planning.timetables.stays import Stay
 from swapchain.planning.tries import MOST_TRIES
 
-FAIR_SHARE: Final = 0.25  # of a node, which a circuit books at most. A wider booking packs badly
 STUDY_PAIRS: Final = 64  # a prescribed circuit for so many gets every memory
-_FAIR_LENGTH: Final = 0.7  # of the time that its pairs should take, whose number has been rounded up
-_END_USE: Final = 0.6  # of an end's memories for a circuit, which it books. Relays must book all of theirs
-_LONGEST: Final = 10  # base timeouts that a circuit may last
+_LF: Final = K("LF", 0.9)
+_Z: Final = K("Z", 0.4)
+_KK: Final = K("KK", 0.6)
+_MOSTB: Final = K("MOSTB", 1)
+_END_USE: Final = K("END", 0.6)  # of an end's memories for a circuit, which it books. Relays must book all of theirs
+_LONGEST: Final = K("ML", 10)  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
 _FILLINGS: Final = 3  # times its wait for a first pair, for which a circuit that purifies lasts at least
 _LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for the following
@@ -53,6 +56,10 @@ class CircuitSize:
             self.cost_per_pair / max(estimate.werner, 0.1) ** UTILITY_EXPONENT
         )
 
+    def cost(self, pairs: int) -> float:
+        """The memory time of a pair, in a circuit that fills and empties for so many."""
+        return self.cost_per_pair * (1 + _KK * self.timing.opens * self.rate / pairs)
+
 
 class CircuitPlan:
     """A circuit's table for so many pairs, with what its planner expects of it.
@@ -84,10 +91,8 @@ class CircuitPlan:
         booked: list[int] = []
         for at, node in enumerate(path):
             halves = slice(max(2 * at - 1, 0), 2 * at + 1)
-            fair = max(int(FAIR_SHARE * network.memories[node]), len(memories[halves]))
-            if timing.stages:  # it makes no pair with fewer
-                fair = sum(least.memories[halves])
-            booked.append(min(min(sum(least.memories[halves]), sum(memories[halves])), fair))
+            most = network.memories[node] if timing.stages else max(int(_MOSTB * network.memories[node]), 2)
+            booked.append(min(min(sum(least.memories[halves]), sum(memories[halves])), most))
         self.size: Final = size
         self.least: Final = least
         self.rate: Final = size.rate
@@ -156,7 +161,7 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
     if is_prescribed(network) and pairs >= _LONG_STUDY:
         length = float(_STUDY_PAIR_TIMES * size.first_pair)
     else:
-        wanted = pairs * _FAIR_LENGTH / size.rate
+        wanted = (pairs * _LF + _Z * sqrt(pairs)) / size.rate
         if alone:  # its end loses every segment, and it closes anyway once no pair is wanted
             wanted = max(wanted, float(_PAIR_TIMES * min(size.first_pair, size.timing.lifetime)))
         filling = min(float(size.timing.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))

@@ -55,6 +55,7 @@ class SequencerEnd(CircuitEnd):
 
     def act(self, now: int) -> int:
         due = self._lease_halves(now)
+        self.booking.came0 += sum([half.terms is not None for half in self._awaiting])
         self._awaiting = [half for half in self._awaiting if half.terms is None and not half.over]
         wanted, side = self._queue.wanted() + len(self._awaiting), self.sides[0]
         self._closes_at = NEVER if wanted else min(self._closes_at, now + self.booking.linger)
@@ -119,6 +120,8 @@ class SequencerEnd(CircuitEnd):
         half.send_lease(now, half.offer(now, expiry, pair, job.id))
         if half.terms is None:
             self._awaiting.append(half)
+        else:
+            self.booking.came0 += 1
         return True
 
     def _in_time(self, now: int, half: EndHalf, expiry: int) -> bool:

@@ -68,4 +68,6 @@ class NodeSharing(MemorySharing):
 
 def _claim(role: CircuitRole, share: int) -> float:
     """The least is next. This is Sainte-Laguë's method, after a first round for all."""
+    if share < role.plan.booked:
+        return share / role.plan.booked - 1
     return (share + len(role.sides) / 2) / role.plan.weight if share else 0.0

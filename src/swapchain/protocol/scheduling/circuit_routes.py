@@ -5,9 +5,10 @@ with pairs still wanted, and falls when one has to wait for others. So two sites
 circuits, and keep to short ones in a crowd. journal/sharing-circuits.md has the measurements.
 """
 
-from math import inf, sqrt
+from math import sqrt
 from typing import Final
 
+from swapchain.knobs import K
 from swapchain.planning.circuits.plan import CircuitPlan, circuit_stays, is_prescribed
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.planner import Planner, PlanSet
@@ -24,8 +25,11 @@ _MANY: Final = 1024  # pairs, for which a route's largest circuit is planned
 _BOLDER: Final = 4  # the factor by which boldness grows
 _STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
 _ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
-_PACING: Final = 10.0  # the pause after a pair, over what the crowded nodes charge for it
-_WORTH_A_QUEUE: Final = 3.0  # a circuit that is so many times cheaper than chains
+_PE: Final = K("PE", 1.7)
+_GATE: Final = int(K("GATE", 3))
+_FROM: Final = K("FROM", 1)
+_PACING: Final = K("PA", 3.0)  # the pause after a pair, over what the crowded nodes charge for it
+_WORTH_A_QUEUE: Final = K("WQ", 3.0)  # a circuit that is so many times cheaper than chains
 _LONG_QUEUE: Final = 3  # times the length of the circuit that waits
 _BARREN: Final = 12.0  # pairs that were due, of which none came. Chance explains that once in 160,000 times
 _REST: Final = 8  # circuits that fail a site are given up for so many times as long as they cost it
@@ -48,9 +52,9 @@ class CircuitRouteState(Route):
         self._context: Final = context
         self._plan: CircuitPlan | None = None
 
-    def size_for(self, pairs: int, alone: bool, weight: float) -> CircuitPlan:
+    def size_for(self, pairs: int, alone: bool, weight: float, crowded: bool) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
-        plan, context = self.circuits.plan(pairs, alone, weight), self._context
+        plan, context = self.circuits.plan(pairs, alone, weight, crowded), self._context
         if plan is not self._plan and not context.network.greedy:
             self.demand = MemoryDemand(context.slot, circuit_stays(plan.table, 0))
         self._plan, self.lead = plan, plan.table.lead
@@ -76,7 +80,9 @@ class CircuitRouteSet(RouteSet):
         self.by_circuit = True
         self.alone = alone  # the site has no other peer, and no circuit has been held up
         self.boldness = _STUDY_BOLDNESS if is_prescribed(context.network) else 1
-        self.owes = 0.0  # a pause for the pairs since its last booking, if it has a weight of 1
+        self.owes = 0  # a pause for so many pairs
+        self.crowded = 0  # so many circuits must start on time before it stops pausing
+        self.started = 0  # its last circuit
         self.paid_from = 0  # when it last booked
         self._surcharge = 0.0  # that a pair costs on the cheapest route
         self._chains: Final = chains
@@ -101,15 +107,28 @@ class CircuitRouteSet(RouteSet):
     def on_delivered(self, now: int, first_booked: int) -> None:
         self._missing, self._missing_time = 0.0, 0
         self._came += 1
-        if self.boldness == 1 and self._context.circuit_calendar.serves_chains(now):
-            self.owes += _PACING * self._surcharge
+        if self.crowded and not self.owes and self._circuits:
+            self._price_surcharge()
+        self.owes += 1
+        if _FROM:
+            self.paid_from = now
+
+    def pause(self, weight: float) -> float:
+        if not self.crowded or not self.owes or self._context.network.greedy:
+            return 0.0
+        cost = self._known[0].circuits.plan(self.owes).least.cost(self.owes)
+        dear: float = (cost / (2 * self._context.network.base_timeout)) ** (_PE - 1)
+        return _PACING * self._surcharge * dear * self.owes / weight
+
+    def on_time(self) -> None:
+        self.crowded = max(self.crowded - 1, 0)
 
     def on_ended(self, plan: CircuitPlan, on_time: bool) -> None:
         """A circuit has run for its whole length. Under `greedy` none is held up, so its yield must show a crowd."""
         due, greedy = plan.rate * plan.table.length, self._context.network.greedy
         if greedy and self._came < _ALONE * due - sqrt(due):
             self.on_held_up()
-        elif on_time and (not greedy or not self._came or is_prescribed(self._context.network)):
+        elif on_time and self.pause(float(max(self.owes, 1))) < plan.table.drain and (not greedy or not self._came or is_prescribed(self._context.network)):
             self._filled += int(self.boldness > _BOLDER)
             self.boldness = min(self.boldness * _BOLDER, _MANY)
         self._came = 0
@@ -118,6 +137,7 @@ class CircuitRouteSet(RouteSet):
         """A circuit has had to wait for other bookings."""
         self.boldness, self.alone = 1, False
         self._held_up += 1
+        self.crowded = _GATE
 
     def on_postponed(self, now: int, delay: int, plan: CircuitPlan) -> None:
         """A few chains fit into gaps, and need not queue behind circuits. They take over unless much dearer."""
@@ -196,12 +216,16 @@ class CircuitRouteSet(RouteSet):
         if self._held_up + self._filled >= self._look_after:
             self._add_cheapest(self._own_prices() if self._filled > self._held_up else self._prices, avoid)
             self._held_up, self._filled, self._look_after = 0, 0, 2 * self._look_after
-        idle, self._surcharge = Prices(self._context.network.is_endpoint), inf
         for route in self._circuits:
             cost = route.circuits.cost_at(self._prices)
-            self._surcharge = min(self._surcharge, cost - route.circuits.cost_at(idle))
             route.price = PRICE * cost / self.boldness
             route.price += _SLOWNESS * self._last_pairs * route.least_gap
+
+    def _price_surcharge(self) -> None:
+        idle = Prices(self._context.network.is_endpoint)
+        self._surcharge = min(
+            [route.circuits.cost_at(self._prices) - route.circuits.cost_at(idle) for route in self._circuits]
+        )
 
     def _own_prices(self) -> Prices:
         prices = Prices(self._context.network.is_endpoint)

@@ -9,6 +9,7 @@ from math import fsum
 from typing import Final
 
 from swapchain.formats import records
+from swapchain.knobs import K
 from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.heap import Heap
 from swapchain.protocol.context import NodeContext
@@ -20,7 +21,9 @@ from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-_PATIENCE: Final = 0.4  # of the time that a request has left for each pair
+_LOG: Final = K("LOG", 0)
+_LEFT: Final = K("LEFT", 1)
+_PATIENCE: Final = K("CAP", 0.55)  # of the time that a request has left for each pair
 _FEW: Final = 8  # pairs
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
@@ -37,6 +40,10 @@ class CircuitBooking(Booking):
         self.weight = 1.0  # their priorities
         self.due = 0  # when it would start if no other booking were in its way
         self.on_time = True
+        self.chain_before = False
+        self.books = 0
+        self.came0 = 0
+        self.w0 = queue.wanted()
         self.turn = first.turn
         self.seniority = 0
         self.pairs = 0  # for which it was sized
@@ -53,12 +60,12 @@ class CircuitBooking(Booking):
         # Circuits that run side by side share memories by weight. Those that take turns get turns as long as that.
         boldness, alone = self.circuit_set.boldness, self.circuit_set.alone
         if self.queue.greedy:  # every circuit runs at once, and one for few clients must not be crowded out
-            self.plan = route.size_for(self.pairs * boldness, alone, self.weight / self.requests)
+            self.plan = route.size_for(self.pairs * boldness, alone, self.weight / self.requests, False)
         elif boldness > 1:
-            self.plan = route.size_for(self.pairs * boldness, alone, self.weight)
+            self.plan = route.size_for(self.pairs * boldness, alone, self.weight, False)
         else:
             self.plan = route.size_for(
-                round(self.pairs * self.weight / self.requests), alone, float(self.requests)
+                round(self.pairs * self.weight / self.requests), alone, float(self.requests), self.circuit_set.crowded > 0
             )
         if not self.chain:  # it has not been declined
             self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
@@ -153,6 +160,10 @@ class PairQueue(Timer):
         if circuit.on_time and circuit.start > circuit.due + allowed:
             circuit.on_time = False
             circuit.circuit_set.on_held_up()
+        if circuit.on_time and not circuit.chain_before:
+            circuit.circuit_set.on_time()
+        circuit.books += 1
+        circuit.chain_before, circuit.circuit_set.started = True, circuit.start
         if not circuit.on_time and circuit.pairs <= _FEW and circuit.plan is not None:
             circuit.circuit_set.on_postponed(now, circuit.start - circuit.due, circuit.plan)
         self._book_next(now)
@@ -166,6 +177,8 @@ class PairQueue(Timer):
             self._queued = circuit
             self._scheduler.on_declined(now, circuit, abort.hint)
             return
+        if _LOG and route is not None and circuit.plan is not None:
+            print("C", self._context.me, circuit.circuit_set.peer, len(route.nodes) - 1, circuit.queued, circuit.books, circuit.start, circuit.end(), now, circuit.w0, circuit.pairs, circuit.came0, self.wanted(), circuit.circuit_set.boldness, max(circuit.plan.table.booked[1:-1], default=0), int(1 / circuit.plan.least.rate), int(circuit.circuit_set.pause(float(max(circuit.circuit_set.owes, 1)))), int(circuit.plan.least.cost_per_pair), route.nodes[1], route.nodes[-2])  #LOG
         if abort is not None and route is not None and cause == records.UNWANTED:
             route.usable_from = max(route.usable_from, abort.hint)
         if abort is None and circuit.plan is not None:
@@ -195,13 +208,14 @@ class PairQueue(Timer):
         if self._queued is None:
             successor_due = self._successor_due() if self._open else now
             if now >= successor_due:
-                successor_due = self._paused_until()
+                successor_due = self._paused_until(now)
             if now >= successor_due:
                 first = min(self._waiting(), key=lambda booking: booking.turn)
                 self._queued = CircuitBooking(self, first, now)
                 priorities = self._priorities()
                 self._queued.requests, self._queued.weight = len(priorities), fsum(priorities)
-                self._queued.circuit_set.owes, self._queued.circuit_set.paid_from = 0.0, now
+                if not self._left_over(self._queued.circuit_set):
+                    self._queued.circuit_set.owes, self._queued.circuit_set.paid_from = 0, now
                 self._queued.not_before = 0 if self._ready else self._agreed_by(now, first)
                 self._queued.seniority = min([booking.since() for booking in self._waiting()])
                 self._scheduler.schedule(self._queued)
@@ -212,13 +226,22 @@ class PairQueue(Timer):
     def _priorities(self) -> list[float]:
         return list({booking.job.id: booking.job.priority for booking in self._waiting()}.values())
 
-    def _paused_until(self) -> int:
+    def _left_over(self, route_set: CircuitRouteSet) -> bool:
+        """Whether the last circuit has ended without a pair for a request that it was booked for."""
+        return bool(_LEFT) and not self._open and any(
+            [booking.queued < route_set.started and not booking.job.delivered for booking in self._waiting()]
+        )
+
+    def _paused_until(self, now: int) -> int:
         """Crowded nodes are shared by memory time, so dear pairs come more seldom. No pause puts a deadline at risk."""
         waiting = self._waiting()
         route_set = waiting[0].route_set
-        if not isinstance(route_set, CircuitRouteSet) or not route_set.owes:
+        if not isinstance(route_set, CircuitRouteSet) or not route_set.owes or self._left_over(route_set):
             return 0
-        until = route_set.paid_from + route_set.owes / fsum(self._priorities())
+        pause = route_set.pause(fsum(self._priorities()))
+        if pause < route_set.usual_route().takes:
+            return 0
+        until = route_set.paid_from + pause
         for booking in waiting:
             job = booking.job
             until = min(
