@@ -16,6 +16,8 @@ from swapchain.planning.tries import MOST_TRIES
 STUDY_PAIRS: Final = 64  # a prescribed circuit for so many gets every memory
 _LF: Final = K("LF", 0.9)
 _Z: Final = K("Z", 0.4)
+_UL: Final = K("UL", 1)
+_UF: Final = K("UF", 1)
 _KK: Final = K("KK", 0.6)
 _MOSTB: Final = K("MOSTB", 1)
 _END_USE: Final = K("END", 0.6)  # of an end's memories for a circuit, which it books. Relays must book all of theirs
@@ -75,6 +77,7 @@ class CircuitPlan:
         pairs: int,
         alone: bool = False,
         weight: float = 1.0,
+        books: bool = True,
     ) -> None:
         timing, memories = size.timing, size.memories
         network, requirements = timing.network, timing.requirements
@@ -95,17 +98,18 @@ class CircuitPlan:
             booked.append(min(min(sum(least.memories[halves]), sum(memories[halves])), most))
         self.size: Final = size
         self.least: Final = least
+        self.books: Final = books
         self.rate: Final = size.rate
         self.first_pair: Final = size.first_pair
         self.table: Final = CircuitTable(
             path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade, requirements.strict,
             requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
-            _lead(timing, links), _length(least, links, pairs, alone),
-            timing.oldest + max([link.period for link in links]), lending, tuple(booked), weight, timing.stages,
+            _lead(timing, links), _length(least if books or _UL else size, links, pairs if books else int(pairs * _UF + .99), alone),
+            timing.oldest + max([link.period for link in links]), lending, tuple([each * books for each in booked]), weight, timing.stages,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
         self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
-        self.booked_at_ends: Final[tuple[float, float]] = booked[0] * _END_USE, booked[-1] * _END_USE
+        self.booked_at_ends: Final[tuple[float, float]] = min(booked[0], max(network.memories[path[0]] // 4, 1)) * _END_USE, min(booked[-1], max(network.memories[path[-1]] // 4, 1)) * _END_USE
 
 
 def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:

@@ -121,20 +121,24 @@ class CircuitRoute:
     def _rehearsal(self, plan: CircuitPlan, take: int) -> Rehearsal:
         return Rehearsal(self.timing.network, plan.table, self.timing.in_turn, take)
 
-    def plan(self, pairs: int, alone: bool = False, weight: float = 1.0, crowded: bool = False) -> CircuitPlan:
+    def plan(self, pairs: int, alone: bool = False, weight: float = 1.0, books: bool = True) -> CircuitPlan:
         """The circuit to book when so many pairs are wanted. It is `alone` if nobody else seems to want the route.
 
         Like demands get the very same object.
         """
         pairs = min(max(pairs, 1), _MOST_PAIRS)
         pairs += -pairs % (1 << max((pairs - 1).bit_length() - 2, 0))
-        key = pairs, alone, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS), crowded and not _BORROW
+        key = pairs, alone, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS), books
         if key not in self._plans:
             studied = is_prescribed(self.timing.network) and pairs >= STUDY_PAIRS
             size = self.usual if studied else self._size_for(pairs)
             least = self._least_for(pairs, size)
-            self._plans[key] = CircuitPlan(self.nodes, least if key[3] else size, least, pairs, alone, key[2])
+            self._plans[key] = CircuitPlan(self.nodes, least if books and not _BORROW else size, least, pairs, alone, key[2], books)
         return self._plans[key]
+
+    def narrow_waste(self) -> float:
+        """How many times dearer a pair is with about one memory for each link."""
+        return self._size(self._shares()[0]).cost_per_pair / self.usual.cost_per_pair
 
     def _shares(self) -> list[float]:
         """A smaller share than one memory a link would only starve the other nodes."""

@@ -27,6 +27,11 @@ _STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circu
 _ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
 _PE: Final = K("PE", 1.7)
 _GATE: Final = int(K("GATE", 3))
+_WIDE: Final = K("WIDE", 2)
+_POOR: Final = K("POOR", 0.3)
+_POOR2: Final = K("POOR2", 0.1)
+_SURE: Final = K("SURE", 3)
+_SURE2: Final = K("SURE2", 6)
 _FROM: Final = K("FROM", 1)
 _PACING: Final = K("PA", 3.0)  # the pause after a pair, over what the crowded nodes charge for it
 _WORTH_A_QUEUE: Final = K("WQ", 3.0)  # a circuit that is so many times cheaper than chains
@@ -52,9 +57,9 @@ class CircuitRouteState(Route):
         self._context: Final = context
         self._plan: CircuitPlan | None = None
 
-    def size_for(self, pairs: int, alone: bool, weight: float, crowded: bool) -> CircuitPlan:
+    def size_for(self, pairs: int, alone: bool, weight: float, books: bool) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
-        plan, context = self.circuits.plan(pairs, alone, weight, crowded), self._context
+        plan, context = self.circuits.plan(pairs, alone, weight, books), self._context
         if plan is not self._plan and not context.network.greedy:
             self.demand = MemoryDemand(context.slot, circuit_stays(plan.table, 0))
         self._plan, self.lead = plan, plan.table.lead
@@ -82,6 +87,7 @@ class CircuitRouteSet(RouteSet):
         self.boldness = _STUDY_BOLDNESS if is_prescribed(context.network) else 1
         self.owes = 0  # a pause for so many pairs
         self.crowded = 0  # so many circuits must start on time before it stops pausing
+        self._due = self._got = 0.0
         self.started = 0  # its last circuit
         self.paid_from = 0  # when it last booked
         self._surcharge = 0.0  # that a pair costs on the cheapest route
@@ -126,8 +132,17 @@ class CircuitRouteSet(RouteSet):
     def on_ended(self, plan: CircuitPlan, on_time: bool) -> None:
         """A circuit has run for its whole length. Under `greedy` none is held up, so its yield must show a crowd."""
         due, greedy = plan.rate * plan.table.length, self._context.network.greedy
-        if greedy and self._came < _ALONE * due - sqrt(due):
-            self.on_held_up()
+        if not plan.books and not greedy:
+            self._due, self._got = self._due + plan.least.rate * plan.table.length, self._got + self._came
+            wide = self._known[0].circuits.narrow_waste() > _WIDE
+            if self._got > (_POOR if wide else _POOR2) * self._due:
+                self._due = self._got = 0.0
+            elif self._due > (_SURE if wide else _SURE2):
+                self._due = self._got = 0.0
+                self.on_held_up()
+        if not plan.books and self._came < _ALONE * due - sqrt(due):
+            self.boldness, self.alone = 1, False
+            self._held_up += 1
         elif on_time and self.pause(float(max(self.owes, 1))) < plan.table.drain and (not greedy or not self._came or is_prescribed(self._context.network)):
             self._filled += int(self.boldness > _BOLDER)
             self.boldness = min(self.boldness * _BOLDER, _MANY)
@@ -148,6 +163,8 @@ class CircuitRouteSet(RouteSet):
     def on_ran(self, now: int, route: Route, plan: CircuitPlan) -> None:
         """A circuit has run for its whole length, and pairs are still wanted."""
         assert isinstance(route, CircuitRouteState)
+        if not plan.books:
+            return
         self._missing += min(plan.least.rate * plan.table.length, _BARREN / 3)  # one circuit proves nothing
         self._missing_time += plan.table.lead + plan.table.length + plan.first_pair
         if self._missing > _BARREN:

@@ -9,6 +9,7 @@ from math import fsum
 from typing import Final
 
 from swapchain.formats import records
+from swapchain.formats.entries import ID_NODES
 from swapchain.knobs import K
 from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.heap import Heap
@@ -22,6 +23,9 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
 _LOG: Final = K("LOG", 0)
+_ALWAYS: Final = K("ALWAYS", 0)
+_H0: Final = K("H0", 2)
+_BE: Final = K("BE", 0.1)
 _LEFT: Final = K("LEFT", 1)
 _PATIENCE: Final = K("CAP", 0.55)  # of the time that a request has left for each pair
 _FEW: Final = 8  # pairs
@@ -41,6 +45,7 @@ class CircuitBooking(Booking):
         self.due = 0  # when it would start if no other booking were in its way
         self.on_time = True
         self.chain_before = False
+        self.started_before = self.circuit_set.started
         self.books = 0
         self.came0 = 0
         self.w0 = queue.wanted()
@@ -59,13 +64,14 @@ class CircuitBooking(Booking):
         self.pairs = self.queue.peak
         # Circuits that run side by side share memories by weight. Those that take turns get turns as long as that.
         boldness, alone = self.circuit_set.boldness, self.circuit_set.alone
+        books = self.circuit_set.crowded > 0 or _ALWAYS > 0
         if self.queue.greedy:  # every circuit runs at once, and one for few clients must not be crowded out
             self.plan = route.size_for(self.pairs * boldness, alone, self.weight / self.requests, False)
-        elif boldness > 1:
-            self.plan = route.size_for(self.pairs * boldness, alone, self.weight, False)
+        elif boldness > 1 or not books:
+            self.plan = route.size_for(self.pairs * boldness, alone, self.weight, books)
         else:
             self.plan = route.size_for(
-                round(self.pairs * self.weight / self.requests), alone, float(self.requests), self.circuit_set.crowded > 0
+                round(self.pairs * self.weight / self.requests), alone, float(self.requests), True
             )
         if not self.chain:  # it has not been declined
             self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
@@ -91,6 +97,8 @@ class PairQueue(Timer):
         self._queued: CircuitBooking | None = None  # with the scheduler
         self._open: Final[list[CircuitBooking]] = []
         self._prune_at = 0
+        self._retry_at = 0
+        self._released = 0
         self._changed_at = 0
 
     def add(self, booking: Booking) -> None:
@@ -173,6 +181,15 @@ class PairQueue(Timer):
         circuit.review = None
         self._note_open(circuit.circuit_set)
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
+        if abort is not None and cause == records.DECLINED and route is not None and _BE and self.wanted():
+            since = max(min([booking.since() for booking in self._waiting()]) // ID_NODES, self._released)
+            excess = int(abort.hint) - now - route.lead - _H0 * route.takes - _BE * (now - since)
+            if excess > 0 and not any([booking.job.urgent for booking in self._waiting()]):
+                circuit.circuit_set.on_held_up()
+                circuit.circuit_set.started = circuit.started_before
+                self._retry_at = now + int(excess / (1 + _BE))
+                self._book_next(now)
+                return
         if abort is not None and cause in (records.DECLINED, records.NO_HERALD) and self._queued is None:
             self._queued = circuit
             self._scheduler.on_declined(now, circuit, abort.hint)
@@ -208,7 +225,10 @@ class PairQueue(Timer):
         if self._queued is None:
             successor_due = self._successor_due() if self._open else now
             if now >= successor_due:
-                successor_due = self._paused_until(now)
+                paused = self._paused_until(now)
+                if paused > now:
+                    self._released = paused
+                successor_due = max(paused, self._retry_at)
             if now >= successor_due:
                 first = min(self._waiting(), key=lambda booking: booking.turn)
                 self._queued = CircuitBooking(self, first, now)
