@@ -18,6 +18,8 @@ _LF: Final = K("LF", 0.9)
 _Z: Final = K("Z", 0.4)
 _UL: Final = K("UL", 1)
 _UF: Final = K("UF", 1)
+_SL: Final = K("SL", 4)
+_SP: Final = K("SP", 4)
 _KK: Final = K("KK", 0.6)
 _MOSTB: Final = K("MOSTB", 1)
 _END_USE: Final = K("END", 0.6)  # of an end's memories for a circuit, which it books. Relays must book all of theirs
@@ -27,7 +29,7 @@ _FILLINGS: Final = 3  # times its wait for a first pair, for which a circuit tha
 _LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for the following
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
-_LENDING: Final = 4.0  # a relay lends this share of a side's memories, over its link pairs in a lifetime
+_LENDING: Final = K("LEND", 4.0)  # a relay lends this share of a side's memories, over its link pairs in a lifetime
 
 
 def is_prescribed(network: Network) -> bool:
@@ -78,6 +80,7 @@ class CircuitPlan:
         alone: bool = False,
         weight: float = 1.0,
         books: bool = True,
+        short: bool = False,
     ) -> None:
         timing, memories = size.timing, size.memories
         network, requirements = timing.network, timing.requirements
@@ -104,7 +107,7 @@ class CircuitPlan:
         self.table: Final = CircuitTable(
             path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade, requirements.strict,
             requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
-            _lead(timing, links), _length(least if books or _UL else size, links, pairs if books else int(pairs * _UF + .99), alone),
+            _lead(timing, links), min(_length(least, links, pairs, alone), int(max(_SL * network.base_timeout, _SP * least.first_pair)) if short else FOREVER),
             timing.oldest + max([link.period for link in links]), lending, tuple([each * books for each in booked]), weight, timing.stages,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)

@@ -62,7 +62,7 @@ class CircuitRoute:
         self.correction = 1.0
         self._sizes: Final[dict[float, CircuitSize]] = {}
         self._rehearsed = bool(network.scenario.protocol.policy)  # only the built-in ones can be
-        self._plans: Final[dict[tuple[int, bool, float, bool], CircuitPlan]] = {}
+        self._plans: Final[dict[tuple[int, bool, float, bool, bool], CircuitPlan]] = {}
 
     def cost_per_utility(self) -> float:
         return self.usual.cost_per_utility if self.works else inf
@@ -121,19 +121,19 @@ class CircuitRoute:
     def _rehearsal(self, plan: CircuitPlan, take: int) -> Rehearsal:
         return Rehearsal(self.timing.network, plan.table, self.timing.in_turn, take)
 
-    def plan(self, pairs: int, alone: bool = False, weight: float = 1.0, books: bool = True) -> CircuitPlan:
+    def plan(self, pairs: int, alone: bool = False, weight: float = 1.0, books: bool = True, short: bool = False) -> CircuitPlan:
         """The circuit to book when so many pairs are wanted. It is `alone` if nobody else seems to want the route.
 
         Like demands get the very same object.
         """
         pairs = min(max(pairs, 1), _MOST_PAIRS)
         pairs += -pairs % (1 << max((pairs - 1).bit_length() - 2, 0))
-        key = pairs, alone, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS), books
+        key = pairs, alone, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS), books, short
         if key not in self._plans:
             studied = is_prescribed(self.timing.network) and pairs >= STUDY_PAIRS
             size = self.usual if studied else self._size_for(pairs)
             least = self._least_for(pairs, size)
-            self._plans[key] = CircuitPlan(self.nodes, least if books and not _BORROW else size, least, pairs, alone, key[2], books)
+            self._plans[key] = CircuitPlan(self.nodes, least if books and not _BORROW else size, least, pairs, alone, key[2], books, short)
         return self._plans[key]
 
     def narrow_waste(self) -> float:

@@ -57,9 +57,9 @@ class CircuitRouteState(Route):
         self._context: Final = context
         self._plan: CircuitPlan | None = None
 
-    def size_for(self, pairs: int, alone: bool, weight: float, books: bool) -> CircuitPlan:
+    def size_for(self, pairs: int, alone: bool, weight: float, books: bool, short: bool = False) -> CircuitPlan:
         """Make the next booking one for so many pairs."""
-        plan, context = self.circuits.plan(pairs, alone, weight, books), self._context
+        plan, context = self.circuits.plan(pairs, alone, weight, books, short), self._context
         if plan is not self._plan and not context.network.greedy:
             self.demand = MemoryDemand(context.slot, circuit_stays(plan.table, 0))
         self._plan, self.lead = plan, plan.table.lead
@@ -88,6 +88,7 @@ class CircuitRouteSet(RouteSet):
         self.owes = 0  # a pause for so many pairs
         self.crowded = 0  # so many circuits must start on time before it stops pausing
         self._due = self._got = 0.0
+        self.unserved = NEVER
         self.started = 0  # its last circuit
         self.paid_from = 0  # when it last booked
         self._surcharge = 0.0  # that a pair costs on the cheapest route
@@ -116,6 +117,7 @@ class CircuitRouteSet(RouteSet):
         if self.crowded and not self.owes and self._circuits:
             self._price_surcharge()
         self.owes += 1
+        self.unserved = NEVER
         if _FROM:
             self.paid_from = now
 

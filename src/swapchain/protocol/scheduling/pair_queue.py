@@ -26,6 +26,8 @@ _LOG: Final = K("LOG", 0)
 _ALWAYS: Final = K("ALWAYS", 0)
 _H0: Final = K("H0", 2)
 _BE: Final = K("BE", 0.1)
+_BP: Final = K("BP", 0)
+_RT: Final = K("RT", 1e9)
 _LEFT: Final = K("LEFT", 1)
 _PATIENCE: Final = K("CAP", 0.55)  # of the time that a request has left for each pair
 _FEW: Final = 8  # pairs
@@ -71,7 +73,7 @@ class CircuitBooking(Booking):
             self.plan = route.size_for(self.pairs * boldness, alone, self.weight, books)
         else:
             self.plan = route.size_for(
-                round(self.pairs * self.weight / self.requests), alone, float(self.requests), True
+                round(self.pairs * self.weight / self.requests), alone, float(self.requests), True, True
             )
         if not self.chain:  # it has not been declined
             self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
@@ -183,11 +185,12 @@ class PairQueue(Timer):
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
         if abort is not None and cause == records.DECLINED and route is not None and _BE and self.wanted():
             since = max(min([booking.since() for booking in self._waiting()]) // ID_NODES, self._released)
-            excess = int(abort.hint) - now - route.lead - _H0 * route.takes - _BE * (now - since)
+            since = circuit.circuit_set.unserved = min(since, circuit.circuit_set.unserved)
+            excess = int(abort.hint) - now - route.lead - _H0 * route.takes - _BE * (now - since) * (max(now - since, 1) / 5e6) ** _BP
             if excess > 0 and not any([booking.job.urgent for booking in self._waiting()]):
                 circuit.circuit_set.on_held_up()
                 circuit.circuit_set.started = circuit.started_before
-                self._retry_at = now + int(excess / (1 + _BE))
+                self._retry_at = now + int(min(excess / (1 + _BE), _RT))
                 self._book_next(now)
                 return
         if abort is not None and cause in (records.DECLINED, records.NO_HERALD) and self._queued is None:
