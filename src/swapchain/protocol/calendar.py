@@ -99,8 +99,8 @@ class Calendar:
         self._add(first, end, _WHOLE)
         return True
 
-    def add_late(self, since: i64, until: i64, memories: i64) -> None:
-        """Enter a late round's memories, so that extra tries keep out of their way."""
+    def add(self, since: i64, until: i64, memories: i64) -> None:
+        """Enter memories whether or not there is room, so that bookings keep out of their way. Negative ones leave."""
         self._add(since // self._slot, until // self._slot + 1, memories * _WHOLE)
 
     def bears_late(self, since: i64, until: i64, memories: i64, demand: MemoryDemand) -> bool:
@@ -117,13 +117,13 @@ class Calendar:
             booked += float(self._booked[slot & self._size - 1])
         return booked / float(slots * self._memories)
 
-    def unbooked(self, now: i64, until: i64) -> i64:
-        """The whole memories that stay free of bookings for so long, and are not kept for extra tries."""
+    def unbooked(self, now: i64, until: i64, besides: i64) -> i64:
+        """The whole memories that stay free for so long, and are not kept for extra tries, if so many were given back."""
         self._advance_to(now // self._slot)
         most: i64 = 0
         for slot in range(self._current, min(until // self._slot + 1, self._current + self._size)):
             most = max(most, i64(self._booked[slot & self._size - 1]))
-        return max(self._memories - self._unbooked - most, 0) // _WHOLE
+        return max(self._memories - self._unbooked - max(most - besides * _WHOLE, 0), 0) // _WHOLE
 
     def used(self) -> int:
         """The memory time that was booked in all the slots that are past."""

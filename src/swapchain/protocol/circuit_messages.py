@@ -9,18 +9,21 @@ from swapchain.protocol.messages import BookRoute, LinkMessage
 
 @mypyc_attr(acyclic=True)
 class BookCircuit(BookRoute):
-    """Books a circuit. Where memories are short, the lowest `seniority` comes first."""
+    """Opens a circuit. Where memories are short, the lowest `rank` comes first.
+
+    An `urgent` one runs until a node says that it has no room. Any other waits until all have said that they have.
+    """
 
     def __init__(
-        self, circuit: i64, table_id: i64, table: bytes, start: i64, seniority: i64, bases: bytes, urgent: bool,
+        self, circuit: i64, table_id: i64, table: bytes, start: i64, rank: i64, bases: bytes, urgent: bool,
         payload: bytes,
     ) -> None:  # fmt: skip
         super().__init__(circuit, table_id, table, start, urgent, payload)
-        self.seniority: Final = seniority
+        self.rank: Final = rank
         self.bases: Final = bases  # in which the ends of a `measure` circuit measure, a byte each
 
     def claimant(self) -> i64:
-        return self.seniority
+        return self.identity
 
 
 @mypyc_attr(acyclic=True)
@@ -76,6 +79,20 @@ class SwapResult(CircuitMessage):
 @mypyc_attr(acyclic=True)
 class SegmentLost(CircuitMessage):
     """The segment in this try will never be part of a pair, so the half at its end is free."""
+
+
+@mypyc_attr(acyclic=True)
+class Room(CircuitMessage):
+    """Whether the sender, and every node behind it, has room for the circuit. The latest `serial` counts.
+
+    One that comes from the sequencer's side also has the circuit's present rank.
+    """
+
+    def __init__(self, circuit: i64, serial: i64, clear: bool, rank: i64) -> None:
+        super().__init__(circuit, 0)
+        self.serial: Final = serial
+        self.clear: Final = clear
+        self.rank: Final = rank
 
 
 @mypyc_attr(acyclic=True)

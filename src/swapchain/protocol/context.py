@@ -6,9 +6,8 @@ from swapchain.hardware.device import Device
 from swapchain.hardware.trace import Trace
 from swapchain.planning.network import Network
 from swapchain.protocol.calendar import Calendar, MemoryDemand, slot_of
-from swapchain.protocol.circuit_calendar import CircuitCalendar
 from swapchain.protocol.identities import first_stamp
-from swapchain.protocol.interfaces import Runtime
+from swapchain.protocol.interfaces import Runtime, Timer
 from swapchain.protocol.memory_pool import MemoryPool
 from swapchain.protocol.transport.link_monitor import LinkMonitor, RestartNotice
 
@@ -28,9 +27,8 @@ class NodeContext:
         self.slot = slot_of(network)
         site = network.is_endpoint[me]
         self.calendar: Final = Calendar(network.memories[me], self.slot, not site, site)
-        self.circuit_calendar: Final = CircuitCalendar(
-            self.calendar, network.memories[me], self.slot, network.base_timeout
-        )
+        self.last_chain = -1 << 60  # when one last asked for room
+        self.chain_watcher: Timer | None = None  # wants to know of each chain, while circuits use the memories
         self.ports: Final = runtime.ports()
         self.monitors = {other: LinkMonitor(runtime, network, me, other) for other in network.spans[me]}
         if boot:
@@ -45,10 +43,9 @@ class NodeContext:
         )
 
     def earliest(self, now: int, demand: MemoryDemand, soonest: int, urgent: bool, circuit: bool) -> int:
-        """The first start, from `soonest` on, at which a chain or a circuit fits."""
-        if circuit:
-            return self.circuit_calendar.earliest(now, demand, soonest, urgent)
-        self.circuit_calendar.last_chain = now
-        if self.circuit_calendar.watcher is not None:
-            self.runtime.set_timer_by(self.circuit_calendar.watcher, now)
+        """The first start, from `soonest` on, at which a chain fits. A circuit books nothing."""
+        if not circuit:
+            self.last_chain = now
+            if self.chain_watcher is not None:
+                self.runtime.set_timer_by(self.chain_watcher, now)
         return self.calendar.earliest(now, demand, soonest, urgent)

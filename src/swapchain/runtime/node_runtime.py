@@ -199,7 +199,7 @@ class NodeRuntime(Runtime):
         """For a dead node whose process goes on.
 
         The collector does not see into compiled `acyclic` objects, so it would keep all that they refer to. Those
-        references lead back to the node only through this runtime, the link monitors and the calendar's watcher.
+        references lead back to the node only through this runtime, the link monitors and the watcher of chains.
         """
         while self._events.next_due != NEVER:
             self._events.take()
@@ -208,7 +208,7 @@ class NodeRuntime(Runtime):
                 for job in peer_state.jobs.values():
                     job.drop_bookings()
         self.site = self._write = self.crash_point = self.trace.observer = None
-        self._context.circuit_calendar.watcher = None
+        self._context.chain_watcher = None
         self.node = RelayNode(self._context, self._planner.policy)
 
     def arm(self, fault: Fault) -> None:

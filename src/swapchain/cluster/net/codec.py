@@ -20,6 +20,7 @@ from swapchain.protocol.circuit_messages import (
     CircuitHerald,
     ClearRelays,
     EndLease,
+    Room,
     SegmentLost,
     SwapResult,
 )
@@ -51,6 +52,7 @@ _SWAP_RESULT: Final = 9
 _SEGMENT_LOST: Final = 10
 _CLEAR_RELAYS: Final = 11
 _BOOK_CIRCUIT: Final = 12
+_ROOM: Final = 15
 
 
 def write_head(out: BytesWriter, link: int) -> None:
@@ -86,8 +88,12 @@ def write_message(out: BytesWriter, sent: i64, due: i64, message: LinkMessage, t
         _write(out, due, _SEGMENT_LOST, message.circuit, message.attempt, 0)
     elif isinstance(message, ClearRelays):
         _write(out, due, _CLEAR_RELAYS, message.circuit, message.relays, 0)
+    elif isinstance(message, Room):
+        _write(out, due, _ROOM, message.circuit, int(message.clear), 0)
+        write_i64_le(out, message.serial)
+        write_i64_le(out, message.rank)
     elif isinstance(message, BookCircuit):
-        _write_booking(out, due, _BOOK_CIRCUIT, message, message.seniority, len(message.bases))
+        _write_booking(out, due, _BOOK_CIRCUIT, message, message.rank, len(message.bases))
         out.write(message.bases)
     else:
         out.truncate(len(out) - 8)
@@ -172,16 +178,18 @@ class BatchReader:
             return self._swap_result(wide, first, second)
         if kind in (_SEGMENT_LOST, _CLEAR_RELAYS):
             return SegmentLost(wide, first) if kind == _SEGMENT_LOST else ClearRelays(wide, first)
+        if kind == _ROOM:
+            return Room(wide, self._number(), first == 1, self._number())
         if kind == _ABORT:
             return Abort(wide, first, self._number())
         if kind == _PING:
             return Ping(wide, first == 1, second == 1)
         if kind == _BOOK_CIRCUIT:
-            table_id, start, seniority, bases = self._number(), self._number(), self._number(), self._number()
+            table_id, start, rank, bases = self._number(), self._number(), self._number(), self._number()
             table = self._bytes(self._number())
             payload = self._bytes(first)
             return BookCircuit(
-                wide, table_id, table, start, seniority, self._bytes(bases), second == 1, payload
+                wide, table_id, table, start, rank, self._bytes(bases), second == 1, payload
             )
         raise ValueError(f"the codec cannot read a message of kind {kind}")
 

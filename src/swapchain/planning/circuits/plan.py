@@ -1,26 +1,21 @@
-"""One circuit for a route: its memories, what it books and for how long."""
+"""One circuit for a route: its memories, and for how long it may run."""
 
 from math import sqrt
 from typing import Final
 
 from swapchain.formats.scenario_model import micros
+from swapchain.knobs import K
 from swapchain.noise import fidelity_of
 from swapchain.planning.circuits.rate import CircuitRate
 from swapchain.planning.circuits.table import CircuitLink, CircuitTable, encode
 from swapchain.planning.circuits.timing import FOREVER, CircuitTiming
 from swapchain.planning.network import UTILITY_EXPONENT, Network, Path
-from swapchain.planning.timetables.stays import Stay
 from swapchain.planning.tries import MOST_TRIES
 
-FAIR_SHARE: Final = 0.25  # of a node, which a circuit books at most. A wider booking packs badly
-STUDY_PAIRS: Final = 64  # a prescribed circuit for so many gets every memory
-_FAIR_LENGTH: Final = 0.7  # of the time that its pairs should take, whose number has been rounded up
-_END_USE: Final = 0.6  # of an end's memories for a circuit, which it books. Relays must book all of theirs
-_LONGEST: Final = 10  # base timeouts that a circuit may last
-_PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
-_LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for the following
-_STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
-_MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
+_LENGTH: Final = K("LENGTH", 20)  # base timeouts that a circuit may last, or times its wait for a first pair if that is longer
+_LASTING: Final = K("LASTING", 8)  # times that, where pairs are wanted all the time. The end of a circuit loses its segments
+_STUDY: Final = 50  # likewise where the scenario prescribes circuits, since that loss must not bias a study
+_KK: Final = K("KK", 1.3)
 _LENDING: Final = 4.0  # a relay lends this share of a side's memories, over its link pairs in a lifetime
 
 
@@ -52,11 +47,15 @@ class CircuitSize:
             self.cost_per_pair / max(estimate.werner, 0.1) ** UTILITY_EXPONENT
         )
 
+    def cost(self, pairs: int) -> float:
+        """The memory time of a pair, in a circuit that fills and empties for so many."""
+        return self.cost_per_pair * (1 + _KK * self.timing.opens * self.rate / pairs)
+
 
 class CircuitPlan:
-    """A circuit's table for so many pairs, with what its planner expects of it.
+    """A circuit's table, with what its planner expects of it.
 
-    It runs at `size` where the memories are free, and books only those of `least`.
+    It runs at `size` where the memories are free, and waits unless every node has those of `least`.
     """
 
     def __init__(
@@ -64,8 +63,7 @@ class CircuitPlan:
         path: Path,
         size: CircuitSize,
         least: CircuitSize,
-        pairs: int,
-        alone: bool = False,
+        lasting: bool = False,
         weight: float = 1.0,
     ) -> None:
         timing, memories = size.timing, size.memories
@@ -80,11 +78,7 @@ class CircuitPlan:
                 right = min(right + lending, network.memories[path[-1]])
             start = 0 if is_prescribed(network) else timing.loads[i] - timing.loads[i] % (hop.attempt or 1)
             links.append(CircuitLink(hop.period, min(left, right) + lending, left, right, start))
-        booked: list[int] = []
-        for at, node in enumerate(path):
-            halves = slice(max(2 * at - 1, 0), 2 * at + 1)
-            fair = max(int(FAIR_SHARE * network.memories[node]), len(memories[halves]))
-            booked.append(min(min(sum(least.memories[halves]), sum(memories[halves])), fair))
+        fewest = [min(each) for each in zip(least.memories, memories, strict=True)]
         self.size: Final = size
         self.least: Final = least
         self.rate: Final = size.rate
@@ -92,28 +86,14 @@ class CircuitPlan:
         self.table: Final = CircuitTable(
             path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade, requirements.strict,
             requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
-            _lead(timing, links), _length(least, links, pairs, alone),
-            timing.oldest + max([link.period for link in links]), lending, tuple(booked), weight,
+            _lead(timing, links), _length(least, links, lasting),
+            timing.oldest + max([link.period for link in links]), lending, tuple([sum(fewest[max(2 * at - 1, 0) : 2 * at + 1]) for at in range(len(path))]), weight,
         )  # fmt: skip
         self.encoded_table: Final[bytes] = encode(self.table)
-        self.booked_for: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
-        self.booked_at_ends: Final[tuple[float, float]] = booked[0] * _END_USE, booked[-1] * _END_USE
+        self.lasts: Final[int] = self.table.length + max([link.period for link in links]) + network.slot
 
-
-def circuit_stays(table: CircuitTable, place: int) -> list[Stay]:
-    """What a circuit books at one node."""
-    stays: list[Stay] = []
-    share = table.booked[place] / table.memories(place) * (1.0 if 0 < place < len(table.links) else _END_USE)
-    for i in range(max(place - 1, 0), min(place + 1, len(table.links))):
-        link = table.links[i]
-        stays.append(
-            (
-                link.start,
-                link.start + table.length + link.period,
-                share * (link.right if i < place else link.left),
-            )
-        )
-    return stays
+    def cost(self, pairs: int) -> float:
+        return self.least.cost(pairs)
 
 
 def _cutoff(timing: CircuitTiming) -> int:
@@ -143,23 +123,12 @@ def _lead(timing: CircuitTiming, links: list[CircuitLink]) -> int:
     return lead + 2 * network.clock_error + network.margin
 
 
-def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool) -> int:
-    """About long enough for the pairs."""
+def _length(size: CircuitSize, links: list[CircuitLink], lasting: bool) -> int:
+    """It closes sooner if no pair is wanted. But until this time is over, its nodes must remember it."""
     network = size.timing.network
-    if is_prescribed(network) and pairs >= _LONG_STUDY:
-        length = float(_STUDY_PAIR_TIMES * size.first_pair)
-    else:
-        wanted = pairs * _FAIR_LENGTH / size.rate
-        if alone:  # its end loses every segment, and it closes anyway once no pair is wanted
-            wanted = max(wanted, float(_PAIR_TIMES * min(size.first_pair, size.timing.lifetime)))
-        filling = min(float(size.timing.lifetime), 2 * max(size.timing.cycles) / max(size.memories[1], 1))
-        if size.timing.in_turn:  # each link's wait delays all that follow
-            filling += min(size.timing.slack, size.timing.opens)
-        length = min(
-            wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
-        )
-    if not network.greedy:
-        length = min(length, float(_MOST_SLOTS * network.slot))
+    length = float(_LENGTH * max(network.base_timeout, size.first_pair))
+    if lasting:
+        length *= _STUDY if is_prescribed(network) else _LASTING
     # A try's number counts its link's successes. Half of the numbers are to spare.
     for i, link in enumerate(links):
         length = min(length, MOST_TRIES // link.width / 2 / size.timing.hops[i].chance * link.period)

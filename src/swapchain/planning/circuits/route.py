@@ -3,10 +3,11 @@
 from math import fsum, inf, log2
 from typing import Final
 
+from swapchain.knobs import K
 from swapchain.noise import fidelity_of
 from swapchain.planning.circuits import nesting
 from swapchain.planning.circuits.memories import all_memories, share_memories
-from swapchain.planning.circuits.plan import FAIR_SHARE, STUDY_PAIRS, CircuitPlan, CircuitSize, is_prescribed
+from swapchain.planning.circuits.plan import CircuitPlan, CircuitSize, is_prescribed
 from swapchain.planning.circuits.rehearsal import Rehearsal
 from swapchain.planning.circuits.timing import CircuitTiming
 from swapchain.planning.estimate import Estimate
@@ -19,7 +20,9 @@ _MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
 # Of its fullest node. Above 1 that node has no more to give, but more memories at the others spare it waits.
 _SHARES: Final = [0.125, 0.25, 0.5, 1.0, 1.5, 3.0]
 _THRIFT: Final = 1.3  # a smaller circuit may cost so many times more a pair than a full one
-_FAIR_THRIFT: Final = 4.0  # and one that keeps to its fair share so many times
+_LEAST_THRIFT: Final = K("TH", 1.25)  # and the least size so many times more than the cheapest
+_WT: Final = K("WT", 0.0)
+_MAXS: Final = K("MAXS", 1.0)
 _WORTH_MORE: Final = 1.02  # more memories must raise the rate by this factor
 _WEIGHTS: Final = 4  # that are told apart, from one to twice as much
 _TREES: Final = 3  # that are rehearsed, if none of them gives a pair
@@ -64,14 +67,14 @@ class CircuitRoute:
         return self.usual.cost_per_utility if self.works else inf
 
     def cost_at(self, prices: Prices) -> float:
-        """What the least circuit books for one pair, at these prices and for the utility that the pair gives."""
+        """What the least circuit takes for one pair, at these prices and for the utility that the pair gives."""
         if not self.works:
             return inf
-        memories, plan = self.timing.network.memories, self.plan(1)
-        booked = [
-            plan.table.booked[at] * prices.of(node) / memories[node] for at, node in enumerate(self.nodes)
+        memories, plan = self.timing.network.memories, self.plan(_MOST_PAIRS)
+        taken = [
+            plan.table.least[at] * prices.of(node) / memories[node] for at, node in enumerate(self.nodes)
         ]
-        return fsum(booked) / plan.least.rate * plan.least.cost_per_utility / plan.least.cost_per_pair
+        return fsum(taken) / plan.least.rate * plan.least.cost_per_utility / plan.least.cost_per_pair
 
     def rehearse(self) -> None:
         """Correct the formula's rate, or find that the circuit gives no pair."""
@@ -79,7 +82,7 @@ class CircuitRoute:
             return
         self._rehearsed, self.works = True, False
         for size in self._trees:
-            rehearsal = self._rehearsal(CircuitPlan(self.nodes, size, size, 1), 0)
+            rehearsal = self._rehearsal(CircuitPlan(self.nodes, size, size), 0)
             rehearsal.play(_PAIRS + _ROUNDS * size.memories[0], _EVENTS)
             rehearsal.play(1, _MOST_EVENTS)
             filling = size.timing.opens - max([hop.period for hop in size.timing.hops])
@@ -104,7 +107,7 @@ class CircuitRoute:
 
     def estimate(self) -> Estimate:
         """From a long rehearsal of the largest circuit."""
-        plan = self.plan(_MOST_PAIRS)
+        plan = self.plan(_MOST_PAIRS, True)
         pairs, werners, time = 0, 0.0, 0
         for take in range(_TAKES):
             rehearsal = self._rehearsal(plan, take)
@@ -117,32 +120,39 @@ class CircuitRoute:
     def _rehearsal(self, plan: CircuitPlan, take: int) -> Rehearsal:
         return Rehearsal(self.timing.network, plan.table, self.timing.in_turn, take)
 
-    def plan(self, pairs: int, alone: bool = False, weight: float = 1.0) -> CircuitPlan:
-        """The circuit to book when so many pairs are wanted. It is `alone` if nobody else seems to want the route.
+    def plan(self, pairs: int, lasting: bool = False, weight: float = 1.0) -> CircuitPlan:
+        """The circuit to book when so many pairs are wanted. It is `lasting` if they are wanted all the time.
 
         Like demands get the very same object.
         """
         pairs = 1 << (min(max(pairs, 1), _MOST_PAIRS) - 1).bit_length()
-        key = pairs, alone, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS)
+        key = pairs, lasting, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS)
         if key not in self._plans:
-            studied = is_prescribed(self.timing.network) and pairs >= STUDY_PAIRS
-            size = self.usual if studied else self._size_for(pairs, inf)
-            self._plans[key] = CircuitPlan(self.nodes, size, self._size_for(pairs, FAIR_SHARE), *key)
+            size = self.usual if is_prescribed(self.timing.network) else self._size_for(pairs)
+            self._plans[key] = CircuitPlan(self.nodes, size, self._least_for(pairs, size), lasting, key[2])
         return self._plans[key]
 
-    def _size_for(self, pairs: int, fair: float) -> CircuitSize:
-        """The smallest that is not wasteful, and either makes the pairs in a crossing's time or has a `fair` share."""
-        best: CircuitSize | None = None
-        # A smaller share than one memory a link would only starve the other nodes.
+    def _shares(self) -> list[float]:
+        """A smaller share than one memory a link would only starve the other nodes."""
         smallest = 1 / min([self.timing.network.widest(node) for node in self.nodes])
-        for share in [share for share in _SHARES if 2 * share > smallest]:
+        return [share for share in _SHARES if 2 * share > smallest]
+
+    def _least_for(self, pairs: int, most: CircuitSize) -> CircuitSize:
+        """The smallest that is not wasteful. Where many segments must meet in time, only a wide circuit is cheap."""
+        sizes = [self._size(share) for share in self._shares() if share <= _MAXS]
+        sizes = [*[size for size in sizes if size.rate < most.rate], most]
+        costs = [size.cost(pairs) + _WT / size.rate for size in sizes]
+        return next(size for size, cost in zip(sizes, costs, strict=True) if cost <= _LEAST_THRIFT * min(costs))
+
+    def _size_for(self, pairs: int) -> CircuitSize:
+        """The smallest that is not wasteful, and makes the pairs in a crossing's time."""
+        best: CircuitSize | None = None
+        for share in self._shares():
             size = self._size(share)
             if best is None or size.rate > _WORTH_MORE * best.rate:
                 best = size
             waste = best.cost_per_pair / self.usual.cost_per_pair
-            if (waste < _THRIFT and pairs / best.rate < self.timing.opens) or (
-                waste < _FAIR_THRIFT and share >= fair
-            ):
+            if waste < _THRIFT and pairs / best.rate < self.timing.opens:
                 return best
         # The formula thinks too little of spare memories, and too well of a side that has only one.
         even = CircuitSize(self.timing, all_memories(self.timing), self.correction)

@@ -31,9 +31,7 @@ class CircuitTable(Struct, array_like=True, frozen=True):
     length: int  # links try for so long, each from its own start
     drain: int  # after which relays go on swapping for so long
     lending: int = 0  # a relay may move so many memories to the side on which it holds fewer halves
-    booked: tuple[
-        int, ...
-    ] = ()  # at each node. The circuit gets its other memories while nobody has booked them
+    least: tuple[int, ...] = ()  # memories at each node. With fewer the circuit would waste them, so it waits
     weight: float = 1.0  # circuits divide a node's memories in proportion to this
 
     def memories(self, place: int) -> int:

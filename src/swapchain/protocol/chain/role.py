@@ -76,7 +76,7 @@ class ChainRole(LinkListener):
         )
         if not room or not self.may_run_late():
             return False
-        calendar.add_late(since, until, memories)
+        calendar.add(since, until, memories)
         return True
 
     def give_back(self, now: i64) -> None:

@@ -25,10 +25,10 @@ class CircuitEnd(CircuitRole):
     """A `measure` circuit has `bases`, and its ends measure each half at its herald."""
 
     def __init__(
-        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, seniority: int,
+        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, rank: int, eager: bool,
         sharing: MemorySharing, bases: list[int], owner: EndOwner,
     ) -> None:  # fmt: skip
-        super().__init__(context, plan, circuit, start, seniority, sharing)
+        super().__init__(context, plan, circuit, start, rank, eager, sharing)
         self.peer: int = plan.onward[-1]
         self.halves: Final[dict[int, EndHalf]] = {}  # by try: all but those whose segments are lost
         self.unleased: Final[dict[int, EndHalf]] = {}

@@ -7,7 +7,6 @@ from mypy_extensions import i64
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.noise import PairState, swapped
 from swapchain.planning.circuits.limits import Limits
-from swapchain.planning.circuits.plan import circuit_stays
 from swapchain.planning.circuits.table import CircuitTable
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.route_place import RoutePlace
@@ -45,8 +44,8 @@ class CircuitNodePlan(RoutePlace):
     def __init__(self, context: NodeContext, table: CircuitTable) -> None:
         network, nodes = context.network, table.nodes
         place = nodes.index(context.me)
-        limits, stays = Limits(network, table, place), [] if network.greedy else circuit_stays(table, place)
-        super().__init__(context, nodes, table.lead, stays, limits.noise)
+        limits = Limits(network, table, place)
+        super().__init__(context, nodes, table.lead, [], limits.noise)
         self.hops: Final[i64] = len(nodes) - 1
         self.sides: Final = [
             SidePlan(context, table, place, far) for far in (place - 1, place + 1) if 0 <= far <= self.hops
@@ -54,7 +53,7 @@ class CircuitNodePlan(RoutePlace):
         # Its memories must be ready before the first tick.
         self.first_load = min([side.start for side in self.sides]) - 1
         self.memories: int = table.memories(place)
-        self.booked: int = 0 if network.greedy else table.booked[place]
+        self.least: int = table.least[place]
         self.weight: float = table.weight
         self.reach: tuple[int, int] = table.reaches[place]
         self.cutoff: i64 = table.cutoff

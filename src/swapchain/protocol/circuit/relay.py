@@ -86,10 +86,10 @@ class _Halves:
 
 class CircuitRelay(CircuitRole):
     def __init__(
-        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, seniority: int,
+        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, rank: int, eager: bool,
         sharing: MemorySharing, policy: Policy,
     ) -> None:  # fmt: skip
-        super().__init__(context, plan, circuit, start, seniority, sharing)
+        super().__init__(context, plan, circuit, start, rank, eager, sharing)
         self._policy: Final = policy
         self._seed: Final[i64] = hash_wide(
             hash32(seed_hash(context.network.scenario.seed), context.me), circuit

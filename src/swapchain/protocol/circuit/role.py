@@ -15,12 +15,14 @@ from mypy_extensions import i64
 
 from swapchain.formats import records
 from swapchain.protocol.circuit.plan import CircuitNodePlan
+from swapchain.protocol.circuit.room import RoomOnLink
 from swapchain.protocol.circuit.side import CircuitSide, SideListener
 from swapchain.protocol.circuit_messages import (
     CircuitHerald,
     CircuitMessage,
     ClearRelays,
     EndLease,
+    Room,
     SegmentLost,
     SwapResult,
 )
@@ -38,12 +40,16 @@ class MemorySharing(Timer):
     def leave(self, now: int, role: "CircuitRole") -> None:
         raise NotImplementedError
 
+    def review(self, now: int) -> None:
+        """A circuit's rank has changed, or its room at other nodes."""
+        raise NotImplementedError
+
 
 class CircuitRole(SideListener):
-    """Where memories are short, the lowest `seniority` comes first."""
+    """Where memories are short, the lowest `rank` comes first. An `eager` circuit does not wait to hear of room."""
 
     def __init__(
-        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, seniority: int,
+        self, context: NodeContext, plan: CircuitNodePlan, circuit: int, start: int, rank: int, eager: bool,
         sharing: MemorySharing,
     ) -> None:  # fmt: skip
         super().__init__(context, circuit)
@@ -51,14 +57,16 @@ class CircuitRole(SideListener):
         self.start: Final = start
         self.end: Final = start + plan.length
         self.horizon: Final = self.end + plan.horizon
-        self.seniority: Final = seniority
+        self.rank = rank
+        self.runs = eager  # every node has room for it, as far as this one knows
         self.closed = False
         self.sides: Final = vec[CircuitSide](
             [CircuitSide(self, side, start + side.start, start + side.end) for side in plan.sides]
         )
         self._sharing: Final = sharing
         self._trying = False
-        context.circuit_calendar.book(plan.demand, start)
+        self._room = eager  # at this node
+        self._rooms: Final = vec[RoomOnLink]([RoomOnLink(side.port, circuit, eager) for side in plan.sides])
         context.runtime.set_timer(self, start + plan.first_load)
 
     def receive(self, now: int, sender: int, message: CircuitMessage) -> None:
@@ -72,6 +80,10 @@ class CircuitRole(SideListener):
             changed = side.linked != linked
         elif isinstance(message, ClearRelays):
             changed = self.on_clear(now, index, message.relays)
+        elif isinstance(message, Room):
+            changed = False
+            if not self.closed and self._rooms[index].hear(message):
+                self.set_rank(now, message.rank if side.plan.far < self.plan.place else self.rank)
         else:
             linked = side.linked
             side.on_named(now, message.attempt)
@@ -118,13 +130,26 @@ class CircuitRole(SideListener):
     def close(self, now: int) -> None:
         self.closed = True
         self.context.runtime.cancel(self)
-        if now < self.end:
-            self.context.circuit_calendar.book(self.plan.demand, self.start, -1)
         for side in self.sides:
             side.stop()
         for index, side in enumerate(self.sides):
             self.shed(now, index, side.held)
         self._stop_trying(now)
+
+    def set_room(self, now: int, room: bool) -> None:
+        """Whether this node has the circuit's least memories."""
+        self._room = room
+        self._tell(now, False)
+
+    def set_rank(self, now: int, rank: int) -> None:
+        """A new rank travels to the follower, and with it the truth about room, in case a message was lost."""
+        new, ran, self.rank = rank != self.rank, self.runs, rank
+        self._tell(now, new)
+        if self._trying and (new or self.runs != ran):
+            self._sharing.review(now)
+
+    def on_runs(self, now: int) -> None:
+        """`runs` has changed."""
 
     def set_share(self, now: int, memories: int) -> None:
         """Divide so many memories between the sides, and discard the halves that no longer fit."""
@@ -165,6 +190,16 @@ class CircuitRole(SideListener):
     def shed(self, now: int, index: int, count: int) -> None:
         """Discard up to so many of a side's halves, if they are not leased."""
         raise NotImplementedError
+
+    def _tell(self, now: int, new_rank: bool) -> None:
+        rooms, runs = self._rooms, self._room
+        for index, room in enumerate(rooms):
+            clear = self._room and (len(rooms) == 1 or rooms[1 - index].beyond)
+            room.tell(clear, self.rank, new_rank and self.sides[index].plan.far > self.plan.place)
+            runs = runs and room.beyond
+        if runs != self.runs:
+            self.runs = runs
+            self.on_runs(now)
 
     def _first_sides_share(self, memories: int) -> int:
         share = memories * self.sides[0].plan.memories // self.plan.memories

@@ -3,7 +3,7 @@
 from typing import Final
 
 from swapchain.formats import records
-from swapchain.formats.entries import BASES, ID_NODES
+from swapchain.formats.entries import BASES
 from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.planner import Need
 from swapchain.protocol.circuit.end import CircuitEnd, EndOwner
@@ -79,7 +79,7 @@ class CircuitManager(EndOwner):
             self._plans[plan] = circuit, CircuitNodePlan(context, plan.table)
         table_id, node_plan = self._plans[plan]
         bases = [BASES[name] for name in booking.job.bases or ""]
-        booking.seniority = booking.seniority // ID_NODES * ID_NODES + context.me
+        booking.rank, booking.urgent = booking.queue.rank(now), not booking.circuit_set.crowded
         self._node.prune(now)
         end = SequencerEnd(context, booking, node_plan, self._identities, self._node.sharing, bases, self)
         self._node.circuits[circuit] = end
@@ -90,7 +90,7 @@ class CircuitManager(EndOwner):
         port = node_plan.sides[0].port
         port.send(
             BookCircuit(
-                circuit, table_id, plan.encoded_table, booking.start, booking.seniority, bytes(bases),
+                circuit, table_id, plan.encoded_table, booking.start, booking.rank, bytes(bases),
                 booking.urgent, payload,
             )
         )  # fmt: skip
@@ -100,7 +100,7 @@ class CircuitManager(EndOwner):
     def follow(self, plan: CircuitNodePlan, book: BookCircuit) -> CircuitEnd:
         bases = list(book.bases)
         return CircuitEnd(
-            self._context, plan, book.identity, book.start, book.seniority, self._node.sharing, bases, self
+            self._context, plan, book.identity, book.start, book.rank, book.urgent, self._node.sharing, bases, self
         )
 
     def on_peer_restarted(self, now: int, peer: int) -> int:

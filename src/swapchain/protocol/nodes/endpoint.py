@@ -243,7 +243,7 @@ class Endpoint(RelayNode):
             self._chain_manager.on_peer_message(now, sender, message)
 
     def review_prices(self, now: int) -> None:
-        self.price.review(now, self.scheduler.site_backlog(now))
+        self.price.review(now, self.scheduler.site_backlog(now), self.sharing.crowding)
         self.scheduler.prices.hear(now, self._context.me, self.price.surcharge)
         self.scheduler.prices.forget_old(now)
 

@@ -120,11 +120,11 @@ class RelayNode:
 
     def make_circuit_role(self, plan: CircuitNodePlan, book: BookCircuit) -> CircuitRole:
         return CircuitRelay(
-            self._context, plan, book.identity, book.start, book.seniority, self.sharing, self._policy
+            self._context, plan, book.identity, book.start, book.rank, book.urgent, self.sharing, self._policy
         )
 
     def review_prices(self, now: int) -> None:
-        self.price.review(now, 0)
+        self.price.review(now, 0, self.sharing.crowding)
 
     def prune(self, now: int) -> None:
         """Now and then, drop the finished roles that were kept to answer repeats, or whose last message never came."""

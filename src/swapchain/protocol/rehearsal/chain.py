@@ -99,7 +99,7 @@ class Chain:
         unbooked = max(since, self.start + place.demand.length + stage.slot)
         if not place.site and not place.calendar.bears_late(unbooked, until, memories, place.demand):
             return False
-        place.calendar.add_late(since, until, memories)
+        place.calendar.add(since, until, memories)
         return True
 
     def _swap(self, at: int) -> None:

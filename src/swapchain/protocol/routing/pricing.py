@@ -9,6 +9,7 @@ from typing import Final
 
 from mypy_extensions import i64
 
+from swapchain.knobs import K
 from swapchain.planning.prices import Prices
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identity_map import IdentityMap
@@ -23,6 +24,7 @@ _STEEPNESS: Final = 4.0
 _ALL_DECLINED: Final = 150.0
 _DECLINE_STEEPNESS: Final = 3.0  # a node with room declines a few too, when bookings happen to bunch
 _BACKLOG_WEIGHT: Final = 1.5
+_CROWDING_WEIGHT: Final = K("CW", 1.0)
 _FULL: Final = 0.7  # a node that is so busy may keep an end waiting, even though it declines nothing
 _FEW: Final = 20  # bookings: a decline among fewer may be bad luck
 
@@ -58,18 +60,19 @@ class OwnPrice:
                 route_along(place.nodes[place.place :: -1], payload, place=1)
             )
 
-    def review(self, now: int, backlog: int) -> None:
-        """`backlog` is how long requests wait in this node's own queue."""
+    def review(self, now: int, backlog: int, crowding: float) -> None:
+        """`backlog` is how long requests wait in this node's own queue, and `crowding` how many circuits lack room."""
         context = self._context
         network, elapsed = context.network, now - self._reviewed
-        if elapsed < network.base_timeout or network.greedy:
+        if elapsed < network.base_timeout:
             return
         used = context.calendar.used()
         share = min((used - self._used) / elapsed / network.memories[context.me], 1.0)
         seen: float = (_FULL_SITE if network.is_endpoint[context.me] else _FULL_RELAY) * share**_STEEPNESS
         seen += _ALL_DECLINED * (int(self._declines) / (int(self._bookings) + _FEW)) ** _DECLINE_STEEPNESS
         seen += _BACKLOG_WEIGHT * backlog / network.base_timeout
-        if self._declines or backlog or share > _FULL:
+        seen += _CROWDING_WEIGHT * crowding
+        if self._declines or backlog or crowding or share > _FULL:
             self._contended_until = now + _REPEAT * network.base_timeout
         self._estimate += (1 - exp(-elapsed / network.base_timeout / _MEMORY)) * (
             (seen if now < self._contended_until else 0.0) - self._estimate

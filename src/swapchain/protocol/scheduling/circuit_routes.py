@@ -1,14 +1,13 @@
-"""The routes on which circuits serve one kind of request to one peer, and how large those circuits may be.
+"""The routes on which circuits serve one kind of request to one peer, and when their next turn is due.
 
-A circuit is sized for the pairs that wait, times the set's *boldness*. That grows while circuits start on time and end
-with pairs still wanted, and falls when one has to wait for others. So two sites get all of an idle route in long
-circuits, and keep to short ones in a crowd. journal/sharing-circuits.md has the measurements.
+After a turn, the next is due later by a multiple of the memory time that a pair took. So crowded nodes make cheap pairs
+often, and dear ones in larger and more efficient batches. journal/circuits-take-turns.md has the measurements.
 """
 
-from math import inf, sqrt
 from typing import Final
 
-from swapchain.planning.circuits.plan import CircuitPlan, circuit_stays, is_prescribed
+from swapchain.knobs import K
+from swapchain.planning.circuits.plan import CircuitPlan, is_prescribed
 from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.planner import Planner, PlanSet
 from swapchain.planning.prices import Prices
@@ -17,16 +16,15 @@ from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.pricing import HeardPrices
+from swapchain.protocol.scheduling.circuit_turn import CircuitTurn
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
 _MANY: Final = 1024  # pairs, for which a route's largest circuit is planned
-_BOLDER: Final = 4  # the factor by which boldness grows
-_STUDY_BOLDNESS: Final = 64  # at the start, where the scenario prescribes circuits
-_ALONE: Final = 0.7  # of its planned pairs, which a circuit should give that has its route to itself
-_PACING: Final = 10.0  # the pause after a pair, over what the crowded nodes charge for it
-_WORTH_A_QUEUE: Final = 3.0  # a circuit that is so many times cheaper than chains
-_LONG_QUEUE: Final = 3  # times the length of the circuit that waits
+_SPACING: Final = K("A", 20.0)  # from one turn until the next is due, over the memory time of a pair
+_EXP: Final = K("E", 1.0)
+_PE: Final = K("PE", 1.0)
+_OWN_PRICES: Final = K("OWN", 1 / 16)  # a set that fills its routes causes their prices itself, and heeds this share of them
 _BARREN: Final = 12.0  # pairs that were due, of which none came. Chance explains that once in 160,000 times
 _REST: Final = 8  # circuits that fail a site are given up for so many times as long as they cost it
 _FIRST_REPLAN: Final = 2  # circuits before another route is looked for; then twice as many
@@ -44,17 +42,8 @@ class CircuitRouteState(Route):
         self.pair_time = float(self.lead + max(least.first_pair, self.takes))
         self.least_gap = 1 / max(route.plan(_MANY).rate, 1e-15)
         self.pair_cost = route.usual.cost_per_pair
+        self.round_trip: Final = network.crossing(nodes) + network.crossing(nodes[::-1])
         self.rests_until = 0  # its circuits gave nothing
-        self._context: Final = context
-        self._plan: CircuitPlan | None = None
-
-    def size_for(self, pairs: int, alone: bool, weight: float) -> CircuitPlan:
-        """Make the next booking one for so many pairs."""
-        plan, context = self.circuits.plan(pairs, alone, weight), self._context
-        if plan is not self._plan and not context.network.greedy:
-            self.demand = MemoryDemand(context.slot, circuit_stays(plan.table, 0))
-        self._plan, self.lead = plan, plan.table.lead
-        return plan
 
     def meets(self, other: Route) -> bool:
         return self.nodes == other.nodes or not set(self.nodes[1:-1]).isdisjoint(other.nodes)
@@ -70,15 +59,16 @@ class CircuitRouteSet(RouteSet):
         prices: HeardPrices,
         chains: RouteSet,
         offer: PlanSet,
-        alone: bool,
     ) -> None:
         super().__init__(context, planner, prices, chains.peer, chains.need, offer)
         self.by_circuit = True
-        self.alone = alone  # the site has no other peer, and no circuit has been held up
-        self.boldness = _STUDY_BOLDNESS if is_prescribed(context.network) else 1
-        self.owes = 0.0  # a pause for the pairs since its last booking, if it has a weight of 1
-        self.paid_from = 0  # when it last booked
-        self._surcharge = 0.0  # that a pair costs on the cheapest route
+        self.crowded = False  # its last turn had to wait for room
+        self.lasting = False  # its last circuit ran to its end
+        self.served = 0  # when its last turn ended
+        self.rest = 0.0  # from then until the next is due
+        self.pause = 0.0
+        self._spreads = False  # over several routes, since its last turn had room and left pairs wanted
+        self._blocked = 0
         self._chains: Final = chains
         self._known: Final = self._states(offer.circuits)
         self._circuits = self._known
@@ -88,7 +78,6 @@ class CircuitRouteSet(RouteSet):
         self._last_pairs = 1.0  # that the last circuit was good for
         self._held_up = 0  # circuits since the last look for a cheaper route
         self._filled = 0  # and those that had their routes to themselves
-        self._came = 0  # pairs since the last circuit ended
         self._look_after = _FIRST_REPLAN
 
     def serving(self, now: int) -> RouteSet:
@@ -99,51 +88,47 @@ class CircuitRouteSet(RouteSet):
 
     def on_delivered(self, now: int, first_booked: int) -> None:
         self._missing, self._missing_time = 0.0, 0
-        self._came += 1
-        if self.boldness == 1 and self._context.circuit_calendar.serves_chains(now):
-            self.owes += _PACING * self._surcharge
 
-    def on_ended(self, plan: CircuitPlan, on_time: bool) -> None:
-        """A circuit has run for its whole length. Under `greedy` none is held up, so its yield must show a crowd."""
-        due, greedy = plan.rate * plan.table.length, self._context.network.greedy
-        if greedy and self._came < _ALONE * due - sqrt(due):
-            self.on_held_up()
-        elif on_time and (not greedy or not self._came or is_prescribed(self._context.network)):
-            self._filled += int(self.boldness > _BOLDER)
-            self.boldness = min(self.boldness * _BOLDER, _MANY)
-        self._came = 0
+    def on_held_up(self, now: int) -> None:
+        """A node has no room for a circuit."""
+        self.crowded, self._spreads = True, False
 
-    def on_held_up(self) -> None:
-        """A circuit has had to wait for other bookings."""
-        self.boldness, self.alone = 1, False
-        self._held_up += 1
-
-    def on_postponed(self, now: int, delay: int, plan: CircuitPlan) -> None:
-        """A few chains fit into gaps, and need not queue behind circuits. They take over unless much dearer."""
-        if self.offer.advantage < _WORTH_A_QUEUE and delay > _LONG_QUEUE * plan.booked_for:
-            for route in self._known:
-                route.rests_until = max(route.rests_until, now + _REST * delay)
-
-    def on_ran(self, now: int, route: Route, plan: CircuitPlan) -> None:
-        """A circuit has run for its whole length, and pairs are still wanted."""
-        assert isinstance(route, CircuitRouteState)
-        self._missing += min(plan.least.rate * plan.table.length, _BARREN / 3)  # one circuit proves nothing
-        self._missing_time += plan.table.lead + plan.table.length + plan.first_pair
-        if self._missing > _BARREN:
-            route.rests_until = now + _REST * self._missing_time
-            self._missing, self._missing_time = 0.0, 0
+    def on_turn(
+        self, now: int, route: CircuitRouteState, plan: CircuitPlan, turn: CircuitTurn, priority: float, wanted: int
+    ) -> None:  # fmt: skip
+        ran, over = turn.ran(now), turn.ends(now) <= now
+        waited = turn.waited(now) > 2 * route.round_trip
+        self._held_up += int(waited)
+        if over or (turn.made and not wanted):
+            cost = plan.cost(max(turn.made, 1))
+            self.served, self.rest = now, _SPACING * cost * (cost / 1e5) ** (_EXP - 1) / priority
+            idle = Prices(self._context.network.is_endpoint)
+            base = route.circuits.cost_at(idle)
+            self.pause = cost * (cost / 1e5) ** (_PE - 1) * 0.25 * (route.circuits.cost_at(self._prices) - base) / base / priority
+            self.crowded, self._spreads = waited or turn.held_up, not waited and not turn.held_up and wanted > 0
+            self._filled += int(self._spreads)
+            self.lasting = self.lasting and wanted > 0
+        if wanted and not turn.made:
+            self._missing += min(plan.least.rate * max(ran - plan.first_pair, 0), _BARREN / 3)  # one turn proves nothing
+            self._missing_time += ran
+            if self._missing > _BARREN:
+                route.rests_until = now + _REST * self._missing_time
+                self._missing, self._missing_time = 0.0, 0
+        if self._held_up + self._filled >= self._look_after and self._checked is not None:
+            self._add_cheapest(self._own_prices() if self._filled > self._held_up else self._prices, self._checked)
+            self._held_up, self._filled, self._look_after = 0, 0, 2 * self._look_after
 
     def note_open(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> int:
         """Takes the route, plan and end of each open circuit. Returns when the next booking could leave.
 
-        Circuits run side by side only if the set is bold, on routes that share no relay, and if both sites have room.
+        Circuits run side by side only if the set spreads, on routes that share no relay, and if both sites have room.
         """
         for _, plan, _ in circuits[-1:]:
-            self._last_pairs, self._reprice_at = plan.rate * plan.table.length, 0
+            self._last_pairs, self._reprice_at = plan.rate * plan.table.length * self._spreads, 0
         room_from, soonest = self._room_at_sites(circuits), NEVER
         for route in self._circuits:
             ends = [room_from] + [
-                end for other, _, end in circuits if self.boldness == 1 or route.meets(other)
+                end for other, _, end in circuits if not self._spreads or route.meets(other)
             ]
             route.busy_until = float(max(ends) - route.lead)
             soonest = min(soonest, max(int(route.busy_until), route.rests_until if circuits else 0))
@@ -171,7 +156,7 @@ class CircuitRouteSet(RouteSet):
     def choose(self, now: int, avoid: Avoid) -> Route | None:
         if self._usable(avoid) and now >= self._reprice_at:
             self._reprice_at = now + REPRICE * self._context.network.base_timeout
-            self._price_circuits(avoid)
+            self._price_circuits()
         best: Route | None = None
         least = 0.0
         for route in self._circuits:
@@ -184,22 +169,15 @@ class CircuitRouteSet(RouteSet):
         """When so many of these circuits have ended that both sites have memories for one more like them."""
         memories, first, last = self._context.network.memories, 0.0, 0.0
         for _, plan, end in sorted(circuits, key=lambda circuit: -circuit[2]):
-            here, there = plan.booked_at_ends
+            here, there = plan.table.least[0], plan.table.least[-1]
             first, last = first + here, last + there
             if first + here > memories[self._context.me] or last + there > memories[self.peer]:
                 return end
         return 0
 
-    def _price_circuits(self, avoid: Avoid) -> None:
-        """A bold set causes its routes' prices itself, so it goes by their waits."""
-        if self._held_up + self._filled >= self._look_after:
-            self._add_cheapest(self._own_prices() if self._filled > self._held_up else self._prices, avoid)
-            self._held_up, self._filled, self._look_after = 0, 0, 2 * self._look_after
-        idle, self._surcharge = Prices(self._context.network.is_endpoint), inf
+    def _price_circuits(self) -> None:
         for route in self._circuits:
-            cost = route.circuits.cost_at(self._prices)
-            self._surcharge = min(self._surcharge, cost - route.circuits.cost_at(idle))
-            route.price = PRICE * cost / self.boldness
+            route.price = PRICE * route.circuits.cost_at(self._prices) * (_OWN_PRICES if self._spreads else 1.0)
             route.price += _SLOWNESS * self._last_pairs * route.least_gap
 
     def _own_prices(self) -> Prices:

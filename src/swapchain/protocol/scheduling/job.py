@@ -5,7 +5,8 @@ from typing import Final
 from msgspec import msgpack
 from mypy_extensions import mypyc_attr
 
-from swapchain.formats.entries import ID_NODES, OPEN, Request
+from swapchain.formats.entries import OPEN, Request
+from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
@@ -116,5 +117,5 @@ class Booking:
         """It is about to be placed on this route."""
 
     def since(self) -> int:
-        """Orders bookings as identities do: by when their pairs were first waited for."""
-        return max(self.queued, 0) * ID_NODES if self.job.delivered else self.job.id
+        """When its pair was first waited for."""
+        return self.queued if self.job.delivered else stamp_of(self.job.id)

@@ -9,19 +9,24 @@ from math import fsum
 from typing import Final
 
 from swapchain.formats import records
+from swapchain.knobs import K
 from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.heap import Heap
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Abort
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet, CircuitRouteState
+from swapchain.protocol.scheduling.circuit_turn import CircuitTurn
 from swapchain.protocol.scheduling.job import Booking
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-_PATIENCE: Final = 0.4  # of the time that a request has left for each pair
-_FEW: Final = 8  # pairs
+_PATIENCE: Final = K("CAP", 0.5)  # of the time that a request has left for each turn
+_OUTGROWN: Final = K("GROW", 1.3)  # a circuit is replaced by one that is so many times as fast
+_URGENT: Final = -1 << 60  # ranks, before all others
+_LINGER: Final = K("LINGER", 1)
+_PAUSE: Final = K("PAUSE", 0)
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
@@ -33,12 +38,10 @@ class CircuitBooking(Booking):
         assert isinstance(first.route_set, CircuitRouteSet)
         self.circuit_set: Final = first.route_set
         self.queue: Final = queue
-        self.requests = 1  # that waited
-        self.weight = 1.0  # their priorities
-        self.due = 0  # when it would start if no other booking were in its way
-        self.on_time = True
+        self.weight = 1.0  # the priorities of the requests that waited
+        self.priority = 1.0  # their mean
         self.turn = first.turn
-        self.seniority = 0
+        self.rank = 0
         self.pairs = 0  # for which it was sized
         self.plan: CircuitPlan | None = None
         self.linger = 0  # for how long it stays open with no pair wanted
@@ -50,29 +53,26 @@ class CircuitBooking(Booking):
     def fit(self, route: Route) -> None:
         assert isinstance(route, CircuitRouteState)
         self.pairs = self.queue.peak
-        # Circuits that run side by side share memories by weight. Those that take turns get turns as long as that.
-        boldness, alone = self.circuit_set.boldness, self.circuit_set.alone
-        if self.queue.greedy:  # every circuit runs at once, and one for few clients must not be crowded out
-            self.plan = route.size_for(self.pairs * boldness, alone, self.weight / self.requests)
-        elif boldness > 1:
-            self.plan = route.size_for(self.pairs * boldness, alone, self.weight)
-        else:
-            self.plan = route.size_for(
-                round(self.pairs * self.weight / self.requests), alone, float(self.requests)
-            )
-        if not self.chain:  # it has not been declined
-            self.due = max(max(self.queued, int(route.busy_until)) + route.lead, self.not_before)
+        self.plan = route.circuits.plan(self.pairs, self.circuit_set.lasting, self.weight)
+        route.lead = self.plan.table.lead
+
+    def outgrown(self, now: int) -> bool:
+        """Whether so many more pairs are wanted by now that a wider circuit is worth a new start."""
+        route, plan, pairs = self.route_state, self.plan, self.queue.peak
+        if pairs <= self.pairs or plan is None or not isinstance(route, CircuitRouteState):
+            return False
+        self.pairs = pairs
+        return route.circuits.plan(pairs).rate > _OUTGROWN * plan.rate
 
     def end(self) -> int:
         """When its nodes have the memories back."""
         assert self.plan is not None
-        return self.start + self.plan.booked_for
+        return self.start + self.plan.lasts
 
 
 class PairQueue(Timer):
     def __init__(self, context: NodeContext, scheduler: ChainScheduler) -> None:
         super().__init__()
-        self.greedy: Final = context.network.greedy
         self.peak = 0  # the most pairs that have lately waited at once
         self._recent_peak = 0  # since the last circuit was booked
         self._context: Final = context
@@ -148,14 +148,38 @@ class PairQueue(Timer):
         self._queued = None
         self._open.append(circuit)
         circuit.linger = self._context.network.base_timeout // 2 if circuit.pairs >= _STEADY else 0
-        # A circuit may be declined for its own predecessor, since each node rounds bookings to its slots.
-        allowed = 2 * self._context.slot + (circuit.end() - circuit.start) // 8
-        if circuit.on_time and circuit.start > circuit.due + allowed:
-            circuit.on_time = False
-            circuit.circuit_set.on_held_up()
-        if not circuit.on_time and circuit.pairs <= _FEW and circuit.plan is not None:
-            circuit.circuit_set.on_postponed(now, circuit.start - circuit.due, circuit.plan)
+        if circuit.circuit_set.crowded and not _LINGER:
+            circuit.linger = 0
         self._book_next(now)
+
+    def paused(self, now: int) -> bool:
+        return bool(self.wanted()) and self._paused_until() > now + self._context.network.base_timeout
+
+    def has_urgent(self) -> bool:
+        return bool(self._ready) and self._ready[self._turns.first()].job.urgent
+
+    def rank(self, now: int) -> int:
+        """When the next turn is due. Dear pairs come more seldom, but no deadline is put at risk for that."""
+        waiting = self._waiting()
+        if self.has_urgent():
+            return _URGENT + self._ready[self._turns.first()].job.deadline
+        route_set = waiting[0].route_set if waiting else None
+        if not isinstance(route_set, CircuitRouteSet):
+            return now + self._context.network.base_timeout
+        return max(self._due(route_set, route_set.rest), min([booking.since() for booking in waiting]))
+
+    def _due(self, route_set: CircuitRouteSet, rest: float) -> int:
+        for booking in self._waiting():
+            job = booking.job
+            turns = max((job.pairs - job.delivered) / max(job.window, 1), 1.0)
+            rest = min(rest, _PATIENCE * (job.deadline - route_set.served) / turns)
+        return route_set.served + int(rest)
+
+    def on_turn(self, now: int, circuit: CircuitBooking, turn: CircuitTurn) -> None:
+        """A circuit's turn is over, or the circuit is."""
+        route, plan = circuit.route_state, circuit.plan
+        assert isinstance(route, CircuitRouteState) and plan is not None
+        circuit.circuit_set.on_turn(now, route, plan, turn, circuit.priority, self.wanted())
 
     def on_closed(self, now: int, circuit: CircuitBooking, abort: Abort | None) -> None:
         self._open.remove(circuit)
@@ -168,11 +192,9 @@ class PairQueue(Timer):
             return
         if abort is not None and route is not None and cause == records.UNWANTED:
             route.usable_from = max(route.usable_from, abort.hint)
-        if abort is None and circuit.plan is not None:
-            circuit.circuit_set.on_ended(circuit.plan, circuit.on_time)
-        if abort is None and self._ready and not self.greedy:  # there it may have had no memory
-            assert route is not None and circuit.plan is not None
-            circuit.circuit_set.on_ran(now, route, circuit.plan)
+        if abort is None:
+            circuit.circuit_set.lasting = True
+        if self._ready:
             self._hand_over(now, circuit.circuit_set.serving(now))
         if abort is None or not self.wanted():
             self.peak, self._recent_peak = self._recent_peak, self.wanted()
@@ -200,10 +222,9 @@ class PairQueue(Timer):
                 first = min(self._waiting(), key=lambda booking: booking.turn)
                 self._queued = CircuitBooking(self, first, now)
                 priorities = self._priorities()
-                self._queued.requests, self._queued.weight = len(priorities), fsum(priorities)
-                self._queued.circuit_set.owes, self._queued.circuit_set.paid_from = 0.0, now
+                self._queued.weight = fsum(priorities)
+                self._queued.priority = self._queued.weight / len(priorities)
                 self._queued.not_before = 0 if self._ready else self._agreed_by(now, first)
-                self._queued.seniority = min([booking.since() for booking in self._waiting()])
                 self._scheduler.schedule(self._queued)
             else:
                 due = min(due, successor_due)
@@ -213,20 +234,10 @@ class PairQueue(Timer):
         return list({booking.job.id: booking.job.priority for booking in self._waiting()}.values())
 
     def _paused_until(self) -> int:
-        """Crowded nodes are shared by memory time, so dear pairs come more seldom. No pause puts a deadline at risk."""
-        waiting = self._waiting()
-        route_set = waiting[0].route_set
-        if not isinstance(route_set, CircuitRouteSet) or not route_set.owes:
+        route_set = self._waiting()[0].route_set
+        if not isinstance(route_set, CircuitRouteSet) or not _PAUSE or self.has_urgent():
             return 0
-        until = route_set.paid_from + route_set.owes / fsum(self._priorities())
-        for booking in waiting:
-            job = booking.job
-            until = min(
-                until,
-                booking.queued
-                + _PATIENCE * (job.deadline - booking.queued) / max(job.pairs - job.delivered, 1),
-            )
-        return int(until)
+        return self._due(route_set, _PAUSE * route_set.pause)
 
     def _agreed_by(self, now: int, booking: Booking) -> int:
         """When to start for a request that the follower does not have yet, if its halves could not wait for that."""

@@ -98,8 +98,7 @@ class ChainScheduler(Timer):
             return chains
         offer = self._planner.offer(self._context.me, peer, chains.need, pairs)
         if offer.circuits and chains.circuits is None:
-            alone = all(key[0] == peer for key in self._route_sets)
-            chains.circuits = CircuitRouteSet(self._context, self._planner, self.prices, chains, offer, alone)
+            chains.circuits = CircuitRouteSet(self._context, self._planner, self.prices, chains, offer)
         return chains.circuits if offer.circuits and chains.circuits is not None else chains
 
     def _chain_set(self, peer: int, request: Request) -> RouteSet:
@@ -180,9 +179,6 @@ class ChainScheduler(Timer):
         """Book again. A node named a start that would do. Without one, the booking may have come too late."""
         route_state, network = booking.route_state, self._context.network
         assert route_state is not None
-        if hint and booking.route_set.by_circuit:
-            self._move_circuit(now, booking, route_state, hint)
-            return
         had = min(route_state.backoff(now), booking.start - booking.soonest)  # so one outage counts once
         booking.delay = hint - booking.soonest if hint else had + network.late_after
         route_state.on_declined(now, booking.delay)
@@ -287,14 +283,6 @@ class ChainScheduler(Timer):
         crowding = int((route.backoff(now) - ahead) / sqrt(reach))
         paced = min(lane.next_booking(crowding), now + chain_time) if crowding > 0 else 0
         return max(int(route.busy_until) - ahead, paced)
-
-    def _move_circuit(self, now: int, booking: Booking, route: Route, start: int) -> None:
-        """Gaps for circuits are rare, so one takes each start that is named, until all nodes of its route have room."""
-        if self._place_at(now, booking, route, start):
-            self._again = append(self._again, booking)
-        else:
-            booking.delay = start - now - route.lead
-            self.schedule(booking)
 
     def _route_set_of(self, job: Job) -> RouteSet:
         if job.route_set is None:
