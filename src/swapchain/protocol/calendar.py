@@ -112,8 +112,8 @@ class Calendar:
     def booked_share(self, since: i64, until: i64) -> float:
         """Of all the memory time between two times that are not past."""
         self._advance_to(since // self._slot)
-        slots, booked = (until - since) // self._slot + 1, 0.0
-        for slot in range(self._current, self._current + min(slots, self._size)):
+        slots, booked = min((until - since) // self._slot + 1, self._size), 0.0
+        for slot in range(self._current, self._current + slots):
             booked += float(self._booked[slot & self._size - 1])
         return booked / float(slots * self._memories)
 

@@ -38,7 +38,7 @@ from swapchain.protocol.ledger.replay import Replay, fits
 from swapchain.protocol.ledger.replica import READY, LedgerReplica
 from swapchain.protocol.ledger.update import LedgerUpdate
 from swapchain.protocol.packed_entry import PackedEntry, pack
-from swapchain.protocol.scheduling.delay_admission import Admission
+from swapchain.protocol.scheduling.admission import Admission
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
@@ -281,7 +281,7 @@ class PeerState(Timer):
         job.outcome, job.reason = outcome, reason
         job.drop_bookings()
         self._scheduler.on_ended(now, job)
-        self.admission.on_ended(now, job)
+        self.admission.on_ended(now, job, self.backlog(now))
 
     def _start_stored(self, now: int) -> None:
         waiting: i64 = 0

@@ -39,8 +39,7 @@ from swapchain.protocol.scheduling.held_starts import HeldStarts
 _PLANS_KEPT: Final = (
     128  # base timeouts since their last use, at least. Restarts and detours keep making new ones
 )
-_BUSY: Final = 0.5  # base timeouts of all its memories; a node that has more booked has a standing queue
-_FORESIGHT: Final = 16  # base timeouts
+_BUSY: Final = 0.125  # of a calendar's next base timeout
 _PRUNE_BUDGET: Final = 256  # roles for each `prune`, on average: a lease may last thousands of base timeouts
 
 
@@ -174,10 +173,7 @@ class RelayNode:
         if check.busy:
             return routed.passed_on()
         places: list[RoutePlace] = [each.plan for each in self.circuits.unordered() if not each.closed]
-        if (
-            self._context.calendar.booked_share(now, now + _FORESIGHT * self.network.base_timeout)
-            > _BUSY / _FORESIGHT
-        ):
+        if self._context.calendar.booked_share(now, now + self.network.base_timeout) > _BUSY:
             places += [role.node_plan for role in self.roles.unordered() if not role.over]
         path = tuple([int(routed.node(place)) for place in range(routed.last + 1)])
         ends = {path[0], check.peer}

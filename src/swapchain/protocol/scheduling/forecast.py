@@ -47,14 +47,14 @@ class Forecast:
     def gap(self) -> float:
         return self._busy / max(self._delivered, 1.0)
 
-    def duration(self, now: int, pairs: int, pair_time: float, free: int = 0) -> float:
-        """Until a pair has come, they are taken to come one after the other."""
+    def duration(self, now: int, pairs: int, pair_time: float, free: int) -> float:
+        """`free` pairs can be under way without slowing each other. Until one has come, only one is taken to."""
         self._note(now)
         load = float(min(self._pairs, self.requests * max(pairs, _AT_ONCE)) + pairs)
         if self._delivered == 0.0 or self._busy == 0.0:
             return max(pair_time, self._busy / FREE_PAIRS) * load
         usual = self._load / self._busy
-        return self.gap() * usual * (load + FREE_PAIRS) / (usual + FREE_PAIRS)
+        return self.gap() * usual * (load + free) / (usual + free)
 
     def _note(self, now: int) -> None:
         passed, self._noted = now - self._noted, now
