@@ -145,7 +145,7 @@ class PeerState(Timer):
 
     def submit(self, now: int, request: Request, urgent: bool = False) -> Job:
         index = self.ledger.own.length
-        self._pool_load()
+        self._pool_load(now)
         return self._take_request(now, self._enter(pack(request), urgent), request, True, index)
 
     def append(self, now: int, entry: Cancel | Void | Ended, urgent: bool = False) -> None:
@@ -157,7 +157,7 @@ class PeerState(Timer):
 
     def on_update(self, now: int, update: LedgerUpdate) -> None:
         self.ledger.on_update(now, update)
-        self._pool_load()
+        self._pool_load(now)
         self.mark_dirty()
         if not self.ready:
             if self.ledger.stage != READY:
@@ -210,10 +210,12 @@ class PeerState(Timer):
         """The ledger is reconciled, and holds this report with no verdict."""
         raise NotImplementedError
 
-    def _pool_load(self) -> None:
+    def _pool_load(self, now: int) -> None:
         """Either end may book a request, so both ends' lanes go by what the two know together."""
         ledger, lane, waiting = self.ledger, self._lane, self.admission.waiting
-        ledger.kept_out = 0 if waiting is None else int(1000 * waiting.weight)
+        ledger.kept_out = (
+            0 if waiting is None else int(1000 * waiting.weight(now, self._context.network.base_timeout))
+        )
         self._scheduler.queue.on_kept_out(lane, (ledger.kept_out + ledger.peer_kept_out) / 1000)
         ledger.crowding, lane.peer_crowding = lane.crowding if len(lane.heap) else 0, ledger.peer_crowding
 

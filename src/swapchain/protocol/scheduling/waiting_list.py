@@ -9,6 +9,9 @@ from swapchain.planning.heap import Heap
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.scheduling.route import Route
 
+LONG_AGO: Final = 200  # base timeouts; a client that has been kept out for so long is about to starve
+_MOST_AGEING: Final = 4.0  # times that
+
 
 @mypyc_attr(acyclic=True)
 class Applicant:
@@ -35,22 +38,27 @@ class WaitingList:
     def __init__(self) -> None:
         self.applicants: Final[dict[int, Applicant]] = {}
         self.pairs = 0
-        self.weight = 0.0  # their priorities
+        self._priorities = 0.0
         self._by_seniority: Final = Heap()  # these two may still name requests that have left
         self._by_patience: Final = Heap()
 
     def add(self, applicant: Applicant) -> None:
         self.applicants[applicant.id] = applicant
         self.pairs += applicant.pairs
-        self.weight += applicant.priority
+        self._priorities += applicant.priority
         self._by_seniority.push(applicant.rank, applicant.id)
         self._by_patience.push(float(applicant.gives_up), applicant.id)
 
     def remove(self, applicant: Applicant) -> Applicant:
         del self.applicants[applicant.id]
         self.pairs -= applicant.pairs
-        self.weight -= applicant.priority
+        self._priorities -= applicant.priority
         return applicant
+
+    def weight(self, now: int, base_timeout: int) -> float:
+        """Their priorities. These count for more as the wait grows, so that clients of dear routes do not starve."""
+        age = min((now - self.longest_kept_out().since) / (LONG_AGO * base_timeout), _MOST_AGEING)
+        return self._priorities * (1 + age * age)
 
     def longest_kept_out(self) -> Applicant:
         return self._first(self._by_seniority)
