@@ -183,3 +183,10 @@ def test_only_a_deadline_that_no_pair_can_meet_is_refused_for_good(tmp_path, lin
     assert run(float(least_ms) - 0.01).summary.reasons == {"too_far": 2}
     assert run(float(least_ms) + 0.01).summary.refused == 0
     assert run(3 * float(least_ms)).summary.delivered > 0
+
+
+def test_a_request_that_fits_its_long_deadline_does_not_wait_for_the_others_to_end(tmp_path):
+    asks = [(Ask(A, B, "measure", pairs=2000, deadline_ms=300_000), 100 * n) for n in range(3)]
+    requests = audited(narrow(line(1, 12), "duration_ms=20000", requests=asks), tmp_path).tables.requests
+    assert (requests["accepted"] - requests["submitted"]).max() < 11_000_000
+    assert (requests["outcome"] == DELIVERED).all()

@@ -5,7 +5,13 @@ from faults.rig import A, B, audited, line, network
 
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
+from swapchain.formats.entries import Request
 from swapchain.formats.scenario_model import Ask
+from swapchain.planning.network import Network
+from swapchain.protocol.calendar import MemoryDemand
+from swapchain.protocol.scheduling.admission import Admission
+from swapchain.protocol.scheduling.route import Route
+from swapchain.protocol.scheduling.waiting_list import Applicant
 
 
 @pytest.mark.parametrize("scheduler", ["greedy", "calendar"])
@@ -25,3 +31,11 @@ def test_a_request_that_follows_an_expiry_at_once_is_not_refused(tmp_path, sched
 def test_a_check_that_meets_a_broken_link_where_it_turns_harms_nobody():
     """The check is the only message that passes through a site, which took its path for its own and raised."""
     assert judge(draw_case(9100646)).failures == ()
+
+
+def test_a_site_whose_clock_starts_below_zero_takes_its_first_request_at_once():
+    """It held that request back until its clock read zero, and refused the others for waiting behind it."""
+    route = Route(Network(network(line(1))), (A, 2, B), MemoryDemand(1000, []), 10_000)
+    route.pair_time = 100_000.0
+    request = Request(0, "", 1, False, 2, 162_000, 1000, False, 0.5)
+    assert Admission(50_000).admits_new(-50, Applicant(-50, request, route, 10, -50))

@@ -19,7 +19,7 @@ from swapchain.protocol.scheduling.circuit_routes import CircuitRouteState
 from swapchain.protocol.scheduling.forecast import FREE_PAIRS, Forecast
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.route import Route
-from swapchain.protocol.scheduling.waiting_list import Applicant, WaitingList
+from swapchain.protocol.scheduling.waiting_list import LONG_AGO, Applicant, WaitingList
 
 _MOST_OPEN: Final = 20_000  # requests in one ledger, and as many may wait
 _MOST_ENDLESS: Final = 8  # requests for more pairs than their route could ever give in time
@@ -71,7 +71,7 @@ class Admission:
         self._pause = 0.0
         self._lengthened = -NEVER
         self._reset_at = -NEVER
-        self._last_end = 0
+        self._last_end = -NEVER  # a clock may start below zero
         self._last_allowed = 0  # the time that the request which ended then had been given
         self._gave_up = -NEVER  # when a request last waited in vain
         self._turn = 0.0  # for how long the clients that entered lately had been kept out
@@ -250,8 +250,10 @@ class Admission:
         weight = applicant.priority / self._usual_priority(applicant)
         age = (now - applicant.since) * weight
         limit = self._limit(applicant) * (1.0 + _SENIORITY * age / (age + allowed))
-        if not self._mine and self.forecast.requests and self.forecast.last_pair > self._last_end:
-            # The other end's pairs show what a trial would. Its load must not keep this end out altogether.
+        # The other end's pairs show what a trial would. Its load must not keep this end out altogether.
+        shut_out = not self._mine and self.forecast.requests and self.forecast.last_pair > self._last_end
+        # Seniority is measured against the deadline, which may be days away.
+        if shut_out or now - applicant.since > LONG_AGO * self._base_timeout:
             limit = max(limit, _NEWCOMER * allowed)
         if self._forecast(now, applicant) * self._caution <= min(
             limit * max(weight / 2, 1.0), _MOST_OF_REST * left * min(weight, 1.0)
@@ -286,7 +288,7 @@ class Admission:
         if self._mine and (self._pause > 0.0 or self._pairs_before(applicant) > _next_to_nothing(applicant)):
             return NEVER
         pause = self._pause * min(applicant.allowed, self._last_allowed)
-        return self._last_end + int(pause * _jitter(self._last_end))
+        return self._last_end + int(pause * _jitter(abs(self._last_end)))
 
     def _usual_priority(self, applicant: Applicant) -> float:
         return (self._priorities + applicant.priority) / (self.forecast.requests + 1)
