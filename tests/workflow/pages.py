@@ -22,7 +22,7 @@ from pathlib import Path
 import typer
 
 from swapchain.cli.main import app
-from swapchain.scenario.source import Source
+from swapchain.scenario.source import Source, is_of_a_part
 from swapchain.sweep.sources import Sources
 
 ROOT = Path(__file__).parents[2]
@@ -91,7 +91,8 @@ def parse_shell(lines):
                     _, overrides = Sources(None, given["generate"], overrides).split({})
                 for override in overrides:
                     if not re.match(r"fault[.\[]", override):
-                        Source("", {}).override(override)
+                        if not is_of_a_part(override):  # which needs its scenario
+                            Source("", {}).override(override)
 
 
 def parse_python(block):

@@ -74,6 +74,15 @@ def test_the_command_writes_a_scenario_whose_run_meets_the_wait(tmp_path):
     assert re.search(f"Buy {sum(added.values())} memories", said) and added["c"] == added["r2"] == 0
 
 
+def test_real_processes_give_the_same_trial():
+    trials = Trials(network(line(1), *SMALL, clients=[(Ask(A, B), 4)]), Goal(100, 99), print)
+    simulated = trials.check(trials.owned + 2)
+    trials._engine = swapchain.run_cluster
+    real = trials.check(trials.owned + 2)
+    assert (real.wait_ms, real.requests) == (simulated.wait_ms, simulated.requests) and real.requests > 10
+    assert real.held.tolist() == simulated.held.tolist()
+
+
 def test_a_relay_that_cannot_swap_is_mended():
     scenario = network(
         line(1), "duration_ms=200", "warmup_ms=50", "node.r1.memories=1", clients=[(Ask(A, B), 1)]
@@ -86,7 +95,7 @@ def test_a_relay_that_cannot_swap_is_mended():
 @pytest.mark.parametrize(
     ("keys", "cause"),
     [
-        ((), "it is [0-9.]+ ms, which the routes' delays"),
+        ((), "it is [0-9.]+ ms, which delays"),
         (("hardware.fade_ms=2",), "not delivered: 2 too_far \\("),
     ],
 )

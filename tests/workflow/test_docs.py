@@ -1,5 +1,6 @@
 """Every command, link and path in the README and the docs works. pages.py says how a page marks a block as too big."""
 
+import json
 import os
 import re
 import shutil
@@ -51,7 +52,10 @@ def test_its_blocks_run(page):
     assert status == 0, f"{output.rpartition('====')[2]}\n{pages.__doc__}"
     if page.name == "tutorial.md":
         assert re.search(r"Faults +1 fired", output) and Path("crash/report.html").exists()
-        assert len(re.findall(r"^(swapchain|cat) ", page.read_text(), re.MULTILINE)) <= 10
+        assert len(re.findall(r"^(swapchain|cat) ", page.read_text(), re.MULTILINE)) <= 10 + 5
+        confirmed = json.loads(Path("confirmed/summary.json").read_text())
+        assert re.search(r"Buy \d+ memories", output) and confirmed["wait_ms"]["p99"] <= 150
+        assert confirmed["delivered"] == confirmed["submitted"] > 1000
         means = pl.read_csv("orders/means.csv").pivot(
             "protocol.order", index="route_km", values="delivered_per_sim_s.low"
         )

@@ -62,14 +62,14 @@ class Search:
         if ample.wait_ms == inf:
             cause = f"of {ample.requests:,} requests, these are not delivered: {ample.undelivered}"
         else:
-            cause = f"it is {ample.wait_ms:,.1f} ms, which the routes' delays, tries and any faults take"
+            cause = f"it is {ample.wait_ms:,.1f} ms, which delays, failed tries, the ledgers' writes and any faults take"
         raise OutOfReach(
             f"no purchase of memories reaches a p{goal.percentile:g} wait of {goal.wait_ms:g} ms. "
             f"With {MOST:,} at every node, {cause}"
         )
 
     def _narrow(self, missed: Trial, ample: Trial) -> Trial:
-        """Multiplies the purchase until it meets the goal, and then closes in from both sides."""
+        """Multiplies the purchase by its wait's excess until it meets the goal, and then closes in from both sides."""
         owned, best = self._trials.owned, ample
         full = max(float((missed.held / owned).max()), 0.5 / _BOOKED)
         count, held = max(ceil(np.maximum(ample.held / full - owned, 0).sum()), 1), ample.held
@@ -84,8 +84,8 @@ class Search:
             else:
                 missed = trial
             if best is ample:  # a node that no route can use yet must get its share too
-                far = trial.wait_ms > 2 * self._trials.aim_ms
-                count, held = (4 if far else 2) * count, (trial.held + ample.held) / 2
+                excess = (trial.wait_ms - ample.wait_ms) / max(self._trials.aim_ms - ample.wait_ms, 1e-9)
+                count, held = ceil(count * min(max(excess, 1.25), 4)), (trial.held + ample.held) / 2
             else:
                 count = self._between(missed, best)
         return best

@@ -46,7 +46,9 @@ class Trial:
     added: int
     wait_ms: float  # at the goal's percentile. A request that was not delivered waits for ever.
     met: bool
-    held: NDArray[np.float64]  # for each node, the mean number of halves in its memories
+    held: NDArray[
+        np.float64
+    ]  # for each node, the mean number of halves in its memories, the drain's time aside
     requests: int
     undelivered: str  # in words, if there were any
     is_check: bool
@@ -101,7 +103,7 @@ class Trials:
         wait_ms, requests, undelivered = _measure(run, start, stop, self.goal.percentile)
         if is_check and not (requests or undelivered):
             raise BadInput(f"{scenario.name}: no request is made between warmup_ms and duration_ms")
-        held = run.nodes["memory_use"].to_numpy() * memories
+        held = (run.nodes["memory_use"].to_numpy() * memories * run.end_ms / scenario.duration_ms).round(6)
         added = int((memories - self.owned).sum())
         met = wait_ms <= (self.goal.wait_ms if is_check else self.aim_ms)
         return Trial(memories, added, wait_ms, met, held, requests, undelivered, is_check)

@@ -1,0 +1,57 @@
+# What to buy
+
+`plan` named the nodes where one more memory would raise the ceiling. A lab asks something else: how many memories, and where, for a
+stated wait. No formula of ours gives a p99, so runs have to decide. The question was which purchases to run, since a run of `continental` is dear.
+
+## Where the memories go
+
+I expected to need the ceiling's linear programme. A full node's measured use is capped by its size, so a run should hide how much more it needs.
+These runs spread 1,840 memories over `continental`, for 1.8 s each with seed 1. The p99 is of the requests from 0.7 to 1.2 s.
+
+| Rule | Nodes that get any | p99, ms |
+|---|---|---|
+| No purchase | 0 | 792 |
+| Two more at each node | 920 | 728 |
+| Five more at each node, 4,600 in all | 920 | 684 |
+| A linear programme for the fewest memories that give each client the same rate | 90 | 328 |
+| In proportion to the halves held without the purchase | 145 | 400 |
+| The same, from the halves held in the run before | 103 | 321 |
+
+So the guess was wrong: the second round of measuring does as well as the programme. A search makes several runs anyway. Measured use also takes in
+circuits, purification, faults, peaks and a user's own policy, which the programme leaves out or only estimates. We dropped the programme, which was only a script.
+
+Allotting in proportion did badly on small nodes. The table has the final purchase on SURFnet, with the tutorial's demand and four memories at each site.
+The wait was 150 ms, or 200 ms with one memory a relay. The first two rows had about 60 runs, and the others about 46, so compare within each group.
+
+| Rule | 1 memory a relay | 2 | 4 |
+|---|---|---|---|
+| In proportion to use | 124 | 144 | 26 |
+| Square root: the least (memories - load) / √load | 86 | 73 | 25 |
+| Square root, always from the run with 1,024 everywhere | 98 | 80 | 35 |
+| The same, with a relay's memories in pairs | 72 | 57 | 30 |
+| In pairs, from the mean of that run and the latest | 69 | 59 | 31 |
+| In pairs, from the latest run that met the wait (chosen) | 69 | 60 | 35 |
+
+A lightly used relay with two memories still blocks, and proportion gives it nothing until the busy nodes have far too much. A third memory is of little
+use to a relay, since a link may take only half. The last three rows are within the noise of each other. The proportional rule is in the parent of b3ee30f.
+
+## How many
+
+The wait is far from smooth. On SURFnet, purchases of 58 memories that differed in one node gave 153, 375 and 553 ms. So the search assumes nothing beyond
+a rough trend: it multiplies, interpolates within the middle half of its bracket, stops at a tenth, and then trims single nodes. Narrowing to a twentieth
+spent runs that trimming uses better. On `continental` it tried 447 memories after 427 and 462, and got 455 ms between their 402 and 399.
+
+Trimming fits the purchase to the seeds that it sees. So the search never sees the scenario's own seed, and the check is a real test. It failed at first in
+2 of the 19 searches on SURFnet, and the purchase then grew from 23 to 26, and from 22 to 31. We do not trim again after that, which would fit the check's seed.
+
+The effort is counted in runs and trace records, not in seconds, so the answer is the same on any machine.
+
+## One run at a time
+
+Thirty-two simulations side by side would allow two rounds in a minute on `continental`, and each would learn nothing from the others. `run` uses all
+cores for one trial and gives the same traces. So the search is sequential, needs no pool, and on a small machine does no wasted work.
+
+## No purchase
+
+A shadow price of zero does not show that a wait is out of reach. A run with the format's limit at every node does, if more memories never hurt. On a
+line of two hops the p99 was 429, 89, 77, 73, 73 and 73 ms with 4, 8, 16, 32, 128 and 1,024 memories. We have not shown that for every network.
