@@ -159,6 +159,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [results-as-columns](results-as-columns.md): Results as Parquet files, and a report that streams them.
 - [what-a-fault-hit](what-a-fault-hit.md): A fault's cost without the traces.
 - [figures-that-misled](figures-that-misled.md): True numbers that a reader would take for others.
+- [demand-as-a-rate](demand-as-a-rate.md): Poisson arrivals that survive crashes, and overrides of single cells.
+- [what-to-buy](what-to-buy.md): The fewest memories for a stated wait.
 - [sweeps](sweeps.md): Grids of runs that can be resumed.
 - [rate-against-distance](rate-against-distance.md): The field's standard figure in one command.
 
