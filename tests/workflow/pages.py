@@ -90,9 +90,8 @@ def parse_shell(lines):
                 if command.name == "sweep":
                     _, overrides = Sources(None, given["generate"], overrides).split({})
                 for override in overrides:
-                    if not re.match(r"fault[.\[]", override):
-                        if not is_of_a_part(override):  # which needs its scenario
-                            Source("", {}).override(override)
+                    if not (re.match(r"fault[.\[]", override) or is_of_a_part(override)):
+                        Source("", {}).override(override)
 
 
 def parse_python(block):
