@@ -62,7 +62,7 @@ class Search:
         if ample.wait_ms == inf:
             cause = f"of {ample.requests:,} requests, these are not delivered: {ample.undelivered}"
         else:
-            cause = f"it is {ample.wait_ms:,.1f} ms, which delays, failed tries, the ledgers' writes and any faults take"
+            cause = f"it is {ample.wait_ms:,.1f} ms, which delays, failed tries, writes and any faults take"
         raise OutOfReach(
             f"no purchase of memories reaches a p{goal.percentile:g} wait of {goal.wait_ms:g} ms. "
             f"With {MOST:,} at every node, {cause}"
