@@ -1,5 +1,6 @@
 """`plan`, functions and data frames, from Python."""
 
+import multiprocessing
 import threading
 from functools import partial
 
@@ -7,6 +8,7 @@ import polars as pl
 import pytest
 
 import swapchain
+from swapchain.audit.pipeline.workers import default_workers
 from swapchain.policies import Discard, nested
 
 SHORT = {"duration_ms": 150, "warmup_ms": 0, "demand.*.*.clients": 2, "load.deadline_ms": 300}
@@ -86,3 +88,8 @@ def test_plan_takes_a_rate_as_one_that_must_be_kept_up():
         plan(10_000).served_share == pytest.approx(plan(10_000).ceiling_per_s / 10_000)
         and plan(10_000).served_share < 0.5
     )
+
+
+def test_a_worker_of_a_pool_audits_a_large_run_by_itself():
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        assert pool.apply(default_workers, [10**9]) == 1

@@ -6,7 +6,7 @@ import signal
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import lru_cache
-from multiprocessing import get_context, parent_process
+from multiprocessing import current_process, get_context, parent_process
 from threading import Thread
 from typing import Any, Final, Literal, Self
 
@@ -35,6 +35,8 @@ def unread(folder: RunFolder, trace_state: TraceState) -> int:
 
 
 def default_workers(records: int) -> int:
+    if current_process().daemon:  # such as a worker of `multiprocessing.Pool`, which may have no children
+        return 1
     return max(min(usable_cores(), records // _RECORDS_A_WORKER), 1)
 
 
