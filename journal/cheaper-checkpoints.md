@@ -64,3 +64,9 @@ the drain, and the figure is that of the first step at which all clients had the
 of a node. If that node dies unforeseen and is back sooner, the neighbour has already sent to the old incarnation what the new one should get.
 The dying node could have put such messages back in its inbox, but not in order with those that arrive meanwhile. So the neighbours of a node
 with such a fault now stay within the length of its death. That slows only those scenarios. The host also took the end of the node's last turn for the time of its death.
+
+## Runs with random faults
+
+`benchmarks/random_losses.py` found the 48 messages above in its third run. The next series had twenty runs of a tenth of `continental` on five hosts, and all gave
+`sim`'s figures but one, in which a host aborted with a double free after it had saved the summary. Its threads were calling peers that had just left, and we take it that
+OpenSSL's exit handler freed what they were using. A host that a launcher starts already left without those handlers, and `swapchain host` now does too.

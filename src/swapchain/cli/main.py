@@ -68,6 +68,19 @@ app.command("import")(networks.import_network)
 
 
 def main() -> None:
+    try:
+        _run_command()
+    except SystemExit as leaving:
+        if sys.argv[1:2] != ["host"]:
+            raise
+        # Its threads still call other machines, and an orderly exit would free OpenSSL under them.
+        for stream in filter(None, (sys.stdout, sys.stderr)):
+            with suppress(OSError):
+                stream.flush()
+        os._exit(int(leaving.code or 0))
+
+
+def _run_command() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing NumPy spins a thread on every core
     try:
         app(prog_name="swapchain")
