@@ -77,6 +77,10 @@ clock errors. It now counts every segment's age, two periods and four clock erro
 - A calendar limits a circuit to 16,384 slots, which was less than the wait for a first pair. Such a scheme no longer counts as working.
 - An end gives up a half that is too old to lease, although it could still be spent. The rehearsal now does the same.
 
+A later search, of 20,000 cases, found one more. A poor link ticks faster than two clocks differ, and a side remembers only one herald that comes before its own load. So one side kept
+halves that the other had given up, and most steps got no answer. Links that are purified now tick no faster than twice the clock error. Remembering every early herald would be the
+better cure, but it changes every circuit, and was not tried.
+
 The lesson is that a rehearsal of whole segments must copy each limit that the nodes apply, and nothing falls back to chains if it is wrong.
 
 ## The auditor
@@ -92,6 +96,7 @@ Loading and consuming a half account for 0.6 million of the difference, and impo
 
 ## Left alone
 
+- At 20% loss, even with link repair, a scheme that needs hundreds of messages for a pair may give none. The planner does not reckon with loss.
 - Pumping, which spends fresh pairs on one kept pair, needs fewer memories. A policy can do it, but the planner does not.
 - The planner purifies only in place of a refusal. Close to a timetable's limit, purifying might be quicker.
 - A circuit that purifies has no timetable to fall back on, and does not spread over routes.

@@ -84,11 +84,9 @@ class SchemeRehearsal:
     @property
     def oldest(self) -> int:
         """The greatest age to expect in a run. There a segment may miss more ticks, and is timed by two clocks."""
-        return (
-            self._oldest
-            + 2 * max([hop.period for hop in self._tree.hops])
-            + 4 * self._tree.network.clock_error
-        )
+        network, period = self._tree.network, max([hop.period for hop in self._tree.hops])
+        # A link's repair of a lost message needs time too.
+        return max(self._oldest + 2 * period + 4 * network.clock_error, network.base_timeout)
 
     def play(self, pairs: int, most_events: int) -> None:
         while len(self.times) < pairs and len(self._events) < most_events and self._order.size:

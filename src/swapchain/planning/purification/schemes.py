@@ -12,9 +12,9 @@ from typing import Final, TypeVar
 from swapchain.formats.entries import MEASURED
 from swapchain.noise import PairState, purified
 from swapchain.planning.circuits.nesting import Nest
-from swapchain.planning.network import Network, Path
+from swapchain.planning.network import DirectedLink, Network, Path
 from swapchain.planning.timetables.timing import Requirements
-from swapchain.planning.tries import circuit_hop
+from swapchain.planning.tries import Hop, circuit_hop
 
 _T = TypeVar("_T")
 
@@ -25,6 +25,14 @@ _WAIT: Final = (
 )
 _HEADROOM: Final = 2.0  # times the memories that a half would need if it never waited
 _MOST_MEMORIES: Final = 1024  # for one half, as in any circuit
+
+
+def _hop(network: Network, span: DirectedLink) -> Hop:
+    """A side remembers only one herald that comes before its own load. With quicker ticks, the side whose clock is
+    ahead would keep halves that the other has given up. A swap shows that at once, but a wait for a partner does not.
+    """
+    period = max(circuit_hop(network, span).period, span.on_tick(2 * network.clock_error + 1))
+    return Hop(network, span, 1, 1, period)
 
 
 class TreeSegment:
@@ -48,7 +56,7 @@ class Tree:
         self.path: Final = path
         self.requirements: Final = requirements
         self.nest: Final = nest
-        self.hops: Final = [circuit_hop(network, span) for span in network.along(path)]
+        self.hops: Final = [_hop(network, span) for span in network.along(path)]
         self.noise: Final = [network.noise[node] for node in path]
         self.lifetimes: Final = [
             int((1 - MARGIN) * network.lifetimes[node]) - 4 * network.clock_error for node in path
