@@ -35,6 +35,18 @@ The wait was 150 ms, or 200 ms with one memory a relay. The first two rows had a
 A lightly used relay with two memories still blocks, and proportion gives it nothing until the busy nodes have far too much. A third memory is of little
 use to a relay, since a link may take only half. The last three rows are within the noise of each other. The proportional rule is in the parent of b3ee30f.
 
+The rule's load is a multiple of the halves held. I guessed 2, since bookings take more than is used, and that made `continental` buy 711 memories
+for 400 ms where the proportional rule had bought 462. These are its p99 waits with 500 memories, on three seeds:
+
+| Load for each half held, at sites and at relays | Of the 500, for relays | p99, ms |
+|---|---|---|
+| 2 and 2 | 74 | 421, 424, 420 |
+| 1.2 and 2 | 257 | 428, 436, 434 |
+| 1.2 and 1.2 (chosen) | 130 | 404, 396, 392 |
+| In proportion to use, with pairs | 134 | 408, 384, 406 |
+
+On SURFnet it made no clear difference: six searches bought 280 memories in all with 1.2, and 289 with 2.
+
 ## How many
 
 The wait is far from smooth. On SURFnet, purchases of 58 memories that differed in one node gave 153, 375 and 553 ms. So the search assumes nothing beyond
@@ -42,7 +54,7 @@ a rough trend: it multiplies, interpolates within the middle half of its bracket
 spent runs that trimming uses better. On `continental` it tried 447 memories after 427 and 462, and got 455 ms between their 402 and 399.
 
 Trimming fits the purchase to the seeds that it sees. So the search never sees the scenario's own seed, and the check is a real test. It failed at first in
-2 of the 19 searches on SURFnet, and the purchase then grew from 23 to 26, and from 22 to 31. We do not trim again after that, which would fit the check's seed.
+2 of the first 19 searches on SURFnet, and the purchase then grew from 23 to 26, and from 22 to 31. We do not trim again after that, which would fit the check's seed.
 
 The effort is counted in runs and trace records, not in seconds, so the answer is the same on any machine.
 

@@ -19,7 +19,8 @@ MOST: Final = int(MEMORIES.high)
 _RECORDS: Final = 20_000_000  # for an effort of 1
 _RUNS: Final = 150
 _CLOSE: Final = 0.1  # of the purchase; a narrower bracket is within the noise of a run
-_BOOKED: Final = 2  # about so much memory time is booked, for each unit in which a half is held
+_BOOKED: Final = 1.2  # a node's load, for each half that it holds, since bookings take more than is used
+_LEAST_FULL: Final = 0.25  # the share of its time in which a node that is too small holds halves
 _RAISE: Final = 0.1  # of the purchase, after a first check that fails
 
 
@@ -71,7 +72,7 @@ class Search:
     def _narrow(self, missed: Trial, ample: Trial) -> Trial:
         """Multiplies the purchase by its wait's excess until it meets the goal, and then closes in from both sides."""
         owned, best = self._trials.owned, ample
-        full = max(float((missed.held / owned).max()), 0.5 / _BOOKED)
+        full = max(float((missed.held / owned).max()), _LEAST_FULL)
         count, held = max(ceil(np.maximum(ample.held / full - owned, 0).sum()), 1), ample.held
         while best is ample or not (
             self._spent() or best.added - missed.added <= max(_CLOSE * best.added, 1)
