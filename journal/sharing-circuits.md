@@ -1,5 +1,7 @@
 # How circuits share a network
 
+*Its bookings, its pauses and its last section are replaced by [booking-circuits-in-a-crowd](booking-circuits-in-a-crowd.md).*
+
 This replaces the sizes and the booking in [circuit-or-timetable.md](circuit-or-timetable.md).
 
 ## The problem

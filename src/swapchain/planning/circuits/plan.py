@@ -21,6 +21,8 @@ _END_USE: Final = 0.6  # of an end's memories for a circuit, which it books. Rel
 _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
 _FILLINGS: Final = 3  # times its wait for a first pair, for which a circuit that purifies lasts at least
+_STREAM: Final = 1 << 14  # pairs. Boldness gets that far only after the search for further routes
+_STREAMING: Final = 8  # it may then last so many times longer, since its end loses every segment
 _LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for the following
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
@@ -178,9 +180,11 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
             filling += min(size.timing.slack, size.timing.opens)
         if size.timing.stages:  # its end loses all that is half purified
             filling += _FILLINGS * size.first_pair
-        length = min(
-            wanted + filling, float(max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair))
-        )
+        longest = max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair)
+        slow = size.rate * size.timing.lifetime < 1  # to build its segments up again
+        if alone and pairs >= _STREAM and slow and not books:
+            longest *= _STREAMING
+        length = min(wanted + filling, float(longest))
     if books:
         length = min(length, float(_MOST_SLOTS * network.slot))
     # A try's number counts its link's successes. Half of the numbers are to spare.
