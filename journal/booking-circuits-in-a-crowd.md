@@ -86,7 +86,9 @@ These are whole runs with one thing changed, on one seed. Differences of 100 a s
 | Pauses of at most 0.75 of the time left | 4,513 | 675 | 435 |
 | Routes by price, as before | 4,569 | 848 | 434 |
 
-(This count of starved clients, from the traces, is some 50 below the auditor's.) RESULT
+These counts come from the traces, and the first row's starved clients are 52 fewer than the auditor's. We took a thrift of 1.3, lengths of 0.7 and pauses of at most 0.7.
+Audited, seeds 1 to 3 then give 4,460, 4,408 and 4,312 a second, with 752, 797 and 723 starved, at 411 to 430 hops a request where there were 620. Nearly all the starved have routes of 8 hops or more.
+In earlier runs about a third of them used the busiest site. At default settings `continental` gives 27,143 a second, with a p99 wait of 794 ms.
 
 We also let a booking start only as far ahead as a tenth of its wait, so that what a circuit left over could come back soon (b2b1372). It gave 4,683 with 817 starved, against 4,299 and 698 without.
 Cheap circuits fit within any horizon and wide ones do not, so we left it out. Capping a circuit's length, skipping the pause for left-over pairs, borrowing nothing, and admitting every request each gained nothing.
@@ -95,12 +97,13 @@ Cheap circuits fit within any horizon and wide ones do not, so we left it out. C
 
 Circuits everywhere now pass on 362 of 399 drawn networks, timetables everywhere on 112, and perfect foresight would on 385. The old choice would pass on 330. No weighting of gap, memory time and wait
 beat circuits everywhere, so all that a better choice can do is to take circuits more often while it leaves `continental` to chains. What tells the two apart is the size of the nodes.
-A timetable's cost is now multiplied by (16 / fewest memories) to the power of half the chance that a try or the chain fails. That gives 357. With a fixed power, priorities on good hardware moved to circuits, which share in whole memories.
+A timetable's cost is now multiplied by (16 / fewest memories) to the power of half the chance that a try or the chain fails. Worked out from those runs, that gives 357. With a fixed power, priorities on good hardware moved to circuits, which share in whole memories.
 A factor for the chain's chance would give 362. We left it out, because it moves large networks to circuits, which take more CPU time.
 
-On 100 networks that we had not looked at (seeds 1000 to 1099), 89 pass, where 79 did. The worst share is 0.65. In four of the misses `auto` kept timetables and `greedy` was quicker, and in five the timetables would have won.
+On 100 networks that we had not looked at (seeds 1000 to 1099), 89 pass, where 79 did. The worst share is 0.65. In four of the misses `auto` kept timetables and `greedy` was quicker, in two its circuits were slower than `greedy`'s, and in five the timetables would have won.
 In the tuning set, those were mostly relays of two memories that many routes share. A network with chains and circuits on the same relays can still be slower than with either alone.
-For that reason the choice still ignores prices, and a site changes it only if circuits give no pair at all.
+On a tenth of `continental` with links of 0.2, `auto` went from 1,533 ± 239 a second to 1,419 ± 119, where timetables alone give 1,614.
+We guess that chains squeeze the circuits that book nothing there, and did not find out. Because mixing costs so much, the choice still ignores prices, and a site changes it only if circuits give no pair at all.
 
 ## The ring, and the line
 
@@ -109,4 +112,5 @@ and a turn serves all who wait. They now get the limit of a site's queue, and no
 More weight for barren circuits, or for old requests, did not help there: the first memory for each link already takes the whole relay.
 
 `line8` with links of 0.1 and swaps of 0.5 gave 52 to 57 pairs a second, against doubling's 54.1. More lending, a cut-off and swapping the youngest segments first gained nothing. But each circuit's end loses all its segments.
-A lone circuit that is always wanted now lasts eight times as long, which gives 55.9 on twelve seeds, from 54 to 57.
+A lone circuit that is always wanted, and gives less than a pair in a memory's lifetime, now lasts eight times as long. That gives 55.9 on twelve seeds, from 52 to 58.
+With such long circuits on every lone route, a second route was found too late, and a test of urgent requests failed.
