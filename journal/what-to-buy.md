@@ -67,3 +67,8 @@ cores for one trial and gives the same traces. So the search is sequential, need
 
 A shadow price of zero does not show that a wait is out of reach. A run with the format's limit at every node does, if more memories never hurt. On a
 line of two hops the p99 was 429, 89, 77, 73, 73 and 73 ms with 4, 8, 16, 32, 128 and 1,024 memories. We have not shown that for every network.
+
+## Result
+
+For a p99 of 400 ms on `continental` the search made seven runs and bought 530 memories, and the check gave 380 ms. Adding evenly still missed with 29,440.
+The margin for shortened trials costs some: the first version had none, and bought 462, whose check gave 388 ms.
