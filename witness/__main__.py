@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import os
 import random
 import shutil
 import signal
@@ -12,9 +13,9 @@ from pathlib import Path
 from witness import record
 from witness.cluster import RunFailed
 from witness.episodes import STORIES
-from witness.judge import OF_A_STORY, judge, show
+from witness.judge import OF_A_RUN, OF_A_STORY, judge, show
 from witness.lost_run import observe_run
-from witness.network import SWAP_SUCCESS
+from witness.network import SWAP_SUCCESS, VARIANTS
 from witness.session import LOSSES, Settings, observe
 
 
@@ -34,6 +35,8 @@ def _arguments() -> argparse.Namespace:
     cuts = "whether episodes also cut hosts off, which needs `ip` and user namespaces (drawn)"
     add("--cuts", action=argparse.BooleanOptionalAction, help=cuts)
     add("--take-over-after", metavar="SECONDS", help="as for `up`; never keeps each node on its machine")
+    add("--drop-traces", action="store_true", help="as for `up`, so that the audit goes in rounds")
+    add("--variant", action="append", default=[], choices=VARIANTS, help="of the network; may be repeated")
     add("--speed", default="0.25", help="simulated seconds per wall second, or auto (0.25)")
     add("--loss", type=float, help="the share of messages that are lost (drawn: 0, 0.003 or 0.02)")
     add("--scheduler", choices=SWAP_SUCCESS, help="as in a scenario (drawn)")
@@ -46,14 +49,16 @@ def _arguments() -> argparse.Namespace:
         parser.error(f"{arguments.judge} is not a file")
     if arguments.seconds == 0 and not (arguments.episodes or arguments.story):
         parser.error("with --seconds 0 and no machine faults, there is nothing to check")
-    if "lost-run" in arguments.story and (arguments.story[1:] or arguments.episodes or arguments.seconds):
-        parser.error("lost-run goes with no other story, episodes or seconds")
     others = arguments.story[1:] or arguments.episodes or arguments.seconds
+    if OF_A_RUN & {*arguments.story} and others:
+        parser.error("lost-run and slow-run go with no other story, episodes or seconds")
+    if "slow-run" in arguments.story and len(os.sched_getaffinity(0)) < (arguments.hosts or 3):
+        parser.error("slow-run needs a core for each host")
     if "lost-machine" in arguments.story and (others or (arguments.hosts or 4) < 4):
         parser.error(
             "lost-machine needs at least four hosts, and goes with no other story, episodes or seconds"
         )
-    if arguments.hosts == 1 and (arguments.episodes or {*arguments.story} & {*STORIES, "lost-run"}):
+    if arguments.hosts == 1 and (arguments.episodes or {*arguments.story} & {*STORIES, *OF_A_RUN}):
         parser.error("machine faults need at least two hosts")
     return arguments
 
@@ -63,6 +68,7 @@ def _settings(arguments: argparse.Namespace) -> Settings:
     seed, episodes, stories = arguments.seed, arguments.episodes, arguments.story
     rng = random.Random(f"machines {seed}")
     hosts, cuts = rng.choice([2, 3, 3, 4, 5]), rng.random() < 0.6
+    schedulers = [name for name in SWAP_SUCCESS if name != "calendar" or "purified" not in stories]
     seconds = 0 if episodes or stories else 60
     return Settings(
         seed=seed,
@@ -70,13 +76,16 @@ def _settings(arguments: argparse.Namespace) -> Settings:
         hosts=arguments.hosts or (3 + ("lost-machine" in stories) if stories else hosts if episodes else 1),
         speed=arguments.speed,
         loss=random.Random(seed).choice(LOSSES) if arguments.loss is None else arguments.loss,
-        scheduler=arguments.scheduler or random.Random(f"scheduler {seed}").choice(list(SWAP_SUCCESS)),
+        scheduler=arguments.scheduler or random.Random(f"scheduler {seed}").choice(schedulers),
         episodes=episodes,
         stories=stories,
-        cuts=episodes > 0 and (cuts if arguments.cuts is None else arguments.cuts),
+        cuts="takeover-cut" in stories
+        or (episodes > 0 and (cuts if arguments.cuts is None else arguments.cuts)),
         settings=arguments.set,
         earlier=arguments.upgrade_from,
         take_over_after=arguments.take_over_after,
+        variants=(*arguments.variant, *["noise"] * ("purified" in stories)),
+        drop_traces=arguments.drop_traces,
     )
 
 
@@ -102,7 +111,7 @@ def main() -> int:
     print(f"Seed {settings.seed}, on {settings.hosts} host(s), in {folder}")
     print(f"Scheduler {settings.scheduler}, loss {settings.loss}", flush=True)
     try:
-        summary = asyncio.run((observe_run if "lost-run" in settings.stories else observe)(folder, settings))
+        summary = asyncio.run((observe_run if OF_A_RUN & {*settings.stories} else observe)(folder, settings))
     except RunFailed as error:
         print(f"witness: {error}", file=sys.stderr)
         return 3 if _unbroken(folder / "record.jsonl") else 1

@@ -22,6 +22,7 @@ from witness.switch import Switch
 
 COMMAND = str(Path(sys.executable).with_name("swapchain"))
 TIMEOUT_S = 90
+ADDRESS_FOLDERS = ("gateways", "forwarded/gateways")
 
 
 class RunFailed(Exception):
@@ -35,7 +36,9 @@ class Cluster:
         self.command = COMMAND
         self.scenario = [folder / "scenario", *(f"--set={setting}" for setting in settings)]
         self.mode = ["--up"]  # of `swapchain host`
+        self.options: list[str] = []  # of `up` too
         self.resumes = False
+        self.cores: list[int] = []  # one for each machine, or none if they share all
         self.folder, self.count, self.speed = folder, hosts, speed
         self.out = folder / "run"
         self.host_folders = [self.out] if hosts == 1 else [self.out / f"host-{rank}" for rank in range(hosts)]
@@ -65,14 +68,26 @@ class Cluster:
                 found.append((file.stat().st_mtime_ns, rank, file))
         if not found:
             raise FileNotFoundError(site)
-        _, rank, file = max(found)
+        _, rank, _ = max(found)
+        return self.address_on(rank, "gateways", site)
+
+    def any_address(self, site: str) -> tuple[Message, socket.socket]:
+        """Half of the time, by way of any machine that puts its clients through to that site."""
+        if self.hosts and random.random() < 0.5:
+            with suppress(FileNotFoundError):
+                return self.address_on(random.choice(list(self.hosts)), ADDRESS_FOLDERS[1], site)
+        return self.address(site)
+
+    def address_on(self, rank: int, folder: str, site: str) -> tuple[Message, socket.socket]:
         with self._on(rank):
-            return json.loads(file.read_text()), socket.socket()
+            return json.loads(
+                (self.host_folders[rank] / folder / f"{site}.json").read_text()
+            ), socket.socket()
 
     @property
     def first(self) -> int:
         """The machine on which commands are given."""
-        return min(set(range(self.count)) - self.gone)
+        return min(self.hosts, default=0)
 
     async def _run(
         self, *words: object, rank: int = 0, allowed: tuple[int, ...] = (0,), timeout_s: float = 600
@@ -95,7 +110,7 @@ class Cluster:
         """Starts every host that is not running, and waits until all of them are."""
         if self.count == 1:
             scenario = [] if self.out.exists() else self.scenario
-            await self._run("up", *scenario, "--out", self.out, "--speed", self.speed)
+            await self._run("up", *scenario, "--out", self.out, "--speed", self.speed, *self.options)
             return
         for rank in set(range(self.count)) - set(self.hosts) - self.gone:
             self.start(rank)
@@ -105,9 +120,10 @@ class Cluster:
         words = ["host", *self.scenario, *self.mode, "--rank", rank]
         words += ["--resume" if self.resumes else "--out", self.out]
         words += ["--hosts", self.folder / "hosts.txt", "--key", self.folder / "run.key"]
-        words += ["--speed", self.speed, "--wait", 10 * TIMEOUT_S]
+        words += [*self.options, "--speed", self.speed, "--wait", 10 * TIMEOUT_S]
         with (self.folder / f"host-{rank}.log").open("a") as log, self._on(rank):
-            argv = [self.command, *map(str, words)]
+            pinned = ["taskset", "-c", self.cores[rank]] if self.cores else []
+            argv = [str(word) for word in [*pinned, self.command, *words]]
             self.hosts[rank] = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     async def running(self) -> None:
@@ -144,6 +160,9 @@ class Cluster:
 
     async def simulate(self, out: Path) -> None:
         await self._run("sim", *self.scenario, "--out", out)
+
+    async def generate(self, *words: object) -> None:
+        await self._run("generate", *words, "--out", self.scenario[0])
 
     async def fault(self, *words: object) -> None:
         await self._run("fault", self.host_folders[self.first], *words, rank=self.first)
@@ -197,8 +216,8 @@ class Cluster:
             wait_until_still(self.paused[rank], "TZX")
         if self.host_folders[rank].exists():
             backup = self.folder / "backups" / f"host-{rank}.{len(self.backups[rank])}"
-            shutil.copytree(self.host_folders[rank], backup)
-            for address in backup.glob("gateways/*.json"):
+            shutil.copytree(self.host_folders[rank], backup, symlinks=True)
+            for address in list(backup.glob("**/gateways/*.json")):
                 address.unlink()
             self.backups[rank].append(backup)
         if running:

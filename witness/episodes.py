@@ -5,11 +5,13 @@ or empty in it, which is the most that the manual allows at a time.
 """
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import cycle
 from typing import NamedTuple
 
 GAPS_S = [0, 0, 0.05, 0.3, 1, 2.5]
 GONE_S = 4  # long enough for the others to go on without a machine
+TAKEOVER_S = 4  # the default of `--take-over-after`
 NODE_FAULTS = ["kill", "moment", "pause", "partition", "cut"]
 
 
@@ -184,10 +186,113 @@ def _lost_cancel(home: int, others: list[int]) -> list[list[Step]]:
     return [[Step("cancel_and_kill", (rank,), "site", then_s=1) for rank in [home, *others] * 2]]
 
 
+def _turns(home: int, others: list[int]) -> Iterator[tuple[int, list[int]]]:
+    """Each machine in turn, with the rest. So the one that was last taken over, and has no nodes, is never next."""
+    ranks = [home, *others]
+    return cycle((rank, ranks[place + 1 :] + ranks[:place]) for place, rank in enumerate(ranks))
+
+
+def _takeover_return(home: int, others: list[int]) -> list[list[Step]]:
+    """A machine is taken over, and then wakes, or starts with its own, an old or an empty folder."""
+    episodes = []
+    for how, (lost, _) in zip(
+        ["asleep", "intact", "backup", "empty", "asleep"], _turns(home, others), strict=False
+    ):
+        away, back = Step("kill", (lost,)), Step("start", (lost,), how)
+        if how == "asleep":
+            away, back = Step("pause", (lost,)), Step("resume", (lost,))
+        episodes.append([Step("back_up", (lost,), then_s=1), away, Step("expect_takeover"), back])
+    return episodes
+
+
+def _takeover_edge(home: int, others: list[int]) -> list[list[Step]]:
+    """A machine wakes or starts again just as the others decide, or one of those is paused just then."""
+    turns, episodes = _turns(home, others), []
+    for late_s, (lost, _) in zip([-0.2, 0, 0.1, 0.3, 0.8], turns, strict=False):
+        episodes.append([Step("pause", (lost,), then_s=TAKEOVER_S + late_s), Step("resume", (lost,))])
+    for (late_s, how), (lost, _) in zip(
+        [(-1.2, "empty"), (-0.7, "backup"), (-0.2, "intact")], turns, strict=False
+    ):
+        kill = Step("kill", (lost,), then_s=TAKEOVER_S + late_s)
+        episodes.append([Step("back_up", (lost,), then_s=1), kill, Step("start", (lost,), how)])
+    for (late_s, for_s), (lost, rest) in zip(
+        [(0, 1), (0.1, 2 * TAKEOVER_S), (0.6, 2 * TAKEOVER_S)], turns, strict=False
+    ):
+        episodes.append(
+            [
+                Step("pause", (lost,), then_s=TAKEOVER_S + late_s),
+                Step("pause", (min(rest),), "at once", then_s=for_s),
+                Step("resume", (lost,), then_s=2),
+                Step("resume", (min(rest),)),
+            ]
+        )
+    return episodes
+
+
+def _second_loss(home: int, others: list[int]) -> list[list[Step]]:
+    """Another machine dies during a takeover or after it. Either of the two comes back with an old or empty folder."""
+    turns, episodes = _turns(home, others), []
+    folders = [("intact", "empty"), ("empty", "intact"), ("intact", "backup"), ("backup", "intact")] * 2
+    for number, late_s in enumerate([0.2, 0.5, 0.9, 1.3, 1.7, 0.1, 2.2, 3]):
+        (lost, rest), (its, seconds) = next(turns), folders[number]
+        second = rest[number // 2 % len(rest)]
+        episodes.append(
+            [
+                Step("back_up", (lost,)),
+                Step("back_up", (second,), then_s=1),
+                Step("kill", (lost,), then_s=TAKEOVER_S + late_s),
+                Step("kill", (second,)),
+                Step("start", (second,), seconds, then_s=2 * GONE_S),
+                Step("start", (lost,), its),
+            ]
+        )
+    lost, (second, *_) = next(turns)
+    losses = [step for rank in (lost, second) for step in (Step("kill", (rank,)), Step("expect_takeover"))]
+    return [*episodes, [*losses, Step("start", (second,), "empty"), Step("start", (lost,), "intact")]]
+
+
+def _takeover_restart(home: int, others: list[int]) -> list[list[Step]]:
+    """After a takeover all the heirs stop. They start alone, or the lost machine first meets a backup of one."""
+    turns, episodes = _turns(home, others), []
+    for how, (lost, _) in zip(["down", "blackout"], turns, strict=False):
+        alone = [Step("expect_takeover")] * (len(others) > 2)  # of three machines, a start needs all
+        taken = [Step("kill", (lost,)), Step("expect_takeover")]
+        episodes.append([*taken, Step("restart", how=how), *alone, Step("start", (lost,), "intact")])
+    for asleep, (lost, (old, *rest)) in zip([False, True], turns, strict=False):
+        episodes.append(
+            [
+                Step("back_up", (old,)),
+                Step("pause" if asleep else "kill", (lost,)),
+                Step("expect_takeover"),
+                Step("kill", (old, *rest)),
+                Step("resume", (lost,)) if asleep else Step("start", (lost,), "intact"),
+                Step("start", (old,), "backup", then_s=3 * GONE_S),
+                *(Step("start", (rank,), "intact") for rank in rest),
+            ]
+        )
+    return episodes
+
+
+def _takeover_cut(home: int, others: list[int]) -> list[list[Step]]:
+    """A machine that still runs is cut off, both ways or one, for longer than a takeover takes or just as long."""
+    turns, episodes = _turns(home, others), []
+    lost, rest = next(turns)
+    episodes.append([Step("cut", (lost,), others=tuple(rest)), Step("expect_takeover"), Step("mend")])
+    cuts = [("outward", 10), ("inward", 10), ("", TAKEOVER_S), ("outward", TAKEOVER_S + 0.2)]
+    for (how, for_s), (lost, rest) in zip(cuts, turns, strict=False):
+        episodes.append([Step("cut", (lost,), how, for_s, tuple(rest)), Step("mend")])
+    return episodes
+
+
 # Each is given the machine of the island's first site, and the other machines.
 STORIES: dict[str, Callable[[int, list[int]], list[list[Step]]]] = {
     "stale-mirror": _stale_mirror,
     "late-use": _late_use,
     "late-restart": _late_restart,
     "lost-cancel": _lost_cancel,
+    "takeover-return": _takeover_return,
+    "takeover-edge": _takeover_edge,
+    "second-loss": _second_loss,
+    "takeover-restart": _takeover_restart,
+    "takeover-cut": _takeover_cut,
 }

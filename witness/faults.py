@@ -9,7 +9,7 @@ from contextlib import suppress
 from signal import SIGKILL, SIGSTOP
 
 from witness import progress
-from witness.cluster import TIMEOUT_S, Cluster
+from witness.cluster import TIMEOUT_S, Cluster, RunFailed
 from witness.network import DISTANT, LINKS, RELAYS, SITES
 from witness.program import Program, Recorder
 from witness.signals import Signals
@@ -108,6 +108,16 @@ class FaultDriver:
         self.log("blackout")
         self.cluster.kill()
         await self.cluster.up()
+
+    async def stop(self, how: str) -> None:
+        """By `down`, or else by a kill."""
+        self.log("down" if how == "down" else "blackout", how)
+        if how == "down":
+            self.recorder.note("down")
+            violations = (await self.cluster.down())["violations"]
+            if any(violations.values()):
+                raise RunFailed(f"the audit at `down` found {violations}")
+        self.cluster.kill()
 
     async def inject(self, kind: str, rng: random.Random) -> None:
         nodes = rng.sample(rng.choice([SITES, RELAYS, SITES + RELAYS]), rng.randint(1, 3))

@@ -38,9 +38,12 @@ OF_A_STORY = {
     "cancel-flood": [story_checks.tokens],
     "priorities": [story_checks.tokens, story_checks.shares],
     "near-priorities": [story_checks.tokens, story_checks.shares],
+    "purified": [story_checks.fidelity],
     "lost-machine": [story_checks.takeover],
     "lost-run": [story_checks.same_as_sim],
+    "slow-run": [story_checks.same_as_sim, story_checks.relieved],
 }
+OF_A_RUN = {"lost-run", "slow-run"}  # which has no outside clients
 EVERY_CHECK = {check.__name__: check for check in chain(CHECKS, *OF_A_STORY.values())}
 NEED_THE_END = [requests.outcome, requests.durable, requests.answered, requests.recovery]
 NEED_NODE_FAULTS = [rules.calm, rules.restored, rules.survived]
@@ -50,7 +53,7 @@ SHOWN = 3
 def judge(lines: list[Line], whole: bool = True) -> dict[str, Verdict]:
     history = History(lines)
     stories = [line.message["name"] for line in history.notes("story")]
-    usual = [] if "lost-run" in stories else CHECKS  # a `run` has no outside clients
+    usual = [] if OF_A_RUN & {*stories} else CHECKS
     checks = dict.fromkeys(chain(usual, *(OF_A_STORY[story] for story in stories)))
     verdicts = {check.__name__: Verdict() for check in checks}
     machines_only = history.notes("machine faults only")

@@ -3,7 +3,10 @@
 import asyncio
 import hashlib
 import json
+import os
 import random
+import subprocess
+import sys
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -17,7 +20,9 @@ from witness.program import Recorder
 from witness.record import Message
 from witness.session import Settings
 
-DURATION_MS = 8000
+DURATION_MS = {"lost-run": 8000, "slow-run": 40_000}
+SCALE = 0.04  # of `continental`, for each machine: nodes move only if each has 25
+BUSY_PROGRAMS = 2
 LAST_RECORD = 32  # bytes at the end of a trace, which say when the engine stopped
 # The keys of a summary that tell of the computer and of the audit itself.
 NOT_SIMULATED = {
@@ -50,23 +55,45 @@ class Run:
         self.cluster = Cluster(folder, settings.hosts, settings.speed, settings=settings.settings)
         self.cluster.mode = ["--checkpoint-s", "1"]
         self.recorder, self.rng = recorder, random.Random(f"{settings.seed} run")
-        self.ranks = list(range(settings.hosts))
+        self.ranks, (self.story,) = list(range(settings.hosts)), settings.stories
+        self.duration_ms = DURATION_MS[self.story]
 
     async def suffer(self) -> None:
         """One mishap follows another until the run is in its last quarter."""
         self._start_all()
-        reached = await self._passes(DURATION_MS / 16)
+        reached = await self._passes(self.duration_ms / 16)
         for rank in self.ranks:
             self.cluster.back_up(rank)
+        if self.story == "slow-run":
+            reached = await self._slow_one_down(reached)
         for mishap in self.rng.sample(MISHAPS, len(MISHAPS)):
             await asyncio.sleep(self.rng.uniform(0, 2))
             rank = self.rng.choice(self.ranks)
             self.recorder.note("mishap", mishap=mishap, rank=rank, time_ms=reached)
             await self._befall(mishap, rank, reached)
-            if (reached := await self._passes(reached + DURATION_MS / 32, whole=True)) > DURATION_MS * 0.75:
+            if (
+                reached := await self._passes(reached + self.duration_ms / 32, whole=True)
+            ) > self.duration_ms * 0.75:
                 break
         for rank in self.ranks:
             await asyncio.to_thread(self.cluster.hosts[rank].wait, 3 * TIMEOUT_S)
+
+    async def _slow_one_down(self, reached: float) -> float:
+        """Busy programs share one machine's core until it has fewer nodes, or half of the run is over."""
+        cluster, rank = self.cluster, self.rng.choice(self.ranks)
+        before = after = [*(await cluster.placement()).values()].count(rank)
+        loop = ["taskset", "-c", str(cluster.cores[rank]), sys.executable, "-c", "while True: pass"]
+        # A session of its own gets as much of the core as all the machine's nodes together.
+        busy = [subprocess.Popen(loop, start_new_session=True) for _ in range(BUSY_PROGRAMS)]
+        while after >= before and (reached := await self._passes(reached, whole=True)) < self.duration_ms / 2:
+            with suppress(RunFailed):
+                machines = [*(await cluster.placement()).values()]
+                after = machines.count(rank) if {*self.ranks} - {rank} <= {*machines} else after
+        for program in busy:
+            program.kill()
+            program.wait()
+        self.recorder.note("slowed", rank=rank, nodes=[before, after])
+        return await self._passes(reached, whole=True)
 
     async def _befall(self, mishap: str, rank: int, reached: float) -> None:
         cluster = self.cluster
@@ -77,7 +104,7 @@ class Run:
         elif mishap in ("kill", "empty", "backup"):
             cluster.kill_machines([rank])
             if len(self.ranks) > 2 and self.rng.random() < 0.6:
-                await self._passes(reached + DURATION_MS / 16)  # the others go on without it
+                await self._passes(reached + self.duration_ms / 16)  # the others go on without it
             if mishap != "kill":
                 cluster.replace_folder(rank, cluster.backups[rank][0] if mishap == "backup" else None)
             cluster.start(rank)
@@ -104,7 +131,7 @@ class Run:
         give_up = time.monotonic() + TIMEOUT_S
         while time.monotonic() < give_up:
             if all(host.poll() is not None for host in self.cluster.hosts.values()):
-                return DURATION_MS
+                return self.duration_ms
             with suppress(RunFailed):
                 status = await self.cluster.status(self.rng.choice(list(self.cluster.hosts)))
                 working = list(status["machines"].values()) == ["running"] * len(self.ranks)
@@ -127,17 +154,31 @@ def _result(summary: Path, folders: list[Path]) -> Message:
 
 async def observe_run(folder: Path, settings: Settings) -> Message:
     """Leaves the record in `folder`, and returns the run's summary."""
-    write_scenario(folder / "scenario", random.Random(settings.seed), settings.loss, settings.scheduler)
-    with (folder / "scenario" / "scenario.toml").open("a") as scenario:
-        scenario.write(FAULTS)
+    (story,) = settings.stories
+    folder.mkdir(parents=True, exist_ok=True)
     # A fault that begins while a link's delay varies is one of the manual's exceptions.
-    settings.settings[:0] = [f"duration_ms={DURATION_MS}", "channel.jitter_ms=0", "channel.duplicate=0"]
+    settings.settings[:0] = [
+        f"duration_ms={DURATION_MS[story]}",
+        "channel.jitter_ms=0",
+        "channel.duplicate=0",
+    ]
     adopt_orphans()
     recorder = Recorder()
-    recorder.note("story", name="lost-run")
+    recorder.note("story", name=story)
     run = Run(folder, settings, recorder)
     cluster = run.cluster
     try:
+        if story == "slow-run":
+            cluster.cores, cluster.speed = sorted(os.sched_getaffinity(0)), "auto"
+            keys = f"--set=channel.loss={settings.loss}", f"--set=protocol.scheduler={settings.scheduler}"
+            await cluster.generate(
+                "continental", "--scale", SCALE * settings.hosts, "--seed", settings.seed, *keys
+            )
+        else:
+            rng = random.Random(settings.seed)
+            write_scenario(folder / "scenario", rng, settings.loss, settings.scheduler, settings.variants)
+            with (folder / "scenario" / "scenario.toml").open("a") as scenario:
+                scenario.write(FAULTS)
         await cluster.simulate(folder / "sim")
         recorder.note("sim", result=_result(folder / "sim" / "summary.json", [folder / "sim"]))
         await run.suffer()

@@ -57,6 +57,38 @@ class MachineDriver:
         await self.cluster.running()
         self.placement |= await self.cluster.placement()
         await progress.whole(self.faults.programs, self.placement)
+        await self._reach_every_site(set(self.cluster.hosts))
+
+    async def _reach_every_site(self, ranks: set[int]) -> None:
+        for rank, site in itertools.product(ranks, ALL_SITES):
+            while not await progress.welcomed(self.cluster, site, rank):
+                await asyncio.sleep(0.2)
+
+    async def expect_takeover(self, _: Step) -> None:
+        """One machine has just left a whole cluster. If a majority is left, it serves every site."""
+        ranks, count = self._within_reach(), self.cluster.count
+        if count > 2 and len(ranks) > count / 2 and "never" not in self.cluster.mode:
+            await self._expect("a majority has taken over", self._taken_over(ranks), machines=sorted(ranks))
+
+    async def _taken_over(self, ranks: set[int]) -> None:
+        placement: progress.Placement = {}
+        while placement.keys() != self.placement.keys() or not {*placement.values()} <= ranks:
+            await asyncio.sleep(0.5)
+            with suppress(RunFailed):  # the hosts are starting again
+                placement = await self.cluster.placement(min(ranks))
+        self.placement |= placement
+        await self._reach_every_site(ranks)
+        for program in self.faults.programs.values():  # the other application stays with the lost machine
+            program.hang_up()
+        await progress.whole(self.faults.programs, self.placement)
+
+    async def restart(self, step: Step) -> None:
+        """The running machines stop, by `down` or a kill, and start again."""
+        ranks = list(self.cluster.hosts)
+        await self.faults.stop(step.how)
+        self.recorder.note("up")
+        for rank in ranks:
+            self.cluster.start(rank)
 
     async def _expect(self, since: str, serving: Awaitable[None], **facts: object) -> None:
         started, served = time.monotonic(), False
@@ -140,7 +172,8 @@ class MachineDriver:
         self.cluster.back_up(step.ranks[0])
 
     async def pause(self, step: Step) -> None:
-        await self._catch_open_pair(step.ranks)
+        if step.how != "at once":
+            await self._catch_open_pair(step.ranks)
         for rank in step.ranks:
             self.cluster.pause(rank)
 

@@ -4,6 +4,7 @@ import csv
 import itertools
 import math
 import random
+from collections.abc import Collection
 from pathlib import Path
 
 FADE_MS = 50
@@ -32,25 +33,44 @@ LINKS = [
     *((site, relay) for site, relays in ATTACHED.items() for relay in relays),
 ]
 ISLAND_LINKS = [(site, "reef") for site in ISLAND_SITES]
+SHORTCUTS = [("alder", "r23"), ("cedar", "r03")]  # across the grid, for sites that relay too
+# Two sites relay too; built-in requests come at a rate; the island has every kind of noise.
+VARIANTS = ("transit", "rates", "noise")
+RATE_PER_S = 15  # in place of a client
+READOUT_ERROR = 0.003
+# T1, T2, and the errors of swaps and readouts
+NOISE = {
+    "isle": f"6000,2000,0.004,{READOUT_ERROR}",
+    "reef": f",1500,0.008,{READOUT_ERROR}",
+    "skerry": f"2500,,0.002,{READOUT_ERROR}",
+}
 
 
 def peers_of(site: str) -> list[str]:
     return [peer for peer in (SITES if site in SITES else ISLAND_SITES) if peer != site]
 
 
-def write_scenario(folder: Path, rng: random.Random, loss: float, scheduler: str) -> None:
+def write_scenario(
+    folder: Path, rng: random.Random, loss: float, scheduler: str, variants: Collection[str] = ()
+) -> None:
+    transit, rates, noisy = (variant in variants for variant in VARIANTS)
     folder.mkdir(parents=True)
     swap_success = SWAP_SUCCESS[scheduler]
-    nodes = [f"{name},relay" for name in [*RELAYS, "reef"]] + [f"{name},endpoint" for name in ALL_SITES]
-    links = [f"{a},{b},{_delays(a, rng)},{0.9 if a == NOISY else 1}" for a, b in LINKS + ISLAND_LINKS]
+    roles = dict.fromkeys([*RELAYS, "reef"], "relay") | dict.fromkeys(ALL_SITES, "endpoint")
+    roles |= {site: "both" for site, _ in SHORTCUTS if transit}
+    nodes = [f"{name},{role},{NOISE.get(name, ',,,') if noisy else ',,,'}" for name, role in roles.items()]
+    fidelities = {NOISY: 0.9} | dict.fromkeys(ISLAND_SITES, 0.93 if noisy else 1)
+    links = [f"{a},{b},{_delays(a, rng)},{fidelities.get(a, 1)}" for a, b in LINKS + ISLAND_LINKS]
+    links += [f"{site},{relay},1,1,1" for site, relay in SHORTCUTS if transit]
+    column, each = ("rate_per_s", RATE_PER_S) if rates else ("clients", 1)
     demand = [
-        f"{a},{b},{rng.randint(1, 2)},{'measure' if b == DISTANT else rng.choice(['keep', 'measure'])}"
+        f"{a},{b},{rng.randint(1, 2) * each},{'measure' if b == DISTANT else rng.choice(['keep', 'measure'])}"
         for a, b in itertools.combinations(SITES, 2)
     ]
     for name, header, rows in (
-        ("nodes", "name,role", nodes),
+        ("nodes", "name,role,t1_ms,t2_ms,swap_error,readout_error", nodes),
         ("links", "a,b,delay_ab_ms,delay_ba_ms,link_fidelity", links),
-        ("demand", "src,dst,clients,kind", demand),
+        ("demand", f"src,dst,{column},kind", demand),
     ):
         (folder / f"{name}.csv").write_text("\n".join([header, *rows, ""]))
     (folder / "scenario.toml").write_text(f"""\
@@ -78,8 +98,9 @@ def route_delays(folder: Path) -> dict[str, float]:
     for link in csv.DictReader((folder / "links.csv").read_text().splitlines()):
         least[link["a"], link["b"]] = float(link["delay_ab_ms"])
         least[link["b"], link["a"]] = float(link["delay_ba_ms"])
-    relays = [*RELAYS, "reef"]
-    for via, a, b in itertools.product(relays, relays + ALL_SITES, relays + ALL_SITES):
+    nodes = csv.DictReader((folder / "nodes.csv").read_text().splitlines())
+    roles = {node["name"]: node["role"] for node in nodes}
+    for via, a, b in itertools.product([name for name in roles if roles[name] != "endpoint"], roles, roles):
         through = least.get((a, via), math.inf) + least.get((via, b), math.inf)
         least[a, b] = min(least.get((a, b), math.inf), through)
     return {f"{site} {peer}": least[site, peer] for site in ALL_SITES for peer in peers_of(site)}

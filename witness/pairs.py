@@ -95,7 +95,7 @@ def terms(history: History, verdict: Verdict) -> None:
             verdict.expect(in_time, "the lease outlasts the deadline", request, first, line)
 
 
-def _results(history: History) -> dict[str, dict[str, Result]]:
+def results_of(history: History) -> dict[str, dict[str, Result]]:
     results: dict[str, dict[str, Result]] = defaultdict(dict)
     for line in history.got("delivered"):
         if line.message["basis"]:
@@ -118,7 +118,7 @@ def entangled(history: History, verdict: Verdict) -> None:
     """Two halves that were both used, void or not, were one pair of the stated fidelity."""
     offers = first_by("pair", history.got("opened", "delivered"))
     errors, allowed, unlike = 0, 0.0, []
-    for pair, by_site in _results(history).items():
+    for pair, by_site in results_of(history).items():
         if len(by_site) != 2 or pair not in offers:
             continue
         one, other = by_site.values()

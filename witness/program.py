@@ -21,6 +21,20 @@ DAY_MS = 86_400_000
 Finder = Callable[[str], tuple[Message, socket.socket]]  # a site's address, and a socket that can reach it
 
 
+async def dial(
+    address: Message, near: socket.socket
+) -> tuple[Message, asyncio.StreamReader, asyncio.StreamWriter]:
+    near.setblocking(False)
+    try:
+        await asyncio.get_running_loop().sock_connect(near, (address["host"], address["port"]))
+    except BaseException:
+        near.close()
+        raise
+    near.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    reader, writer = await asyncio.open_connection(sock=near)
+    return address, reader, writer
+
+
 class Recorder:
     def __init__(self) -> None:
         self.lines: list[Line] = []
@@ -100,16 +114,7 @@ class Program:
             await asyncio.sleep(self.rng.uniform(0.01, 0.15))
 
     async def dial(self) -> tuple[Message, asyncio.StreamReader, asyncio.StreamWriter]:
-        address, near = self.address(self.site)
-        near.setblocking(False)
-        try:
-            await asyncio.get_running_loop().sock_connect(near, (address["host"], address["port"]))
-        except BaseException:
-            near.close()
-            raise
-        near.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        reader, writer = await asyncio.open_connection(sock=near)
-        return address, reader, writer
+        return await dial(*self.address(self.site))
 
     async def _run_connection(self) -> None:
         self.joined, reader, writer = await self.dial()

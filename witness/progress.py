@@ -2,11 +2,15 @@
 
 import asyncio
 import itertools
+import json
 from collections.abc import Iterable
+from contextlib import closing, suppress
 
+from witness.cluster import ADDRESS_FOLDERS, Cluster
 from witness.network import ALL_SITES, DISTANT, ISLAND_LINKS, LINKS, peers_of
-from witness.program import Program
+from witness.program import Program, dial
 
+WELCOME_S = 5
 Placement = dict[str, int]  # each node's machine
 Couple = tuple[str, str]
 
@@ -31,6 +35,19 @@ def couples(placement: Placement, ranks: Iterable[int]) -> list[Couple]:
 
 async def served(programs: dict[str, Program], between: list[Couple]) -> None:
     await asyncio.gather(*(programs[site].get_a_pair(peer) for site, peer in between))
+
+
+async def welcomed(cluster: Cluster, site: str, rank: int) -> bool:
+    """Whether a client on this machine reaches the site by one of the two address files, as the manual says."""
+    for folder in ADDRESS_FOLDERS:
+        with suppress(OSError, ValueError):
+            address, reader, writer = await dial(*cluster.address_on(rank, folder, site))
+            with closing(writer):
+                writer.write(json.dumps({"type": "hello", "token": address["token"]}).encode() + b"\n")
+                answer = json.loads(await asyncio.wait_for(reader.readline(), WELCOME_S))
+            if (answer.get("site"), answer.get("proof")) == (site, address["proof"]):
+                return True
+    return False
 
 
 async def whole(programs: dict[str, Program], placement: Placement) -> None:

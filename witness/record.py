@@ -14,6 +14,7 @@ What = Literal["sent", "got", "closed", "recall", "note"]
 EVENTS = ("accepted", "opened", "delivered", "void", "ended")
 PROBE_KEY = "calm"  # of the requests that are made once every fault has been undone
 IDLE_KEY = "idle"  # starts the keys of requests that have their route to themselves
+GAUGE_KEY = "pair gauge"  # starts the keys of requests whose error rates are measured
 UNUSED_KEY = "never submitted"  # an answer about it shows that a ledger is reconciled
 
 

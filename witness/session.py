@@ -17,7 +17,6 @@ from witness.processes import adopt_orphans
 from witness.program import Program, Recorder
 from witness.record import Message
 
-APPS = ("red", "blue")
 LOSSES = [0, 0, 0.003, 0.02]
 
 
@@ -35,6 +34,8 @@ class Settings:
     settings: list[str]  # for the scenario, as KEY=VALUE
     earlier: str | None  # the command of a release that uses the folder first
     take_over_after: str | None = None
+    variants: tuple[str, ...] = ()  # of the network
+    drop_traces: bool = False
 
 
 async def observe(folder: Path, settings: Settings) -> Message:
@@ -42,14 +43,16 @@ async def observe(folder: Path, settings: Settings) -> Message:
     seed, seconds, loss = settings.seed, settings.seconds, settings.loss
     rng = random.Random(seed)
     rng.choice(LOSSES)  # the draw of the loss, which comes first
-    write_scenario(folder / "scenario", rng, loss, settings.scheduler)
+    write_scenario(folder / "scenario", rng, loss, settings.scheduler, settings.variants)
     adopt_orphans()
     cluster = Cluster(folder, settings.hosts, settings.speed, settings.cuts, settings.settings)
     cluster.command = settings.earlier or cluster.command
     cluster.mode += ["--take-over-after", settings.take_over_after] if settings.take_over_after else []
+    cluster.options += ["--drop-traces"] * settings.drop_traces
     recorder = Recorder()
     recorder.note("delays", ms=route_delays(folder / "scenario"))
-    at = {site: [Program(site, app, cluster.address, recorder, seed) for app in APPS] for site in ALL_SITES}
+    finders = {"red": cluster.address, "blue": cluster.any_address}  # by application
+    at = {site: [Program(site, *app, recorder, seed) for app in finders.items()] for site in ALL_SITES}
     for one, other in at.values():
         one.neighbour, other.neighbour = other, one
     programs = [program for both in at.values() for program in both]

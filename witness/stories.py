@@ -15,12 +15,13 @@ from witness.cluster import COMMAND, TIMEOUT_S, RunFailed
 from witness.faults import FaultDriver
 from witness.network import DISTANT, ISLAND_SITES, SITES
 from witness.program import DAY_MS, MANY_PAIRS, PROGRESS_KEY, STANDING_PAIRS, Program
-from witness.record import Message
+from witness.record import GAUGE_KEY, Message
 from witness.signals import Signals
 
 T = TypeVar("T")
 GROWTH = 300  # pairs, which are more entries than lie between two summaries of a ledger
 SHARED_PAIRS = 1000  # are let pass after a start, since pairs are booked ahead; as many more are counted
+GAUGED_PAIRS = 600  # in each basis, for each fidelity
 PRIORITIES = [0.001, 0.5, 1, 1, 2, 30, 1000]
 NEAR_PRIORITIES = PRIORITIES[1:-1]
 BEFORE_S, AFTER_S, ASK_EVERY_S = 10, 20, 0.1  # around the loss of a machine
@@ -92,7 +93,7 @@ class Storyteller:
             await self.island.call({"type": "cancel", "peer": command["peer"], "key": command["key"]})
 
     async def _delivered(self, commands: list[Message], more: int) -> list[int]:
-        """Each request's count of pairs, once they have so many more between them."""
+        """Each request's count of pairs, once they have so many more between them, or all."""
 
         async def counts() -> list[int]:
             answers = await asyncio.gather(*(self.island.call(dict(command)) for command in commands))
@@ -104,9 +105,25 @@ class Storyteller:
             return latest
 
         first = latest = await self._soon("an answer", counts())
-        while sum(latest) < sum(first) + more:
+        while sum(latest) < min(sum(first) + more, sum(command["pairs"] for command in commands)):
             latest = await self._soon("another pair", beyond(sum(latest)))
         return latest
+
+    async def purified(self) -> None:
+        """The island's sites ask for pairs that need no purification, some and more, while their nodes are killed."""
+        for kind, least in [("measure", 0), ("keep", 0.88), ("measure", 0.94)]:
+            terms = {"kind": kind, "deadline_ms": DAY_MS, "min_fidelity": least}
+            shares: list[Message] = [{"pairs": GAUGED_PAIRS, "bases": basis} for basis in "XYZ"]
+            if kind == "keep":
+                shares = [{"pairs": 3 * GAUGED_PAIRS, "hold_ms": 5}]
+            commands = [self.island.fresh(ISLAND_SITES[1], GAUGE_KEY, **terms, **share) for share in shares]
+            answers = [await self._soon("an answer", self.island.accepted(each)) for each in commands]
+            if refusals := [answer for answer in answers if answer["type"] == "refused"]:
+                raise RunFailed(f"the story's pairs were refused: {refusals[0]}")
+            while any(answer["request"] in self.island.unfinished for answer in answers):
+                node = self.rng.choice([*ISLAND_SITES, "reef"])
+                await self.driver.lose_disk("kill", node, ["--for-ms", self.rng.choice([1, 20])], self.rng)
+                await self._delivered(commands, GAUGED_PAIRS // 3)
 
     async def cancel_flood(self) -> None:
         """Two sites ask for far too much, and both cancel it all. One restarts while the answers come."""
@@ -201,13 +218,7 @@ class Storyteller:
         self.recorder.note("progress", since="a story's restart", served=True)
 
     async def _stop(self, how: str) -> None:
-        self.driver.log("down" if how == "down" else "blackout", how)
-        if how == "down":
-            self.recorder.note("down")
-            violations = (await self.cluster.down())["violations"]
-            if any(violations.values()):
-                raise RunFailed(f"the audit at `down` found {violations}")
-        self.cluster.kill()
+        await self.driver.stop(how)
         kept = self.cluster.folder / "indexes"
         for index in self.cluster.out.rglob("*.history*"):
             if how == "keep indexes":
@@ -248,5 +259,6 @@ STORIES: dict[str, Callable[[Storyteller], Awaitable[None]]] = {
     "near-priorities": lambda teller: teller.priorities(NEAR_PRIORITIES),
     "long-ledger": Storyteller.long_ledger,
     "lost-machine": Storyteller.lost_machine,
+    "purified": Storyteller.purified,
     "cancel-flood": Storyteller.cancel_flood,
 }
