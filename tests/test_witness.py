@@ -249,6 +249,7 @@ STORY_NOTES = [
     ("lost-run", "same_as_sim", RUN, {"result": {}}),
     ("lost-run", "same_as_sim", RUN, {"status": 3}),
     ("lost-machine", "takeover", TAKEOVER, {"served_s": 10.1}),
+    ("slow-run", "relieved", {"about": "slowed", "nodes": [40, 39]}, {"nodes": [40, 40]}),
 ]
 
 
@@ -349,7 +350,32 @@ def test_only_the_checks_of_a_missing_phase_are_excused():
 
 def test_every_check_has_a_forgery():
     assert {check for check, *_ in FORGERIES + TIMELINES} == {check.__name__ for check in CHECKS}
-    assert {check for _, check, *_ in STORY_NOTES} == set(EVERY_CHECK) - {check.__name__ for check in CHECKS}
+    of_stories = {check for _, check, *_ in STORY_NOTES} | {"fidelity"}  # which has the next test
+    assert of_stories == set(EVERY_CHECK) - {check.__name__ for check in CHECKS}
+
+
+@pytest.mark.parametrize(
+    ("kind", "errors", "status"),
+    [
+        ("measure", (20, 20, 20), "held"),
+        ("measure", (60, 0, 0), "held"),
+        ("measure", (20, 90, 20), "BROKEN"),
+        ("keep", (20, 90, 20), "held"),
+        ("keep", (70, 70, 70), "BROKEN"),
+    ],
+)
+def test_error_rates_must_bear_out_the_fidelity(kind, errors, status):
+    """In each basis, so many of 600 pairs are wrong. They were told to have 0.955, and asked to have 0.9."""
+    true = honest()
+    request = true["a.accepted1"].message | {"key": record.GAUGE_KEY, "kind": kind}
+    lines = [note(about="story", name="purified"), true["a.accepted1"]._replace(message=request)]
+    for (basis, wrong), n, site in itertools.product(zip("XYZ", errors, strict=True), range(600), "ab"):
+        bit = int(site == "b" and (n < wrong) != (basis == "Y"))
+        pair = {"pair": f"{basis}{n}", "basis": basis, "bit": bit, "fidelity": 0.955}
+        lines.append(true[f"{site}.delivered1"]._replace(message=true[f"{site}.delivered1"].message | pair))
+    verdict = Verdict()
+    EVERY_CHECK["fidelity"](record.History(numbered(lines)), verdict)
+    assert verdict.status == status
 
 
 @pytest.mark.parametrize(
