@@ -286,6 +286,22 @@ def test_a_doctored_story_fails(story, check, facts, change):
     assert [judge(numbered(lines))[check].status for lines in records] == ["UNTESTED", "held", "BROKEN"]
 
 
+@pytest.mark.parametrize(
+    ("forwarded", "refuser", "breaches"), [(True, "a2", 0), (False, "a2", 1), (True, "a1", 1)]
+)
+def test_only_a_submit_through_another_machine_may_overtake_a_refusal(forwarded, refuser, breaches):
+    lines = timeline(
+        ("a1", "sent", "hello", {"forwarded": forwarded}),
+        ("a1", "sent", "submit", {"ref": 1}),
+        (refuser, "sent", "submit", {"ref": 2}),
+        (refuser, "got", "refused", REFUSED | {"ref": 2}),
+        ("a1", "closed", "", {}),
+        ("a2", "got", "accepted", {}),
+    )
+    EVERY_CHECK["asked_for"](record.History(lines), verdict := Verdict())
+    assert len(verdict.breaches) == breaches
+
+
 @pytest.mark.parametrize(("before", "breaches"), [("a.opened", 0), ("recall", 1)])
 def test_down_explains_only_the_cancels_of_its_own_time(before, breaches):
     lines = doctored("*.ended0", {"reason": "cancelled"})

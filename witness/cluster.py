@@ -75,7 +75,8 @@ class Cluster:
         """Half of the time, by way of any machine that puts its clients through to that site."""
         if self.hosts and random.random() < 0.5:
             with suppress(FileNotFoundError):
-                return self.address_on(random.choice(list(self.hosts)), ADDRESS_FOLDERS[1], site)
+                address, near = self.address_on(random.choice(list(self.hosts)), ADDRESS_FOLDERS[1], site)
+                return address | {"forwarded": True}, near
         return self.address(site)
 
     def address_on(self, rank: int, folder: str, site: str) -> tuple[Message, socket.socket]:
@@ -247,8 +248,9 @@ class Cluster:
 
 def _free_ports(count: int) -> int:
     """The first of so many ports in a row, below the range that the kernel hands out."""
+    handed_out = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
     while True:
-        first = random.randrange(10_000, 32_000 - count)
+        first = random.randrange(10_000, max(handed_out, 11_000) - count)
         with ExitStack() as stack, suppress(OSError):
             for port in range(first, first + count):
                 for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):

@@ -124,6 +124,7 @@ class Storyteller:
                 node = self.rng.choice([*ISLAND_SITES, "reef"])
                 await self.driver.lose_disk("kill", node, ["--for-ms", self.rng.choice([1, 20])], self.rng)
                 await self._delivered(commands, GAUGED_PAIRS // 3)
+                self.recorder.note("progress", since="a node of the island is killed", served=True)
 
     async def cancel_flood(self) -> None:
         """Two sites ask for far too much, and both cancel it all. One restarts while the answers come."""
