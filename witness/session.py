@@ -36,6 +36,7 @@ class Settings:
     take_over_after: str | None = None
     variants: tuple[str, ...] = ()  # of the network
     drop_traces: bool = False
+    forwarded: bool = False  # whether one application also connects through other machines
 
 
 async def observe(folder: Path, settings: Settings) -> Message:
@@ -51,7 +52,7 @@ async def observe(folder: Path, settings: Settings) -> Message:
     cluster.options += ["--drop-traces"] * settings.drop_traces
     recorder = Recorder()
     recorder.note("delays", ms=route_delays(folder / "scenario"))
-    finders = {"red": cluster.address, "blue": cluster.any_address}  # by application
+    finders = {"red": cluster.address, "blue": cluster.any_address if settings.forwarded else cluster.address}
     at = {site: [Program(site, *app, recorder, seed) for app in finders.items()] for site in ALL_SITES}
     for one, other in at.values():
         one.neighbour, other.neighbour = other, one
