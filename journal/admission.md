@@ -126,3 +126,39 @@ for a second check. Of 240 such cases in `sim`, 11 were refused before, all with
 
 The explorer then found, in one case of 3,000, that the far site raised when the link back from it was down. It reported the broken link as a relay
 would, but as a site it took the check's path for one of its own. The check now reports nothing.
+
+## One measure again, with the route's standing queue (86a2a65, taken back)
+
+The first try had failed because an empty ledger sees nothing. This one asks the route. It has no caution, pause, trial or close call,
+and 16 constants in place of 24. A request enters an empty ledger unless its last forecast is too long *and* a check finds more than
+half a base timeout of some node's memories booked. Each cell has the pairs a second and the share of accepted requests that expired,
+at ten times `crowd300`'s load, in 8 s with closed loops and seed 5. A cell of 100 pairs rests on about 200 requests.
+
+| Variant | 1 pair, 300 ms | 10, 500 ms | 10, 200 ms | 100, 1.5 s | 100, 1 s |
+|---|---|---|---|---|---|
+| As kept | 3,191; 3.3% | 3,146; 1.7% | 2,234; 2.5% | 2,500; 6.1% | 2,500; 6.7% |
+| The calendars' delay alone, times 0.3 of what the lanes' pace implies | 3,369; 3.4% | 3,135; 3.0% | 2,011; 4.4% | 1,850; 17% | 1,450; 30% |
+| The same, times 1.3 | | 3,259; 1.4% | 2,279; 3.2% | 2,950; 5.7% | 2,775; 2.9% |
+| The last forecast while there is a standing queue, and single pairs always | 3,154; 5.7% | | 2,650; 1.6% | 3,012; 3.7% | 3,075; 2.6% |
+| That, with 12% less of the time left allowed | 3,178; 4.0% | | 1,514; 6.7% | 3,075; 0% | 2,512; 1.4% |
+| 86a2a65 | 3,218; 2.6% | 3,205; 1.6% | 1,716; 13% | 3,012; 3.3% | 2,725; 3.4% |
+
+The last row's first and fourth cells were taken just before its last two changes.
+
+- **The calendars' delay alone did well for chains, and failed for circuits,** which are not paced by it. With swaps of 0.6 and 100 pairs in 3 s, a
+  version of it delivered 200 pairs a second and 68% expired. The last forecast gave 1,075 and none, and the kept design 538 and 10%.
+- **The best row is not safe.** A ledger with one bad forecast stays out for as long as any other site keeps a relay full. So 86a2a65 tries
+  again after about eight deadlines, which is the pause by another name. It also counts the standing queue more exactly.
+- **Tight deadlines then had two states.** Either the short routes fill the relays and the hopeless long ones stay out, or the checks find
+  room, the long ones enter and expire, and the rate halves. Small changes of any constant chose between the two. We did not find
+  which of the last changes tipped it.
+- One test of admission also failed by a little: two ends with four memories got 306 requests a second, where 310 are asked.
+
+So it lost, but narrowly, and it is better for large requests and for circuits. Whoever tries again should start from 86a2a65 and the tight deadlines.
+
+## Two waits that had no reason (936bb7e)
+
+- **A request with a day to spare was not accepted in 90 s,** in the outside check. A newcomer's limit is its own time plus 4% of its deadline, so a
+  second large request never fits at first, and seniority is measured against the deadline. A client that has been kept out for 200 base
+  timeouts now has the highest limit of a newcomer.
+- **The explorer found refusals at time 0.** A site's clock may start below zero, and the end of its "last request" was zero, which looked like a pause.

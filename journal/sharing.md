@@ -2,6 +2,8 @@
 
 This replaces the queue of [Booking](booking.md). The rules are in [Scheduling](../docs/scheduling.md#sharing).
 
+[Exact shares](exact-shares.md) replaces the lane's clock and the rule for requests that have waited, and takes up what is left below.
+
 ## The problem
 
 At 08233b4 a site's queue was first come, first served, and it held almost nothing. A large request booked its whole window into the
