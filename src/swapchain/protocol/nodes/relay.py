@@ -174,7 +174,10 @@ class RelayNode:
             return routed.passed_on()
         places: list[RoutePlace] = [each.plan for each in self.circuits.unordered() if not each.closed]
         if self._context.calendar.booked_share(now, now + self.network.base_timeout) > _BUSY:
-            places += [role.node_plan for role in self.roles.unordered() if not role.over]
+            since = now - self.network.base_timeout  # an older chain is a pair that an application holds
+            places += [
+                role.node_plan for role in self.roles.unordered() if not role.over and role.start > since
+            ]
         path = tuple([int(routed.node(place)) for place in range(routed.last + 1)])
         ends = {path[0], check.peer}
         check.busy = any(not check.none_open or {each.nodes[0], each.nodes[-1]} != ends for each in places)
