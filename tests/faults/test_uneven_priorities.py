@@ -51,3 +51,19 @@ def test_a_heavy_request_does_not_wait_for_what_a_light_one_of_its_lane_has_had(
     nodes = tuple(replace(node, memories=8) if node.name == "a" else node for node in scenario.nodes)
     requests = audited(replace(scenario, nodes=nodes), tmp_path).tables.requests
     assert requests["wait"][requests["asked"] == 1] < 300_000
+
+
+def test_heavy_requests_that_wait_for_admission_leave_the_shares_alone(tmp_path):
+    """The other end books too, so only the lanes' pace keeps the two requests' chains out of the calendars."""
+    rows = (A, B, 0.5), (A, B, 1.5), (B, A, 1)
+    steady = [(Ask(src, dst, "measure", 60_000, 4000, priority=p), 0) for src, dst, p in rows]
+    waiting = [(Ask(A, B, "measure", 4000, 4000, priority=30), 500)] * 2
+    settings = "duration_ms=4000", "protocol.scheduler=calendar"
+    tables = audited(network(line(1), *settings, requests=steady + waiting), tmp_path).tables
+    low, high = np.sort(
+        tables.requests["id"][(tables.requests["asked"] == 60_000) & (tables.requests["src"] == A)]
+    )
+    served = tables.pairs["request"][
+        (tables.pairs["delivered"] > 1_000_000) & (tables.pairs["delivered"] < 2_000_000)
+    ]
+    assert np.sum(served == high) / np.sum(served == low) == pytest.approx(3, rel=0.1)

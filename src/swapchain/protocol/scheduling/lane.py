@@ -102,10 +102,10 @@ class Lane(Bookings):
         relay divide it by their priorities, and its calendar stays short. TCP Vegas does the same.
         """
         own, window = (self.weight / self.requests, self.claim / self.weight) if self.requests else (1.0, 1.0)
-        claim, mixed = (
-            self.claim * self.clients_for_each_request(now) + self.kept_out * window,
-            now < self.unit_until,
-        )
+        mixed = now < self.unit_until
+        # A heavy request that is kept out must not send the whole queue into the calendars, which know no priorities.
+        kept_out = min(self.kept_out, self.weight) if mixed else self.kept_out
+        claim = self.claim * self.clients_for_each_request(now) + kept_out * window
         share = _UNDER_OVERLOAD if self.kept_out and not mixed else _IN_CALENDARS
         chains = max(share * claim, _ALWAYS_IN_CALENDARS * own) / (self.unit if mixed else own)
         return self._booked + int(crowding / chains)
