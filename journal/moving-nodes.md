@@ -102,3 +102,7 @@ of the future when speeds wander, and a placement that is fitted to one moment i
 Copying a checkpoint lasts for one or two such periods. A round of the live audit can last for all five, so two must be free of one. The price is
 that a machine at half speed now costs 10 s before anything is done. With the move and the rest, one of 16 should cost a run of three minutes about 14%, where we wanted 10%, and
 a long run 6 to 10%.
+
+One run of 110 simulated seconds on the four machines tried this rule, with the live audit on. Nothing moved in the first 70 s, while the speed wandered between 0.46
+and 0.78. Then eight busy programs took it to 0.24. Some 30 s later 71% of that machine's work was moved, which stopped the run for 4.1 s and did 4.3 s again, and the speed was about
+0.43 from then on. Resting has been tried only with several hosts on one machine.
