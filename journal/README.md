@@ -46,7 +46,8 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [booking](booking.md): Calendars, and who waits. *Partly replaced by [sharing](sharing.md).*
 - [declines](declines.md): What follows when a node has no room.
 - [admission](admission.md): Who is let in under overload.
-- [sharing](sharing.md): Fair queues, priorities and urgent requests.
+- [sharing](sharing.md): Fair queues, priorities and urgent requests. *Partly replaced by [exact-shares](exact-shares.md).*
+- [exact-shares](exact-shares.md): A clock for each queue, the ratios of priorities, and who counts in a lane's weight.
 - [greedy](greedy.md): The first greedy scheduler. *Replaced by [circuit-plans](circuit-plans.md).*
 
 ## Circuits

@@ -156,9 +156,11 @@ The last row's first and fourth cells were taken just before its last two change
 
 So it lost, but narrowly, and it is better for large requests and for circuits. Whoever tries again should start from 86a2a65 and the tight deadlines.
 
-## Two waits that had no reason (936bb7e)
+## Three waits that had no reason
 
 - **A request with a day to spare was not accepted in 90 s,** in the outside check. A newcomer's limit is its own time plus 4% of its deadline, so a
   second large request never fits at first, and seniority is measured against the deadline. A client that has been kept out for 200 base
   timeouts now has the highest limit of a newcomer.
 - **The explorer found refusals at time 0.** A site's clock may start below zero, and the end of its "last request" was zero, which looked like a pause.
+- **It also found refusals beside a pair that was only being held,** for 1.3 s in one of a node's three memories. A check now passes over chains that started
+  more than a base timeout ago. The explorer's case no longer fails; we did not find a small test that shows it.

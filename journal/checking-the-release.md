@@ -33,7 +33,7 @@ had expired. Since f6f4581 a request outlasts two checks of the route, and both 
 **Priorities' shares are inexact for long stretches** (`shares`). Two endless requests of priority 0.5 and 1.5 get 1 to 3 when they are alone. While other requests
 come and go, 1,000 pairs have split as 542 to 468 and as 60 to 941. a5e420e stopped a very light request from moving the lane's clock. All four
 stories on 97f5c97 still failed, three of them with priorities from 0.5 to 30, and one of those under timetables. The manual now states the limit, and the check was left as it is, so
-`priorities` and `near-priorities` often fail. In `sim`, taking the lane's clock only for a request's first turn made a circuit's shares exact in the one case tried, and did not help timetables. No other test was run on that.
+`priorities` and `near-priorities` often fail. In `sim`, taking the lane's clock only for a request's first turn made a circuit's shares exact in the one case tried, and did not help timetables. No other test was run on that. [Exact shares](exact-shares.md) has the cause.
 
 **`messages_per_request` differs between `sim` and `run` under loss,** by 42 messages in 861,000. A `run` with no fault differs too, and the traces are equal. The manual
 names the exception, and `same_as_sim` allows 0.1% for this one figure.

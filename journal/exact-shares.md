@@ -64,6 +64,10 @@ admitted requests, and admission lets in what the lane's pace allows. So a small
 
 We first tried an eighth of the whole network. It has no such site, and starved nobody. A whole run takes ten minutes.
 
+**Counting those that are kept out broke the shares again.** The outside check, with seed 234, saw 507 pairs to 508 while the other end booked a large request too.
+We think that a heavy request was waiting for admission. In `sim` that multiplied the lane's claim, all its chains went into the calendars, and the ratio was 1.19.
+Where priorities differ, those that are kept out now double a claim at most (c810ca4).
+
 ## The rate under overload
 
 Pairs a second at ten times `crowd300`'s load, in 8 s with closed loops and seed 5.
