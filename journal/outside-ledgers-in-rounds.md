@@ -40,3 +40,15 @@ one more case had differed only because we had cut the horizon to a twelfth.
 - An outcome that is told twice, in different rounds, passes if the site has restarted since the request was made.
 - A restarted site is told of pairs without a gap, so built-in clients' old pairs may come again. Only their order is checked, and no client hears them.
 - Shelves that were lost with a machine leave what is told again unchecked, and the summary says so.
+
+## Two false verdicts after a machine was replaced
+
+The explorer's cases never lose a trace, so the comparison above missed both. The outside check found the first, as 178 false violations in one run on three hosts.
+
+- We took a site to have restarted only if its trace showed a second life. A replaced machine's trace begins anew, so what the site was told again went to the
+  ordinary checks, which no longer held those requests. A gap in the site's trace now counts as an earlier life.
+- We took an old request to have been let go if no SUBMIT record of it was waiting. That record is lost with its site's machine, while the entries are not. The other
+  end's records were then skipped, and it could be blamed for never having been told. We found this by reading, and a test showed 8 false violations. A request
+  whose entry is still held now stays with the ordinary checks.
+
+The same run folder now has no violation, and 633 retellings are unchecked where 14,368 were. We did not go back to shelving whole ledgers, since both causes were small.

@@ -11,9 +11,13 @@ from audit.forging import Run, blocks, change, remove, repeat
 
 from swapchain.audit import live, schedule
 from swapchain.audit.check import audit, audit_tables, last_round
+from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline import waits
-from swapchain.audit.rows import REQUEST
+from swapchain.audit.pipeline.checkpoint import checkpoint_of
+from swapchain.audit.pipeline.ledger_bucket import SHELVES
+from swapchain.audit.rows import ACT, HALF, REQUEST
 from swapchain.audit.saved import conclude
+from swapchain.audit.traces import TraceState
 from swapchain.client_protocol.messages import Cancel, Submit
 from swapchain.explore.case import Case, ClientStep, Script
 from swapchain.explore.simulation import ScriptedSimulation
@@ -205,9 +209,11 @@ def test_what_a_round_keeps_does_not_grow_with_the_run(tmp_path, monkeypatch):
     )
 
 
-def serve_outside_clients(path, drop_traces):
+RESTARTS = '{at_ms=1500, do="kill", nodes=["clover"], for_ms=20}, {at_ms=2000, do="wipe", nodes=["beech"], for_ms=20}'
+
+
+def serve_outside_clients(path, drop_traces, faults=RESTARTS):
     """Sites that restart, one of them with an empty disk, are told of old requests again. An old one is cancelled."""
-    faults = '{at_ms=1500, do="kill", nodes=["clover"], for_ms=20}, {at_ms=2000, do="wipe", nodes=["beech"], for_ms=20}'
     settings = ["duration_ms=3000", "hardware.fade_ms=30", "load.deadline_ms=300", f"fault=[{faults}]"]
     asks = [Submit("clover", f"k{n}", ("keep", "measure")[n % 2], 2, 300, 1) for n in range(60)]
     steps = [ClientStep(50 * n, "beech", ask) for n, ask in enumerate(asks)]
@@ -262,6 +268,44 @@ def test_what_is_told_again_of_an_outside_request_is_held_against_its_entries(
     assert bool(audit(run).findings) == broken
     in_rounds(run, 2_900_000)
     assert bool(audit(run).findings) == broken
+
+
+def replace_machine(run, site, time):
+    """The site's trace until then is gone, and so is all that its machine held of the rounds."""
+    node, records = run.number(site), run.read(site)
+    records = records[np.flatnonzero((records["kind"] == r.BOOT) & (records["time"] >= time))[0] :]
+    seal = np.zeros(1, records.dtype)
+    seal["time"], seal["kind"], seal["flags"] = records["time"][0], r.SEAL, 1
+    run.write(site, np.append(seal, records))
+    with checkpoint_of(RunContext(run), exclusive=True) as checkpoint:
+        checkpoint.trace_states[node] = TraceState(node)
+        live.save(run, checkpoint)
+    kinds = {"halves": HALF, "acts": ACT} | {table: kind for table, (kind, _) in SHELVES.items()}
+    for file in run.path.glob("audit/*/*-*/*/*"):
+        table, fate = file.parent.parent.name.split("-")
+        if fate == "waiting":
+            rows = np.fromfile(file, kinds[table])
+            rows[rows["node"] != node].tofile(file)
+        elif node < run.number("clover"):  # shelves are at the ledger's first site
+            file.unlink()
+
+
+@pytest.mark.parametrize(("site", "forged"), [("beech", False), ("clover", False), ("clover", True)])
+def test_a_site_on_a_replaced_machine_is_told_again_in_the_first_life_that_its_trace_has(
+    tmp_path, site, forged
+):
+    """Beech also loses the SUBMIT records of requests that are still held, and that clover has been told of."""
+    kill = f'{{at_ms=2000, do="kill", nodes=["{site}"], for_ms=20}}'
+    run = serve_outside_clients(tmp_path / "run", False, kill)
+    request, records = first_outside_request(run), run.read(site)
+    again = records[(records["kind"] == r.OUTCOME) & (records["id"] == request)]
+    again["time"], again["flags"] = 2_500_000, again["flags"] + forged
+    run.write(site, np.insert(records, np.searchsorted(records["time"], 2_500_000), again))
+    in_rounds(run, 2_000_000)
+    replace_machine(run, site, 2_000_000)
+    findings = [finding for found in audit(run).findings.values() for finding in found]
+    assert len(findings) == forged, findings
+    assert all(f"{request} was expired, but the ledger has it delivered" in found for found in findings)
 
 
 def test_a_key_that_comes_again_long_after_its_request_was_let_go_is_a_violation(tmp_path, monkeypatch):

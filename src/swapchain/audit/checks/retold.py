@@ -41,7 +41,7 @@ def check_retold(ledgers: Ledgers, told: Rows, shelves: Iterator[bytes]) -> Rows
         found[numbers] = True
     known, kinds = found.take(wanted.numbers), told["kind"]
     restarted = ledgers.last_boot[ledger, end] > ledgers.context.made_at(named)
-    restarted &= told["life"] > 1
+    restarted &= (told["life"] > 1) | ledgers.gaps[ledger, end]  # a gap may hide its earlier lives
     checked = known & (restarted | (kinds != r.OUTCOME))
     acts = pick(told, checked)
     Notifications(

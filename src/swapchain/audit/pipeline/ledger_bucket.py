@@ -188,17 +188,20 @@ class LedgerBucket:
 
     def _rows(self, taken: list[tuple[Rows, Rows, Rows]], shelves: Iterator[bytes]) -> LedgerRows:
         """Without what was told again of outside clients' requests, which is checked here once its order has been."""
-        told, ledgers = self._told, self._ledgers
+        told, ledgers, entries = self._told, self._ledgers, self._entries(taken)
         served = np.array([state.outside_until > -NEVER for state in self._states])
         if (served := served & (ledgers.lost_at == -NEVER)).any():
             ledger, until = ledgers.of(told, "b")[0], np.array([state.until for state in self._states])
             again = (
                 served.take(ledger) & MAY_BE_RETOLD.take(told["kind"]) & (told["time"] < until.take(ledger))
             )
-            again &= self._checked_before(ledger, requests_named(told))
+            # A request that is still held may have lost its SUBMIT with a machine.
+            made, named = pick(entries, entries["tag"] == e.REQUEST_TAG), requests_named(told)
+            held = Numbering(ledgers.of(made, "peer")[0], made["request"]).find(ledger, named) >= 0
+            again &= self._checked_before(ledger, named) & ~held
             again[again] = check_retold(ledgers, pick(told, again), shelves)
             told = pick(told, ~again)
-        return LedgerRows(self._entries(taken), told, self._tables["ends"], self._tables["misses"])
+        return LedgerRows(entries, told, self._tables["ends"], self._tables["misses"])
 
     def _entries(self, taken: list[tuple[Rows, Rows, Rows]]) -> Rows:
         """Those that earlier rounds have left, and then the new ones."""
