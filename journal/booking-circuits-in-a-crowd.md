@@ -100,7 +100,7 @@ beat circuits everywhere, so all that a better choice can do is to take circuits
 A timetable's cost is now multiplied by (16 / fewest memories) to the power of half the chance that a try or the chain fails. Worked out from those runs, that gives 357. With a fixed power, priorities on good hardware moved to circuits, which share in whole memories.
 A factor for the chain's chance would give 362. We left it out, because it moves large networks to circuits, which take more CPU time.
 
-On 100 networks that we had not looked at (seeds 1000 to 1099), 89 pass, where 79 did. The worst share is 0.65. In four of the misses `auto` kept timetables and `greedy` was quicker, in two its circuits were slower than `greedy`'s, and in five the timetables would have won.
+On 100 networks that we had not looked at (seeds 1000 to 1099), 89 pass, where 79 did, and the worst share is 0.65. On seeds 2000 to 2099, 93 pass and the worst is 0.47. In four of the first 11 misses `auto` kept timetables and `greedy` was quicker, in two its circuits were slower than `greedy`'s, and in five the timetables would have won.
 In the tuning set, those were mostly relays of two memories that many routes share. A network with chains and circuits on the same relays can still be slower than with either alone.
 On a tenth of `continental` with links of 0.2, `auto` went from 1,533 ± 239 a second to 1,419 ± 119, where timetables alone give 1,614.
 We guess that chains squeeze the circuits that book nothing there, and did not find out. Because mixing costs so much, the choice still ignores prices, and a site changes it only if circuits give no pair at all.
