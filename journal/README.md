@@ -56,7 +56,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [rehearsing-circuits](rehearsing-circuits.md): The planner plays a circuit through before it trusts it. *Partly replaced by [rehearsing-timetables](rehearsing-timetables.md).*
 - [rehearsing-timetables](rehearsing-timetables.md): The rate that `plan` gives a timetable, and routes that give no pair.
 - [circuit-or-timetable](circuit-or-timetable.md): The first rule for choosing between them. *Replaced by [choosing-by-cost](choosing-by-cost.md) and [sharing-circuits](sharing-circuits.md).*
-- [choosing-by-cost](choosing-by-cost.md): How `auto` chooses a circuit or a timetable.
+- [choosing-by-cost](choosing-by-cost.md): How `auto` chooses a circuit or a timetable. *Partly replaced by [booking-circuits-in-a-crowd](booking-circuits-in-a-crowd.md).*
 - [circuits](circuits.md): Circuits beside chains on a busy network. *Partly replaced by [sharing-circuits](sharing-circuits.md).*
 - [sharing-circuits](sharing-circuits.md): How circuits borrow memories, grow and take turns. *Partly replaced by [booking-circuits-in-a-crowd](booking-circuits-in-a-crowd.md).*
 - [booking-circuits-in-a-crowd](booking-circuits-in-a-crowd.md): The roofline with poor swaps, and when and how widely circuits book.
@@ -81,7 +81,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [taking-turns](taking-turns.md): A node runs only when no earlier message can reach it.
 - [real-crashes](real-crashes.md): Surviving real kills and stops.
 - [faults-at-most-once](faults-at-most-once.md): No fault is carried out twice.
-- [checkpoints](checkpoints.md): Saving a run, and going on.
+- [checkpoints](checkpoints.md): Saving a run, and going on. *Partly replaced by [cheaper-checkpoints](cheaper-checkpoints.md).*
 - [assumptions](assumptions.md): What the code assumed of the system and its libraries. *Partly replaced by [keeping-time](keeping-time.md), [real-crashes](real-crashes.md), [write-log](write-log.md) and [full-disks](full-disks.md).*
 
 ## Many machines
@@ -89,15 +89,15 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [many-machines](many-machines.md): What bounds their speed, and how the parts fit together.
 - [clock-alignment](clock-alignment.md): Clocks that followed the foremost machine. *Replaced by [many-machines](many-machines.md).*
 - [the-bridge](the-bridge.md): What a real round trip must cost.
-- [placement](placement.md): Placing nodes on machines of unequal speed.
+- [placement](placement.md): Placing nodes on machines of unequal speed. *Partly replaced by [moving-nodes](moving-nodes.md).*
 - [hosts-on-one-machine](hosts-on-one-machine.md): What four hosts cost beside one.
 - [scaling-to-100-machines](scaling-to-100-machines.md): The targets for up to 100 machines, and the misses.
 - [tls](tls.md): TLS from the run's key.
 - [mirrors](mirrors.md): Copies of a machine's disks on another. *Partly replaced by [majority](majority.md).*
 - [majority](majority.md): Reservations, and the right to serve.
-- [failing-machines](failing-machines.md): What a failing machine costs. *Partly replaced by [recovery](recovery.md).*
+- [failing-machines](failing-machines.md): What a failing machine costs. *Partly replaced by [recovery](recovery.md) and [takeover](takeover.md).*
 - [takeover](takeover.md): Under `up`, the others restart a lost machine's nodes.
-- [recovery](recovery.md): A `run` goes on without a lost machine. *Its copies are replaced by [cheaper-checkpoints](cheaper-checkpoints.md).*
+- [recovery](recovery.md): A `run` goes on without a lost machine. *Partly replaced by [cheaper-checkpoints](cheaper-checkpoints.md) and [moving-nodes](moving-nodes.md).*
 - [cheaper-checkpoints](cheaper-checkpoints.md): Why a checkpoint took so long to count, and two differences from `sim`.
 - [moving-nodes](moving-nodes.md): Moving nodes away from a slow machine.
 - [auditing-by-district](auditing-by-district.md): An audit whose rows stay on their machine, and what start-up costs on many.
@@ -117,7 +117,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [judging-ends-that-differ](judging-ends-that-differ.md): When the auditor may blame the protocol.
 - [auditing-circuits](auditing-circuits.md): Auditing many pairs under one identity.
 - [audit-speed](audit-speed.md): Halving the audit's CPU time. *Partly replaced by [streaming-audit](streaming-audit.md).*
-- [streaming-audit](streaming-audit.md): Checks on columns, and rounds that keep only what is open. *Partly replaced by the next.*
+- [streaming-audit](streaming-audit.md): Checks on columns, and rounds that keep only what is open. *Partly replaced by [outside-ledgers-in-rounds](outside-ledgers-in-rounds.md).*
 - [outside-ledgers-in-rounds](outside-ledgers-in-rounds.md): Letting outside clients' requests go, and checking what is told again.
 
 ## Other checks

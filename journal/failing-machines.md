@@ -1,6 +1,6 @@
 # What a failing machine costs
 
-For `run`, [recovery](recovery.md) replaces this.
+For `run`, [recovery](recovery.md) replaces this. For `up`, [takeover](takeover.md) replaces what it says of a machine that stays away.
 
 **Question.** Pauses, partitions and lost machines had passed with several hosts on one machine. Only real machines drop
 unsynced writes, go silent without closing their connections, and come back empty. All runs here are

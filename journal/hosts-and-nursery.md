@@ -1,6 +1,6 @@
 # One host for each machine, and a nursery that only forks
 
-[real-crashes.md](real-crashes.md) has since replaced `PR_SET_PDEATHSIG`, and [keeping-time.md](keeping-time.md) the feedback controller.
+[real-crashes.md](real-crashes.md) has since replaced `PR_SET_PDEATHSIG`, and [taking-turns.md](taking-turns.md) the feedback controller.
 
 **Problem.** 920 Python processes must be up in seconds, come back within milliseconds of a fault's end, never outlive
 their run, and go on when the command that started them dies. The same code should serve one machine and forty.
