@@ -60,7 +60,7 @@ admitted requests, and admission lets in what the lane's pace allows. So a small
 | And requests that have waited no longer pass the lanes | 0 | 1.1%, and 2.4% after other small changes |
 | Refused clients count too, until they are due back | 1 | Not kept |
 | As 202ea61 | | 0.9 to 2.4%, on three seeds |
-| And the weight grows with the square of the longest wait (b5332e7) | | X10 |
+| And the weight grows with the square of the longest wait (b5332e7) | | Not measured |
 
 We first tried an eighth of the whole network. It has no such site, and starved nobody. A whole run takes ten minutes.
 
@@ -87,6 +87,7 @@ clients get nothing in 8 s, against 98 before and 566 at 08233b4.
 
 ## What is left
 
+- The changes of 202ea61 cost `crowd300` 1% more instructions a message, by Cachegrind on a build with little optimisation.
 - Clients with few, middling requests. Three of 100 pairs at each priority get 1.36, 2.21 and 3.43 at a relay, and ten of 10 pairs 1.91, 2.47 and 2.62 on a route.
   A request's slowest pair takes two or three chains in a row, and meanwhile its client has nothing in the queue.
 - Behind two relays of eight memories, the lightest of three large requests gets 1.10.
