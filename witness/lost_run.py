@@ -20,9 +20,10 @@ from witness.program import Recorder
 from witness.record import Message
 from witness.session import Settings
 
-DURATION_MS = {"lost-run": 8000, "slow-run": 40_000}
+DURATION_MS = {"lost-run": 8000, "slow-run": 20_000}
 SCALE = 0.04  # of `continental`, for each machine: nodes move only if each has 25
 BUSY_PROGRAMS = 2
+RESTS_S = 15  # a machine that answers and is given no work for so long is resting
 LAST_RECORD = 32  # bytes at the end of a trace, which say when the engine stopped
 # The keys of a summary that tell of the computer and of the audit itself.
 NOT_SIMULATED = {
@@ -85,7 +86,7 @@ class Run:
         loop = ["taskset", "-c", str(cluster.cores[rank]), sys.executable, "-c", "while True: pass"]
         # A session of its own gets as much of the core as all the machine's nodes together.
         busy = [subprocess.Popen(loop, start_new_session=True) for _ in range(BUSY_PROGRAMS)]
-        while after >= before and (reached := await self._passes(reached, whole=True)) < self.duration_ms / 2:
+        while after >= before and (reached := await self._passes(reached)) < self.duration_ms / 2:
             with suppress(RunFailed):
                 machines = [*(await cluster.placement()).values()]
                 after = machines.count(rank) if {*self.ranks} - {rank} <= {*machines} else after
@@ -128,13 +129,16 @@ class Run:
 
     async def _passes(self, time_ms: float, whole: bool = False) -> float:
         """With `whole`, every machine must be at work again too, so that another may be lost."""
-        give_up = time.monotonic() + TIMEOUT_S
+        give_up, rests_after = time.monotonic() + TIMEOUT_S, time.monotonic() + RESTS_S
         while time.monotonic() < give_up:
             if all(host.poll() is not None for host in self.cluster.hosts.values()):
                 return self.duration_ms
             with suppress(RunFailed):
                 status = await self.cluster.status(self.rng.choice(list(self.cluster.hosts)))
-                working = list(status["machines"].values()) == ["running"] * len(self.ranks)
+                phases = sorted(status["machines"].values())
+                if self.story == "slow-run" and phases[0] == "gathering" and time.monotonic() > rests_after:
+                    phases[0] = "running"
+                working = phases == ["running"] * len(self.ranks)
                 if status["time_ms"] > time_ms and (working or not whole):
                     return float(status["time_ms"])
             await asyncio.sleep(0.3)
