@@ -70,3 +70,4 @@ with such a fault now stay within the length of its death. That slows only those
 `benchmarks/random_losses.py` found the 48 messages above in its third run. The next series had twenty runs of a tenth of `continental` on five hosts, and all gave
 `sim`'s figures but one, in which a host aborted with a double free after it had saved the summary. Its threads were calling peers that had just left, and we take it that
 OpenSSL's exit handler freed what they were using. A host that a launcher starts already left without those handlers, and `swapchain host` now does too.
+After that fix, twenty runs of a twentieth of `continental` with 1% loss all gave `sim`'s figures and traces. They ran four at a time on a busy machine, and four of them were started again after our time limit had cut them off.
