@@ -105,4 +105,8 @@ a long run 6 to 10%.
 
 One run of 110 simulated seconds on the four machines tried this rule, with the live audit on. Nothing moved in the first 70 s, while the speed wandered between 0.46
 and 0.78. Then eight busy programs took it to 0.24. Some 30 s later 71% of that machine's work was moved, which stopped the run for 4.1 s and did 4.3 s again, and the speed was about
-0.43 from then on. Resting has been tried only with several hosts on one machine.
+0.43 from then on.
+
+**On 16 machines the rule missed the slow one** (fca13d4). With eight busy programs on rank 5 from 20 s on, the run delivered 32,000 requests a wall second against 47,700, which is a third
+less. It rested rank 14, which was also running one `sim`, and did not relieve rank 5 in the remaining 200 s. So the estimate of 14% above did not hold. We do not know why. After a move the rule
+needs ten periods in a row with the same machine the busiest, and among 15 noisy machines one other being busier once starts the count again. That is a guess, since the tallies were not logged.
