@@ -60,7 +60,7 @@ admitted requests, and admission lets in what the lane's pace allows. So a small
 | And requests that have waited no longer pass the lanes | 0 | 1.1%, and 2.4% after other small changes |
 | Refused clients count too, until they are due back | 1 | Not kept |
 | As 202ea61 | | 0.9 to 2.4%, on three seeds |
-| And the weight grows with the square of the longest wait (b5332e7) | | Not measured |
+| And the weight grows with the square of the longest wait (b5332e7) | | 0.1 to 0.7%, on three seeds |
 
 We first tried an eighth of the whole network. It has no such site, and starved nobody. A whole run takes ten minutes.
 
