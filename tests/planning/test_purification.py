@@ -130,3 +130,11 @@ def test_explain_shows_the_steps(tmp_path):
     assert any(f"purified in {steps} steps" in line for line in pair_text.explanation(timeline))
     assert sum("purifies memory" in act for _, _, act in pair_text.events(timeline)) == 2 * steps
     assert len(Strokes(timeline).by_label["purification"]) == 2 * steps
+
+
+def test_a_booked_circuit_on_very_short_links_lasts_long_enough_to_purify():
+    scenario = purifying(4, 0.9, 0.95)
+    links = [replace(link, delay_ab_ms=0.008, delay_ba_ms=0.008, success=0.005) for link in scenario.links]
+    found = offer(replace(scenario, links=tuple(links)), Need(True, 1000, False, 0.95))
+    plan = found.circuits[0].plan(1, books=True)
+    assert plan.table.length >= 2 * plan.first_pair

@@ -9,7 +9,7 @@ from swapchain.explore.history import History
 from swapchain.explore.random_cases import recovery_ms
 from swapchain.formats.entries import PERMANENT, REASONS
 from swapchain.formats.scenario_model import micros
-from swapchain.planning.circuits.plan import CircuitPlan
+from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.timetables.table import Timetable
@@ -78,20 +78,26 @@ def _chance(planner: Planner, site: str, probe: messages.Submit) -> float:
     offer = planner.offer(network.names.index(site), network.names.index(probe.peer), need)
     arrives = 1 - network.scenario.channel.loss
     if offer.circuits:
-        return min(
-            _circuit_chance(route.plan(1), micros(probe.deadline_ms), arrives) for route in offer.circuits
-        )
+        return min(_circuit_chance(route, micros(probe.deadline_ms), arrives) for route in offer.circuits)
     return min(plan.chance * pow(arrives, _messages(network, plan.table)) for plan in offer.plans)
 
 
-def _circuit_chance(plan: CircuitPlan, deadline: int, arrives: float) -> float:
-    """That a circuit gives a pair in a thousandth of the deadline, which is about what one chain takes."""
+def _circuit_chance(route: CircuitRoute, deadline: int, arrives: float) -> float:
+    """That a circuit gives a pair in a thousandth of the deadline, which is about what one chain takes.
+
+    The planner's own rehearsal may have ended with one lucky pair, or none, so a long one corrects it either way.
+    """
+    plan = route.plan(1)
     timing = plan.size.timing
     if timing.network.scenario.protocol.cutoff_ms is not None and plan.table.cutoff < timing.oldest:
         return 0.0  # the scenario's own cut-off discards every segment before its last swap
     # Each further link pair that purification takes has two heralds, a step and an answer.
     messages = sum(3 + 4 * (used if timing.stages else 1) for used in timing.used)
-    return min(deadline / 1000 / max(plan.first_pair, 1), 1) * pow(arrives, messages)
+    chance = min(deadline / 1000 / max(plan.first_pair, 1), 1) * pow(arrives, messages)
+    if chance < _FAIR_CHANCE / 10:
+        return chance
+    rate = plan.rate * route.estimate().rate / route.plan(MOST_PAIRS).rate
+    return min(deadline / 1000 * rate / (1 + timing.opens * rate), 1) * pow(arrives, messages)
 
 
 def _messages(network: Network, table: Timetable) -> float:

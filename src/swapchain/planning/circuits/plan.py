@@ -20,12 +20,14 @@ _IDLE: Final = 0.6  # of the time until a pair can open, which a circuit loses b
 _END_USE: Final = 0.6  # of an end's memories for a circuit, which it books. Relays must book all of theirs
 _LONGEST: Final = 10  # base timeouts that a circuit may last
 _PAIR_TIMES: Final = 20  # or so many times its wait for a first pair, if that is longer
+_LIFETIMES: Final = 4  # of a segment. A longer wait for a first pair makes a circuit no longer
 _FILLINGS: Final = 3  # times its wait for a first pair, for which a circuit that purifies lasts at least
 _STREAM: Final = 1 << 14  # pairs. Boldness gets that far only after the search for further routes
 _STREAMING: Final = 8  # it may then last so many times longer, since its end loses every segment
 _LONG_STUDY: Final = 1024  # pairs, from which on a prescribed circuit lasts for the following
 _STUDY_PAIR_TIMES: Final = 1000  # the end of a circuit loses segments, which must not bias a study
 _MOST_SLOTS: Final = 1 << 14  # of a calendar, which walks through each one that is booked
+_PURIFYING_SLOTS: Final = 1 << 19  # if it could not purify a pair in fewer
 _LENDING: Final = 4.0  # a relay lends this share of a side's memories, over its link pairs in a lifetime
 
 
@@ -166,6 +168,18 @@ def _lead(timing: CircuitTiming, links: list[CircuitLink]) -> int:
     return lead + 2 * network.clock_error + network.margin
 
 
+def _build_time(size: CircuitSize) -> int:
+    """The part of the wait for a first pair that a circuit's end could waste.
+
+    Segments do not last, so a circuit that seldom gives a pair gains nothing by keeping others from its nodes.
+    """
+    timing = size.timing
+    if timing.stages:
+        return size.first_pair
+    lasts = max(min(timing.lifetime, size.cutoff), timing.network.base_timeout)
+    return int(min(float(size.first_pair), max(float(_LIFETIMES * lasts), max(timing.cycles))))
+
+
 def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool, books: bool) -> int:
     """About long enough for the pairs."""
     network = size.timing.network
@@ -180,13 +194,16 @@ def _length(size: CircuitSize, links: list[CircuitLink], pairs: int, alone: bool
             filling += min(size.timing.slack, size.timing.opens)
         if size.timing.stages:  # its end loses all that is half purified
             filling += _FILLINGS * size.first_pair
-        longest = max(_LONGEST * network.base_timeout, _PAIR_TIMES * size.first_pair)
+        longest = max(_LONGEST * network.base_timeout, _PAIR_TIMES * _build_time(size))
         slow = size.rate * size.timing.lifetime < 1  # to build its segments up again
         if alone and pairs >= _STREAM and slow and not books:
             longest *= _STREAMING
         length = min(wanted + filling, float(longest))
     if books:
-        length = min(length, float(_MOST_SLOTS * network.slot))
+        to_purify = (
+            min(_FILLINGS * size.first_pair, _PURIFYING_SLOTS * network.slot) if size.timing.stages else 0
+        )
+        length = min(length, float(max(_MOST_SLOTS * network.slot, to_purify)))
     # A try's number counts its link's successes. Half of the numbers are to spare.
     for i, link in enumerate(links):
         length = min(length, MOST_TRIES // link.width / 2 / size.timing.hops[i].chance * link.period)

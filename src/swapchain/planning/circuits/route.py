@@ -15,7 +15,7 @@ from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.timing import Requirements
 from swapchain.planning.tries import Hop, circuit_hop
 
-_MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
+MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
 # Of its fullest node. Above 1 that node has no more to give, but more memories at the others spare it waits.
 _SHARES: Final = [0.125, 0.25, 0.5, 1.0, 1.5, 3.0]
 _THRIFT: Final = 1.3  # a smaller circuit may cost so many times more a pair than the best
@@ -55,7 +55,7 @@ class CircuitRoute:
         self.usual = self._trees[0]
         self.timing = self.usual.timing
         self.fidelity = self.usual.fidelity  # the mean
-        self.works = self.timing.fits  # as far as is known
+        self.works = self.timing.fits and _outlasts_heralds(self.usual)  # as far as is known
         self.correction = 1.0
         self._sizes: Final[dict[float, CircuitSize]] = {}
         self._rehearsed = bool(network.scenario.protocol.policy)  # only the built-in ones can be
@@ -105,7 +105,7 @@ class CircuitRoute:
 
     def estimate(self) -> Estimate:
         """From a long rehearsal of the largest circuit."""
-        plan = self.plan(_MOST_PAIRS)
+        plan = self.plan(MOST_PAIRS)
         pairs, werners, time = 0, 0.0, 0
         for take in range(_TAKES):
             rehearsal = self._rehearsal(plan, take)
@@ -123,7 +123,7 @@ class CircuitRoute:
 
         Like demands get the very same object.
         """
-        pairs = min(max(pairs, 1), _MOST_PAIRS)
+        pairs = min(max(pairs, 1), MOST_PAIRS)
         # Up to a power of two or, for a booking, to one of 1, 2, 3, 4, 6, 8, 12 and so on.
         pairs += -pairs % (1 << max((pairs - 1).bit_length() - 2 * books, 0))
         key = pairs, alone, 2.0 ** (round(_WEIGHTS * log2(weight)) / _WEIGHTS), books
@@ -167,6 +167,13 @@ class CircuitRoute:
         if share not in self._sizes:
             self._sizes[share] = CircuitSize(self.timing, share_memories(self.timing, share), self.correction)
         return self._sizes[share]
+
+
+def _outlasts_heralds(size: CircuitSize) -> bool:
+    """Otherwise some relay discards every half as it hears of it, which a rehearsal would take long to find."""
+    hops = size.timing.hops
+    heralds = [hop.span.out for hop in hops[:-1]] + [hop.span.back for hop in hops[1:]]
+    return max(heralds, default=0) - 2 * size.timing.network.clock_error <= size.cutoff
 
 
 def _mean_fidelity(size: CircuitSize, pairs: int, werners: float) -> float:

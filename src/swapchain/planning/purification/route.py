@@ -65,8 +65,8 @@ class Trial:
 
     def _lasts(self, rate: float) -> bool:
         """Calendars and the numbers of tries limit a circuit's length, and its end loses all that is half purified."""
-        size = self.size(rate, self.cutoff)
-        length: int = CircuitPlan(self.scheme.tree.path, size, size, 1).table.length
+        size, tree = self.size(rate, self.cutoff), self.scheme.tree
+        length: int = CircuitPlan(tree.path, size, size, 1, books=not tree.network.greedy).table.length
         return length >= _FIRST_PAIRS * size.first_pair
 
 

@@ -20,6 +20,9 @@ _SURE: Final = 4.0  # pairs that must have been due for that
 _LASTING: Final = 0.85  # of one circuit's weight, which the next has at least
 _CALM: Final = 3  # circuits that must start on time before the route is no longer crowded
 _PACING: Final = 0.2  # the pause after a pair, over its surcharge times its link pairs
+_FUTILE: Final = 200  # pairs that were due, after which circuits that never gave one rest
+LONG_WAIT: Final = 64  # base timeouts without a pair
+REST: Final = 8  # circuits that fail a site are given up for so many times as long as they cost it
 
 
 class CircuitPace:
@@ -31,7 +34,11 @@ class CircuitPace:
         self.owes = 0.0  # a pause for the pairs since its last booking, if it has a weight of 1
         self.paid_from = 0  # when it last booked
         self.weight = 0.0  # its requests' priorities. It falls slowly, since a client may be between two
+        self.rests_until = 0
         self._network: Final = network
+        self._has_given = False  # any pair, ever
+        self._futile_pairs = 0.0
+        self._futile_time = 0
         self._crowded = 0
         self._due = 0.0  # from the circuits that have given too few
         self._got = 0
@@ -41,6 +48,7 @@ class CircuitPace:
 
     def on_pair(self, burden: float) -> None:
         """`burden` is what crowded nodes charge for it, times its link pairs. So dear pairs come far more seldom."""
+        self._has_given, self.rests_until = True, 0
         if self.books():
             self.owes += _PACING * burden
 
@@ -61,9 +69,11 @@ class CircuitPace:
         `booked_rate` is what it would have given on the memories that it could book.
         """
         due, network = plan.rate * plan.table.length, self._network
+        # A study's circuits grow very long. One that may never give a pair must not hold its nodes for so long.
+        grows = (came > 0 or self._has_given) if is_prescribed(network) else (not network.greedy or not came)
         if not plan.books and came < _ALONE * due - sqrt(due):
             self._step_back()
-        elif on_time and not self.books() and (not network.greedy or not came or is_prescribed(network)):
+        elif on_time and not self.books() and grows:
             self.filled += int(self.boldness > _BOLDER)
             self.boldness = min(self.boldness * _BOLDER, MOST_PAIRS)
         if not plan.books and not network.greedy:
@@ -73,6 +83,20 @@ class CircuitPace:
                 self.on_held_up()
             if not too_few or self._due > _SURE:
                 self._due, self._got = 0.0, 0
+
+    def on_barren(self, now: int, plan: CircuitPlan, ran: int) -> None:
+        """A circuit has closed after so much time, and given no pair.
+
+        A policy may allow none, and so may lost messages where circuits purify. No timetable takes over from those,
+        so they rest. After a first pair they never do, which keeps a poor policy's rate true.
+        """
+        if self._has_given or not (plan.table.stages or self._network.scenario.protocol.policy):
+            return
+        self._futile_pairs += plan.least.rate * ran
+        self._futile_time += ran
+        if self._futile_pairs > _FUTILE and self._futile_time > LONG_WAIT * self._network.base_timeout:
+            self.rests_until = now + REST * self._futile_time
+            self._futile_pairs, self._futile_time = 0.0, 0
 
     def _step_back(self) -> None:
         self.boldness, self.alone = 1, False

@@ -12,13 +12,12 @@ from swapchain.protocol.calendar import MemoryDemand
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.routing.pricing import HeardPrices
-from swapchain.protocol.scheduling.circuit_pace import MOST_PAIRS, CircuitPace
+from swapchain.protocol.scheduling.circuit_pace import MOST_PAIRS, REST, CircuitPace
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import EXTRA_ROUTES, PRICE, REPRICE, RouteSet
 
 _PRICE: Final = 3.0  # in place of `PRICE` where circuits book, and so know their routes' waits
 _BARREN: Final = 12.0  # pairs that were due, of which none came. Chance explains that once in 160,000 times
-_REST: Final = 8  # circuits that fail a site are given up for so many times as long as they cost it
 _FIRST_REPLAN: Final = 2  # circuits before another route is looked for; then twice as many
 _SLOWNESS: Final = 0.25  # so much of the time that a route needs for a circuit's pairs counts as waiting
 _FULL: Final = 16.0  # the surcharge that a set puts on the relays that it fills itself
@@ -104,7 +103,7 @@ class CircuitRouteSet(RouteSet):
         self._missing += min(plan.least.rate * plan.table.length, _BARREN / 3)  # one circuit proves nothing
         self._missing_time += plan.table.lead + plan.table.length + plan.first_pair
         if self._missing > _BARREN:
-            route.rests_until = now + _REST * self._missing_time
+            route.rests_until = now + REST * self._missing_time
             self._missing, self._missing_time = 0.0, 0
 
     def note_open(self, circuits: list[tuple[Route, CircuitPlan, int]]) -> int:

@@ -9,11 +9,14 @@ from math import fsum
 from typing import Final
 
 from swapchain.formats import records
+from swapchain.formats.entries import ID_NODES
+from swapchain.hardware.rng import hash_wide
 from swapchain.planning.circuits.plan import CircuitPlan
 from swapchain.planning.heap import Heap
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.messages import Abort
+from swapchain.protocol.scheduling.circuit_pace import LONG_WAIT
 from swapchain.protocol.scheduling.circuit_routes import CircuitRouteSet, CircuitRouteState
 from swapchain.protocol.scheduling.job import Booking
 from swapchain.protocol.scheduling.route import Route
@@ -87,6 +90,7 @@ class PairQueue(Timer):
         self._open: Final[list[CircuitBooking]] = []
         self._prune_at = 0
         self._changed_at = 0
+        self._last_pair = 0  # when the last circuit that gave one closed
 
     def add(self, booking: Booking) -> None:
         booking.take_turn(self._clock)
@@ -161,10 +165,13 @@ class PairQueue(Timer):
     def on_closed(self, now: int, circuit: CircuitBooking, abort: Abort | None, made: int) -> None:
         self._open.remove(circuit)
         circuit.review = None
+        self._last_pair = now if made else self._last_pair
         self._note_open(circuit.circuit_set)
         cause, route = 0 if abort is None else abort.cause, circuit.route_state
         plan, pace = circuit.plan, circuit.circuit_set.pace
         assert isinstance(route, CircuitRouteState) and plan is not None
+        if not made:
+            pace.on_barren(now, plan, min(max(now - circuit.start, 0), plan.table.length))
         if abort is not None and cause in (records.DECLINED, records.NO_HERALD) and self._queued is None:
             self._queued, route.full_until = circuit, abort.hint
             self._scheduler.on_declined(now, circuit, abort.hint)
@@ -208,11 +215,22 @@ class PairQueue(Timer):
                 self._queued.requests, self._queued.weight = len(priorities), fsum(priorities)
                 self._queued.circuit_set.on_queued(now, self._queued.weight)
                 self._queued.not_before = 0 if self._ready else self._agreed_by(now, first)
-                self._queued.seniority = min([booking.since() for booking in self._waiting()])
+                self._queued.seniority = self._seniority(now)
                 self._scheduler.schedule(self._queued)
             else:
                 due = min(due, successor_due)
         self._context.runtime.set_timer_by(self, max(due, now + 1))
+
+    def _seniority(self, now: int) -> int:
+        """That of the oldest request. One that can hardly be served must not hold its nodes until its deadline.
+
+        So after a long wait without a pair, half of the circuits come last. They are drawn, since two queues could
+        otherwise give way in step.
+        """
+        oldest, context = min([booking.since() for booking in self._waiting()]), self._context
+        waited = now - max(oldest // ID_NODES, self._last_pair)
+        gives_way = waited > LONG_WAIT * context.network.base_timeout and hash_wide(context.me, now) % 2 == 1
+        return now * ID_NODES if gives_way else oldest
 
     def _priorities(self) -> list[float]:
         return list({booking.job.id: booking.job.priority for booking in self._waiting()}.values())
@@ -221,8 +239,10 @@ class PairQueue(Timer):
         """Crowded nodes are shared by memory time, so dear pairs come more seldom. No pause puts a deadline at risk."""
         waiting = self._waiting()
         route_set = waiting[0].route_set
-        if not isinstance(route_set, CircuitRouteSet) or not route_set.pace.owes:
+        if not isinstance(route_set, CircuitRouteSet):
             return 0
+        if not route_set.pace.owes:
+            return route_set.pace.rests_until
         until = route_set.pace.paid_from + route_set.pace.owes / fsum(self._priorities())
         for booking in waiting:
             job = booking.job
