@@ -165,6 +165,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [what-to-buy](what-to-buy.md): The fewest memories for a stated wait.
 - [sweeps](sweeps.md): Grids of runs that can be resumed.
 - [rate-against-distance](rate-against-distance.md): The field's standard figure in one command.
+- [hopeless-requests](hopeless-requests.md): What a request that can hardly be served may cost the others.
 
 ## The code
 

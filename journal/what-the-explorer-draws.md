@@ -57,7 +57,7 @@ Every fault is undone. After a calm, *probes* ask for one more pair between the 
 | `restoring` | With no loss, a site that had lost its disk did not have a ledger back after twelve round trips of calm, each with a write at both ends. |
 | `repeated fault` | A fault struck a node twice. |
 | `old chain` | A restarted node loaded a memory for a chain that was planned before it started, or declined one. |
-| `recovery` | A probe was not delivered. It is excused if no route fits, or if a chain's chance is under 3%. It may also be refused as `overloaded` behind such a probe. Loss can look like a cut, so on a lossy channel a probe that is refused as `unreachable` is sent again until its deadline. |
+| `recovery` | A probe was not delivered. It is excused if no route fits, or if a chain's chance is under 3%. For a circuit, that chance comes from a long rehearsal. It may also be refused as `overloaded` behind such a probe. Loss can look like a cut, so on a lossy channel a probe that is refused as `unreachable` is sent again until its deadline. |
 | `exception` | The protocol, the gateway, the engine or the auditor raised one. |
 | `endless` | The simulation took more than 60 s of CPU time. |
 
