@@ -5,11 +5,12 @@ No promise was broken in any of them.
 
 | Seed | Cause | Change |
 |---|---|---|
-| 6220942 | Under `greedy`, a request planned at one pair in 32 s was the oldest, and held relays of 3 memories for 782 s. The probe behind it got 11 link pairs. | After 64 base timeouts without a pair, half of a queue's circuits come last. |
+| 6220942, 9381295 | Under `greedy`, a request planned at one pair in 32 s was the oldest, and held relays of 3 memories for 782 s. The probe behind it got 11 link pairs. | After 64 base timeouts without a pair, half of a queue's circuits come last. |
 | 8430046 | A request planned at one pair in 1,713 s booked a relay for 328 s. | A wait for a first pair counts for at most 4 lifetimes of a segment, or one cycle of the slowest link. A study's circuits grow only after a first pair. |
 | 7305685 | A booking is at most 16,384 slots, here 49 ms, which was too short to purify. The planner had checked the length of a circuit that books nothing. | It checks the booked length, and such a circuit may book up to 524,288 slots. |
 | 7325039 | The cut-off was shorter than a herald, and every tree of every route was rehearsed for 200,000 events: 15 s. | Such a route is refused without a rehearsal: 0.1 s. |
 | 7209068, 8291194, 8371139, 7313209 | Circuits on links of microseconds ran until the deadline, under 20% loss with purification, or under a policy that discards all. | Circuits that have never given a pair rest for eight times as long as they ran. |
+| 9312251, 9320923 | No request was hopeless. Two circuits were declined in turn, each for the start that a node held for the other, and moved past their deadlines: 53,735 bookings in 0.2 s. | After four declines, a circuit stands aside for two round trips at one decline in four. |
 | 8390180 | The planner expected 33 pairs by the deadline, and five segments passed the last swap. Its rehearsal ends with the first pair where pairs are rare, so it can be far out. | The check takes its chance from the long rehearsal of `estimate`, whether that is higher or lower. |
 
 ## What was not chosen

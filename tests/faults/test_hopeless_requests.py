@@ -62,3 +62,9 @@ def test_a_cut_off_before_the_herald_needs_no_rehearsal():
     assert offer.reason == TOO_FAR and "cutoff_ms" in offer.note
     requirements = planner.detour(A, B, Need(False, 1000), frozenset()).plans[0].requirements
     assert not CircuitRoute(planner.network, (A, 2, 3, 4, B), requirements).works
+
+
+@pytest.mark.parametrize("seed", [9312251, 9320923])
+def test_two_circuits_do_not_push_each_other_past_their_deadlines(seed):
+    """Each was declined for the start that a node held for the other."""
+    assert judge(draw_case(seed)).failures == ()

@@ -71,7 +71,10 @@ class CircuitPace:
         due, network = plan.rate * plan.table.length, self._network
         # A study's circuits grow very long. One that may never give a pair must not hold its nodes for so long.
         grows = (came > 0 or self._has_given) if is_prescribed(network) else (not network.greedy or not came)
-        if not plan.books and came < _ALONE * due - sqrt(due):
+        telling = came > 0 or not is_prescribed(
+            network
+        )  # a lone pair's circuit runs to its end only without it
+        if not plan.books and telling and came < _ALONE * due - sqrt(due):
             self._step_back()
         elif on_time and not self.books() and grows:
             self.filled += int(self.boldness > _BOLDER)

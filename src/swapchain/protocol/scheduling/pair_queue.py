@@ -25,6 +25,7 @@ from swapchain.protocol.scheduling.scheduler import ChainScheduler
 from swapchain.protocol.scheduling.turns import TurnClock
 
 _PATIENCE: Final = 0.7  # of the time that a request has left for each pair
+_MOVES: Final = 4  # declines, after which a circuit stands aside at one in so many
 _STEADY: Final = 4  # pairs; where so many were wanted at once, more will probably be asked for
 
 
@@ -41,6 +42,7 @@ class CircuitBooking(Booking):
         self._pressed: Final = first.job.urgent  # it has no time to find out whether the route is crowded
         self.due = 0  # when it would start if no other booking were in its way
         self.on_time = True
+        self.moves = 0  # to a start that a node has named
         self.turn = first.turn
         self.seniority = 0
         self.pairs = 0  # for which it was sized
@@ -87,6 +89,8 @@ class PairQueue(Timer):
         self._count = 0
         self._clock: Final = TurnClock()
         self._queued: CircuitBooking | None = None  # with the scheduler
+        self._aside_until = NEVER  # when it goes back there, if it stands aside
+        self._named_start = 0
         self._open: Final[list[CircuitBooking]] = []
         self._prune_at = 0
         self._changed_at = 0
@@ -139,6 +143,12 @@ class PairQueue(Timer):
         self._book_next(now)
 
     def on_timer(self, now: int) -> None:
+        if now >= self._aside_until:
+            assert self._queued is not None
+            self._aside_until = NEVER
+            self._scheduler.on_declined(now, self._queued, self._named_start)
+        elif self._aside_until != NEVER:
+            self._context.runtime.set_timer_by(self, self._aside_until)
         self._review(now)
 
     def still_wants(self, now: int, circuit: CircuitBooking) -> bool:
@@ -174,7 +184,7 @@ class PairQueue(Timer):
             pace.on_barren(now, plan, min(max(now - circuit.start, 0), plan.table.length))
         if abort is not None and cause in (records.DECLINED, records.NO_HERALD) and self._queued is None:
             self._queued, route.full_until = circuit, abort.hint
-            self._scheduler.on_declined(now, circuit, abort.hint)
+            self._on_declined(now, circuit, route, abort.hint)
             return
         if abort is not None and cause == records.UNWANTED:
             route.usable_from = max(route.usable_from, abort.hint)
@@ -189,6 +199,20 @@ class PairQueue(Timer):
         if abort is None or not self.wanted():
             self.peak, self._recent_peak = self._recent_peak, self.wanted()
         self._book_next(now)
+
+    def _on_declined(self, now: int, circuit: CircuitBooking, route: Route, start: int) -> None:
+        """Two circuits can push each other ever later, if each holds a start at one node that the other needs.
+
+        So one that keeps moving now and then stands aside, until what is held for it has lapsed.
+        """
+        context, network = self._context, self._context.network
+        circuit.moves += int(start > 0)
+        if start and circuit.moves > _MOVES and hash_wide(0, circuit.chain) % _MOVES == 0:
+            round_trip = network.crossing(route.nodes) + network.crossing(route.nodes[::-1])
+            self._aside_until, self._named_start = now + 2 * (round_trip + network.late_after), start
+            context.runtime.set_timer_by(self, self._aside_until)
+        else:
+            self._scheduler.on_declined(now, circuit, start)
 
     def _hand_over(self, now: int, route_set: RouteSet) -> None:
         """Chains make the waiting pairs, if the circuits have been given up."""
