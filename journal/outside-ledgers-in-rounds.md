@@ -52,3 +52,10 @@ The explorer's cases never lose a trace, so the comparison above missed both. Th
   whose entry is still held now stays with the ordinary checks.
 
 The same run folder now has no violation, and 633 retellings are unchecked where 14,368 were. We did not go back to shelving whole ledgers, since both causes were small.
+
+That fix was not whole. Two more came to light within minutes.
+
+- Built-in clients' pairs come again behind any outside pair, but we expected them only once a round had let an outside request go. A held one now counts too.
+  Two runs with 15 and 57 false violations have none.
+- With a machine's SYNC records lost, a round takes some entries later than the other end was told of them. So "still held" must include the entries that
+  wait in the streams. We found this by making `sim` retell everything, as a replaced machine does. Our first test had forged one record, and so had missed both.

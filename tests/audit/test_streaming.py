@@ -308,6 +308,29 @@ def test_a_site_on_a_replaced_machine_is_told_again_in_the_first_life_that_its_t
     assert all(f"{request} was expired, but the ledger has it delivered" in found for found in findings)
 
 
+@pytest.mark.parametrize(("site", "wanted"), [("beech", 1000), ("clover", 5000)])
+def test_a_replaced_machine_is_told_of_built_in_pairs_again_behind_an_outside_request(
+    tmp_path, monkeypatch, site, wanted
+):
+    """The longer request is still open. Later rounds take some entries late, since SYNC records are lost too."""
+    monkeypatch.setattr("swapchain.gateway.replay.ReplayPositions.get", lambda *_: 0)
+    monkeypatch.setattr("swapchain.gateway.server.fits", lambda *_: False)
+    kill = f'fault=[{{at_ms=1500, do="kill", nodes=["{site}"], for_ms=20}}]'
+    scenario = load_scenario(None, ["duration_ms=3000", "hardware.fade_ms=30", "load.deadline_ms=300", kill])
+    step = ClientStep(50, "beech", Submit("clover", "long", "measure", wanted, 2500, 1))
+    simulation = ScriptedSimulation(Case(scenario, Script((step,))), tmp_path / "run")
+    simulation.run(None, False)
+    simulation.close_sockets()
+    records = (run := Run(tmp_path / "run")).read(site)
+    pairs = records["id"][records["kind"] == r.DELIVER]
+    assert len(np.unique(pairs)) < len(pairs)
+    in_rounds(run, 1_500_000)
+    replace_machine(run, site, 1_500_000)
+    for time in range(1_600_000, 2_900_000, 300_000):
+        live.advance(run, time, workers=1)
+    assert not audit(run).findings
+
+
 def test_a_key_that_comes_again_long_after_its_request_was_let_go_is_a_violation(tmp_path, monkeypatch):
     def find(index, *key, real=RequestIndex.find):
         """It forgets one ended request, once. A submission is tried again until the index has it."""

@@ -189,16 +189,21 @@ class LedgerBucket:
     def _rows(self, taken: list[tuple[Rows, Rows, Rows]], shelves: Iterator[bytes]) -> LedgerRows:
         """Without what was told again of outside clients' requests, which is checked here once its order has been."""
         told, ledgers, entries = self._told, self._ledgers, self._entries(taken)
+        unread = np.concatenate([NO_ROWS, *(stream.rows for each in self._merged for stream in each.streams)])
+        coming = self._copies.rows.take(unread[self._copies.tags.take(unread) == e.REQUEST_TAG])
+        made = join([pick(entries, entries["tag"] == e.REQUEST_TAG), widened(coming, ENTRY)])
+        of_made = ledgers.of(made, "peer")[0]
         served = np.array([state.outside_until > -NEVER for state in self._states])
+        served[of_made[made["serial"] == 0]] = True  # built-in clients' pairs come again behind any of theirs
         if (served := served & (ledgers.lost_at == -NEVER)).any():
             ledger, until = ledgers.of(told, "b")[0], np.array([state.until for state in self._states])
             again = (
                 served.take(ledger) & MAY_BE_RETOLD.take(told["kind"]) & (told["time"] < until.take(ledger))
             )
-            # A request that is still held may have lost its SUBMIT with a machine.
-            made, named = pick(entries, entries["tag"] == e.REQUEST_TAG), requests_named(told)
-            held = Numbering(ledgers.of(made, "peer")[0], made["request"]).find(ledger, named) >= 0
-            again &= self._checked_before(ledger, named) & ~held
+            # A request that is still to be checked may have lost its SUBMIT with a machine.
+            named = requests_named(told)
+            again &= self._checked_before(ledger, named)
+            again &= Numbering(of_made, made["request"]).find(ledger, named) < 0
             again[again] = check_retold(ledgers, pick(told, again), shelves)
             told = pick(told, ~again)
         return LedgerRows(entries, told, self._tables["ends"], self._tables["misses"])
