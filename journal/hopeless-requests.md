@@ -11,6 +11,7 @@ No promise was broken in any of them.
 | 7325039 | The cut-off was shorter than a herald, and every tree of every route was rehearsed for 200,000 events: 15 s. | Such a route is refused without a rehearsal: 0.1 s. |
 | 7209068, 8291194, 8371139, 7313209 | Circuits on links of microseconds ran until the deadline, under 20% loss with purification, or under a policy that discards all. | Circuits that have never given a pair rest for eight times as long as they ran. |
 | 9312251, 9320923 | No request was hopeless. Two circuits were declined in turn, each for the start that a node held for the other, and moved past their deadlines: 53,735 bookings in 0.2 s. | After four declines, a circuit stands aside for two round trips at one decline in four. |
+| 8291194 | Each false report of a broken link rehearsed the same schemes of purification again. | The planner remembers them by their routes. |
 | 8390180 | The planner expected 33 pairs by the deadline, and five segments passed the last swap. Its rehearsal ends with the first pair where pairs are rare, so it can be far out. | The check takes its chance from the long rehearsal of `estimate`, whether that is higher or lower. |
 
 ## What was not chosen

@@ -138,3 +138,9 @@ def test_a_booked_circuit_on_very_short_links_lasts_long_enough_to_purify():
     found = offer(replace(scenario, links=tuple(links)), Need(True, 1000, False, 0.95))
     plan = found.circuits[0].plan(1, books=True)
     assert plan.table.length >= 2 * plan.first_pair
+
+
+def test_a_detour_by_the_same_route_is_not_rehearsed_again():
+    planner, need = Planner(Network(purifying(3, 0.95, 0.9))), Need(True, 1000, False, 0.9)
+    first, second = (planner.detour(0, 3, need, frozenset(), True).circuits[0] for _ in range(2))
+    assert first.scheme is second.scheme

@@ -11,7 +11,7 @@ from swapchain.planning.circuits.route import CircuitRoute
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.prices import Prices
-from swapchain.planning.purification.route import may_purify, purified_route
+from swapchain.planning.purification.route import PurifiedRoute, Trial, best_trial, may_purify
 from swapchain.planning.refusals import (
     no_circuit,
     no_route_note,
@@ -31,6 +31,7 @@ from swapchain.plugins.mistakes import Mistakes
 from swapchain.policies.loading import find_policy
 
 _MOST_OFFERS: Final = 200_000
+_MOST_TRIALS: Final = 1000
 NO_CIRCUITS: Final = 1 << 62
 _DEAREST: Final = 1.6  # a further route may cost so many times the best one, for the same utility
 _LOSSY_PLAN: Final = 0.5  # a plan that loses this much to failed links and storage may suit a lower grade
@@ -116,6 +117,10 @@ class Planner:
         self.policy = find_policy(protocol.order, protocol.policy, self.mistakes)
         self._custom_route = CustomRoute(network, protocol.route, self.mistakes) if protocol.route else None
         self._offers: dict[tuple[int, int, Need], PlanSet] = {}
+        # Loss looks like ever new damage, most of which leaves the same routes to rehearse.
+        self._trials: dict[
+            tuple[tuple[Path, ...], Need, tuple[int, int], float], tuple[Trial | None, float]
+        ] = {}
 
     def offer(self, src: int, dst: int, need: Need, pairs: int = 1) -> PlanSet:
         """The plans for so many pairs, in a network in which every link works."""
@@ -178,14 +183,18 @@ class Planner:
         if self._custom_route is None:
             paths += [self.router.cleanest(src, dst, avoid), self.router.shortest(src, dst, avoid)]
         paths = [path for path in dict.fromkeys(paths) if path]
-        route, reaches = purified_route(
-            self.network, paths, self._circuit_requirements(src, dst, need, avoid), nearest.fidelity
-        )
-        if route is None:
+        requirements = self._circuit_requirements(src, dst, need, avoid)
+        key = tuple(paths), need, requirements.confirms, nearest.fidelity
+        if key not in self._trials:
+            if len(self._trials) >= _MOST_TRIALS:
+                self._trials.clear()
+            self._trials[key] = best_trial(self.network, paths, requirements, nearest.fidelity)
+        trial, reaches = self._trials[key]
+        if trial is None:
             offer.note = with_purification(offer.note, reaches, nearest.fidelity)
             return offer
         purified = PlanSet([], nearest=nearest)
-        purified.circuits, purified.circuits_from = [route], 0
+        purified.circuits, purified.circuits_from = [PurifiedRoute(trial)], 0
         return purified
 
     def _chosen_circuits(self, offer: PlanSet, choice: Choice, need: Need, pairs: int) -> list[CircuitRoute]:

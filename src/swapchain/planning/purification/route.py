@@ -56,6 +56,13 @@ class Trial:
             else 0.0
         )
         self.works: Final = self.reaches > max(least, 0.0)
+        self._leanest: Trial | None = None
+
+    def leanest(self) -> "Trial":
+        """The same scheme with the fewest memories."""
+        if self._leanest is None:
+            self._leanest = Trial(self.scheme, self.scheme.fewest)
+        return self._leanest
 
     def size(self, rate: float, cutoff: int) -> CircuitSize:
         scheme, tree = self.scheme, self.scheme.tree
@@ -76,7 +83,7 @@ class PurifiedRoute(CircuitRoute):
     def __init__(self, trial: Trial) -> None:
         scheme, tree = trial.scheme, trial.scheme.tree
         super().__init__(tree.network, tree.path, tree.requirements)
-        lean = Trial(scheme, scheme.fewest)
+        lean = trial.leanest()
         self.scheme: Final = scheme
         lean = lean if lean.share >= _ENOUGH * trial.share and lean.works else trial
         cutoff = max(trial.cutoff, lean.cutoff)
@@ -102,10 +109,10 @@ def may_purify(network: Network) -> bool:
     return protocol.purify == "auto" and protocol.scheduler != "calendar" and bool(has_circuits)
 
 
-def purified_route(
+def best_trial(
     network: Network, paths: list[Path], requirements: Requirements, unpurified: float
-) -> tuple[PurifiedRoute | None, float]:
-    """The route or, if there is none, the highest `min_fidelity` above `unpurified` for which there would be one."""
+) -> tuple[Trial | None, float]:
+    """The quickest that works or, if there is none, the highest `min_fidelity` above `unpurified` for which there would be one."""
     protocol, found = network.scenario.protocol, list[Scheme]()
     between = not protocol.policy  # a relay whose policy waits for a longer segment could wait for ever
     for path in paths:
@@ -126,5 +133,5 @@ def purified_route(
         if trials[-1].works and trials[-1].share >= _ENOUGH:
             break
     if working := [trial for trial in trials if trial.works]:
-        return PurifiedRoute(max(working, key=lambda trial: trial.rate)), 0.0
+        return max(working, key=lambda trial: trial.rate), 0.0
     return None, max([trial.reaches for trial in trials], default=0.0)
