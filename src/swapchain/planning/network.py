@@ -102,6 +102,8 @@ class Network:
         # How far a window may run past its hold. A lost message keeps a half until then, and memories may last seconds.
         self.longest_tail = max(100_000, self.base_timeout)
         self.commit_gap = WRITE_GAP * self.disk
+        # The pairs, time and Werner values of circuits' rehearsals, which detours would otherwise repeat.
+        self.rehearsals: dict[tuple[bytes, int], tuple[int, int, float]] = {}
 
     def on_tick(self, time: int) -> int:
         """The first time from this one on at which a try may start on every link."""

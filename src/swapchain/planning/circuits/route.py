@@ -28,6 +28,7 @@ _PAIRS: Final = 32  # after which a planner's rehearsal ends
 _ROUNDS: Final = 4  # and so many more for each memory of an end, since they may all give one at once
 _EVENTS: Final = 5000  # or after so many events, if there has been a pair
 _MOST_EVENTS: Final = 200_000
+_MOST_KNOWN: Final = 4096  # rehearsals that are remembered
 _TRUST: Final = 2.0  # the formula counts as so many rehearsed pairs
 _SURE: Final = 20.0  # a rehearsal that has none of so many expected pairs shows that there will be none
 _TAKES: Final = 8  # for `estimate`, each with its own clocks
@@ -80,16 +81,26 @@ class CircuitRoute:
             return
         self._rehearsed, self.works = True, False
         for size in self._trees:
-            rehearsal = self._rehearsal(CircuitPlan(self.nodes, size, size, 1), 0)
+            pairs, time, werners = self._short_rehearsal(size)
+            filling = size.timing.opens - max([hop.period for hop in size.timing.hops])
+            expected = size.rate * max(time - filling, 0)
+            if pairs or expected < _SURE:
+                self._settle(size, (pairs + _TRUST) / (expected + _TRUST))
+                self.works = True
+                self.fidelity = _mean_fidelity(size, pairs, werners)
+                return
+
+    def _short_rehearsal(self, size: CircuitSize) -> tuple[int, int, float]:
+        plan, known = CircuitPlan(self.nodes, size, size, 1), self.timing.network.rehearsals
+        key = plan.encoded_table, size.memories[0]
+        if key not in known:
+            if len(known) >= _MOST_KNOWN:
+                known.clear()
+            rehearsal = self._rehearsal(plan, 0)
             rehearsal.play(_PAIRS + _ROUNDS * size.memories[0], _EVENTS)
             rehearsal.play(1, _MOST_EVENTS)
-            filling = size.timing.opens - max([hop.period for hop in size.timing.hops])
-            expected = size.rate * max(rehearsal.now - filling, 0)
-            if rehearsal.pairs or expected < _SURE:
-                self._settle(size, (rehearsal.pairs + _TRUST) / (expected + _TRUST))
-                self.works = True
-                self.fidelity = _mean_fidelity(size, rehearsal.pairs, rehearsal.werners)
-                return
+            known[key] = rehearsal.pairs, rehearsal.now, rehearsal.werners
+        return known[key]
 
     def trust(self, other: "CircuitRoute") -> None:
         """Take over the correction of a route between the same sites, in place of a rehearsal."""

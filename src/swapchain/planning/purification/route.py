@@ -112,7 +112,7 @@ def may_purify(network: Network) -> bool:
 def best_trial(
     network: Network, paths: list[Path], requirements: Requirements, unpurified: float
 ) -> tuple[Trial | None, float]:
-    """The quickest that works or, if there is none, the highest `min_fidelity` above `unpurified` for which there would be one."""
+    """The quickest that works, or else the highest `min_fidelity` above `unpurified` for which one would."""
     protocol, found = network.scenario.protocol, list[Scheme]()
     between = not protocol.policy  # a relay whose policy waits for a longer segment could wait for ever
     for path in paths:
