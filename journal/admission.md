@@ -164,3 +164,18 @@ So it lost, but narrowly, and it is better for large requests and for circuits. 
 - **The explorer found refusals at time 0.** A site's clock may start below zero, and the end of its "last request" was zero, which looked like a pause.
 - **It also found refusals beside a pair that was only being held,** for 1.3 s in one of a node's three memories. A check now passes over chains that started
   more than a base timeout ago. The explorer's case no longer fails; we did not find a small test that shows it.
+
+## Large requests out of turn
+
+Once circuits served the test in which sixteen clients take turns, some were served three times and others never.
+
+| Cause | Remedy |
+|---|---|
+| A request that had waited entered with little time left, and a fresh one entered 2 ms later. They shared the route, and the first expired. | A large request must also fit into the time of the one that entered just before it. |
+| A client passed one that had been kept out a little longer, or took its place in the few milliseconds between its refusal and its return. | Large requests keep the exact order, and a client that is told to return at once keeps its place. |
+
+The test then held on eight seeds of eight. Making every early client wait 75 ms did not mend it. The price is some rate in closed loops at ten times the load, with seed 5:
+2,974 pairs a second in place of 3,222 with 10 pairs in 500 ms, and 2,032 in place of 2,332 in 200 ms. With 100 pairs in 1.5 s, 2.5% expire in place of 4.2%.
+
+In two cases the explorer's check of the idle route raised a false alarm. Sites had lost their disks, and a request was open again that its table of requests did not show as open.
+The check now leaves out ledgers whose two sites have both lost a disk.

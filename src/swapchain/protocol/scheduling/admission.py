@@ -75,6 +75,12 @@ class Admission:
         self._last_allowed = 0  # the time that the request which ended then had been given
         self._gave_up = -NEVER  # when a request last waited in vain
         self._turn = 0.0  # for how long the clients that entered lately had been kept out
+        self._latest: Applicant | None = None  # that entered, while it is open
+        self._latest_at = 0
+        self._due_back: Applicant | None = (
+            None  # the longest kept out of those that were told to return at once
+        )
+        self._due_by = -NEVER
         self._found_idle = -NEVER
         self._found_busy = -NEVER
         self._checked = -NEVER  # whether the route is idle
@@ -117,6 +123,8 @@ class Admission:
             return
         self._mine -= 1
         self._my_pairs -= job.pairs
+        if self._latest is not None and self._latest.id == job.id:
+            self._latest = None
         self._last_end, self._last_allowed = now, allowed
         if job.outcome == DELIVERED and job.pairs == 1:
             self._pause = 0.0
@@ -129,6 +137,8 @@ class Admission:
 
     def on_admitted(self, now: int, applicant: Applicant) -> None:
         self._turn += ((now - applicant.since) * applicant.priority - self._turn) / 4
+        if applicant.pairs > FREE_PAIRS and now > applicant.came:
+            self._latest, self._latest_at = applicant, now
 
     def reset(self, now: int) -> None:
         """There has been a fault. How requests have fared, and how the open ones will, says nothing of the load."""
@@ -169,7 +179,8 @@ class Admission:
                 (now - applicant.since) * applicant.priority,
                 (now - first.since) * first.priority,
             )
-            junior = first.returned and kept_out < _NEARLY_AS_LONG * first_kept_out
+            nearly = _NEARLY_AS_LONG if applicant.pairs <= FREE_PAIRS else 1.0
+            junior = first.returned and kept_out < nearly * first_kept_out
             easier = applicant.pairs < first.pairs or _NEARLY_AS_LONG * applicant.allowed > first.allowed
             if junior and not easier:
                 return False
@@ -241,12 +252,26 @@ class Admission:
         """
         wait = min((self._turn / applicant.priority - (now - applicant.since)) / 2, applicant.allowed / 2)
         least = max(float(self._base_timeout - (now - applicant.came)), _SOONEST_RETRY * self._base_timeout)
-        return int(max(wait, least) * _jitter(applicant.id))
+        retry = int(max(wait, least) * _jitter(applicant.id))
+        senior = self._due_back is None or now >= self._due_by or applicant.since <= self._due_back.since
+        if applicant.returned and applicant.pairs > FREE_PAIRS and retry < self._base_timeout and senior:
+            self._due_back, self._due_by = applicant, now + retry + int(_SOONEST_RETRY * self._base_timeout)
+        return retry
+
+    def _yields_until(self, applicant: Applicant) -> int:
+        """Places for large requests are few, so a client does not lose its own between a refusal and its next try."""
+        away = self._due_back
+        if away is None or applicant.pairs < away.pairs or applicant.priority > away.priority:
+            return -NEVER
+        return self._due_by if applicant.since > away.since else -NEVER
 
     def _admits(self, now: int, applicant: Applicant) -> bool:
         allowed, left = applicant.allowed, applicant.deadline - now
-        if self.forecast.requests >= _MOST_OPEN:
+        if self.forecast.requests >= _MOST_OPEN or now < self._yields_until(applicant):
             return False
+        if (latest := self._latest) is not None and latest.pairs <= applicant.pairs:
+            # That one has waited, and will share the route with this one. It needs the time less the more it has had.
+            left = min(left, latest.deadline + now - 2 * self._latest_at)
         weight = applicant.priority / self._usual_priority(applicant)
         age = (now - applicant.since) * weight
         limit = self._limit(applicant) * (1.0 + _SENIORITY * age / (age + allowed))
@@ -288,7 +313,7 @@ class Admission:
         if self._mine and (self._pause > 0.0 or self._pairs_before(applicant) > _next_to_nothing(applicant)):
             return NEVER
         pause = self._pause * min(applicant.allowed, self._last_allowed)
-        return self._last_end + int(pause * _jitter(abs(self._last_end)))
+        return max(self._last_end + int(pause * _jitter(abs(self._last_end))), self._yields_until(applicant))
 
     def _usual_priority(self, applicant: Applicant) -> float:
         return (self._priorities + applicant.priority) / (self.forecast.requests + 1)
