@@ -69,3 +69,9 @@ So that case stays a limit of the ledger, and the Python client, which saw the p
 The first version asked as soon as the timetable's patience was over. On `continental` with no fault that cost 1.7 of 77.4 message-hops a request, because
 late rounds delay both commits, and a confirm can be sent long after a query would have been useless. An end now counts from its own commit: the
 other's left the commit point at about the same time. No confirm is then asked for without a fault, and a request takes 75.7 hops.
+
+## Asking as the window runs out
+
+An end asked every sixteenth of its whole window. But the other end may fall back and open with only its hold left, which can be less than that. The explorer's
+seeds 9300159 and 9400082 had a cut heal in that time, and the pair stayed one-sided through 5.6 and 31 fault-free ms. We could have let the check allow for a sixteenth. Instead a
+gap is now also at most a quarter of what is left, which is what the check had always assumed. That adds asks only in the last quarter of a window in which something is still missing.

@@ -227,6 +227,19 @@ def test_a_pair_that_opens_as_its_window_closes_left_the_other_end_no_time_to_as
     assert not list(rules.sent_lease_decides())
 
 
+@pytest.mark.parametrize("for_ms", [114, 115, 116, 117, 118])
+def test_an_end_asks_in_time_for_a_pair_that_the_other_opens_with_just_its_hold_left(tmp_path, for_ms):
+    cut = f'at_ms = 41, do = "partition", nodes = ["b"], one_way = true, for_ms = {for_ms}'
+    hardware = [f"hardware.{each}" for each in ("fade_ms=120", "attempt_ms=4", "disk_ms=0")]
+    step = ClientStep(40, "b", messages.Submit("a", "k", hold_ms=6))
+    simulation = ScriptedSimulation(
+        case := Case(network(line(0, 0), *SURE, *hardware, faults=[cut]), Script((step,))), tmp_path / "run"
+    )
+    simulation.run(None)
+    (pair,) = History(*case, simulation.folder.faults(), simulation.lines()).pairs.values()
+    assert len(pair.openings) == 2 and max(line.time for line in pair.openings.values()) > 155_000
+
+
 @pytest.mark.parametrize(("swap_success", "excused"), [(1, False), (0.02, True)])
 def test_a_probe_may_be_refused_as_overloaded_only_behind_an_unlikely_one(tmp_path, swap_success, excused):
     probes = [messages.Submit("b", key, deadline_ms=60_000, hold_ms=1, min_fidelity=0) for key in "12"]

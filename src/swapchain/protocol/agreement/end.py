@@ -264,7 +264,9 @@ class PairEnd(Timer):
         else:
             sent = self._confirm(now, self.terms, True, True)
         self._longest_gap = self._longest_gap or (self.closes - self.overdue) // _ASKS
-        gap = max(min(now - self.start, self._longest_gap), i64(max(self.context.network.margin, 1)))
+        # The other end may open as late as its hold allows, so asks come closer together as the window runs out.
+        gap = min(now - self.start, self._longest_gap, (self.closes - now) // 4)
+        gap = max(gap, i64(max(self.context.network.margin, 1)))
         self.overdue = now + gap if sent else NEVER
 
     def _confirm(self, now: i64, terms: Terms, copied: bool, asks: bool) -> bool:
