@@ -129,6 +129,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [what-the-explorer-draws](what-the-explorer-draws.md): The explorer's cases, checks and excuses.
 - [independent-check](independent-check.md): The witness, which judges only what clients heard.
 - [machine-faults-from-outside](machine-faults-from-outside.md): The witness pauses, cuts off and restores whole machines.
+- [takeovers-from-outside](takeovers-from-outside.md): Its stories of takeovers, moves and purified pairs, and what they found.
 - [checking-the-release](checking-the-release.md): New client stories for 0.2.0, and what they found.
 - [testing-guards](testing-guards.md): A test for each guard.
 - [tests-on-any-machine](tests-on-any-machine.md): Tests that pass on a fast machine and on a busy one.
