@@ -48,7 +48,7 @@ published value until the convolution confirmed it. And `rare_links` is two stan
 Forty further seeds give 149.74 ± 0.22. We kept the first eight. `doubling` gave 239.1 ± 1.1 on seeds 9 to 40, but
 241.9 ± 0.6 on the next hundred.
 
-A fourth was real. At 623f67b, `doubling_cutoffs` gave 489.0 ± 5.2 on the eight seeds, and 492 on eight further ones. The tests' shorter run had passed.
+A fourth was real. At 623f67b, `doubling_cutoffs` gave 489.0 ± 5.2 on the eight seeds, and 492 on eight further ones.
 `Run.routes` showed two circuits for each pair. Since 3b316d5, a circuit that gave too few pairs made the next ones short. A circuit for one pair
 closes with that pair, so every one that ran to its end looked poor, and each end lost the half-built segments. In 250 s of seed 9 there were 992 circuits
 for 480 pairs. When an empty circuit under a policy no longer counted as poor, there were 500 for 498. With that change (23b6f0d), the eight seeds give 478.1 ± 5.0.
