@@ -58,7 +58,7 @@ def write_scenario(
     swap_success = SWAP_SUCCESS[scheduler]
     roles = dict.fromkeys([*RELAYS, "reef"], "relay") | dict.fromkeys(ALL_SITES, "endpoint")
     roles |= {site: "both" for site, _ in SHORTCUTS if transit}
-    nodes = [f"{name},{role},{NOISE.get(name, ',,,') if noisy else ',,,'}" for name, role in roles.items()]
+    nodes = [f"{name},{role}" + f",{NOISE.get(name, ',,,')}" * noisy for name, role in roles.items()]
     fidelities = {NOISY: 0.9} | dict.fromkeys(ISLAND_SITES, 0.93 if noisy else 1)
     links = [f"{a},{b},{_delays(a, rng)},{fidelities.get(a, 1)}" for a, b in LINKS + ISLAND_LINKS]
     links += [f"{site},{relay},1,1,1" for site, relay in SHORTCUTS if transit]
@@ -68,7 +68,7 @@ def write_scenario(
         for a, b in itertools.combinations(SITES, 2)
     ]
     for name, header, rows in (
-        ("nodes", "name,role,t1_ms,t2_ms,swap_error,readout_error", nodes),
+        ("nodes", "name,role" + ",t1_ms,t2_ms,swap_error,readout_error" * noisy, nodes),
         ("links", "a,b,delay_ab_ms,delay_ba_ms,link_fidelity", links),
         ("demand", f"src,dst,{column},kind", demand),
     ):
