@@ -187,7 +187,16 @@ def test_every_process_is_killed_and_the_run_goes_on_with_another_number_of_mach
     assert run.votes(0).plan.generation.time >= kept.time
 
 
-def test_sigterm_to_all_processes_keeps_a_last_checkpoint(rig, sim):
+DECLINES_AT_FIRST = """
+import swapchain.cluster.host.fault_injector as faults
+answers, usual = [True] * 4, faults.FaultInjector.rolling_back
+faults.FaultInjector.rolling_back = lambda self: answers.pop() if answers else usual(self)
+"""
+
+
+@pytest.mark.parametrize("code", ["", DECLINES_AT_FIRST], ids=["at any moment", "during a rollback"])
+def test_sigterm_to_all_processes_keeps_a_last_checkpoint(rig, sim, code):
+    rig.run_first(code)
     run = Run(rig, 3, "--checkpoint-s", "1000")
     run.begin(options=("--speed", "0.2"))
     rig.wait_for(lambda status: status["delivered"] >= 5, "some are delivered", run.folder(0))

@@ -41,6 +41,7 @@ from swapchain.runtime.trace_files import trace_length
 # All in wall seconds.
 _PATIENCE: Final = 60.0
 _LAST_PATIENCE: Final = 15.0  # a batch system kills soon after it has warned
+_LAST_TRIES: Final = 20  # a host declines at the very time of a fault, and during a rollback
 _POLL_EVERY: Final = 0.002
 _LOOK_EVERY: Final = 0.1
 _COST_A_NODE: Final = 0.008  # of one core, as for the first checkpoint of `continental`
@@ -110,6 +111,7 @@ class Checkpointer:
     # The leader
 
     def _lead(self, addresses: list[Address], pace: Pace) -> None:
+        tries = _LAST_TRIES
         while self._state.phase == "running" and not self._state.interrupted:
             last = self._stopping.wait(min(max(pace.due - monotonic(), 0), _LOOK_EVERY))
             if (wanted := self.wanted_from) is not None and self.kept >= self._newest:
@@ -117,7 +119,9 @@ class Checkpointer:
             if last or monotonic() >= pace.due:
                 copying = self._context.config.generation is not None and self.kept < self._newest
                 cost = None if copying and not last else self._take(addresses, last)
-                if last:
+                if last and cost is None and (tries := tries - 1):
+                    sleep(_LOOK_EVERY)
+                elif last:
                     self._stop()
                 if cost is None:
                     pace.failed()
@@ -140,7 +144,8 @@ class Checkpointer:
             hosts = list(pool.map(call, addresses))
             # In the order of the ranks, so that two leaders cannot each hold some.
             costs = ask_all(max([host.ask(Hold(), int) for host in hosts]))
-            if None not in ask_all(Release(None not in costs, last)):
+            saved = None not in costs
+            if None not in ask_all(Release(saved, last and saved)):
                 return max(cost or 0.0 for cost in costs)
         return None
 
@@ -156,7 +161,7 @@ class Checkpointer:
                 manifest, cost = self._save(time) if time > self._newest else (None, None)
                 release = leader.ask(cost, Release)
             finally:
-                if not release.last:
+                if not (release.last or self._state.interrupted):
                     self._time.held_before = NEVER
                 if time > self._newest and not release.saved_by_all:
                     self.files.discard(time)
