@@ -48,10 +48,10 @@ class RightToServe:
         return min(self.until(rank) for rank in ranks) > uptime() and now >= self.not_before()
 
     def is_past(self, peer: int, time: int) -> bool:
-        """Whether a site on another machine will stamp no use before this time, which has passed here."""
+        """Whether a site will stamp no use before this time. Even one on this machine may be behind."""
         row = _HEAD + _ROW * self._placement[peer]
-        gone = uptime() > self._cells[row + _OWED_UNTIL]
-        return self._placement[peer] == self._rank or gone or self._cells[row + _REACHED] >= time
+        gone = self._placement[peer] != self._rank and uptime() > self._cells[row + _OWED_UNTIL]
+        return gone or self._cells[row + _REACHED] >= time
 
     def untied(self) -> int:
         return self._cells[_UNTIED]
@@ -65,6 +65,10 @@ class RightToServe:
     def note_heartbeat(self, rank: int, reached: int, owed_until: int) -> None:
         self._cells[_HEAD + _ROW * rank + _REACHED] = reached
         self._cells[_HEAD + _ROW * rank + _OWED_UNTIL] = owed_until
+
+    def note_reached(self, time: int) -> None:
+        """Every node of this machine has got so far."""
+        self._cells[_HEAD + _ROW * self._rank + _REACHED] = time
 
     def not_before(self) -> int:
         return self._cells[_NOT_BEFORE]

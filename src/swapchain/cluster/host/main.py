@@ -119,7 +119,7 @@ class Host:
         )  # fmt: skip
         self._grants = Grants(
             config.rank, context.right_to_serve, self._membership, self._bridge.patience, time.unused,
-            self._takeover.leased_until, context.spares,
+            time.reached, self._takeover.leased_until, context.spares,
         )  # fmt: skip
         self._membership.patience = self._grants.grant_to
         self._controller = RunController(
