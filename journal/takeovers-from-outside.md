@@ -19,8 +19,8 @@ machine, its clusters never audited in rounds, and its only noise was one poor l
 
 | Finding | Seeds | Cause |
 |---|---|---|
-| The audit reported outcomes that the ledger lacked, though every client's record held | 319, 331, 334; then 361, 362, 721 | Rounds mishandled what a site was told again after its machine was replaced. Fixed in 474790a and 089c76c. |
-| A use was refused as `lease_over`, and the other end's then succeeded, 48 ms behind | 702, `second-loss` on five hosts | The two sites shared a machine, and their only relay was on another. A refusal did not wait for a peer on the same machine. |
+| The audit reported outcomes that the ledger lacked, though every client's record held | 319, 331, 334; then 361, 362, 721, 745, 753 | Rounds mishandled what a site was told again after its machine was replaced. Fixed in 474790a and 089c76c. |
+| A use was refused as `lease_over`, and the other end's then succeeded, 48 ms behind | 702, `second-loss` on five hosts | The two sites shared a machine, and their only relay was on another. A refusal did not wait for a peer on the same machine. Fixed in 363fb0f. |
 | A key was refused, and then accepted from a connection that its client had dropped | 304, 311, 317 | The first `submit` was still in a tunnel. No site can order two connections, so `asked_for` allows exactly that case. |
 | Priorities of 1 to 3 got 1 to 1 | 701, `priorities` | It lasted for as long as an endless `keep` request of priority 1,000 shared the route. |
 
