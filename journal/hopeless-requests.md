@@ -23,4 +23,6 @@ No promise was broken in any of them.
 
 ## What remains
 
-`endless` is a limit on CPU time, so a finite case on a slow machine can still reach it. The dearest cases have links of microseconds and disks of milliseconds.
+`endless` is a limit on CPU time, so a finite case on a slow machine can still reach it. The dearest cases have links of microseconds and disks of milliseconds, or a short cut-off
+that has many routes rehearsed in vain (9292165). Two circuits give no pair although their rehearsals do: 9534409, which purifies with two memories at each end, and 9561582,
+whose memories last 0.1 ms. Their causes are not known.

@@ -276,6 +276,8 @@ class PeerState(Timer):
         elif packed.tag == ENDED_TAG:
             ended = cast(Ended, packed.entry())
             self._end(now, job, ended.outcome, ended.reason)
+        elif booking is not None and job.chains > job.pairs - job.delivered:
+            job.chains -= 1  # a restart may adopt more reports than pairs are owed
         elif booking is not None:
             self._scheduler.enqueue(booking)
 
