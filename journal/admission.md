@@ -179,3 +179,12 @@ The test then held on eight seeds of eight. Making every early client wait 75 ms
 
 In two cases the explorer's check of the idle route raised a false alarm. Sites had lost their disks, and a request was open again that its table of requests did not show as open.
 The check now leaves out ledgers whose two sites have both lost a disk.
+
+## A lost check is no evidence (a74d5a0)
+
+The outside check saw one refusal on an idle route with 0.3% loss, and we blamed the loss. Requests at fixed times never showed it, in 180 runs. A lone client that asks again
+at once did, in 4 of 120 runs, and one of those had no loss at all. A busy node dropped the check, so the site could not tell a busy route from a lost check, or from the
+bookings that its own last request had left.
+
+A busy node now marks the check and passes it on. It disregards what is booked between the two sites while they have no request open. A request that only a pause holds back is refused
+only after a check has come back busy. In 300 such runs there was then no refusal, and the explorer checks the Rule under loss too.

@@ -78,3 +78,11 @@ saver, whose time is otherwise spread over 436,000 objects.
   and nor did two of 20 more. In each, a node dies at a bad moment and is to restart within a link's delay. Its neighbours, and its own
   last turn, may be past that time by then. That is `run`'s own limit, and checkpoints neither cause nor mend it.
 - A checkpoint of three hosts, resumed on one machine, gives the unbroken traces.
+
+## A last checkpoint that was declined (9f09875)
+
+A test of SIGTERM failed once in a loaded suite, because the run went on from time 0. A host declines a checkpoint during a rollback and at the very time of a fault, and the last one was tried
+only once. That was inferred from the test's faults, and a forced refusal gave the same failure. The leader now tries for about two seconds.
+
+Running the real-process tests on 14 machines at once then found two more races, each once. A keeper listed `checkpoints/` while its host deleted it, and ended with an error.
+And `status` blamed the missing majority for a stall that came before the reserved time.

@@ -35,3 +35,12 @@ In a `run` of `continental` for 60 s, with a fault a second and 1.5 million requ
 4,192 MB. The host stayed at 18 MB and the mover at 35. The only steps came with checkpoints: 3 MB a node at the first, and 0.2 MB at 48 s, which we take to be the second.
 
 `tests/test_flat_memory.py` counts Python's allocated blocks, because `gc.get_objects` misses just those `acyclic` objects. It leaves the nodes' own allocator off, whose blocks are not counted.
+
+## The whole hour
+
+It ran once, at a74d5a0, on four machines of 8 cores, with a fault every 3 s. It took nearly two wall hours and broke nothing; the manual has its figures.
+The first machine's memory by five simulated minutes was 2.7, 3.1, 3.2, 3.4, 3.7, 3.8, 3.9, 3.9, 3.9, 3.9 and 3.9 GB. At 400 s the nodes were small, with 5 MB for a relay and
+13 for a site, but the host had 860 MB and its keeper 400. That is what sent us to the hosts.
+
+A second hour, at 6dacf6b on eight machines, was given up after 15 simulated minutes. It was no quicker than four machines, and an early rule for moving nodes kept changing
+each machine's share, so that its memory said nothing. Flat memory over an hour is therefore not shown for the present code.

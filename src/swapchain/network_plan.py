@@ -44,7 +44,7 @@ class NetworkPlan:
         found = estimate(self._network, offer) if offer.serves() else None
         self._raise_mistakes()
         return RoutePlan(
-            **self._route(offer),
+            **self._route(offer, str(a)),
             fidelity=found.fidelity if found else None,
             pairs_per_s=found.rate * 1e6 if found else None,
         )
@@ -56,7 +56,11 @@ class NetworkPlan:
         rows = [
             asdict(each.ask)
             | {"src": names[each.ask.src], "dst": names[each.ask.dst], "clients": each.clients}
-            | {"trace_rows": each.arrivals, "rate_per_s": each.rate_per_s, **self._route(each.offer)}
+            | {
+                "trace_rows": each.arrivals,
+                "rate_per_s": each.rate_per_s,
+                **self._route(each.offer, names[each.ask.src]),
+            }
             | {"fidelity": each.offer.fidelity(self._network) if each.offer.serves() else None}
             for each in self._asked
         ]
@@ -101,12 +105,13 @@ class NetworkPlan:
         self._raise_mistakes()
         return found
 
-    def _route(self, offer: PlanSet) -> dict[str, Any]:
+    def _route(self, offer: PlanSet, source: str) -> dict[str, Any]:
         served = offer.serves()
+        route = [self._network.names[node] for node in offer.nodes()] if served else []
         return {
             "verdict": verdict_of(offer),
             "note": offer.note,
-            "route": [self._network.names[node] for node in offer.nodes()] if served else [],
+            "route": route if route[:1] == [source] else route[::-1],  # either end may be the one that plans
             "circuit": bool(offer.circuits) if served else None,
         }
 

@@ -77,6 +77,16 @@ def test_plan_gives_routes_refusals_and_the_ceiling():
     assert refused.ceiling_per_s == refused.served_share == refused.nodes["memory_use"].max() == 0
 
 
+@pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
+def test_a_planned_route_starts_at_the_site_that_asks(scheduler):
+    plan = swapchain.plan("line8", {"protocol.scheduler": scheduler})
+    assert [plan.between(*sites).route[0] for sites in [("west", "east"), ("east", "west")]] == [
+        "west",
+        "east",
+    ]
+    assert plan.demand["route"][0][0] == plan.demand["src"][0]
+
+
 def test_plan_takes_a_rate_as_one_that_must_be_kept_up():
     def plan(rate):
         return swapchain.plan(

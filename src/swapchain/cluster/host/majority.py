@@ -55,6 +55,9 @@ class Majority:
                 self._membership.news.set()
             return self._usable_limit
 
+    def holds_back(self, time: int) -> bool:
+        return time >= self._usable_limit
+
     def awaited(self) -> list[int]:
         """The machines that have not recorded the reservation, if it lacks a majority."""
         if (asked := self._asked) is None:

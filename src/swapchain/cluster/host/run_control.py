@@ -68,7 +68,8 @@ class RunController:
         stalled, name = self._time.still_for > _NOTICEABLE, self._context.config.name
         if self._membership.awaited or own.phase == "auditing":
             return self._membership.awaited
-        if (stalled or own.phase == "starting") and (ranks := self._majority.awaited()):
+        at_limit = stalled and self._majority.holds_back(self._time.now())
+        if (at_limit or own.phase == "starting") and (ranks := self._majority.awaited()):
             return f"a majority, which needs {name(ranks, 'or')}"
         if ranks := self._grants.awaited:
             return f"the time from {name(ranks)}"

@@ -7,7 +7,7 @@ of its packs instead.
 import struct
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from shutil import rmtree
 from typing import Final
@@ -52,9 +52,10 @@ class Packer:
 
     def newest(self, rank: int) -> int:
         """The time of the last checkpoint that this machine's host has saved."""
-        return max(
-            (int(file.parent.name) for file in self._checkpoints.path.glob(f"*/host-{rank}.json")), default=0
-        )
+        while True:
+            with suppress(FileNotFoundError):  # the host has deleted a folder while it was being listed
+                files = self._checkpoints.path.glob(f"*/host-{rank}.json")
+                return max((int(file.parent.name) for file in files), default=0)
 
     def pack(self, saved: Saved, rank: int) -> Parcel:
         folder, last, parcel, parts = self._folder, self._last, Parcel(saved, rank), list[Part]()
