@@ -26,3 +26,15 @@ No promise was broken in any of them.
 `endless` is a limit on CPU time, so a finite case on a slow machine can still reach it. The dearest cases have links of microseconds and disks of milliseconds, or a short cut-off
 that has many routes rehearsed in vain (9292165). Two circuits give no pair although their rehearsals do: 9534409, which purifies with two memories at each end, and 9561582,
 whose memories last 0.1 ms. Their causes are not known.
+
+## What 288,000 cases at 4a99fd8 left
+
+None broke a promise or failed the audit. Fifteen failed another check. The seeds are those of that commit.
+
+| Kind | Seeds | What is known |
+|---|---|---|
+| `idle route` | 20301493, 20361254, 20435678, 20542795, 20644434, 20647384, 20660327, 20672251 | In each, the refusing site had a request of its own open in that ledger. So the route was not idle, and the check's table lacks that request. |
+| `recovery` | 20395845, 20408928, 20532892 | A purified route gives no pair. The cause is not known. |
+| `recovery` | 20672622 | Two requests cross at a relay with two memories, with no delays, and one of them expires. The cause is not known. |
+| `restoring` | 20546450, 20592217 | A ledger came back later than the check allows. |
+| `endless` | 20628752 | It ran for over 60 CPU seconds. |

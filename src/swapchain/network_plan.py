@@ -40,11 +40,12 @@ class NetworkPlan:
     def between(self, a: str, b: str) -> RoutePlan:
         """For a request as `[load]` describes it, if the two sites have the route to themselves."""
         need = need_of(Ask(0, 0, **asdict(self.scenario.load)))
-        offer = between(self._planner, str(a), str(b), need).offer
+        asked = between(self._planner, str(a), str(b), need)
+        offer = asked.offer
         found = estimate(self._network, offer) if offer.serves() else None
         self._raise_mistakes()
         return RoutePlan(
-            **self._route(offer, str(a)),
+            **self._route(offer, self._network.names[asked.src]),
             fidelity=found.fidelity if found else None,
             pairs_per_s=found.rate * 1e6 if found else None,
         )

@@ -80,7 +80,7 @@ def test_plan_gives_routes_refusals_and_the_ceiling():
 @pytest.mark.parametrize("scheduler", ["calendar", "greedy"])
 def test_a_planned_route_starts_at_the_site_that_asks(scheduler):
     plan = swapchain.plan("line8", {"protocol.scheduler": scheduler})
-    assert [plan.between(*sites).route[0] for sites in [("west", "east"), ("east", "west")]] == [
+    assert [plan.between(*sites).route[0] for sites in [("West", "east"), ("east", "west")]] == [
         "west",
         "east",
     ]
