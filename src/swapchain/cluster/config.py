@@ -57,6 +57,7 @@ class Generation(Struct, frozen=True):
     time: int = 0  # of the checkpoint that it goes on from; 0 is the start
     recoveries: int = 0
     moves: bool = False  # its only reason is a better placement
+    run_id: str = ""
 
 
 class Past(Struct):
@@ -120,6 +121,8 @@ class Listening(Struct, tag=True):
 
 class Running(Struct, tag=True):
     """The nodes are up and the clock runs."""
+
+    run_id: str
 
 
 class Move(Struct):

@@ -24,6 +24,7 @@ from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.host_command import HOST_ARGUMENTS, start_host
 from swapchain.cluster.run_dir import ClusterInfo, open_folder, write_cluster_info
 from swapchain.errors import BadInput, RunFailed
+from swapchain.formats.folder import RunFolder
 
 _POLL_EVERY: Final = 0.25  # wall seconds
 
@@ -138,6 +139,8 @@ class Launcher:
             self._control = self._control or ControlClient(self._path)
         elif isinstance(event, Running):
             self._running.add(rank)
+            if self._config.machines:
+                RunFolder(self._path).set_run_id(event.run_id)
         elif isinstance(event, Finished):
             self._summary = bytes(event.summary)
         elif isinstance(event, Failed) and rank in self._running and self._config.options.recovers:

@@ -14,7 +14,7 @@ from swapchain.cluster.config import HostConfig, Machine, RunOptions
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.space import overwrite_in_place
-from swapchain.formats.folder import RunFolder
+from swapchain.formats.folder import RunFolder, new_run_id
 from swapchain.formats.scenario_model import Scenario
 
 
@@ -65,7 +65,7 @@ def open_folder(
     if not is_used(path):
         if _never_started(path, scenario):
             return RunFolder(path)
-        folder = RunFolder.create(path, scenario, "run")
+        folder = RunFolder.create(path, scenario, "run", "" if machines else None)
         for part in (path, *path.glob("*/")):
             overwrite_in_place(part)
         for name in ("scenario.json", "run.json", "."):
@@ -98,6 +98,9 @@ def _never_started(path: Path, scenario: Scenario) -> bool:
 def occupy(config: HostConfig) -> RunFolder:
     folder = open_folder(Path(config.folder), config.scenario, config.machines, config.rank)
     lock_folder(folder)
+    if folder.header().run_id is None:
+        # The hosts of an older swapchain's run may come back one by one, so each must arrive at the same.
+        folder.set_run_id(fingerprint(config.scenario).hex() if config.machines else new_run_id())
     return folder
 
 

@@ -1,6 +1,7 @@
 """The layout of a run folder."""
 
 import os
+import secrets
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
@@ -24,6 +25,13 @@ class Header(Struct, omit_defaults=True):
     version: str
     engine: Literal["run", "sim"]
     first_format: int | None = None  # if the folder was made with an older one, and has been resumed since
+    # The run's identity, the same in the folders of all its hosts. It is empty until those have agreed on it, which
+    # is before any node starts. A folder from an older swapchain has None until it is used again.
+    run_id: str | None = None
+
+
+def new_run_id() -> str:
+    return secrets.token_hex(8)
 
 
 class FaultEvent(Struct):
@@ -97,13 +105,17 @@ class RunFolder:
         self.homes = [path]  # and those of the run's other machines, if they are read together
 
     @classmethod
-    def create(cls, path: Path, scenario: Scenario, engine: Literal["run", "sim"]) -> "RunFolder":
+    def create(
+        cls, path: Path, scenario: Scenario, engine: Literal["run", "sim"], run_id: str | None = None
+    ) -> "RunFolder":
+        """By default it is of a new run."""
         if path.exists() and (not path.is_dir() or any(path.iterdir())):
             raise BadInput(f"{path}: is not an empty folder, and is never overwritten; choose another --out")
         for part in ("traces", "disks", "faults"):
             (path / part).mkdir(parents=True)
         (path / "scenario.json").write_bytes(msgspec.json.encode(scenario))
-        (path / "run.json").write_bytes(msgspec.json.encode(Header(FORMAT, __version__, engine)))
+        header = Header(FORMAT, __version__, engine, run_id=new_run_id() if run_id is None else run_id)
+        (path / "run.json").write_bytes(msgspec.json.encode(header))
         return cls(path)
 
     def header(self) -> Header:
@@ -114,6 +126,14 @@ class RunFolder:
         if header.format > FORMAT:
             raise BadInput(f"{file}: has format {header.format}, from swapchain {header.version}; upgrade")
         return header
+
+    def run_id(self) -> str:
+        """Empty if the folder does not say. A folder in which nodes are running always does."""
+        return self.header().run_id or ""
+
+    def set_run_id(self, run_id: str) -> None:
+        if (header := self.header()).run_id != run_id:
+            write_durably(self.path / "run.json", msgspec.json.encode(replace(header, run_id=run_id)))
 
     def raise_format(self) -> None:
         """Before an older folder is used again."""

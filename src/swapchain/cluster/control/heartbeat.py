@@ -115,6 +115,7 @@ class Membership:
         generation: Generation | None = None, takeovers: tuple[Takeover, ...] = (), spare: bool = False,
     ) -> None:  # fmt: skip
         self.state = HostState()
+        self.run_id = ""  # a host that has none takes the first that it hears
         self.takeovers = takeovers  # all that are known to be decided
         self.superseded = Event()  # those are more than this host has taken up
         self._taken_up = len(takeovers)
@@ -155,6 +156,7 @@ class Membership:
         )  # fmt: skip
         identity = self._identity | {"started": "" if state.phase == "gathering" else "yes"}
         identity |= {"takeovers": json.encode(self.takeovers).decode(), "taken up": str(self._taken_up)}
+        identity |= {"run": self.run_id}
         envelope = _Envelope(self._rank, rank, identity, Raw(msgpack.encode(heartbeat)))
         with suppress(OSError):
             # No wall clock is consulted, here or at the receiver.
@@ -254,6 +256,11 @@ class Membership:
             if (theirs := envelope.identity.get(what)) != ours:
                 peer.mismatch = f"has another {what} ({theirs}, and this machine has {ours})"
                 return
+        run_id = envelope.identity.get("run", "")
+        self.run_id = self.run_id or run_id
+        if run_id not in ("", self.run_id):
+            peer.mismatch = f"has the folder of another run ({run_id}, and this machine has {self.run_id})"
+            return
         peer.mismatch = ""
         self.hear_of(json.decode(envelope.identity["takeovers"], type=tuple[Takeover, ...]))
         if not int(envelope.identity["taken up"]) == self._taken_up == len(self.takeovers):

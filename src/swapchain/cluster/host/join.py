@@ -31,7 +31,7 @@ from swapchain.cluster.net.rpc import ask
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
-from swapchain.formats.folder import RunFolder
+from swapchain.formats.folder import RunFolder, new_run_id
 from swapchain.runtime.trace_files import is_sealed, seal, trace_length
 from swapchain.runtime.workload import forget_requests
 
@@ -67,7 +67,8 @@ class Joining:
         self._deadline = monotonic() + context.config.join_timeout
         self._known = self._stored.by_rank[context.config.rank]  # by this folder
         self._restored = False
-        handover = context.config.handover
+        handover, generation = context.config.handover, context.config.generation
+        membership.run_id = generation.run_id if generation else context.folder.run_id()
         # Whether the folder is known not to be old. A host that executes itself again still knows.
         self.current = self._handed_over = membership.state.sure = handover is not None and handover.current
 
@@ -90,6 +91,19 @@ class Joining:
             return self._is_over() or (goes_on and self._know_all(present, present.intersection(sure)))
 
         self._await(enough)
+        self._agree_on_run_id()
+
+    def _agree_on_run_id(self) -> None:
+        """The first machine draws it, once it has heard that no other has one."""
+        membership = self._membership
+        while not (run_id := membership.run_id):
+            present = membership.present()
+            if self._config.rank == min(present) and len(present) > len(membership.peers):
+                membership.run_id = membership.run_id or new_run_id()
+            else:
+                self._pause("no machine that answers knows which run this is", 0.002)
+        self._context.folder.set_run_id(run_id)
+        membership.send_now()
 
     def begin_afresh(self) -> None:
         self.current = self._membership.state.sure = True

@@ -195,7 +195,7 @@ class Host:
             Supervisor(self._fork_server, ForwardClients(), "the tunnel").start()
         if self._config.rank in self._context.spares:
             self._membership.state.phase = "running"
-            self._announce(Running())
+            self._announce(Running(self._membership.run_id))
             return self._audit_coordinator.stand_by
         self._start(fresh)
         self._watch()
@@ -306,7 +306,7 @@ class Host:
         self._checkpointer.start(self._addresses)
         if self._config.generation:
             self._pulse.start()
-        self._announce(Running())
+        self._announce(Running(self._membership.run_id))
 
     def _poll(self, seconds: float) -> None:
         """Wait that long at most, and see to the nodes' reports and to the faults that are due."""

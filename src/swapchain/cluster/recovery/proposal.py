@@ -10,6 +10,7 @@ from swapchain.cluster.config import Generation
 from swapchain.cluster.recovery.messages import Accept, Holdings, Plan, Promise, Report
 from swapchain.cluster.recovery.peers import Peers, Unavailable
 from swapchain.cluster.recovery.placer import Placer
+from swapchain.formats.folder import new_run_id
 
 
 class Incomplete(Exception):
@@ -54,7 +55,9 @@ def _plan(placer: Placer, proposal: Proposal, held: dict[int, Holdings]) -> Plan
     same = [one for one in votes if one.age()[0] == latest.age()[0]]
     start = max(same, key=lambda one: one.age()[2]).kept
     hosts_file, lives = reports[ranks[0]].identity["hosts file"], {r: held[r].life for r in ranks}
-    plan, last = Plan(Generation(number, ranks), hosts_file, lives, start, {}, rests=rests), latest.plan
+    last = latest.plan
+    run_id = (last.generation.run_id if last else "") or new_run_id()
+    plan = Plan(Generation(number, ranks, run_id=run_id), hosts_file, lives, start, {}, rests=rests)
     if last is None:
         return plan
     if last.summary:
@@ -77,4 +80,5 @@ def _plan(placer: Placer, proposal: Proposal, held: dict[int, Holdings]) -> Plan
     alike = last.hosts_file == hosts_file
     placement = placer.place(reports, before if alike else [], factors)
     time = start.time if start else 0
-    return replace(plan, generation=Generation(number, ranks, placement, time, recoveries, bool(factors)))
+    generation = Generation(number, ranks, placement, time, recoveries, bool(factors), run_id)
+    return replace(plan, generation=generation)

@@ -38,5 +38,5 @@ def _pack(folder: RunFolder, saved: Saved) -> None:
     copies = Copies(folder.path)
     if not copies.held:
         copies.add(Packer(folder, copies.path).pack(saved, 0))
-    plan = Plan(Generation(saved.generation, [0]), "", {}, None, {})
+    plan = Plan(Generation(saved.generation, [0], run_id=folder.run_id()), "", {}, None, {})
     Voter(folder.path).store(Votes(promised=saved.generation, plan=plan, kept=saved))
