@@ -142,7 +142,7 @@ class Unfinished(Struct, array_like=True, gc=False):
     request: Request
     index: int  # its place in its stream
     pairs: int  # delivered so far
-    cancel: int  # the reason of its first `Cancel`, or 0
+    cancel: int  # why it was cancelled, or 0
 
 
 class Summary(Struct, array_like=True, gc=False):

@@ -21,6 +21,11 @@ from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.protocol.scheduling.job import Job
 
 
+def cancel_reason(earlier: int, cancel: Cancel) -> int:
+    """Both ends may cancel a request. Which reason counts must not depend on which stream is read first."""
+    return max(earlier, cancel.reason)
+
+
 class Notifier:
     """`jobs` is the `PeerState`'s table. A job leaves it here, when its outcome has been told."""
 
@@ -49,6 +54,7 @@ class Notifier:
                 self.verdict(now, entry, True)
             elif entry.tag == VOID_TAG:
                 self.unmatched.on_verdict(entry.chain)
+                self.unmatched.forget_old()
                 self._applications.voided(now, self._peer, entry.request, entry.chain)
             elif entry.tag == CANCEL_TAG:
                 self.cancelled(now, cast(Cancel, entry.entry()))
@@ -60,8 +66,10 @@ class Notifier:
 
     def cancelled(self, now: int, cancel: Cancel) -> None:
         job = self._jobs.get(cancel.request)
-        if job is not None and not job.told_cancel:
-            job.told_cancel = cancel.reason
+        if job is None:
+            return
+        earlier, job.told_cancel = job.told_cancel, cancel_reason(job.told_cancel, cancel)
+        if not earlier:
             self._applications.cancelled(now, job)
 
     def verdict(self, now: int, entry: PackedEntry, announce: bool) -> None:

@@ -14,8 +14,9 @@ from swapchain.formats.entries import (
     Summary,
     Void,
 )
+from swapchain.protocol.ledger.notifier import cancel_reason
 from swapchain.protocol.ledger.stream import Stream
-from swapchain.protocol.ledger.unmatched import Unmatched, remember
+from swapchain.protocol.ledger.unmatched import Unmatched, keep_latest
 
 _MOST_ENDED: Final = 10_000  # forgetting one only risks reading further ahead than is needed
 
@@ -32,12 +33,14 @@ def fits(summary: Summary, own: Stream, copy: Stream) -> bool:
 class Replay:
     """Merges what has been told of the two streams since `start`, so that a request comes before its verdicts.
 
-    The follower's stream is read only as far as the sequencer must have read it to write its next verdict.
+    To save memory, the follower's stream is read only as far as the sequencer must have read it to write its next
+    verdict. That is a guess, which depends on `start`, and either stream may get ahead of the other. So `cancels` and
+    `unmatched` come out the same for any order of the two.
     """
 
     def __init__(self, own: Stream, copy: Stream, me: int, start: Summary) -> None:
         self.unmatched: Final = Unmatched(start)
-        # By open request, why it was first cancelled, and the pairs that it lacks.
+        # By open request, why it was cancelled, and the pairs that it lacks.
         self.cancels: dict[int, int] = {
             each.request.id: each.cancel for each in start.requests if each.cancel
         }
@@ -61,6 +64,8 @@ class Replay:
             yield sequencer, index, self._note(entry)
         for index, entry in enumerate(reports, read):
             yield follower, index, self._note(entry)
+        self.cancels = {request: reason for request, reason in self.cancels.items() if request in self._owed}
+        self.unmatched.forget_old()
 
     def _waits(self, entry: Entry) -> bool:
         """Whether this entry of the sequencer's answers one of the follower's that has not been read."""
@@ -83,8 +88,8 @@ class Replay:
                 self._end(entry.request)
         elif isinstance(entry, Void):
             self.unmatched.on_verdict(entry.chain)
-        elif isinstance(entry, Cancel) and entry.request in self._owed:
-            self.cancels.setdefault(entry.request, entry.reason)
+        elif isinstance(entry, Cancel):  # its request may be further on in the other stream
+            self.cancels[entry.request] = cancel_reason(self.cancels.get(entry.request, 0), entry)
         elif isinstance(entry, Ended):
             self._end(entry.request)
         return entry
@@ -92,4 +97,5 @@ class Replay:
     def _end(self, request: int) -> None:
         self._owed.pop(request, None)
         self.cancels.pop(request, None)
-        remember(self._ended, request, _MOST_ENDED)
+        self._ended[request] = None
+        keep_latest(self._ended, _MOST_ENDED)

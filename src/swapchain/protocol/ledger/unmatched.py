@@ -25,14 +25,17 @@ class Unmatched:
 
     def on_verdict(self, chain: i64) -> None:
         if self.reports.pop(chain) is None:
-            remember(self.verdicts, chain, _UNREPORTED_KEPT)
+            self.verdicts[chain] = None
+
+    def forget_old(self) -> None:
+        """Call this only when both streams have been read up to about the same time."""
+        keep_latest(self.verdicts, _UNREPORTED_KEPT)
 
     def unanswered(self) -> list[tuple[int, int]]:
         return [(chain, self.reports[chain]) for chain in self.reports.keys()]  # noqa: SIM118
 
 
-def remember(latest: dict[int, None], identity: int, least_kept: int) -> None:
-    latest[identity] = None
+def keep_latest(latest: dict[int, None], least_kept: int) -> None:
     if len(latest) > 2 * least_kept:
-        for old in list(latest)[:least_kept]:
+        for old in list(latest)[:-least_kept]:
             del latest[old]
