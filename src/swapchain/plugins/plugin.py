@@ -10,7 +10,8 @@ import sys
 import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import partial
+from functools import cache, partial
+from hashlib import sha256
 from importlib import import_module
 from pathlib import Path
 from types import TracebackType
@@ -20,6 +21,8 @@ from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.mistakes import Mistakes
 from swapchain.plugins.names import FunctionName
+from swapchain.plugins.own_code import OwnCode, survey
+from swapchain.plugins.reads import reads_of
 from swapchain.plugins.watchdog import Overran, within
 
 _T = TypeVar("_T")
@@ -50,6 +53,7 @@ def load_function(key: str, name: str) -> Any:
         sys.path.append("")  # the current folder; last, so that no file in it can hide a library
     try:
         module, function, parameters = FunctionName.parse(name)
+        _first_import(module, function)
         found = getattr(import_module(module), function)
         return partial(found, **parameters) if parameters else found
     except (Exception, SystemExit) as error:
@@ -58,15 +62,41 @@ def load_function(key: str, name: str) -> Any:
         raise BadInput(f"{key}: {name} cannot be loaded: {type(error).__name__}: {error}{hint}") from error
 
 
-def own_code(scenario: Scenario) -> bytes:
-    """The modules of its own order, policy and routing rule. What was made with other ones is out of date."""
-    code = b""
+@cache
+def _first_import(module: str, function: str) -> frozenset[bytes]:
+    """Returns digests of its sources and of the files that it read, as they were then."""
+    reads, _ = reads_of(module)
+    with reads:
+        found = getattr(import_module(module), function)
+    code = survey([(module, found)])
+    files = filter(Path.is_file, code.files | reads.files())
+    return frozenset([code.sources, *(sha256(file.read_bytes()).digest() for file in files)])
+
+
+def _loaded_names(scenario: Scenario) -> Iterator[FunctionName]:
     for key in ("order", "policy", "route"):
         if ":" in (name := getattr(scenario.protocol, key)):
             load_function(f"protocol.{key}", name)
-            file = getattr(sys.modules[name.partition(":")[0]], "__file__", None)
-            code += Path(file).read_bytes() if file and Path(file).is_file() else b""
-    return code
+            yield FunctionName.parse(name)
+
+
+def own_code(scenario: Scenario) -> bytes:
+    """A digest of the files behind its own order, policy and routing rule, as this process first loaded them."""
+    digests = {each for name in _loaded_names(scenario) for each in _first_import(name.module, name.function)}
+    return b"".join(sorted(digests))
+
+
+def present_code(scenario: Scenario) -> OwnCode | None:
+    """Those functions as they are now, in their files and in this process, if it has any."""
+    functions = [
+        (each.module, getattr(import_module(each.module), each.function)) for each in _loaded_names(scenario)
+    ]
+    return survey(functions) if functions else None
+
+
+def files_read_in_calls(scenario: Scenario) -> set[Path]:
+    """By those functions, in the life of this process."""
+    return {file for name in _loaded_names(scenario) for file in reads_of(name.module)[1].files()}
 
 
 class Plugin:
@@ -74,6 +104,7 @@ class Plugin:
 
     def __init__(self, key: str, name: str, mistakes: Mistakes, cpu_s: float = 5) -> None:
         self._function = load_function(key, name)
+        self._module = FunctionName.parse(name).module
         self._title = f"{key}: {name}"
         self._mistakes = mistakes
         self._cpu_s = cpu_s
@@ -121,7 +152,8 @@ class Plugin:
             self.blame(lambda: f"was not asked {question.case()}, since an earlier call did not return")
             return None
         try:
-            return self._call(question)
+            with reads_of(self._module)[1]:
+                return self._call(question)
         except BaseException as error:
             if isinstance(error, KeyboardInterrupt) and _is_ctrl_c(error):
                 raise

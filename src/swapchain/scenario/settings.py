@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from os import PathLike
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,8 @@ from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
 from swapchain.scenario.load import load_scenario, with_overrides
 from swapchain.scenario.objects import file_of, is_frame, name_of
+from swapchain.scenario.rules import shown
+from swapchain.scenario.words import Typed, is_parameter, value_of
 
 Where = Scenario | str | Path | None
 Overrides = Mapping[str, Any] | Sequence[str]
@@ -35,17 +38,41 @@ def load(scenario: Where = None, overrides: Overrides = ()) -> Scenario:
 
 def as_texts(overrides: Overrides) -> list[str]:
     if isinstance(overrides, Mapping):
-        return [f"{key}={as_word(value)}" for key, value in overrides.items()]
+        return [f"{key}={as_word(value, key)}" for key, value in overrides.items()]
     return [overrides] if isinstance(overrides, str) else list(overrides)
 
 
-def as_word(value: object) -> str:
-    """A value as it would be typed after `--set KEY=`. Text is taken to be typed already."""
+def as_word(value: object, key: str = "") -> str:
+    """A value as it would be typed after `--set KEY=`. Text counts as typed, but a parameter's stays text."""
     if is_frame(value):
         return file_of(value)
     if callable(value):
         return name_of(value)
-    return str(value) if isinstance(value, str | Path) else _toml(value)
+    if is_parameter(key) and not isinstance(value, Typed):
+        return _parameter(key, _plain(value))
+    return str(value) if isinstance(value, str | Path) else _toml(_plain(value))
+
+
+def _parameter(key: str, value: object) -> str:
+    """The simplest word that gives the function this very value."""
+    for word in (str(value).strip(), json.dumps(str(value), ensure_ascii=False), repr(value)):
+        with suppress(BadInput):
+            if type(read := value_of(key, word)) is type(value) and repr(read) == repr(value):
+                return word
+    raise BadInput(
+        f"{key}: {shown(value)} is no Python literal; to pass it, give functools.partial(function, name=value)"
+    )
+
+
+def _plain(value: Any) -> Any:
+    """With Python's own values for NumPy's scalars, and text for paths."""
+    if type(value) in (list, tuple):
+        return type(value)(map(_plain, value))
+    if type(value) is dict:
+        return {_plain(key): _plain(each) for key, each in value.items()}
+    if isinstance(value, Path):
+        return str(value)
+    return value.item() if getattr(value, "shape", None) == () else value
 
 
 def _toml(value: object) -> str:

@@ -14,6 +14,7 @@ from swapchain.scenario.cells import ROWS, with_cells
 from swapchain.scenario.rules import NodeName, shown, suggest
 from swapchain.scenario.schema import LAYOUTS, RULES, flatten
 from swapchain.scenario.tables import Table, read_table, read_text
+from swapchain.scenario.words import is_parameter, value_of
 
 FILE_KEYS = {f"{layout.section}.{name}": name for name, layout in LAYOUTS.items()}
 
@@ -61,7 +62,7 @@ class Source:
         key, equals, word = (part.strip() for part in text.partition("="))
         if not key or not equals:
             raise BadInput(f"--set {shown(text)}: must be key=value, such as hardware.fade_ms=30")
-        value = _value(key, word)
+        value = value_of(key, word)
         if one := re.fullmatch(r"fault(?:\.(\d{1,9})|\[(\d{1,9})\])\.(\w+)", key):
             self._override_fault(key, int(one[1] or one[2]), one[3], value)
             return
@@ -103,7 +104,7 @@ class Source:
 
 def is_of_a_part(key: str) -> bool:
     """Whether it names a cell of a table, or a parameter of a function."""
-    return re.match(rf"\s*({'|'.join(ROWS)}|protocol\.(policy|route|order))\.", key) is not None
+    return is_parameter(key) or re.match(rf"\s*({'|'.join(ROWS)})\.", key) is not None
 
 
 def _odd_character(text: str, error: str) -> str:
@@ -113,14 +114,3 @@ def _odd_character(text: str, error: str) -> str:
         if not letter.isascii() and not letter.isalnum():
             return f"; there stands a {unicodedata.name(letter, repr(letter)).lower()}, so type it again"
     return ""
-
-
-def _value(key: str, word: str) -> object:
-    """A TOML value, or else a bare word."""
-    try:
-        value = tomllib.loads(f"value = {word}")["value"]
-    except (ValueError, RecursionError) as error:
-        if word.startswith(("[", "{", '"', "'")):
-            raise BadInput(f"--set: {key}: {shown(word)} is not a TOML value: {error}") from None
-        return float(word) if re.fullmatch(r"\d*\.\d+|\d+\.", word) else word
-    return word if key == "name" and not isinstance(value, str) else value

@@ -1,13 +1,13 @@
 """The keys and values that `--vary` names."""
 
 import re
-import tomllib
 from collections.abc import Iterable
 from decimal import Decimal
 from typing import Final
 
 from swapchain.errors import BadInput
 from swapchain.scenario.rules import shown
+from swapchain.scenario.words import Typed, value_of
 
 MAX_RUNS: Final = 1_000_000
 _NUMBER: Final = r"\s*(\d{1,18}(?:\.\d{1,18})?)\s*"
@@ -22,27 +22,27 @@ def parse_axes(texts: Iterable[str]) -> dict[str, list[str]]:
             raise BadInput(f"--vary {shown(text)}: must be key=values, such as hardware.fade_ms=30,40,50")
         if key in axes:
             raise BadInput(f"--vary: {key} is given twice; put all its values in one list")
-        axes[key] = [value for word in _split(words) for value in _expand(key, word)]
+        axes[key] = [Typed(value) for word in _split(key, words) for value in _expand(key, word)]
     return axes
 
 
-def _split(text: str) -> list[str]:
-    """At each comma that is not inside a TOML list, table or string, or a function's parameters."""
+def _split(key: str, text: str) -> list[str]:
+    """At each comma that is not inside a list, table or string, or a function's parameters."""
     words: list[str] = []
     for part in text.split(","):
-        if words and _unfinished(words[-1]):
+        if words and _unfinished(key, words[-1]):
             words[-1] += f",{part}"
         else:
             words.append(part.lstrip())
     return [word.strip() for word in words]
 
 
-def _unfinished(word: str) -> bool:
+def _unfinished(key: str, word: str) -> bool:
     try:
-        tomllib.loads(f"value = {word}")
-    except tomllib.TOMLDecodeError:
-        return word.startswith(("[", "{", '"', "'")) or (":" in word and word.count("(") > word.count(")"))
-    return False
+        bare = value_of(key, word) == word
+    except BadInput:
+        return True
+    return bare and ":" in word and word.count("(") > word.count(")")
 
 
 def _expand(key: str, word: str) -> list[str]:

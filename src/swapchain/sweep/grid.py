@@ -11,13 +11,15 @@ from msgspec.structs import replace
 
 from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins.plugin import own_code
+from swapchain.plugins.own_code import OwnCode
+from swapchain.plugins.plugin import present_code
 from swapchain.scenario.objects import is_frame
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.scenario.settings import as_word
+from swapchain.scenario.words import number_in
 from swapchain.sweep.axes import MAX_RUNS
-from swapchain.sweep.sources import ENDS, SCENARIO, Scenarios, Sources, route_km
+from swapchain.sweep.sources import ENDS, NAMING_KEYS, SCENARIO, Scenarios, Sources, route_km
 from swapchain.sweep.versions import THIS_VERSION, Version
 
 CHECKED_FIRST: Final = 200  # settings; loading one takes from 1 ms to seconds
@@ -34,6 +36,7 @@ class Point:
     scenario: bytes  # shared by all the seeds of a setting
     digest: str  # of all that decides the result, the seed aside
     earlier_digests: tuple[str, ...]  # the same, as other versions have it
+    own_code: OwnCode | None  # that the digest stands for
 
     @property
     def key(self) -> str:
@@ -45,7 +48,7 @@ class Point:
 
 class _Setting(NamedTuple):
     scenario: Scenario  # with a seed of 0
-    own_code: bytes
+    own_code: OwnCode | None
     seeds: Sequence[int]
 
 
@@ -70,14 +73,15 @@ class Grid:
         self._keys = []
         for words in product(*self.axes.values()):
             setting = self.setting(words)
-            for scenario, code, seeds in self._draws(words):
+            for scenario, own_code, seeds in self._draws(words):
+                code = own_code.digest if own_code else b""
                 digest = THIS_VERSION.digest(scenario, code)
                 missing = earlier and any(run_key(digest, seed) not in done for seed in seeds)
                 others = [version.digest(scenario, code) for version in earlier] if missing else []
                 self._keys.append((words, digest, seeds))
                 encoded = msgspec.msgpack.encode(scenario)
                 for seed in seeds:
-                    yield Point(setting, seed, encoded, digest, tuple(others))
+                    yield Point(setting, seed, encoded, digest, tuple(others), own_code)
 
     def visited(self) -> Iterator[tuple[Words, int, str]]:
         """The values, seed and key of each run that `points` has reached. This loads nothing."""
@@ -110,7 +114,7 @@ class Grid:
         if self.axes.keys() & ENDS:
             # A generated continent's sites lie elsewhere with each seed.
             self.distances[words] = None if self.sources.shape == "continental" else route_km(scenario)
-        seedless, code, seeds = replace(scenario, seed=0), own_code(scenario), self._seeds
+        seedless, code, seeds = replace(scenario, seed=0), present_code(scenario), self._seeds
         if isinstance(seeds, range):
             seeds = range(scenario.seed, scenario.seed + len(seeds))
         return _Setting(seedless, code, seeds)
@@ -137,11 +141,20 @@ def make_grid(
     if "seed" in values and seeds is not None:
         raise BadInput("seeds are given twice: as a count or list, and as a key to vary")
     chosen = _seeds(values.pop("seed", 5 if seeds is None else seeds))
-    words = {key: list(dict.fromkeys(map(as_word, each))) for key, each in values.items()}
+    words = {key: _distinct(key, each) for key, each in values.items()}
     runs = len(chosen) * prod(map(len, words.values()))
     if not 0 < runs <= MAX_RUNS:
         raise BadInput(f"the sweep has {runs:,} runs, and must have from 1 to {MAX_RUNS:,}")
     return Grid(sources, words, chosen)
+
+
+def _distinct(key: str, values: Iterable[Any]) -> list[str]:
+    """0.9 and 0.90 are one value. Its runs must not count twice."""
+    words: dict[object, str] = {}
+    for word in (as_word(value, key) for value in values):
+        number = None if key in NAMING_KEYS else number_in(word)
+        words.setdefault(word if number is None else number, word)
+    return list(words.values())
 
 
 def _is_list(values: object) -> bool:

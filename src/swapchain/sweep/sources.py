@@ -17,6 +17,7 @@ from swapchain.scenario.source import is_of_a_part
 
 SCENARIO: Final = "scenario"  # the key that chooses among several scenarios
 ENDS: Final = ("src", "dst")  # the keys that put all the load between two sites
+NAMING_KEYS: Final = (*ENDS, SCENARIO, "name")  # their values are text, whatever they look like
 ROUTE_KM: Final = "route_km"  # a column that follows from them
 _CLIENTS: Final = "clients"
 _DEADLINE: Final = "load.deadline_ms"

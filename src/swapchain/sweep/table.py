@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Sequence
-from contextlib import suppress
 from math import inf
 from pathlib import Path
 from typing import Any, Final
@@ -13,9 +12,10 @@ from scipy.special import stdtrit
 
 from swapchain.errors import BadInput
 from swapchain.scenario.rules import suggest
+from swapchain.scenario.words import number_in
 from swapchain.sweep.grid import Grid
 from swapchain.sweep.result_log import EARLIER, ResultLog
-from swapchain.sweep.sources import ROUTE_KM, SCENARIO
+from swapchain.sweep.sources import NAMING_KEYS, ROUTE_KM, SCENARIO
 
 SERVED: Final = "served_share"
 EXPIRED: Final = "expired_share"
@@ -46,11 +46,7 @@ def tabulate(grid: Grid, result_log: ResultLog) -> pl.DataFrame:
     figures = figures.with_columns(pl.col(f"^{EARLIER}$").fill_null(False))
     rest = sorted((name for name in figures.columns if name not in _FIRST), key=_column_order)
     figures = figures.select(*_FIRST, *rest).cast({pl.Null: pl.Float64})
-    settings = {key: _values([row[at] for row in words]) for at, key in enumerate(grid.axes)}
-    if SCENARIO in settings and len(set(settings[SCENARIO])) < len(
-        grid.axes[SCENARIO]
-    ):  # such as 1.1 and 1.10
-        settings[SCENARIO] = [grid.setting(row)[SCENARIO] for row in words]
+    settings = {key: _values(key, [row[at] for row in words]) for at, key in enumerate(grid.axes)}
     if grid.distances and None not in grid.distances.values():
         settings[ROUTE_KM] = [grid.distances[row] for row in words]
     runs = pl.DataFrame({**settings, "seed": seeds})
@@ -63,12 +59,17 @@ def _column_order(name: str) -> tuple[Any, ...]:
     return (group, int(rest.partition(".")[0]) if group == "by_hops" else 0) if rest else ("", 0)
 
 
-def _values(words: list[str]) -> list[Any]:
-    """Numbers if all are numbers, and otherwise text."""
-    for number in (int, float):
-        with suppress(ValueError):
-            return [number(word) for word in words]
-    return words
+def _values(key: str, words: list[str]) -> list[Any]:
+    """Numbers if all are different numbers, and otherwise text. A scenario's label may be a plain number."""
+    numbers = {word: number_in(word) for word in set(words)}
+    labels = key == SCENARIO and all(
+        re.fullmatch(r"-?(0|[1-9]\d*)(\.\d+)?(e[+-]\d+)?", word) for word in numbers
+    )
+    known = {word: number for word, number in numbers.items() if number is not None}
+    if (key in NAMING_KEYS and not labels) or len(set(known.values())) < len(numbers):
+        return words
+    kind = int if all(isinstance(number, int) for number in known.values()) else float
+    return [kind(known[word]) for word in words]
 
 
 def varied(table: pl.DataFrame) -> list[str]:

@@ -10,12 +10,18 @@ import numpy as np
 
 from swapchain.audit.check import audit_tables
 from swapchain.audit.rows import Rows
+from swapchain.errors import RunFailed
 from swapchain.formats.entries import DELIVERED
 from swapchain.formats.scenario_model import Scenario
+from swapchain.plugins.own_code import OwnCode
+from swapchain.plugins.plugin import files_read_in_calls, present_code
 from swapchain.sim.simulation import simulate
 from swapchain.sweep.grid import Point
+from swapchain.sweep.result_log import UNVOUCHED
 
 Figures = dict[str, Any]
+
+_matched: dict[bytes, frozenset[Path]] = {}
 
 # What describes the machine rather than the network, and what is no single number.
 _LEFT_OUT: Final = (
@@ -28,6 +34,7 @@ _LEFT_OUT: Final = (
 def run_point(point: Point, scratch: Path | None = None) -> Figures:
     """Simulates and audits it. Returns its summary's figures, with dots in the keys of nested ones."""
     scenario = point.resolve()
+    same_state = point.own_code is None or _has_the_state(scenario, point.own_code)
     with TemporaryDirectory(prefix="swapchain-sweep-", dir=scratch) as path:
         tables = audit_tables(simulate(scenario, Path(path)), workers=1)
     summary, pairs = tables.summary, tables.pairs
@@ -42,7 +49,26 @@ def run_point(point: Point, scratch: Path | None = None) -> Figures:
         "served_share": _served_share(scenario, tables.requests, start, stop),
         "fidelity": round(float(np.mean(fidelities)), 6) if len(fidelities) else None,
         **_flat(kept),
+        **({} if same_state and _read_nothing_else(point, scenario) else {UNVOUCHED: True}),
     }
+
+
+def _has_the_state(scenario: Scenario, wanted: OwnCode) -> bool:
+    """Whether this process has the user's objects as the sweep's digest has them. It must have the same files."""
+    if wanted.digest not in _matched:
+        present = present_code(scenario)
+        if present is None or present.sources != wanted.sources:
+            raise RunFailed(
+                "the files of your policy, routing rule or order were edited during the sweep, or a worker has others"
+            )
+        if present.state != wanted.state:
+            return False
+        _matched[wanted.digest] = present.files  # from now on, its own runs may fill its caches
+    return True
+
+
+def _read_nothing_else(point: Point, scenario: Scenario) -> bool:
+    return point.own_code is None or files_read_in_calls(scenario) <= _matched[point.own_code.digest]
 
 
 def _served_share(scenario: Scenario, requests: Rows, start: float, stop: float) -> float | None:

@@ -1,0 +1,203 @@
+"""Which code of the user's a run depends on, so that nothing made with other code is passed off as current.
+
+There are two digests. That of the sources covers the files of a function's module and of all the user's modules that
+it may import. That of the state covers the objects as this process has them, which a notebook may have loaded before an
+edit, or changed since.
+"""
+
+import dis
+import hashlib
+import site
+import sys
+import sysconfig
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import cache
+from importlib.machinery import ModuleSpec, PathFinder
+from importlib.metadata import distribution, packages_distributions
+from importlib.util import find_spec, resolve_name
+from pathlib import Path
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, Final, NamedTuple
+
+_PLAIN: Final = (type(None), bool, int, float, complex, str, bytes)
+_INSTALLED: Final = tuple({*site.getsitepackages(), site.getusersitepackages()})
+_STANDARD: Final = (sysconfig.get_path("stdlib"), sysconfig.get_path("platstdlib"))
+_SWAPCHAIN: Final = str(Path(__file__).parent.parent)
+
+
+class OwnCode(NamedTuple):
+    sources: bytes
+    state: bytes
+    files: frozenset[Path]  # of the sources
+
+    @property
+    def digest(self) -> bytes:
+        return self.sources + self.state
+
+
+def is_library_file(path: Path) -> bool:
+    return any(map(path.is_relative_to, (*_INSTALLED, *_STANDARD, _SWAPCHAIN)))
+
+
+def survey(functions: Iterable[tuple[str, object]]) -> OwnCode:
+    """Of loaded functions, each with the module that the scenario names for it."""
+    functions = list(functions)
+    found = _Survey({module.partition(".")[0] for module, _ in functions})
+    for module, function in functions:
+        found.add_module(module)
+        found.add_value(function)
+    found.finish()
+    sources = hashlib.sha256(repr(sorted(found.sources.items())).encode())
+    return OwnCode(sources.digest(), found.state.digest(), frozenset(found.files))
+
+
+class _Survey:
+    def __init__(self, named: set[str]) -> None:
+        self._named = named - {"swapchain"}  # packages that are the user's wherever they are installed
+        self.sources: dict[str, bytes] = {}
+        self.files: set[Path] = set()
+        self.state = hashlib.sha256()
+        self._waiting: list[object] = []
+        self._seen: dict[int, tuple[int, object]] = {}  # the object is kept, so that its id stays its own
+
+    def add_module(self, name: str) -> None:
+        """If it is the user's: its file, its objects, its packages, and whatever it imports at any time."""
+        if not name or name in self.sources or not (spec := self._own_spec(name)):
+            return
+        self.sources[name] = b""
+        self.add_module(name.rpartition(".")[0])
+        self.add_value(sys.modules.get(name))
+        if spec.has_location and spec.origin:
+            self.files.add(file := Path(spec.origin).absolute())
+            with suppress(OSError, SyntaxError, ValueError):  # it is then not imported as it stands
+                text = file.read_bytes()
+                self.sources[name] = hashlib.sha256(text).digest()
+                self._add_imports(compile(text, file, "exec", dont_inherit=True), spec.parent or "")
+
+    def add_value(self, value: object) -> None:
+        self._waiting.append(value)
+
+    def finish(self) -> None:
+        while self._waiting:
+            value = self._waiting.pop()
+            if type(value) in _PLAIN:
+                word = hex(value) if type(value) is int else ascii(value)
+            elif not isinstance(value, tuple | frozenset | CodeType) and id(value) in self._seen:
+                word = f"@{self._seen[id(value)][0]}"
+            else:
+                if not isinstance(
+                    value, tuple | frozenset | CodeType
+                ):  # the compiler may share those, or not
+                    self._seen[id(value)] = len(self._seen), value
+                parts = self._parts(value)
+                word = f"{type(value).__name__} {len(parts)}"
+                self._waiting += parts
+            self.state.update(f"{word}\n".encode())
+
+    def _parts(self, value: Any) -> list[Any]:
+        if type(value) in (tuple, list):
+            return list(value)
+        if type(value) is dict:
+            return list(value.items())
+        if isinstance(value, set | frozenset):
+            return sorted(value, key=repr)
+        if isinstance(value, CodeType):
+            return [value.co_code, value.co_consts, value.co_names, value.co_varnames]
+        if isinstance(value, ModuleType | FunctionType | type):
+            return self._parts_of_code(value)
+        if isinstance(value, property):
+            return [value.fget]
+        if wrapped := _attribute(value, "__wrapped__"):
+            return [wrapped]
+        try:
+            recipe = value.__reduce_ex__(2)
+            return (
+                [recipe] if isinstance(recipe, str) else [*recipe[:3], *(list(p or ()) for p in recipe[3:5])]
+            )
+        except Exception:  # such as a lock or an open file
+            return []
+
+    def _parts_of_code(self, value: Any) -> list[Any]:
+        """A library's module, function or class counts by its name and version."""
+        name = value.__name__ if isinstance(value, ModuleType) else str(value.__module__)
+        self.add_module(name)
+        cells = [_attribute(cell, "cell_contents") for cell in _attribute(value, "__closure__") or ()]
+        if name not in self.sources and name != "__main__":
+            version = vars(sys.modules.get(name.partition(".")[0], sys)).get("__version__")
+            return [name, value.__name__, str(version), *filter(callable, cells)]
+        if isinstance(value, FunctionType):
+            code, names = value.__code__, value.__globals__
+            self._add_imports(code, names.get("__package__") or "")
+            used = {word: names[word] for each in _codes(code) for word in each.co_names if word in names}
+            return [code, value.__defaults__, value.__kwdefaults__, vars(value), cells, _public(used)]
+        return [_public(vars(value)), *(value.__bases__ if isinstance(value, type) else ())]
+
+    def _add_imports(self, code: CodeType, package: str) -> None:
+        for each in _codes(code):
+            steps = [step for step in dis.get_instructions(each) if step.opname != "EXTENDED_ARG"]
+            for level, members, step in zip(steps, steps[1:], steps[2:], strict=False):
+                if step.opname == "IMPORT_NAME":
+                    with suppress(ImportError):
+                        module = resolve_name("." * level.argval + step.argval, package)
+                        for name in (module, *(f"{module}.{member}" for member in members.argval or ())):
+                            self.add_module(name)
+
+    def _own_spec(self, name: str) -> ModuleSpec | None:
+        """Nothing is imported for this."""
+        top, *inner = name.split(".")
+        if top in ("swapchain", "__main__"):
+            return None
+        try:
+            spec = find_spec(top)
+        except (ImportError, ValueError):
+            return None
+        if spec is None or not (top in self._named or _is_own(top, spec)):
+            return None
+        for part in inner:
+            folders = list(spec.submodule_search_locations or ())
+            if (spec := PathFinder.find_spec(f"{spec.name}.{part}", folders)) is None:
+                return None
+        return spec
+
+
+def _is_own(top: str, spec: ModuleSpec) -> bool:
+    """All but Python itself and what came from a package index."""
+    places = [spec.origin] if spec.has_location and spec.origin else spec.submodule_search_locations or []
+    paths = [Path(place).absolute() for place in places]
+    if any(path.is_relative_to(folder) for path in paths for folder in _INSTALLED):
+        return _is_installed_from_source(top)
+    return not all(map(is_library_file, paths))
+
+
+@cache
+def _is_installed_from_source(top: str) -> bool:
+    return any(
+        '"dir_info"' in (distribution(n).read_text("direct_url.json") or "") for n in _owners().get(top, ())
+    )
+
+
+_owners: Final = cache(packages_distributions)
+
+
+def _codes(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _codes(constant)
+
+
+def _public(names: Any) -> dict[str, Any]:
+    """Without Python's own records, such as a module's path."""
+    return {
+        name: value
+        for name, value in names.items()
+        if not name.startswith("__") or (isinstance(value, FunctionType) and name != "__annotate__")
+    }
+
+
+def _attribute(value: object, name: str) -> Any:
+    try:
+        return getattr(value, name)
+    except Exception:  # a user's object may raise anything
+        return None

@@ -1,0 +1,164 @@
+"""A result belongs to the code and the values that made it."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import networkx as nx
+import numpy as np
+import polars as pl
+import pytest
+
+import swapchain
+from swapchain.plugins.names import FunctionName
+
+KEYS = ["protocol.policy=mine:policy", "duration_ms=300", "warmup_ms=100", "hardware.link_success=0.3"]
+POLICY = """
+from swapchain.policies import Discard, swap_asap
+{top}
+
+def policy(view):
+    {inner}
+    old = [segment for segment in view.left + view.right if segment.age > longest]
+    yield from map(Discard, old) if old else swap_asap.policy(view)
+"""
+LONG, SHORT = 1_000_000, 2_000
+# How the policy comes by its cut-off: lines at its top, a line in the function, and the file that holds the number.
+WAYS = {
+    "imported": ("from tuning import LONGEST", "longest = LONGEST", "tuning.py"),
+    "imported late": ("", "from tuning import LONGEST as longest", "tuning.py"),
+    "from a package": ("from own import tuning", "longest = tuning.LONGEST", "own/tuning.py"),
+    "by name": ("tuning = __import__('tuning')", "longest = tuning.LONGEST", "tuning.py"),
+    "read at import": ("N = int(open('n.txt').read().split()[-1])", "longest = N", "n.txt"),
+    "by name, late": ("", "longest = __import__('tuning').LONGEST", "tuning.py"),
+    "read late": (
+        "import functools; n = functools.cache(lambda: int(open('n.txt').read().split()[-1]))",
+        "longest = n()",
+        "n.txt",
+    ),
+}
+LATE = ("by name, late", "read late")
+
+
+def write(way, longest):
+    top, inner, file = WAYS[way]
+    Path("mine.py").write_text(POLICY.format(top=top, inner=inner))
+    Path(file).parent.mkdir(exist_ok=True)
+    Path(file).write_text(f"LONGEST = {longest}\n")
+
+
+def python(code):
+    done = subprocess.run([sys.executable, "-c", f"import swapchain\n{code}"], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def sweep(out, policy="'mine:policy'"):
+    keys = f"{dict(key.split('=') for key in KEYS)} | {{'protocol.policy': {policy}}}"
+    return f"print(swapchain.run_sweep('line8', {{}}, {keys}, seeds=1, jobs=1, out={out!r})['pairs_per_sim_s'][0])\n"
+
+
+def logged(out):
+    return len(Path(out, "runs.jsonl").read_text().splitlines())
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_sweep_notices_an_edit_to_anything_that_its_policy_loads(way):
+    write(way, LONG)
+    before = python(sweep("same"))
+    assert python(sweep("same")) == before and logged("same") == (way not in LATE)
+    write(way, SHORT)
+    assert python(sweep("same")) == python(sweep("fresh")) != before
+
+
+@pytest.mark.parametrize("way", [way for way in WAYS if way not in LATE])
+def test_and_so_does_a_checkpoint(way):
+    code = f"from swapchain.checkpoints.folder import build_of\nprint(build_of(swapchain.load('line8', {KEYS!r})))"
+    write(way, LONG)
+    before = python(code)
+    assert python(code) == before
+    write(way, SHORT)
+    assert python(code) != before
+
+
+def test_code_that_was_loaded_before_an_edit_is_not_logged_as_the_new():
+    write("imported", LONG)
+    edit = f"open('mine.py', 'w').write({POLICY.format(top='', inner=f'longest = {SHORT}')!r})\n"
+    old = python("import mine\n" + edit + sweep("same"))
+    assert python(sweep("same")) == python(sweep("fresh")) != old
+
+
+def test_a_value_that_a_notebook_sets_counts():
+    write("from a package", LONG)
+    change = f"import own.tuning; own.tuning.LONGEST = {SHORT}\n"
+    first, second = python(sweep("same") + change + sweep("same")).split()
+    assert first != second and python(sweep("same")).split() == [first] and logged("same") == 2
+
+
+def test_a_notebooks_function_counts_with_the_modules_that_it_uses():
+    function = POLICY.format(top="import tuning", inner="longest = tuning.LONGEST")
+    code = function + sweep("same", "policy")
+    rates = []
+    for longest in (LONG, SHORT):
+        Path("tuning.py").write_text(f"LONGEST = {longest}\n")
+        rates.append(python(code))
+    assert rates[0] != rates[1]
+
+
+def parameter(overrides):
+    return FunctionName.parse(swapchain.load("demo", overrides).protocol.policy).parameters["x"]
+
+
+@pytest.mark.parametrize(
+    "value", [None, False, "False", "1", "a b", "", " a", (1, 2), [None], {1: True}, 1.0, -3]
+)
+def test_a_parameter_keeps_its_type(value):
+    assert repr(parameter({"protocol.policy": "mine:policy", "protocol.policy.x": value})) == repr(value)
+
+
+def test_numpys_scalars_are_pythons_and_other_objects_are_refused():
+    assert parameter({"protocol.policy": "mine:policy", "protocol.policy.x": np.False_}) is False
+    with pytest.raises(swapchain.BadInput, match="is no Python literal"):
+        parameter({"protocol.policy": "mine:policy", "protocol.policy.x": range(3)})
+
+
+@pytest.mark.parametrize(
+    ("word", "value"),
+    [("None", None), ("False", False), ("false", False), ("(1, 2)", (1, 2)), ("fast", "fast")],
+)
+def test_a_typed_parameter_is_a_python_literal(word, value):
+    assert repr(parameter(["protocol.policy=mine:policy", f"protocol.policy.x={word}"])) == repr(value)
+
+
+def test_varied_parameters_are_literals_too(command):
+    Path("mine.py").write_text(
+        "from swapchain.policies import nested\ndef policy(view, idle=None): return [] if idle else nested.policy(view)"
+    )
+    keys = ["protocol.scheduler=greedy", "load.deadline_ms=200", *KEYS[:3]]
+    sets = [word for key in keys for word in ("--set", key)]
+    command(
+        "sweep",
+        "line8",
+        *sets,
+        "--vary",
+        "protocol.policy.idle=True,False,None,(1,2)",
+        "--seeds",
+        1,
+        "--out",
+        "out",
+    )
+    assert (pl.read_csv("out/results.csv")["pairs_per_sim_s"] > 0).to_list() == [False, True, True, False]
+
+
+def test_a_value_that_is_spelt_twice_runs_once():
+    table = swapchain.run_sweep(
+        "demo", {"hardware.swap_success": ["0.9", "0.90", 1, 1.0]}, KEYS[1:3], seeds=2, jobs=1
+    )
+    assert swapchain.intervals(table, "pairs_per_sim_s")["n"].to_list() == [2, 2]
+
+
+def test_a_sites_name_is_never_a_number():
+    names = ["1.1", "1.10", "1_2", "007"]
+    star = swapchain.from_networkx(nx.star_graph(["hub", *names]), sites="all", km=1)
+    table = swapchain.run_sweep(star, {"dst": names}, ["src=hub", "clients=2", *KEYS[1:3]], seeds=1, jobs=1)
+    assert table["dst"].to_list() == names
