@@ -45,7 +45,12 @@ def message(*arguments):
             "stop_ms\nZürich,Den Haag,1,0",
             ":2: stop_ms: must be",
         ),
-        ("requests.csv", "1001", '"1,001"', ":2: at_ms: '1,001' has two readings"),
+        (
+            "requests.csv",
+            "1001,Zürich,Den Haag\n12.5",
+            '"1,001",Zürich,Den Haag\n12',
+            ":2: at_ms: '1,001' has two readings",
+        ),
         ("requests.csv", "1001", "#DIV/0!", ":2: at_ms: must be a number"),
         ("requests.csv", "at_ms", "5,Zürich,Den Haag\nat_ms", ":1: is a row of data above the header"),
         ("scenario.toml", "[load]", "[load", ": is not a scenario in TOML"),

@@ -5,7 +5,7 @@ import unicodedata
 import pytest
 
 from swapchain.scenario.load import load_scenario
-from swapchain.scenario.numerals import read_number
+from swapchain.scenario.numerals import Notation, read_number
 from swapchain.scenario.rules import Unfit
 
 
@@ -74,7 +74,7 @@ def test_a_link_may_be_written_from_either_end_and_in_any_letter_case(folder, ed
     ],
 )
 def test_numbers_with_one_reading(text, decimal, number):
-    assert read_number(text, decimal) == number
+    assert read_number(text, Notation(decimal)) == number
 
 
 @pytest.mark.parametrize(
@@ -82,4 +82,4 @@ def test_numbers_with_one_reading(text, decimal, number):
 )
 def test_numbers_with_two_readings_or_none(text, decimal):
     with pytest.raises(Unfit):
-        read_number(text, decimal)
+        read_number(text, Notation(decimal))

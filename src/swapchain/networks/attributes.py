@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 from swapchain.errors import BadInput
 from swapchain.networks.provenance import Usage
-from swapchain.scenario.numerals import read_number
+from swapchain.scenario.numerals import PRESUMED, Notation, read_number
 from swapchain.scenario.rules import Number, Unfit, tidy
 
 
@@ -28,21 +28,25 @@ MS = _units(
     }
 )
 DEGREES = _units({"deg degrees": 1})
-SHARE = _units({"pct percent": 0.01})
+SHARE = _units({"pct percent inpercent": 0.01})
 
 WITH_UNIT = re.compile(r"(.*\d)\s*(\D+)")
 
 
 class Cell(str):
-    """A spreadsheet's text, with its column's decimal mark if that is known, and any reason not to use it."""
+    """A spreadsheet's text, with its column's way of writing numbers, and any reason not to use it."""
 
-    decimal: str | None
+    notation: Notation
     doubt: str
 
-    def __new__(cls, text: str, decimal: str | None, doubt: str = "") -> "Cell":
+    def __new__(cls, text: str, notation: Notation, doubt: str = "") -> "Cell":
         cell = super().__new__(cls, text)
-        cell.decimal, cell.doubt = decimal, doubt
+        cell.notation, cell.doubt = notation, doubt
         return cell
+
+
+class Percent(float):
+    """A share that a workbook shows in percent. Whatever its heading says, 0.9 is 90%."""
 
 
 @lru_cache(maxsize=4096)
@@ -61,11 +65,15 @@ class Quantity:
         units: Mapping[str, float] | None = None,
         unit_needed: bool = False,
     ) -> None:
-        self.rule, self.units = rule, units or {}
+        self.rule, self.units = rule, SHARE if rule.is_share else units or {}
         stems = [fold(stem) for stem in stems]
         named = [(stem + unit, unit) for stem in stems for unit in self.units if len(stem + unit) > 1]
         bare = [(stem, "") for stem in stems if stem and not unit_needed]
         self.names = {name: (rank, unit) for rank, (name, unit) in enumerate([*named, *bare])}
+
+    def unit_in(self, name: str) -> str:
+        """Of one of its names, as the graph spells it."""
+        return self.names[fold(name)][1]
 
 
 class Reading(NamedTuple):
@@ -100,25 +108,28 @@ class Attributes:
         found = min(self.names.keys() & quantity.names.keys(), key=quantity.names.__getitem__, default=None)
         if found is None:
             return None
-        name, unit, value = self.names[found], quantity.names[found][1], self.value(found)
+        name, value = self.names[found], self.value(found)
+        unit = quantity.unit_in(name)
         if isinstance(value, Cell) and value.doubt:
             raise BadInput(f"{self.place}: {name}: {value.doubt}; rename one of them")
-        decimal = value.decimal if isinstance(value, Cell) else "."
+        notation = value.notation if isinstance(value, Cell) else PRESUMED
         if isinstance(value, str) and (parts := WITH_UNIT.fullmatch(value.strip())):
             value, unit = (parts[1], fold(parts[2])) if fold(parts[2]) in quantity.units else (value, unit)
+        if isinstance(value, Percent) and unit in SHARE:
+            unit = ""
         if bare_unit and not unit:
             self._usage.used[name] = f" (as {bare_unit})"
         size = quantity.units.get(unit or bare_unit or "", 1)
         return Reading(
-            checked(f"{self.place}: {name}", value, quantity.rule, size, decimal), name, bool(unit)
+            checked(f"{self.place}: {name}", value, quantity.rule, size, notation), name, bool(unit)
         )
 
 
-def checked(place: str, value: Any, rule: Number, size: float = 1, decimal: str | None = ".") -> float:
+def checked(place: str, value: Any, rule: Number, size: float = 1, notation: Notation = PRESUMED) -> float:
     """Graph files often hold their numbers as text, and graphs made in Python as NumPy's scalars."""
     try:
         if isinstance(value, str):
-            value = read_number(tidy(value), decimal)
+            value = read_number(tidy(value), notation)
         elif getattr(value, "shape", None) == ():
             value = value.item()
         if size != 1:

@@ -1,9 +1,11 @@
 """What a graph's edges say about the link between two nodes."""
 
-from dataclasses import dataclass
+import re
+from dataclasses import astuple, dataclass
+from math import inf
 
 from swapchain.errors import BadInput
-from swapchain.networks.attributes import KM, MS, SHARE, Attributes, Quantity, Reading, fold
+from swapchain.networks.attributes import KM, MS, Attributes, Quantity, Reading, fold
 from swapchain.networks.geometry import LENGTH
 from swapchain.scenario.rules import Choice, Number
 from swapchain.scenario.schema import LAYOUTS
@@ -12,6 +14,7 @@ FIBRE_MS_PER_KM = 0.005
 _LIGHT_MS_PER_KM = 1 / 300
 _COLUMNS = {name: rule for name, rule in LAYOUTS["links"].rules.items() if isinstance(rule, Number)}
 _ANY_LENGTH = Number(0, 10**12)
+_OTHER_UNITS = ("ft", "feet", "foot", "kft", "yd", "yards", "cm", "mm", "nm", "nmi")
 _OF = ("", "link_", "fibre_", "fiber_")
 _LENGTH = Quantity(
     ["", *(of + stem for of in _OF for stem in ("dist", "distance", "length"))], _ANY_LENGTH, KM
@@ -27,9 +30,8 @@ _DELAY, _DELAY_AB, _DELAY_BA = (
 _SUCCESS = Quantity(
     ["link_success", "success", "success_probability", "success_prob", "p_success"],
     _COLUMNS["link_success"],
-    SHARE,
 )
-_FIDELITY = Quantity(["link_fidelity", "fidelity"], _COLUMNS["link_fidelity"], SHARE)
+_FIDELITY = Quantity(["link_fidelity", "fidelity"], _COLUMNS["link_fidelity"])
 # A bare `attenuation` may be in dB, in dB/km or in dB/m, so it is not read.
 _ATTENUATION = Quantity(["attenuation_db_per_km", "attenuation_db_km"], _COLUMNS["attenuation_db_per_km"])
 _MODES = Quantity(["modes"], _COLUMNS["modes"])
@@ -59,28 +61,19 @@ class EdgeValues:
     def timed(self) -> bool:
         return self.there_ms is not None or self.back_ms is not None
 
-    def merged(self, other: "EdgeValues") -> "EdgeValues":
-        """Of two edges between the same nodes, the shorter is kept, with each way's least delay."""
-        first, second = sorted(
-            (self, other),
-            key=lambda s: (
-                s.km is None,
-                s.km,
-                s.success or 0,
-                s.fidelity or 0,
-                s.attenuation or 0,
-                s.modes or 0,
-            ),
-        )
-        return EdgeValues(
-            first.km,
-            _least(first.there_ms, second.there_ms),
-            _least(first.back_ms, second.back_ms),
-            first.success or second.success,
-            first.fidelity or second.fidelity,
-            second.attenuation if first.attenuation is None else first.attenuation,
-            first.modes or second.modes,
-        )
+    @property
+    def one_way(self) -> bool:
+        return (self.there_ms is None) != (self.back_ms is None)
+
+    def rank(self) -> tuple[float, ...]:
+        """Of parallel edges the first is kept: the shortest, the quickest, and then the one of which most is known."""
+        km, there, back, *rest = (inf if value is None else value for value in astuple(self))
+        return km, min(there, back), max(there, back), there, rest.count(inf), *rest
+
+    def with_way_back(self, other: "EdgeValues") -> "EdgeValues":
+        """From the two directions of one link. Where both have a value, that of the shorter is kept."""
+        first, second = map(astuple, sorted((self, other), key=EdgeValues.rank))
+        return EdgeValues(*(one if one is not None else two for one, two in zip(first, second, strict=True)))
 
 
 class EdgeReader:
@@ -89,7 +82,7 @@ class EdgeReader:
     def __init__(self, length: str | None, unit: str, delay_unit: str | None) -> None:
         self._unit = Choice(("km", "m", "mi")).at("unit", unit)
         self._delay_unit = delay_unit and Choice(("ms", "us", "ns", "ps", "s")).at("delay_unit", delay_unit)
-        self._length = _LENGTH if length is None else _named_length(length)
+        self._length = _LENGTH if length is None else _NamedLength(length)
         self.length_names: set[str] = set()
         self.assumed_km = False  # whether some length stated no unit, and was taken as km
 
@@ -153,13 +146,19 @@ def _may_be_ms(delay: Reading, km: float | None) -> bool:
     return 0.5 * _LIGHT_MS_PER_KM * km <= delay.value <= 50 + 100 * FIBRE_MS_PER_KM * km
 
 
-def _named_length(name: str) -> Quantity:
-    quantity = Quantity([name], _ANY_LENGTH, KM)
-    last_word = fold(name.replace("_", " ").split()[-1]) if name.strip("_ ") else ""
-    unit = _LENGTH.names[fold(name)][1] if fold(name) in _LENGTH.names else last_word * (last_word in KM)
-    quantity.names = {fold(name): (0, unit)}
-    return quantity
+class _NamedLength(Quantity):
+    """The attribute that `--length` names. Any word of its name may be its unit."""
 
+    def __init__(self, name: str) -> None:
+        super().__init__([], _ANY_LENGTH, KM)
+        self.names = {fold(name): (0, "")}
 
-def _least(*values: float | None) -> float | None:
-    return min((value for value in values if value is not None), default=None)
+    def unit_in(self, name: str) -> str:
+        spaced = re.sub(r"(?<=[a-z])(?=[A-Z][a-z]|[A-Z]+\b)", " ", name).casefold()
+        words = re.findall(r"[^\W\d_]+", re.sub(r"(length|distance|len|dist)", r" \1 ", spaced))
+        units = sorted({*words, *re.findall(r"[^\W\d_]+", name.casefold())} & {*KM, *_OTHER_UNITS})
+        if len({KM.get(unit) for unit in units}) > 1 or not KM.keys() >= {*units}:
+            raise BadInput(
+                f"length: the unit of {name!r} seems to be {' or '.join(units)}; it must be one of km, m and mi"
+            )
+        return units[0] if units else ""

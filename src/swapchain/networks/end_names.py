@@ -22,6 +22,7 @@ class EndColumns(NamedTuple):
     positions: tuple[
         dict[str, str], dict[str, str]
     ]  # for each end, the columns of its longitude and latitude
+    ids: tuple[str, str] | None = None  # if there are ids as well as names
 
 
 def end_columns(headings: Iterable[str]) -> EndColumns | None:
@@ -41,11 +42,14 @@ def end_columns(headings: Iterable[str]) -> EndColumns | None:
     for one, other in _SIDES:
         firsts, seconds = with_side(one, _NAME), with_side(other, _NAME)
         for rest in sorted(firsts.keys() & seconds.keys()):
-            names = firsts[rest], seconds[rest]
-            found[names] = rest, EndColumns(names, (position(one), position(other)))
-    pairs = [ends for rest, ends in found.values() if not rest.endswith("id")]
-    pairs = pairs or [ends for _, ends in found.values()]
-    if len(pairs) > 1:
-        choices = ", or ".join(" and ".join(map(shown, ends.names)) for ends in pairs)
-        raise ValueError(f"a fibre's ends could be {choices}; rename those that are not")
-    return pairs[0] if pairs else None
+            pair = firsts[rest], seconds[rest]
+            found[pair] = rest, EndColumns(pair, (position(one), position(other)))
+    ids = [ends for rest, ends in found.values() if rest.endswith("id")]
+    names = [ends for rest, ends in found.values() if not rest.endswith("id")]
+    for pairs in (names, ids):
+        if len(pairs) > 1:
+            choices = ", or ".join(" and ".join(map(shown, ends.names)) for ends in pairs)
+            raise ValueError(f"a fibre's ends could be {choices}; rename those that are not")
+    if names and ids:
+        return names[0]._replace(ids=ids[0].names)
+    return next(iter(names + ids), None)

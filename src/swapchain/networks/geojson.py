@@ -19,9 +19,11 @@ from swapchain.networks.attributes import fold
 from swapchain.networks.edges import DrawnLength
 from swapchain.networks.end_names import end_columns
 from swapchain.networks.geometry import EARTH_KM, great_circle_km, on_globe, to_vectors
+from swapchain.networks.places import End, Places
 from swapchain.networks.provenance import counted
 from swapchain.networks.readers import word
 from swapchain.networks.topology import WHOLE_FILE, WholeFile, check_size
+from swapchain.scenario.rules import shown
 
 _REACH: Final = 0.01  # of its length: a line meets what is so near to it, as nobody draws exactly
 _LONGEST_REACH_KM: Final = 1.0
@@ -44,6 +46,7 @@ def geojson_graph(data: Any) -> nx.Graph[Any]:
     lines: list[_Feature] = []
     features = data.get("features", [data])
     for feature in features:
+        check_size(len(points), len(lines))
         properties = {"id": feature.get("id"), **(feature.get("properties") or {})}
         parts = list(_parts(feature.get("geometry") or {}))
         if strokes := [part for part in parts if len(part) > 1]:
@@ -58,7 +61,7 @@ def geojson_graph(data: Any) -> nx.Graph[Any]:
         (at, each.properties | _position(each.parts[0][0])) for at, each in enumerate(points)
     )
     cut = 0
-    if all(_end_names(line.properties) for line in lines):
+    if all(_named_ends(line.properties)[0] for line in lines):
         _join_by_name(graph, lines)
     else:
         cut = _join_by_place(graph, points, lines)
@@ -96,37 +99,67 @@ def _along(part: np.ndarray) -> np.ndarray:
     return np.cumsum([0, *(great_circle_km(a, b) for a, b in pairwise(part.tolist()))])
 
 
-def _name(end: Any) -> str:
-    """The Open Fibre Data Standard has a whole node in place of its name."""
-    name = end.get("name") or end.get("id") if isinstance(end, dict) else end
-    return "" if name is None else word(name)
+def _word(value: Any) -> str:
+    return "" if value is None else word(value)
 
 
-def _end_names(properties: dict[str, Any]) -> dict[str, str]:
-    """By property, if it names both."""
-    ends = end_columns(properties)
-    names = {key: _name(properties[key]) for key in ends.names} if ends else {}
-    return names if all(names.values()) else {}
+def _named_ends(properties: dict[str, Any]) -> tuple[list[End], list[str]]:
+    """Its two ends if it names both, and the properties that do.
+
+    The Open Fibre Data Standard has a whole node in place of its name.
+    """
+    if not (columns := end_columns(properties)):
+        return [], []
+    ids = [_word(properties[key]) for key in columns.ids] if columns.ids else ["", ""]
+    ends = [
+        End(_word(end.get("name")), _word(end.get("id")) or id_)
+        if isinstance(end, dict)
+        else End(_word(end), id_)
+        for end, id_ in zip(map(properties.get, columns.names), ids, strict=True)
+    ]
+    return (ends, [*columns.names, *(columns.ids or ())]) if all(map(any, ends)) else ([], [])
+
+
+class _Points:
+    """Finds the point at a named end."""
+
+    def __init__(self, graph: nx.Graph[Any]) -> None:
+        self._with: dict[tuple[str, str], list[int]] = {}
+        self._named: set[int] = set()
+        for node, properties in graph.nodes(data=True):
+            for key, value in properties.items():
+                if (kind := fold(key)) in ("id", "label", "name") and (text := _word(value)):
+                    self._with.setdefault((kind, text.casefold()), []).append(node)
+                    self._named.update([node] if kind != "id" else [])
+
+    def at(self, place: End, name_is_shared: bool) -> int | None:
+        keys = [(kind, place.name.casefold()) for kind in ("name", "label", "id")]
+        by_name = next((self._with[key] for key in keys if key in self._with), [])
+        by_id = self._with.get(("id", place.id.casefold()), [])
+        # A point's id may be a mere count of features, so one with another name is not this place.
+        if fitting := [n for n in by_id if n in by_name or n not in self._named or not place.name]:
+            return fitting[0]
+        if len(set(by_name)) > 1 and not place.id:
+            raise ValueError(f"several points are called {shown(place.name)}; give the lines' ends their ids")
+        return by_name[0] if len(set(by_name)) == 1 and not name_is_shared else None
 
 
 def _join_by_name(graph: nx.Graph[Any], lines: list[_Feature]) -> None:
     """An end is the point with that name or id, if there is one."""
-    known = {
-        _name(value).casefold(): node
-        for wanted in ("id", "label", "name")
-        for node, properties in graph.nodes(data=True)
-        for key, value in properties.items()
-        if fold(key) == wanted
-    }
-    for parts, properties in lines:
-        names, ends = _end_names(properties), []
-        for name, corner in zip(names.values(), (parts[0][0], parts[-1][-1]), strict=True):
-            ends.append(node := known.setdefault(name.casefold(), name))
+    named = [_named_ends(line.properties) for line in lines]
+    places, points = Places(end for ends, _ in named for end in ends), _Points(graph)
+    for (parts, properties), (ends, keys) in zip(lines, named, strict=True):
+        nodes = []
+        for place, corner in zip(map(places.whole, ends), (parts[0][0], parts[-1][-1]), strict=True):
+            # A line may be drawn from either end, and its parts in any order.
+            places.locate(place, [(part[at][0], part[at][1]) for part in parts for at in (0, -1)])
+            point = points.at(place, places.is_shared(place.name))
+            nodes.append(node := places.key(place) if point is None else point)
             if node not in graph:
-                graph.add_node(node, **_position(corner))
-        rest = {key: value for key, value in properties.items() if key not in names}
+                graph.add_node(node, **_position(corner), **places.label(place))
+        rest = {key: value for key, value in properties.items() if key not in keys}
         length = DrawnLength(sum(_along(part)[-1] for part in parts))
-        graph.add_edges_from([(ends[0], ends[1], rest | {"geometry": length})])
+        graph.add_edges_from([(nodes[0], nodes[1], rest | {"geometry": length})])
 
 
 def _join_by_place(graph: nx.Graph[Any], points: list[_Feature], lines: list[_Feature]) -> int:

@@ -14,7 +14,7 @@ from swapchain.scenario.schema import PLACE
 EARTH_KM = 6371.0
 LENGTH = Number(0, 40_000)  # once round the Earth; more than that is in another unit
 _FLAT = tuple(Quantity([axis, f"pos_{axis}"], PLACE, KM, unit_needed=True) for axis in "xy")
-_GLOBE = (
+GLOBE = (
     Quantity(["longitude", "lon", "long", "lng"], PLACE, DEGREES),
     Quantity(["latitude", "lat"], PLACE, DEGREES),
 )
@@ -34,7 +34,7 @@ class Geometry:
     """Positions in km (`flat`) or in degrees (`globe`) give lengths. A `sketch` has no unit, and is only drawn."""
 
     def __init__(self, nodes: Mapping[str, Attributes], sketch_unit: str | None) -> None:
-        self.flat, self.globe = _points(nodes, _FLAT), _points(nodes, _GLOBE)
+        self.flat, self.globe = _points(nodes, _FLAT), _points(nodes, GLOBE)
         self.sketch = {} if self.flat or self.globe else _sketch(nodes)
         if sketch_unit is not None:
             unit = Choice(("degrees", "km", "m")).at("positions", sketch_unit)

@@ -19,7 +19,7 @@ from swapchain.networks.provenance import counted
 from swapchain.networks.topology import Topology, is_junction
 from swapchain.scenario.load import with_overrides
 from swapchain.scenario.optics import optics_of
-from swapchain.scenario.rules import NodeName, Number, shown
+from swapchain.scenario.rules import NodeName, Number, shown, tidy
 from swapchain.scenario.schema import LAYOUTS, MEMORIES, NODE_KEYS, SEED, SPAN
 
 ACCESS_KM = 5.0  # from a site to the relay in its town
@@ -136,11 +136,22 @@ def _hosts(topology: Topology, sites: Sites) -> list[str]:
     else:
         names, rule = list(nodes), NodeName(nodes)
         asked = [sites] if isinstance(sites, str) else sites
-        chosen = {names[rule.at("sites", topology.names.get(site, site))] for site in asked}
+        chosen = {names[rule.at("sites", _name_of(topology, site))] for site in asked}
         hosts = [name for name in relays if name in chosen]
     if own + len(hosts) < 2:
         raise BadInput(f"sites: a pair needs two sites, and this choice gives {own + len(hosts)}")
     return sorted(hosts)
+
+
+def _name_of(topology: Topology, site: Hashable) -> Hashable:
+    """A word is a node's name, or else its key. Any other value is a key."""
+    if isinstance(site, str):
+        alike = sorted(topology.names[node] for node, label in topology.labels.items() if label == tidy(site))
+        if len(alike) > 1:
+            raise BadInput(f"sites: {shown(site)} could be {' or '.join(alike[:4])}")
+        if tidy(site) in topology.nodes:
+            return site
+    return topology.names.get(site, site)
 
 
 class _Builder:

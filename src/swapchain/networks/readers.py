@@ -17,6 +17,7 @@ import networkx as nx
 from swapchain.errors import BadInput
 from swapchain.networks.attributes import fold
 from swapchain.networks.sequence import is_sequence, sequence_graph
+from swapchain.networks.topology import check_size
 from swapchain.scenario.rules import NodeName, Unfit, shown, tidy
 from swapchain.scenario.tables import read_bytes, read_text
 
@@ -31,7 +32,9 @@ _END_KEYS = (("source", "target"), ("a", "b"), ("from", "to"), ("src", "dst"))
 
 def read_graphml(path: Path) -> nx.Graph[Any]:
     """NetworkX drops defaults, nested graphs and edges that repeat an id, so it gets a document without them."""
-    root = ElementTree.fromstring(read_bytes(path).lstrip())
+    data = read_bytes(path).lstrip()
+    check_size(*(sum(1 for _ in re.finditer(rb"<(\w+:)?%s\s" % kind, data)) for kind in (b"node", b"edge")))
+    root = ElementTree.fromstring(data)
     for element in root.iter():
         space, _, name = element.tag.rpartition("}")
         if not space or "graphml.graphdrawing.org" in space:
@@ -74,6 +77,7 @@ def _apply_defaults(root: ElementTree.Element, items: Mapping[str, list[ElementT
 def read_gml(path: Path) -> nx.Graph[Any]:
     """NetworkX reads 2e+02 as 2, and refuses parallel edges unless the file declares them, as few do."""
     text = read_text(path)
+    check_size(*(sum(1 for _ in re.finditer(rf"\b{kind}\s*\[", text)) for kind in ("node", "edge")))
 
     def mended(found: re.Match[str]) -> str:
         if found["opening"]:
@@ -106,8 +110,10 @@ def node_link_graph(data: Any) -> nx.Graph[Any]:
     parts = {fold(key): value for key, value in data.items()}
     if "nodes" not in parts and isinstance(parts.get("graph"), dict):  # the JSON Graph Format wraps it all
         return node_link_graph(parts["graph"])
+    links = _list(parts, "links" if "links" in parts else "edges") if "nodes" in parts else []
+    check_size(len(_list(parts, "nodes")), len(links))
     nodes = [_flat(node) if isinstance(node, dict) else {"id": node} for node in _list(parts, "nodes")]
-    edges = [_edge(edge) for edge in _list(parts, "links" if "links" in parts else "edges")]
+    edges = [_edge(edge) for edge in links]
     ends = [(word(a), word(b)) for a, b, _ in edges]
     columns = [{fold(key): value for key, value in node.items()} for node in nodes]
     schemes = [

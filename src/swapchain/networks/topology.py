@@ -64,7 +64,8 @@ class Topology:
         self.hardware, ignored, self.routers = graph.graph.get(WHOLE_FILE, WholeFile(Hardware(), []))
         self.provenance = Provenance(dropped=[*ignored])
         nodes = {node: Attributes("", data, self.provenance.nodes) for node, data in graph.nodes(data=True)}
-        self.names = _names(nodes)
+        self.labels = {node: _label(node, each) for node, each in nodes.items()}
+        self.names = _names(self.labels)
         self.nodes = {self.names[node]: nodes[node] for node in sorted(nodes, key=self.names.__getitem__)}
         for name, attributes in self.nodes.items():
             attributes.place = f"node {shown(name)}"
@@ -86,8 +87,8 @@ class Topology:
         self, graph: nx.Graph[Any], length: str | None, reader: EdgeReader
     ) -> dict[Ends, EdgeValues]:
         directed = graph.is_directed() and bool(graph.graph.get("directed", True))
-        link_values: dict[Ends, EdgeValues] = {}
-        kept, given = set[Ends](), set[str]()
+        kept: dict[Ends, EdgeValues] = {}  # by its ends, which are in sorted order unless it leads only back
+        given = set[str]()
         for source, target, data in graph.edges(data=True):
             a, b = self.names[source], self.names[target]
             if a == b:
@@ -98,8 +99,8 @@ class Topology:
             values = reader.read(
                 edge, drawn or self._geometry.distance_km(a, b), drawn, a < b, directed, graph.is_directed()
             )
-            link_values[ends] = link_values[ends].merged(values) if ends in link_values else values
-            kept.add((a, b) if directed else ends)
+            way = (a, b) if directed else ends[::-1] if values.one_way and values.there_ms is None else ends
+            kept[way] = min(kept[way], values, key=EdgeValues.rank) if way in kept else values
             given.update(edge.names.values())
             if values.km is None and (
                 names := [n for key, n in edge.names.items() if _MAY_BE_LENGTH.search(key)]
@@ -107,6 +108,7 @@ class Topology:
                 self._unread[ends] = names
         if length is not None and not reader.length_names:
             raise BadInput(f"length: no link has the attribute {length!r}{suggest(length, sorted(given))}")
+        link_values = _join_ways(kept, directed)
         loops = nx.number_of_selfloops(graph)
         surplus = (loops, "loop"), (graph.number_of_edges() - loops - len(kept), "parallel link")
         self.provenance.dropped += [counted(count, thing) for count, thing in surplus if count]
@@ -183,6 +185,23 @@ class Topology:
             )
 
 
+def _join_ways(kept: dict[Ends, EdgeValues], directed: bool) -> dict[Ends, EdgeValues]:
+    """In an undirected graph, two edges are one link's directions only if each has just its own way's delay.
+
+    Otherwise they are parallel, and one is dropped from `kept`.
+    """
+    links: dict[Ends, EdgeValues] = {}
+    for way, values in list(kept.items()):
+        if (other := links.get(ends := (min(way), max(way)))) is None:
+            links[ends] = values
+        elif directed or (values.one_way and other.one_way):
+            links[ends] = values.with_way_back(other)
+        else:
+            links[ends] = min(values, other, key=EdgeValues.rank)
+            del kept[way]
+    return links
+
+
 def _plain(value: object) -> str:
     """A graph's own word for a node, as a name that a scenario may have."""
     text = "-".join(map(str, value)) if isinstance(value, tuple) else str(value)
@@ -197,12 +216,12 @@ def _label(node: Hashable, attributes: Attributes) -> str:
     return _plain(node if label is None else label)
 
 
-def _names(nodes: Mapping[Hashable, Attributes]) -> dict[Hashable, str]:
+def _names(labels: Mapping[Hashable, str]) -> dict[Hashable, str]:
     """Each node's label, or else its key. Nodes that share a label are numbered."""
-    wanted = {node: _label(node, each) for node, each in nodes.items()}
+    wanted = dict(labels)
     counts, taken = Counter(wanted.values()), set(wanted.values())
     last = Counter[str]()
-    for node in sorted((node for node in nodes if counts[wanted[node]] > 1), key=str):
+    for node in sorted((node for node in labels if counts[wanted[node]] > 1), key=str):
         label = wanted[node]
         while wanted[node] in taken:
             last[label] += 1

@@ -5,16 +5,21 @@ from typing import Final
 
 from swapchain.errors import BadInput
 from swapchain.scenario.notes import note
-from swapchain.scenario.rules import nearest, shown, suggest, tidy
+from swapchain.scenario.rules import Number, nearest, shown, suggest, tidy
 from swapchain.scenario.schema import Layout
 
 _REMARKS: Final = re.compile(r"(note|comment|remark)s?|description")
+_PERCENT: Final = re.compile(r"(\bin )?(_?[%\uff05]|(_|\b)(percent|pct)\b)")
 _COUNTS: Final = ("memories", "clients", "pairs")  # before these, # reads as "number of"
 
 
 def heading(cell: str) -> str:
-    """`Delay AB (ms)` is `delay_ab_ms`."""
-    return "_".join(re.findall(r"\w+|#", tidy(cell).casefold()))
+    """`Delay AB (ms)` is `delay_ab_ms`, and `Swap error (%)` is `swap_error`."""
+    return "_".join(re.findall(r"\w+|[#\u2030\u2031]", _PERCENT.sub(" ", tidy(cell).casefold())))
+
+
+def in_percent(cell: str) -> bool:
+    return _PERCENT.search(tidy(cell).casefold()) is not None
 
 
 def unmarked(cell: str) -> str:
@@ -35,6 +40,8 @@ def match_columns(place: str, header: list[str], layout: Layout) -> dict[str, in
         elif column not in layout.rules:
             hint = f"{suggest(column, layout.rules)} (to skip a column, head it 'notes')"
             raise BadInput(f"{place}: unknown column {shown(cell)}{hint}")
+        elif in_percent(cell) and not (isinstance(rule := layout.rules[column], Number) and rule.is_share):
+            raise BadInput(f"{place}: {shown(cell)}: {column} is no share, so it cannot be in percent")
         elif places.setdefault(column, at) != at:
             raise BadInput(f"{place}: has the column {column!r} twice")
     if missing := [column for column in layout.needed(places) if column not in places]:

@@ -70,6 +70,11 @@ class Number(Rule):
     above: bool = False  # `low` itself is out
     below: bool = False  # `high` itself is out
 
+    @property
+    def is_share(self) -> bool:
+        """Whether it may be given in percent."""
+        return self.high <= 1
+
     def check(self, value: object) -> float:
         if isinstance(value, bool) or not isinstance(value, int | float):
             raise Unfit(f"must be a number, with no quotes or unit, not {shown(value)}")

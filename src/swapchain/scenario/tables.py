@@ -10,9 +10,9 @@ from pathlib import Path
 from typing import Any
 
 from swapchain.errors import BadInput
-from swapchain.scenario.headings import heading, match_columns, unmarked
+from swapchain.scenario.headings import heading, in_percent, match_columns, unmarked
 from swapchain.scenario.notes import note
-from swapchain.scenario.numerals import decimal_marks, read_number
+from swapchain.scenario.numerals import PRESUMED, UNKNOWN, Notation, notation_of, read_number
 from swapchain.scenario.rules import Number, Rule, Unfit, shown, tidy
 from swapchain.scenario.schema import MAX_FILE_BYTES, Layout
 
@@ -30,7 +30,7 @@ class Table:
     layout: Layout
     columns: Mapping[str, Sequence[str]]
     lines: Sequence[int]
-    decimal: str | None = "."
+    notation: Notation = PRESUMED
 
     def place(self, row: int) -> str:
         return f"{self.label}:{self.lines[row]}"
@@ -45,13 +45,13 @@ class Table:
         known = {}
         for cell in dict.fromkeys(cells):  # columns repeat themselves, so each spelling is read once
             try:
-                known[cell] = _value(cell, column, rule, required, self.decimal)
+                known[cell] = _value(cell, column, rule, required, self.notation)
             except Unfit as cause:
                 raise BadInput(f"{self.place(cells.index(cell))}: {column}: {cause}") from None
         return [known[cell] for cell in cells]
 
 
-def _value(cell: str, column: str, rule: Rule, required: bool, decimal: str | None) -> Any:
+def _value(cell: str, column: str, rule: Rule, required: bool, notation: Notation) -> Any:
     text = tidy(cell)
     if not text:
         if required:
@@ -59,7 +59,7 @@ def _value(cell: str, column: str, rule: Rule, required: bool, decimal: str | No
         return None
     if not isinstance(rule, Number):
         return rule.check(text)
-    return rule.check(read_number(_bare(text, column), decimal, rule.high == 1))
+    return rule.check(read_number(_bare(text, column), notation, rule.is_share))
 
 
 def _bare(cell: str, column: str) -> str:
@@ -100,7 +100,9 @@ def read_table(path: Path, layout: Layout) -> Table:
     rows = [row for row in rows if row[1] != header]  # files joined end to end repeat their header
     _square(label, rows, header)
     columns = {column: [cells[at] for _, cells in rows] for column, at in places.items()}
-    return Table(label, layout, columns, [line for line, _ in rows], _decimal(columns, layout, delimiter))
+    for column in (column for column, at in places.items() if in_percent(header[at])):
+        columns[column] = [tidy(cell) and f"{tidy(cell).removesuffix('%')}%" for cell in columns[column]]
+    return Table(label, layout, columns, [line for line, _ in rows], _notation(columns, layout, delimiter))
 
 
 def check_size(label: str, rows: int, layout: Layout) -> None:
@@ -141,7 +143,7 @@ def _check_title(label: str, text: str, delimiter: str, top: int, layout: Layout
         row = dict(zip(map(unmarked, header), cells, strict=False))
         try:
             for column in layout.needed({column for column, cell in row.items() if cell}):
-                _value(row.get(column, ""), column, layout.rules[column], True, ".")
+                _value(row.get(column, ""), column, layout.rules[column], True, PRESUMED)
         except Unfit:
             continue
         if not cells[0].startswith("#"):
@@ -191,10 +193,11 @@ def _square(label: str, rows: list[Row], header: list[str]) -> None:
             )
 
 
-def _decimal(columns: Mapping[str, Sequence[str]], layout: Layout, delimiter: str) -> str | None:
-    """The file's decimal mark, if its numbers or its delimiter leave no doubt."""
+def _notation(columns: Mapping[str, Sequence[str]], layout: Layout, delimiter: str) -> Notation:
     numeric = [column for column in columns if isinstance(layout.rules[column], Number)]
-    marks = decimal_marks([_bare(cell, column) for column in numeric for cell in set(columns[column])])
-    if not marks and delimiter == ",":
-        return "."
-    return marks.pop() if len(marks) == 1 else None
+    cells = (_bare(cell, column).rstrip("% ") for column in numeric for cell in set(columns[column]))
+    return notation_of(cells, presumed_notation(delimiter))
+
+
+def presumed_notation(delimiter: str) -> Notation:
+    return PRESUMED if delimiter == "," else UNKNOWN
