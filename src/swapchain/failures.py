@@ -6,11 +6,17 @@ import sqlite3
 import traceback
 
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.held_folder import with_names
 from swapchain.files.space import is_no_room
 
 
 def explain(error: BaseException) -> str | None:
     """None if the error is a bug, whose traceback should be shown."""
+    message = _explain(error)
+    return message and with_names(message)
+
+
+def _explain(error: BaseException) -> str | None:
     if isinstance(error, BadInput | RunFailed):
         return str(error)
     if isinstance(error, OSError):
@@ -29,7 +35,7 @@ def explain(error: BaseException) -> str | None:
 
 def describe(error: BaseException) -> str:
     """The plain message, or else the traceback."""
-    return explain(error) or "".join(traceback.format_exception(error))
+    return explain(error) or with_names("".join(traceback.format_exception(error)))
 
 
 def _explain_system(error: OSError) -> str:

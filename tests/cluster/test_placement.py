@@ -19,7 +19,7 @@ from swapchain.cluster.hosts_file import read_machines
 from swapchain.cluster.net.rpc import RpcConnection
 from swapchain.cluster.placement.exchange import _exchange
 from swapchain.cluster.placement.partition import keep_held, shares
-from swapchain.cluster.run_dir import ClusterInfo, open_folder, write_cluster_info
+from swapchain.cluster.run_dir import ClusterInfo, make_folder, write_cluster_info
 from swapchain.scenario.load import load_scenario
 
 
@@ -75,7 +75,7 @@ def test_folders_that_do_not_record_their_placement_keep_their_nodes(rig):
     fleet, scenario = Fleet(rig), load_scenario(None, FOREVER[1::2])
     machines, earlier = read_machines(rig.path / "hosts"), [node % 3 for node in range(len(scenario.nodes))]
     for rank in range(3):
-        open_folder(fleet.folder(rank), scenario, machines, rank)
+        make_folder(fleet.folder(rank), scenario, True)
         write_cluster_info(fleet.folder(rank), ClusterInfo(machines, RunOptions(), rank), bytes(32))
         (fleet.folder(rank) / "placement.json").write_text(json.dumps(earlier))
     for _ in range(2):

@@ -145,8 +145,7 @@ def write_summary(folder: RunFolder, summary: Summary, started: float | None = N
     draft = file.with_suffix(f".{os.getpid()}")  # a launcher and `down` may both be writing
     try:
         draft.write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")
-        if file.exists():  # which a host has made durable
-            sync(draft)
+        sync(draft)
         draft.replace(file)
     finally:
         draft.unlink(missing_ok=True)

@@ -5,6 +5,7 @@ saved nodes, and a manifest for each host, which is written last. `checkpoints/k
 """
 
 import os
+import re
 import sqlite3
 import sys
 from collections.abc import Iterable, Iterator
@@ -17,7 +18,7 @@ from time import monotonic, sleep
 from typing import Final
 from zlib import crc32
 
-from msgspec import DecodeError, Struct, json
+from msgspec import Struct, json
 
 import swapchain
 from swapchain.compiled import is_compiled
@@ -30,6 +31,7 @@ from swapchain.storage import write_log
 from swapchain.storage.store import Store
 
 _DYING: Final = 10.0  # wall seconds
+_SEAL: Final = b',"checksum":'
 _FIRST_FORMAT: Final = 5  # of run folders that can be resumed
 
 _OF_THE_LAST_ATTEMPT: Final = (
@@ -48,8 +50,11 @@ class NodeFiles(Struct, omit_defaults=True):
     clients: bytes = b""  # the notes of a site's built-in clients
 
 
-class Manifest(Struct):
+class _Build(Struct):
     build: str
+
+
+class Manifest(_Build):
     nodes: dict[int, NodeFiles]
     checksums: dict[str, int]  # of the saved files, by name. A dead node has none
     # The rest is for `run`.
@@ -66,15 +71,14 @@ class Checkpoints:
 
     def kept(self) -> int:
         """0 if there is none, so that the run would start again."""
-        try:
-            return int((self.path / "kept").read_bytes())
-        except FileNotFoundError:
-            return 0
+        return self._number("kept")
+
+    def exist(self) -> bool:
+        return (self.path / "kept").exists()
 
     def resumes(self) -> int:
         """How often `--resume` has gone back, on one machine."""
-        file = self.path / "resumes"
-        return int(file.read_bytes()) if file.exists() else 0
+        return self._number("resumes")
 
     def count_resume(self) -> None:
         self.path.mkdir(exist_ok=True)
@@ -102,7 +106,7 @@ class Checkpoints:
         self.write_manifest(time, rank, manifest)
 
     def write_manifest(self, time: int, rank: int, manifest: Manifest) -> None:
-        write_durably(self.saved(time, f"host-{rank}.json"), json.encode(manifest))
+        write_durably(self.saved(time, f"host-{rank}.json"), _sealed(json.encode(manifest)[:-1], time))
 
     def keep(self, time: int) -> None:
         """From now on this one counts, and older ones go."""
@@ -118,35 +122,45 @@ class Checkpoints:
         (self.path / "kept").unlink(missing_ok=True)
         rmtree(self.path, ignore_errors=True)
 
+    def check_build(self, scenario: Scenario) -> None:
+        """Of every manifest that is here, and not damaged."""
+        for time in self._times():
+            for text in map(Path.read_bytes, (self.path / str(time)).glob("host-*.json")):
+                from_before_seals = _SEAL not in text and text.endswith(b"}")
+                if from_before_seals or (
+                    _is_intact(text, time) and json.decode(text, type=_Build).build != build_of(scenario)
+                ):
+                    raise self.unusable("is from another build of swapchain, or of the scenario's own code")
+
     def manifests(self, time: int, scenario: Scenario) -> list[Manifest]:
         """Those of all hosts. They cover every node, and are of this very build."""
-        try:
-            files = sorted((self.path / str(time)).glob("host-*.json"))
-            manifests = [json.decode(file.read_bytes(), type=Manifest) for file in files]
-        except DecodeError:
-            raise self._unusable("is damaged, or from another build of swapchain") from None
-        if any(manifest.build != build_of(scenario) for manifest in manifests):
-            raise self._unusable("is from another build of swapchain, or of the scenario's own code")
+        texts = [file.read_bytes() for file in sorted((self.path / str(time)).glob("host-*.json"))]
+        if not all(_is_intact(text, time) for text in texts):
+            raise self.unusable("is damaged, or from another build of swapchain")
+        self.check_build(scenario)
+        manifests = [json.decode(text, type=Manifest) for text in texts]
         if time and sum(len(manifest.nodes) for manifest in manifests) != len(scenario.nodes):
-            raise self._unusable("lacks some of the nodes")
+            raise self.unusable("lacks some of the nodes")
         return manifests
+
+    def read(self, time: int, manifests: list[Manifest], name: str) -> bytes:
+        file, checksums = self.saved(time, name), [each.checksums.get(name) for each in manifests]
+        if not file.is_file() or crc32(saved := file.read_bytes()) not in checksums:
+            raise self.unusable(f"has a missing or damaged {name}")
+        return saved
 
     def go_back(
         self, time: int, manifests: list[Manifest], nodes: Iterable[int], names: Iterable[str]
     ) -> None:
         """Check these saved files, and cut these nodes' own files back. It may be stopped, and done again."""
-        folder, checksums = self._folder, {n: c for each in manifests for n, c in each.checksums.items()}
-        known = {node: its for each in manifests for node, its in each.nodes.items()}
+        folder, known = self._folder, {node: its for each in manifests for node, its in each.nodes.items()}
         files = {node: known.get(node, NodeFiles(0)) for node in nodes}
-        for name in checksums.keys() & names:
-            if (
-                not self.saved(time, name).is_file()
-                or crc32(self.saved(time, name).read_bytes()) != checksums[name]
-            ):
-                raise self._unusable(f"has a missing or damaged {name}")
+        self.resumes()
+        for name in {name for each in manifests for name in each.checksums}.intersection(names):
+            self.read(time, manifests, name)
         for node, its in files.items():
             if its.trace > (folder.trace(node).stat().st_size if folder.trace(node).exists() else 0):
-                raise self._unusable(f"needs more of {folder.trace(node)} than there is")
+                raise self.unusable(f"needs more of {folder.trace(node)} than there is")
         for pattern in _OF_THE_LAST_ATTEMPT:
             for file in folder.path.glob(pattern):
                 file.unlink()
@@ -165,7 +179,7 @@ class Checkpoints:
             except sqlite3.DatabaseError as error:
                 if isinstance(error, sqlite3.OperationalError):  # such as a full disk
                     raise
-                raise self._unusable(f"needs {folder.disk(node)}, which is damaged") from error
+                raise self.unusable(f"needs {folder.disk(node)}, which is damaged") from error
 
     def _cut(self, time: int, node: int, files: NodeFiles) -> None:
         folder = self._folder
@@ -179,14 +193,34 @@ class Checkpoints:
                 store.go_back(time - 1)
                 if files.writes is not None:
                     if store.last()[0] < files.writes:
-                        raise self._unusable(f"needs more of {folder.disk(node)} than there is")
+                        raise self.unusable(f"needs more of {folder.disk(node)} than there is")
                     store.overwrite(files.writes, [])
+
+    def _number(self, name: str) -> int:
+        try:
+            text = (self.path / name).read_bytes()
+        except FileNotFoundError:
+            return 0
+        if not re.fullmatch(rb"[1-9][0-9]{0,18}", text):
+            raise self.unusable(f"has a damaged `{name}`")
+        return int(text)
 
     def _times(self) -> list[int]:
         return [int(entry.name) for entry in self.path.glob("*") if entry.name.isdecimal()]
 
-    def _unusable(self, why: str) -> BadInput:
-        return BadInput(f"{self.path}: the checkpoint {why}. If you delete this folder, the run starts again")
+    def unusable(self, why: str) -> BadInput:
+        copied = (self._folder.path / "generation.json").exists()
+        what = "every machine's host-N folder" if copied else "this folder"
+        return BadInput(f"{self.path}: the checkpoint {why}. If you delete {what}, the run starts again")
+
+
+def _sealed(fields: bytes, time: int) -> bytes:
+    """A manifest's last field is the checksum of all before it, and of its time."""
+    return fields + _SEAL + b"%d}" % crc32(b"%d" % time + fields)
+
+
+def _is_intact(manifest: bytes, time: int) -> bool:
+    return manifest == _sealed(manifest.rpartition(_SEAL)[0], time)
 
 
 def node_file(node: int) -> str:

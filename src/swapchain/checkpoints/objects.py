@@ -69,7 +69,21 @@ def save(root: object, names: Names) -> bytes:
 
 
 def load(saved: bytes, names: Names) -> Any:
-    loader = _Loader(BytesIO(saved), names)
+    try:
+        return _load(_Loader(BytesIO(saved), names))
+    except (
+        ArithmeticError,
+        AttributeError,
+        EOFError,
+        ImportError,
+        LookupError,
+        TypeError,
+        ValueError,
+    ) as error:
+        raise pickle.UnpicklingError(repr(error)) from error
+
+
+def _load(loader: pickle.Unpickler) -> Any:
     root = loader.load()
     while batch := loader.load():
         for blanks, fields in batch:
@@ -96,9 +110,14 @@ def constants() -> dict[str, object]:
         f"{module.__name__}:{name}": value
         for module in _modules()
         for name, value in vars(module).items()
-        if not name.startswith("__") and not isinstance(value, _VALUES) and (name == "policy" or not callable(value))
-        and type(value).__module__ != "typing"
-    }  # fmt: skip
+        if _is_constant(name, value)
+    }
+
+
+def _is_constant(name: str, value: object) -> bool:
+    is_policy = name == "policy" and _holds_ours(getattr(value, "__module__", ""))
+    plain = name.startswith("__") or isinstance(value, _VALUES) or type(value).__module__ == "typing"
+    return not plain and (is_policy or not callable(value))
 
 
 def prepare() -> None:
@@ -157,7 +176,11 @@ class _Loader(pickle.Unpickler):
 
     def persistent_load(self, name: str) -> object:
         module, colon, constant = name.partition(":")
-        return vars(_module(module))[constant] if colon else self._names[name]
+        if not colon:
+            return self._names[name]
+        if not _is_constant(constant, found := vars(_module(module))[constant]):
+            raise pickle.UnpicklingError(f"{name} is none of swapchain's constants")
+        return found
 
     def find_class(self, module: str, name: str) -> Any:
         found = _OTHERS.get((module, name)) or vars(_module(module)).get(name)
@@ -242,6 +265,8 @@ def _kinds_named(empty: str) -> list[tuple[_VecKind, object]]:
 def _vec_type(kind: _VecKind) -> Any:
     depth, module, name, optional = kind
     item = vars(sys.modules[module] if module in ("builtins", "mypy_extensions") else _module(module))[name]
+    if depth < 1 or not isinstance(item, type):  # or this would hand out whatever has that name
+        raise pickle.UnpicklingError(f"there is no vec of {module}.{name}")
     item = item | None if optional else item
     for _ in range(depth):
         item = vec.__class_getitem__(item)  # type: ignore[attr-defined]
@@ -264,9 +289,10 @@ def _same(box: object) -> object:
 
 
 def _method(owner: object, name: str) -> object:
-    if not _is_ours(type(owner)) or name.startswith("__"):
+    found = getattr(owner, name) if _is_ours(type(owner)) and not name.startswith("__") else None
+    if getattr(found, "__self__", None) is not owner or found is None:
         raise pickle.UnpicklingError(f"{name} is no method of one of swapchain's classes")
-    return getattr(owner, name)
+    return found
 
 
 def _writer(contents: bytes) -> BytesWriter:
@@ -280,6 +306,8 @@ def _view(contents: bytes | bytearray, items: Any) -> memoryview:
 
 
 def _path(folder: Path, within: str) -> Path:
+    if Path(within).is_absolute() or ".." in Path(within).parts:
+        raise pickle.UnpicklingError(f"{within} is outside the run's folder")
     return folder / within
 
 

@@ -6,9 +6,11 @@ A command's module imports what is heavy inside the command, so that `--help` st
 import errno
 import gc
 import os
+import signal
 import sys
 import traceback
 from contextlib import suppress
+from io import TextIOWrapper
 from typing import Annotated
 
 import typer
@@ -82,6 +84,10 @@ def main() -> None:
 
 def _run_command() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing NumPy spins a thread on every core
+    # If the parent ignored it, the kernel would reap this process's children before they could be waited for.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    if isinstance(sys.stdout, TextIOWrapper):
+        sys.stdout.reconfigure(errors="surrogateescape")  # a folder's name need not be UTF-8
     try:
         app(prog_name="swapchain")
     except Exception as error:

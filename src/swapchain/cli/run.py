@@ -83,7 +83,8 @@ def run(
             if not machines and is_used(resume) and (before := read_cluster_info(resume)).rank is None:
                 machines = before.machines
             path, scenario = resume, _scenario_to_resume(resume)
-            resume_at = 0 if machines else _where_to_resume(resume)  # keepers find theirs
+            _audit_if_finished(resume, on_hosts=True)
+            resume_at = _where_to_resume(resume, bool(machines))
         config = HostConfig(
             str(path), scenario, options, new_key(), machines, join_timeout=wait, resume_at=resume_at
         )
@@ -91,12 +92,12 @@ def run(
     launcher.start(range(len(machines) or 1), early)
     with ThreadPoolExecutor(1) as pool, ProgressLine(scenario.duration_ms, path) as line:
         loaded = pool.submit(import_module, "swapchain.cli.summary")  # with NumPy, while the nodes start
-        summary = launcher.until_finished(line.show_hosts)
+        ending = launcher.until_finished(line.show_hosts)
     loaded.result()
     from swapchain.cli.summary import say_how_to_resume
 
     try:
-        conclude(path, summary, started)
+        conclude(path, bytes(ending.summary), None if ending.earlier else started)
     finally:
         say_how_to_resume(RunFolder(path))
 
@@ -127,21 +128,21 @@ def up(
     from swapchain.cluster.control.client import ControlClient
     from swapchain.cluster.control.tunnel import start_tunnel
     from swapchain.cluster.launcher import Launcher
-    from swapchain.cluster.run_dir import is_used, new_key
+    from swapchain.cluster.run_dir import is_used, new_key, read_cluster_info
     from swapchain.scenario.load import load_scenario
 
-    before = ControlClient(out) if out is not None and is_used(out) else None
+    before = read_cluster_info(out) if out is not None and is_used(out) else None
     scenario = load_scenario(out if before and source is None else source, overrides or ())
     path, machines = out_folder(out, scenario.name), _machines(hosts)
-    if before and not machines and not before.info.alone:
-        machines = before.info.machines
+    if before and not machines and not before.alone:
+        machines = before.machines
     options = _options(speed, True, drop_traces, None, take_over_after)
     config = HostConfig(str(path), scenario, options, new_key(), machines, 0, wait)
     ranks = set(range(len(machines) or 1))
-    if before and (
-        answering := before.fetch_statuses()
-    ):  # only the machines that are missing start, and join the others
-        ranks, config.key, config.options = ranks - answering.keys(), before.key, before.info.options
+    if before and before.is_of(path) and (answering := ControlClient(path).fetch_statuses()):
+        if not before.options.stay_up:
+            raise BadInput(f"{path}: is in use by a run that is still going")
+        ranks, config.options = ranks - answering.keys(), before.options  # those join the others
         if not ranks:
             raise BadInput(f"{path}: its cluster is up already")
     launcher = Launcher(config, ssh, started)
@@ -211,8 +212,8 @@ def host(
         scenario = _scenario_to_resume(path, out, *sorted(out.glob("host-*")))
     else:
         scenario = load_scenario(source, overrides or ())
-    if not stay_up and not resume and (path / "summary.json").exists():
-        raise BadInput(f"{path}: holds a finished run, and is never overwritten; choose another --out")
+    if resume:
+        _audit_if_finished(out, on_hosts=False)
     config = HostConfig(
         str(path), scenario, options, read_key(key), machines, rank, wait, monotonic() - started
     )
@@ -223,8 +224,12 @@ def host(
 
 
 def _be_host(config: "HostConfig") -> NoReturn:
-    from swapchain.cluster.config import Finished, HostEvent, Running
+    from msgspec import json
+
+    from swapchain.cluster.config import Failed, Finished, HostEvent, Running
     from swapchain.cluster.recovery.keeper import host_for
+    from swapchain.files.space import log
+    from swapchain.formats.hosts_folders import finished_hosts
 
     path, rank = Path(config.folder), config.rank
     endings: list[Finished] = []
@@ -234,13 +239,25 @@ def _be_host(config: "HostConfig") -> NoReturn:
             typer.echo(f"Machine {rank} of {len(config.machines)} is running, in {path}", err=True)
         elif isinstance(event, Finished):
             endings.append(event)
+        elif isinstance(event, Failed):
+            log(event.message)
 
     host_for(config, announce).run()
-    conclude(path, bytes(endings[0].summary), None, quietly=rank != endings[0].shown_by)
+    summary = bytes(endings[0].summary)
+    if endings[0].earlier and (whole := finished_hosts(path.parent)):
+        from swapchain.audit.check import audit
+
+        summary = json.encode(audit(whole))
+    conclude(path, summary, None, rank != endings[0].shown_by, endings[0].earlier)
 
 
-def conclude(path: Path, text: bytes, started: float | None, quietly: bool = False) -> NoReturn:
-    """Save and show the summary that the hosts arrived at, and exit with its status."""
+def conclude(
+    path: Path, text: bytes, started: float | None, quietly: bool = False, earlier: bool = False
+) -> NoReturn:
+    """Save and show the summary that the hosts arrived at, and exit with its status.
+
+    One of an `earlier` run keeps its wall times.
+    """
     from msgspec import ValidationError, json
     from rich.console import Console
 
@@ -253,7 +270,8 @@ def conclude(path: Path, text: bytes, started: float | None, quietly: bool = Fal
         raise RunFailed(json.decode(text, type=Failed).message)
     folder, summary, unsaved = RunFolder(path), json.decode(text, type=Summary), None
     try:
-        write_summary(folder, summary, monotonic() - summary.wall_s if started is None else started)
+        began = monotonic() - summary.wall_s if started is None else started
+        write_summary(folder, summary, None if earlier else began)
     except OSError as error:  # each host has saved it in its own folder, from its reserve
         unsaved = None if (path / "summary.json").exists() else error
     if not quietly:
@@ -276,21 +294,37 @@ def _scenario_to_resume(*paths: Path) -> "Scenario":
     return open_to_resume(next((p for p in paths if (p / "run.json").exists()), paths[0]), "run").scenario()
 
 
-def _where_to_resume(path: Path) -> int:
-    """The time of the folder's checkpoint. If the run is finished, this audits it and exits."""
-    from swapchain.checkpoints.folder import Checkpoints, is_finished, occupied, open_to_resume
-    from swapchain.cli.summary import finish, say_where_from
-    from swapchain.cluster.run_dir import is_used, read_cluster_info
+def _audit_if_finished(path: Path, on_hosts: bool) -> None:
+    """Then it exits. A run `on_hosts` counts too, if all their folders are here."""
+    from swapchain.checkpoints.folder import Checkpoints, is_finished, occupied
+    from swapchain.cli.check import check
+    from swapchain.cli.summary import say_where_from
+    from swapchain.cluster.admission import refuse_going_back
+    from swapchain.formats.folder import RunFolder
+    from swapchain.formats.hosts_folders import finished_hosts
 
-    folder = open_to_resume(path, "run")
-    if is_used(path) and read_cluster_info(path).options.stay_up:
-        raise BadInput(f"{path}: has served outside clients, so it cannot go back; use `swapchain up --out`")
-    with occupied(folder):
-        say_where_from(folder)
-        if not is_finished(folder):
-            return Checkpoints(folder).kept()
-        Checkpoints(folder).remove()
-    raise typer.Exit(finish(folder, None))
+    refuse_going_back(path)
+    if is_finished(folder := RunFolder(path)):
+        with occupied(folder):
+            say_where_from(folder)
+            Checkpoints(folder).remove()
+        check(path)
+    elif on_hosts and (whole := finished_hosts(path)):
+        say_where_from(whole)
+        check(path)
+
+
+def _where_to_resume(path: Path, on_hosts: bool) -> int:
+    """The time of the folder's own checkpoint. Keepers find any later one."""
+    from swapchain.checkpoints.folder import Checkpoints, occupied
+    from swapchain.cli.summary import say_where_from
+    from swapchain.formats.folder import RunFolder
+
+    folder = RunFolder(path)
+    if not on_hosts:
+        with occupied(folder):
+            say_where_from(folder)
+    return Checkpoints(folder).kept()
 
 
 def _machines(hosts: Path | None) -> "tuple[Machine, ...]":

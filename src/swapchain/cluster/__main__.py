@@ -31,7 +31,7 @@ class _LaunchedHost:
         try:
             if sys.argv[1:] != [__version__]:
                 raise BadInput(f"has swapchain {__version__}, and the launcher has {' '.join(sys.argv[1:])}")
-            self._config = handed_over() or json.decode(sys.stdin.buffer.readline(), type=HostConfig)
+            self._config = handed_over() or HostConfig.decode(sys.stdin.buffer.readline())
             self._config.command = HOST_ARGUMENTS
             self._host = host_for(self._config, self._announce, self._interrupted)
             Thread(target=self._await_interrupt, daemon=True).start()
@@ -67,4 +67,5 @@ class _LaunchedHost:
 
 
 signal.signal(signal.SIGHUP, signal.SIG_IGN)
+signal.signal(signal.SIGCHLD, signal.SIG_DFL)
 os._exit(_LaunchedHost().run())  # an orderly exit would trip over the thread that is reading standard input

@@ -1,8 +1,11 @@
 """What a host is told when it starts, and what it announces to whoever started it."""
 
+import os
 from collections.abc import Iterable
+from urllib.parse import quote, unquote_to_bytes
 
-from msgspec import Raw, Struct, field
+from msgspec import Raw, Struct, field, json
+from msgspec.structs import replace
 
 from swapchain.errors import BadInput
 from swapchain.formats.folder import Setback
@@ -92,6 +95,20 @@ class HostConfig(Struct):
     past: Past = field(default_factory=Past)
     command: tuple[str, ...] = ()  # Python's arguments, for a host that executes itself again
     handover: Handover | None = None
+    is_new: bool = False  # its launcher has made a new folder, so the host's must be new too
+    run_id: str = ""  # that its launcher's folder has
+    held: tuple[int, int] | None = None  # descriptors of its folder and of that one's lock, once it has them
+
+    def encode(self) -> bytes:
+        """As one line. A path may have bytes that JSON cannot."""
+        folder, *command = (quote(os.fsencode(text)) for text in (self.folder, *self.command))
+        return json.encode(replace(self, folder=folder, command=tuple(command))) + b"\n"
+
+    @classmethod
+    def decode(cls, line: bytes) -> "HostConfig":
+        config = json.decode(line, type=cls)
+        folder, *command = (os.fsdecode(unquote_to_bytes(text)) for text in (config.folder, *config.command))
+        return replace(config, folder=folder, command=tuple(command))
 
     @property
     def vouches(self) -> list[int]:
@@ -143,6 +160,7 @@ class Beat(Struct, tag=True):
 class Finished(Struct, tag=True):
     summary: Raw
     shown_by: int = 0  # the rank whose command prints it
+    earlier: bool = False  # the run was over before this command
 
 
 class Failed(Struct, tag=True):

@@ -4,8 +4,6 @@ import os
 import sys
 from typing import Final, NoReturn
 
-from msgspec import json
-
 from swapchain.cluster.clock.shared import memory_file
 from swapchain.cluster.config import HostConfig
 
@@ -14,7 +12,7 @@ _VARIABLE: Final = "SWAPCHAIN_HANDOVER"  # has the file's descriptor
 
 def hand_over(config: HostConfig) -> NoReturn:
     with open(memory_file(), "w+b") as file:
-        file.write(json.encode(config))
+        file.write(config.encode())
         file.seek(0)
         environment = os.environ | {_VARIABLE: str(file.fileno())}
         os.execve(sys.executable, [sys.executable, *config.command], environment)
@@ -24,4 +22,4 @@ def handed_over() -> HostConfig | None:
     if _VARIABLE not in os.environ:
         return None
     with open(int(os.environ.pop(_VARIABLE)), "rb") as file:
-        return json.decode(file.read(), type=HostConfig)
+        return HostConfig.decode(file.read())

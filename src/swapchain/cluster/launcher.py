@@ -18,11 +18,20 @@ from typing import Final, NoReturn
 from msgspec import DecodeError, json
 from msgspec.structs import replace
 
+from swapchain.cluster.admission import admit
+from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Failed, Finished, HostConfig, HostEvent, Listening, Running, Starting
 from swapchain.cluster.control.api import HostStatus
 from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.host_command import HOST_ARGUMENTS, start_host
-from swapchain.cluster.run_dir import ClusterInfo, open_folder, write_cluster_info
+from swapchain.cluster.run_dir import (
+    ClusterInfo,
+    is_used,
+    make_folder,
+    read_cluster_info,
+    read_key,
+    write_cluster_info,
+)
 from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.folder import RunFolder
 
@@ -42,6 +51,8 @@ class Launcher:
             "BatchMode=yes",
             "-o",
             "ServerAliveInterval=10",
+            "-o",
+            "RemoteCommand=none",  # or one in the user's config would clash with ours
         ]
         self._started = started
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
@@ -51,15 +62,29 @@ class Launcher:
         self._running: set[int] = set()
         self._ended: dict[int, str] = {}
         self._interrupted = Event()
-        self._summary: bytes | None = None
+        self._ending: Finished | None = None
+        self._waited = AwakeClock()
+        self._recorded = not config.machines  # the folder says what these hosts are
 
     def start(self, ranks: Sequence[int], early: subprocess.Popen[bytes] | None = None) -> None:
-        """A run on this machine alone may have its host started `early`."""
+        """A run on this machine alone may have its host started `early`.
+
+        A used folder stays as it is until a host is running, so one that is refused takes nothing away.
+        """
         config = self._config
-        if config.machines:
-            open_folder(self._path, config.scenario, config.machines, None, config.resume_at is not None)
-            write_cluster_info(self._path, ClusterInfo(config.machines, config.options, None), config.key)
-            (self._path / "summary.json").unlink(missing_ok=True)
+        config.is_new = not is_used(self._path)
+        if config.machines and config.is_new:
+            make_folder(self._path, config.scenario, True)
+            self._record()
+            config.is_new = config.resume_at is None
+        elif config.machines:
+            admit(config, None)
+            config.run_id = RunFolder(self._path).run_id()
+            if (before := read_cluster_info(self._path)).is_of(self._path):
+                config.key = read_key(
+                    self._path / "key"
+                )  # some of its hosts may be up, and not answer just now
+                self._recorded = (before.machines, before.options) == (config.machines, config.options)
         for rank in ranks:
             self._start_host(rank, early)
 
@@ -67,28 +92,31 @@ class Launcher:
         try:
             self._follow(lambda: self._running == self._processes.keys(), progress)
         except KeyboardInterrupt:
-            self._interrupted.set()
-            self._wait(2)
+            self._give_up()
             raise
 
-    def until_finished(self, progress: Callable[[list[HostStatus]], None]) -> bytes:
-        """The summary. Ctrl-C stops the run, which is then audited; a second one leaves the hosts to that.
+    def until_finished(self, progress: Callable[[list[HostStatus]], None]) -> Finished:
+        """Ctrl-C stops the run, which is then audited; a second one leaves the hosts to that.
 
         SIGTERM counts as Ctrl-C.
         """
         signal.signal(signal.SIGTERM, lambda *_: self._interrupted.set())
         try:
-            self._follow(lambda: self._summary is not None, progress)
+            self._follow(lambda: self._ending is not None, progress)
         except KeyboardInterrupt:
             self._interrupted.set()
-            self._follow(lambda: self._summary is not None, progress)
-        assert self._summary is not None
+            self._follow(lambda: self._ending is not None, progress)
+        assert self._ending is not None
         self._wait(2)
-        return self._summary
+        return self._ending
 
     def detach(self) -> None:
         for process in self._processes.values() if self._config.machines else ():
             process.terminate()  # only ssh: the host has no terminal to lose
+
+    def _record(self) -> None:
+        config, self._recorded = self._config, True
+        write_cluster_info(self._path, ClusterInfo(config.machines, config.options, None), config.key)
 
     def _start_host(self, rank: int, early: subprocess.Popen[bytes] | None) -> None:
         config = replace(self._config, rank=rank, folder=str(self._path.absolute()))
@@ -107,7 +135,7 @@ class Launcher:
     def _write_to_host(self, process: subprocess.Popen[bytes], config: HostConfig) -> None:
         assert process.stdin is not None
         with suppress(OSError), process.stdin as pipe:
-            pipe.write(json.encode(config) + b"\n")
+            pipe.write(config.encode())
             pipe.flush()
             self._interrupted.wait()
             pipe.write(b"\n")
@@ -135,14 +163,17 @@ class Launcher:
     def _handle_event(self, rank: int, event: HostEvent | str) -> None:
         if isinstance(event, Starting):
             self._heard.add(rank)
-        elif isinstance(event, Listening):
+        elif isinstance(event, Listening) and self._recorded:
             self._control = self._control or ControlClient(self._path)
         elif isinstance(event, Running):
-            self._running.add(rank)
-            if self._config.machines:
+            if self._config.machines and not self._running:
+                self._record()
                 RunFolder(self._path).set_run_id(event.run_id)
+                (self._path / "summary.json").unlink(missing_ok=True)
+                self._control = ControlClient(self._path)
+            self._running.add(rank)
         elif isinstance(event, Finished):
-            self._summary = bytes(event.summary)
+            self._ending = event
         elif isinstance(event, Failed) and rank in self._running and self._config.options.recovers:
             self._handle_event(rank, event.message)
         elif isinstance(event, Failed):
@@ -154,15 +185,23 @@ class Launcher:
 
     def _check_silence(self) -> None:
         silent = self._processes.keys() - self._heard
-        if self._config.machines and silent and monotonic() > self._started + self._config.join_timeout:
+        if self._config.machines and silent and self._waited() > self._config.join_timeout:
             self._fail(min(silent), f"did not show up within {self._config.join_timeout:g} s", False)
 
     def _fail(self, rank: int, message: str, bad_input: bool) -> NoReturn:
-        self._interrupted.set()
-        self._wait(2)
-        self.detach()
+        note = self._give_up()
         place = f"machine {rank}, {self._config.machines[rank]}: " if self._config.machines else ""
-        raise (BadInput if bad_input else RunFailed)(place + message)
+        raise (BadInput if bad_input else RunFailed)(place + message + note)
+
+    def _give_up(self) -> str:
+        """Hosts that are started for a used cluster may have joined others that are up, so they are left to go on."""
+        config = self._config
+        left = bool(config.machines) and config.options.stay_up and not config.is_new
+        if not left:
+            self._interrupted.set()
+            self._wait(2)
+        self.detach()
+        return "\nAny other hosts go on. The same command starts those that are missing." * left
 
     def _wait(self, seconds: float) -> None:
         deadline = monotonic() + seconds

@@ -1,21 +1,40 @@
-"""A host's run folder: making it, taking it over again, and finding the hosts from it."""
+"""A host's run folder: making it, and finding the hosts from it."""
 
-import fcntl
 import os
 import secrets
-from contextlib import suppress
+import socket
 from hashlib import sha256
 from pathlib import Path
 
-from msgspec import DecodeError, Struct, json
+from msgspec import Struct, json
 from msgspec.structs import replace
 
-from swapchain.cluster.config import HostConfig, Machine, RunOptions
+from swapchain.cluster.config import Machine, RunOptions
 from swapchain.errors import BadInput
-from swapchain.files.durable import sync, write_durably
+from swapchain.files.durable import boot_id, read_json, write_durably
 from swapchain.files.space import overwrite_in_place
-from swapchain.formats.folder import RunFolder, new_run_id
+from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
+
+
+class Place(Struct):
+    """Where a folder is, which tells it from a copy of it."""
+
+    machine: str
+    path: bytes
+    boot: str
+    device: int
+    inode: int
+
+    @classmethod
+    def of(cls, path: Path) -> "Place":
+        found = path.stat()
+        return cls(socket.gethostname(), os.fsencode(path.resolve()), boot_id(), found.st_dev, found.st_ino)
+
+    def matches(self, other: "Place") -> bool:
+        """A folder may be renamed, or mounted elsewhere. A device has its number only on one machine, for one boot."""
+        same_file = self.inode == other.inode and (self.device == other.device or self.boot != other.boot)
+        return same_file or (self.machine, self.path) == (other.machine, other.path)
 
 
 class ClusterInfo(Struct, rename={"options": "terms"}):
@@ -25,6 +44,11 @@ class ClusterInfo(Struct, rename={"options": "terms"}):
     options: RunOptions
     rank: int | None  # whose folder this is; None for a launcher's, which holds no node's files
     alone: bool = False  # one machine, whose port the system picked
+    place: Place | None = None  # of the folder in which this was written
+
+    def is_of(self, path: Path) -> bool:
+        """False for a copy, whose addresses and key lead to the original's hosts."""
+        return self.place is None or self.place.matches(Place.of(path))
 
 
 def is_used(path: Path) -> bool:
@@ -34,12 +58,12 @@ def is_used(path: Path) -> bool:
 def read_cluster_info(path: Path) -> ClusterInfo:
     if not is_used(path):
         raise BadInput(f"{path}: is not the folder of a cluster: it has no cluster.json")
-    return json.decode((path / "cluster.json").read_bytes(), type=ClusterInfo)
+    return read_json(path / "cluster.json", ClusterInfo)
 
 
 def write_cluster_info(path: Path, info: ClusterInfo, key: bytes) -> None:
     write_durably(path / "key", key.hex().encode() + b"\n", 0o600)
-    write_durably(path / "cluster.json", json.encode(info))
+    write_durably(path / "cluster.json", json.encode(replace(info, place=Place.of(path))))
 
 
 def read_key(path: Path) -> bytes:
@@ -58,31 +82,13 @@ def new_key() -> bytes:
     return secrets.token_bytes(32)
 
 
-def open_folder(
-    path: Path, scenario: Scenario, machines: tuple[Machine, ...], rank: int | None, resuming: bool = False
-) -> RunFolder:
-    """A new folder, or one that this very host has used before. A `run` may be resumed on other machines."""
-    if not is_used(path):
-        if _never_started(path, scenario):
-            return RunFolder(path)
-        folder = RunFolder.create(path, scenario, "run", "" if machines else None)
+def make_folder(path: Path, scenario: Scenario, has_peers: bool) -> None:
+    """For a folder that is not used."""
+    if not _never_started(path, scenario):
+        folder = RunFolder.create(path, scenario, "run", "" if has_peers else None)
         for part in (path, *path.glob("*/")):
             overwrite_in_place(part)
-        for name in ("scenario.json", "run.json", "."):
-            sync(path / name)
-        with suppress(PermissionError):  # a folder that cannot be listed cannot be synced either
-            sync(path / "..")
-        return folder
-    folder, before = RunFolder(path), read_cluster_info(path)
-    if fingerprint(folder.scenario()) != fingerprint(scenario):
-        raise BadInput(f"{path}: was used for another scenario; leave SCENARIO and --set out to resume it")
-    shares = [1.0] if before.alone else [machine.cores for machine in before.machines]
-    if resuming and before.options.stay_up:
-        raise BadInput(f"{path}: has served outside clients, so it cannot go back; use `swapchain up --out`")
-    same = shares == ([machine.cores for machine in machines] or [1.0])
-    if not (before.rank == rank and (same or resuming)) and not (resuming and before.alone and rank is None):
-        raise BadInput(f"{path}: was used with another hosts file or rank, and holds other nodes' files")
-    return folder
+        folder.sync_header()
 
 
 def _never_started(path: Path, scenario: Scenario) -> bool:
@@ -90,28 +96,9 @@ def _never_started(path: Path, scenario: Scenario) -> bool:
     try:
         folder = RunFolder(path)
         same = folder.header().engine == "run" and fingerprint(folder.scenario()) == fingerprint(scenario)
-    except (BadInput, OSError, DecodeError):
+    except (BadInput, OSError):
         return False
     return same and not any(path.glob("*/*"))
-
-
-def occupy(config: HostConfig) -> RunFolder:
-    folder = open_folder(Path(config.folder), config.scenario, config.machines, config.rank)
-    lock_folder(folder)
-    if folder.header().run_id is None:
-        # The hosts of an older swapchain's run may come back one by one, so each must arrive at the same.
-        folder.set_run_id(fingerprint(config.scenario).hex() if config.machines else new_run_id())
-    return folder
-
-
-def lock_folder(folder: RunFolder) -> int:
-    """Keep every other host out of it for as long as some process has the descriptor that this returns."""
-    lock = os.open(folder.path / "scenario.json", os.O_RDWR)
-    try:
-        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise BadInput(f"{folder.path}: is in use by a cluster that is up") from None
-    return lock
 
 
 def fingerprint(scenario: Scenario) -> bytes:

@@ -2,8 +2,21 @@
 
 import os
 from pathlib import Path
+from typing import TypeVar
 
+from msgspec import DecodeError, json
+
+from swapchain.errors import BadInput
 from swapchain.files.space import with_reserve
+
+_T = TypeVar("_T")
+
+
+def read_json(path: Path, kind: type[_T]) -> _T:
+    try:
+        return json.decode(path.read_bytes(), type=kind)
+    except (DecodeError, UnicodeDecodeError) as error:
+        raise BadInput(f"{path}: is damaged: {error}") from None
 
 
 def write_durably(path: Path, content: bytes, mode: int = 0o644) -> None:

@@ -3,6 +3,8 @@
 import os
 import secrets
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -12,10 +14,11 @@ from msgspec.structs import replace
 
 from swapchain import __version__
 from swapchain.errors import BadInput
-from swapchain.files.durable import append_lines, whole_lines, write_durably
+from swapchain.files.durable import append_lines, read_json, sync, whole_lines, write_durably
 from swapchain.formats.scenario_model import Action, Scenario
 
 FORMAT = 5
+_EVIDENCE = (".trace", ".db", ".db-wal", ".jsonl")
 
 
 class Header(Struct, omit_defaults=True):
@@ -98,6 +101,12 @@ class EngineFacts(Struct):
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
 
 
+class _Result(Struct):
+    """Of `summary.json`, which may also say why there is none."""
+
+    interrupted: bool = True
+
+
 class RunFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -122,7 +131,7 @@ class RunFolder:
         file = self.path / "run.json"
         if not file.is_file():
             raise BadInput(f"{self.path}: is not a run folder: it has no run.json")
-        header = msgspec.json.decode(file.read_bytes(), type=Header)
+        header = read_json(file, Header)
         if header.format > FORMAT:
             raise BadInput(f"{file}: has format {header.format}, from swapchain {header.version}; upgrade")
         return header
@@ -145,7 +154,7 @@ class RunFolder:
 
     def scenario(self) -> Scenario:
         self.header()
-        return msgspec.json.decode((self.path / "scenario.json").read_bytes(), type=Scenario)
+        return read_json(self.path / "scenario.json", Scenario)
 
     def trace(self, node: int) -> Path:
         return self.path / "traces" / f"{node}.trace"
@@ -201,4 +210,26 @@ class RunFolder:
 
     def facts(self) -> EngineFacts | None:
         file = self.path / "engine.json"
-        return msgspec.json.decode(file.read_bytes(), type=EngineFacts) if file.exists() else None
+        return read_json(file, EngineFacts) if file.exists() else None
+
+    def has_result(self) -> bool:
+        """Whether its run has come to its end, and has been audited."""
+        with suppress(FileNotFoundError, BadInput):
+            return not read_json(self.path / "summary.json", _Result).interrupted
+        return False
+
+    def sync_header(self) -> None:
+        """With the folders that lead to it, which may be as new."""
+        for name in ("scenario.json", "run.json", "."):
+            sync(self.path / name)
+        for parent in (path := self.path.resolve()).parents:
+            if parent.stat().st_dev == path.stat().st_dev:
+                with suppress(PermissionError):  # a folder that cannot be listed cannot be synced either
+                    sync(parent)
+
+    def sync_evidence(self) -> None:
+        """Once the nodes have stopped, and before `write_facts` says so: from then on no checkpoint is needed."""
+        homes = [self.path / name for name in ("traces", "disks", "faults")]
+        files = [file for home in homes for file in home.iterdir() if file.suffix in _EVIDENCE]
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(sync, [*files, *homes]))

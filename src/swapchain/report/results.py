@@ -14,8 +14,8 @@ from swapchain.audit import columns, saved
 from swapchain.audit.check import last_round
 from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.audit.summary import Summary
+from swapchain.formats.hosts_folders import open_run
 from swapchain.report.frames import node_frame, pair_frame, request_frame
-from swapchain.report.merged_folder import open_run
 from swapchain.report.routes import route_frame
 from swapchain.report.site_pairs import site_pair_frame, with_sites
 from swapchain.report.tallies import collected, tally_requests, within

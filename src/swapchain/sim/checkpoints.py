@@ -4,6 +4,7 @@ import os
 import signal
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pickle import UnpicklingError
 from time import monotonic
 from typing import Any, Final, NoReturn
 
@@ -75,11 +76,14 @@ class SimCheckpoints:
     def load(self) -> Any:
         """Cuts the folder back. Returns the simulation, or None if that must start afresh."""
         manifests = self.files.manifests(self.kept, self._scenario)
-        self.files.go_back(self.kept, manifests, range(len(self._scenario.nodes)), [_FILE])
-        if not self.kept:
-            return None
-        saved = self.files.saved(self.kept, _FILE).read_bytes()
-        simulation, self._mistakes.count, self._mistakes.first = objects.load(saved, self._names)
+        simulation = None
+        if self.kept:
+            saved = self.files.read(self.kept, manifests, _FILE)
+            try:
+                simulation, self._mistakes.count, self._mistakes.first = objects.load(saved, self._names)
+            except (UnpicklingError, TypeError, ValueError) as error:
+                raise self.files.unusable(f"cannot be loaded: {error}") from None
+        self.files.go_back(self.kept, manifests, range(len(self._scenario.nodes)), [])
         return simulation
 
     def close(self, finished: bool) -> None:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from swapchain.checkpoints.folder import is_finished, occupied
 from swapchain.compiled import is_compiled
+from swapchain.files.held_folder import held
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Fault, Scenario, micros
 from swapchain.planning.network import Network
@@ -48,16 +49,19 @@ def simulate(
     progress: Progress | None = None,
     checkpoint_s: float | None = 0,
     drop_traces: bool | None = None,
+    durable: bool = True,
 ) -> RunFolder:
     """Run a scenario until all is settled, into a new run folder. `checkpoint_s` is as `Pace` takes it.
 
-    By default, traces are dropped only once they are large.
+    By default, traces are dropped only once they are large. A folder that is soon deleted need not be `durable`.
     """
     planner = Planner(Network(scenario))
     folder = RunFolder.create(out, scenario, "sim")
-    with _engine(folder):
-        checkpoints = None if checkpoint_s == 0 else SimCheckpoints(planner, folder, checkpoint_s)
-        Simulation(planner, folder, checkpoints).run(progress, drop_traces)
+    if durable:
+        folder.sync_header()
+    with _engine(folder) as ours:
+        checkpoints = None if checkpoint_s == 0 else SimCheckpoints(planner, ours, checkpoint_s)
+        Simulation(planner, ours, checkpoints).run(progress, drop_traces, durable)
     return folder
 
 
@@ -69,23 +73,23 @@ def resume(
 ) -> None:
     """Go on from the folder's newest checkpoint or, if it has none, from the start."""
     planner = Planner(Network(folder.scenario()))
-    with _engine(folder):
-        checkpoints = SimCheckpoints(planner, folder, checkpoint_s)
-        if is_finished(folder):
+    with _engine(folder) as ours:
+        checkpoints = SimCheckpoints(planner, ours, checkpoint_s)
+        if is_finished(ours):
             checkpoints.close(True)
         else:
-            simulation = checkpoints.load() or Simulation(planner, folder, checkpoints)
+            simulation = checkpoints.load() or Simulation(planner, ours, checkpoints)
             checkpoints.files.count_resume()
-            simulation.run(progress, drop_traces)
+            simulation.run(progress, drop_traces, durable=True)
 
 
 @contextmanager
-def _engine(folder: RunFolder) -> Iterator[None]:
-    with occupied(folder):
+def _engine(folder: RunFolder) -> Iterator[RunFolder]:
+    with occupied(folder), held(folder.path) as path:
         keep_together(True)
         gc.disable()  # the protocol breaks its own cycles, and the collector would walk every node's tables
         try:
-            yield
+            yield RunFolder(path)
         finally:
             gc.enable()
             keep_together(False)
@@ -121,7 +125,7 @@ class Simulation:
         for node in range(len(scenario.nodes)):
             self._boot(node, 0)
 
-    def run(self, progress: Progress | None, drop_traces: bool | None = False) -> None:
+    def run(self, progress: Progress | None, drop_traces: bool | None = False, durable: bool = False) -> None:
         scenario, facts, checkpoints = self._scenario, self._facts, self._checkpoints
         progress = progress if drop_traces is False else self._with_live_audit(progress, drop_traces)
         if self._now:  # it has been loaded
@@ -135,7 +139,7 @@ class Simulation:
                 self._drain(progress)
         except KeyboardInterrupt:
             facts.interrupted = True
-        self._close()
+        self._close(durable)
         if checkpoints is not None:
             checkpoints.close(not facts.interrupted)
 
@@ -315,7 +319,7 @@ class Simulation:
             self._delivered += runtime.site.delivered_requests
             self._facts.refusal_notes |= runtime.site.refusal_notes
 
-    def _close(self) -> None:
+    def _close(self, durable: bool = False) -> None:
         facts, usage = self._facts, resource.getrusage(resource.RUSAGE_SELF)
         facts.end = max([self._now, *(trace.now for trace in self._traces)])
         self._write_out()
@@ -327,4 +331,6 @@ class Simulation:
         facts.wall_s = time.monotonic() - self._began
         facts.cpu_s = usage.ru_utime + usage.ru_stime
         facts.peak_memory_mb = usage.ru_maxrss / 1024
+        if durable:
+            self._folder.sync_evidence()
         self._folder.write_facts(facts)

@@ -44,6 +44,7 @@ from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.failures import describe
 from swapchain.files.durable import write_durably
+from swapchain.files.held_folder import with_names
 from swapchain.files.space import announced_full, drop_reserve, log
 from swapchain.formats.folder import EngineFacts
 from swapchain.formats.records import SIZE
@@ -129,6 +130,7 @@ class AuditCoordinator:
             facts.messages += before.messages
             facts.late_messages += before.late_messages
             facts.speed = facts.speed or before.speed
+        folder.sync_evidence()
         write_durably(file, json.encode(facts))
         folder.write_facts(facts)
         traces = filter(Path.exists, map(folder.trace, self._context.places))
@@ -153,7 +155,7 @@ class AuditCoordinator:
     def give_up(self, error: Exception) -> None:
         """In place of a summary, whoever waits for it is told why there is none."""
         self._clear_scratch()
-        message = (
+        message = with_names(
             f"{describe(error)}\nThe nodes have stopped, and their traces and ledgers are kept. "
             f"Once that is put right, `swapchain check {self._folder.path}` audits them."
         )

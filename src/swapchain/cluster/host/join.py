@@ -11,13 +11,14 @@ from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from hashlib import sha256
-from time import monotonic, sleep
+from time import sleep
 from typing import Final
 
 from msgspec import json
 
 from swapchain import __version__
 from swapchain.checkpoints.folder import Checkpoints
+from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import HostConfig
@@ -64,7 +65,7 @@ class Joining:
         self._majority = majority
         self._stored = majority.stored
         self._time = time
-        self._deadline = monotonic() + context.config.join_timeout
+        self._waited = AwakeClock(_TIMEOUT)
         self._known = self._stored.by_rank[context.config.rank]  # by this folder
         self._restored = False
         handover, generation = context.config.handover, context.config.generation
@@ -99,6 +100,10 @@ class Joining:
         while not (run_id := membership.run_id):
             present = membership.present()
             if self._config.rank == min(present) and len(present) > len(membership.peers):
+                if self._config.run_id:
+                    raise BadInput(
+                        "no machine has its folder of this run any more; choose another --out for a new one"
+                    )
                 membership.run_id = membership.run_id or new_run_id()
             else:
                 self._pause("no machine that answers knows which run this is", 0.002)
@@ -110,7 +115,7 @@ class Joining:
 
     def await_all(self) -> None:
         """Or some that are running without the rest."""
-        self._deadline = monotonic() + self._config.join_timeout
+        self._waited = AwakeClock(_TIMEOUT)
         self._await(lambda _: any(s.phase not in STARTING for s in self._membership.present().values()))
 
     def catch_up(self, learn_from: Callable[[int, float], None]) -> bool:
@@ -130,7 +135,7 @@ class Joining:
     def reserve(self, origin: int) -> None:
         """Returns once the nodes may start at this time."""
         self._majority.begin(origin)
-        self._deadline = monotonic() + self._config.join_timeout
+        self._waited = AwakeClock(_TIMEOUT)
         while self._majority.reserve(origin + 1) <= origin:
             self._pause(f"no majority answers without {self._config.name(self._majority.awaited())}", 0.002)
 
@@ -237,7 +242,7 @@ class Joining:
     def _pause(self, why: str, seconds: float) -> None:
         if self._membership.state.interrupted:
             raise RunFailed("stopped before the run had begun")
-        if monotonic() > self._deadline:
+        if self._waited() > self._config.join_timeout:
             raise RunFailed(f"after {self._config.join_timeout:g} s of waiting, {why}")
         sleep(seconds)
 

@@ -16,6 +16,7 @@ from msgspec import Raw
 
 from swapchain.checkpoints.folder import Checkpoints
 from swapchain.cluster import counter_layout
+from swapchain.cluster.admission import occupy, stop_without_folder
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Machine, Running, Starting
 from swapchain.cluster.control.child_messages import ForwardClients, KeepMirrors
@@ -45,10 +46,10 @@ from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.net.tls import enter_generation
 from swapchain.cluster.placement.exchange import keep_placement
-from swapchain.cluster.run_dir import ClusterInfo, occupy, write_cluster_info
+from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.errors import RunFailed
 from swapchain.files.space import announced_full, with_reserve
-from swapchain.formats.folder import EngineFacts, RunFolder
+from swapchain.formats.folder import EngineFacts
 from swapchain.formats.scenario_model import micros
 from swapchain.protocol.interfaces import NEVER
 from swapchain.runtime.trace_files import seal
@@ -74,7 +75,7 @@ class Host:
         announce(Starting())
         if config.generation:
             enter_generation(config.generation.number)
-        folder = RunFolder(Path(config.folder)) if config.generation else occupy(config)
+        folder = occupy(config)
         set_aside(folder, config.rank)
         self._context = context = HostContext(folder, config, stopped)
         self._shared = len(context.hosts) > 1 and config.options.stay_up  # whether clients' sites are spread
@@ -162,6 +163,8 @@ class Host:
     def run(self) -> None:
         for number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(number, lambda *_: self.interrupt())
+        if not self._config.generation:  # whose keeper watches the folder
+            stop_without_folder(self._config, self._announce)
         try:
             self._open()
             end = self._take_part()

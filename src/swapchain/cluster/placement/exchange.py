@@ -17,6 +17,7 @@ from typing import Final
 from msgspec import DecodeError, json, msgpack
 
 from swapchain.cluster import _native
+from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.api import GetOffer, HostOffer
 from swapchain.cluster.net.rpc import Address, RpcConnection, WrongKey, ask, serve
@@ -96,7 +97,7 @@ def _exchange(
     config: HostConfig, hosts: list[Address], listener: socket.socket, mine: HostOffer
 ) -> dict[int, HostOffer]:
     offers, answered = {config.rank: mine}, {config.rank}
-    parent, started = os.getppid(), monotonic()
+    parent, waited = os.getppid(), AwakeClock(2 * _TIMEOUT)
 
     def answer(connection: RpcConnection) -> None:
         rank = connection.receive(GetOffer).rank
@@ -117,7 +118,7 @@ def _exchange(
         while missing := _missing(offers, len(hosts)):
             list(pool.map(fetch, missing))
             timeout = config.join_timeout if _needs_all(offers) else min(config.join_timeout, _GRACE)
-            if _taken(config, mine, offers) or monotonic() > started + timeout or os.getppid() != parent:
+            if _taken(config, mine, offers) or waited() > timeout or os.getppid() != parent:
                 return offers
             sleep(0.02)
     deadline = monotonic() + _TIMEOUT  # whoever asks later has to wait until this host listens again

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Final
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from swapchain.formats.folder import RunFolder
 
@@ -16,6 +17,7 @@ CHECKPOINT: Final = "audit/checkpoint"
 
 class _Rounds(Struct):
     rounds: int
+    shared: bool = False
 
 
 def read_checkpoint(folder: RunFolder) -> tuple[int, bytes]:
@@ -23,6 +25,32 @@ def read_checkpoint(folder: RunFolder) -> tuple[int, bytes]:
     file = folder.path / CHECKPOINT
     content = file.read_bytes() if file.exists() else b""
     return msgpack.decode(content, type=_Rounds).rounds if content else 0, content
+
+
+def for_parcel(folder: RunFolder) -> tuple[int, dict[str, bytes]]:
+    """How many rounds there are, and by name the checkpoint and any files that only the parcel has.
+
+    One machine keeps the states of its traces in the checkpoint. Several keep them beside it.
+    """
+    rounds, content = read_checkpoint(folder)
+    if not rounds or msgpack.decode(content, type=_Rounds).shared:
+        return rounds, {CHECKPOINT: content}
+    from swapchain.audit.pipeline.checkpoint import Checkpoint  # with NumPy
+
+    alone = msgpack.decode(content, type=Checkpoint)
+    return rounds, {
+        CHECKPOINT: msgpack.encode(replace(alone, shared=True, trace_states=[])),
+        f"audit/{rounds - 1}/surveys-0": msgpack.encode((alone.until, alone.trace_states)),
+    }
+
+
+def dropped_alone(folder: RunFolder) -> dict[int, int]:
+    """As `let_go`, for a run on one machine."""
+    from swapchain.audit import live
+    from swapchain.audit.pipeline.checkpoint import Checkpoint
+
+    alone = msgpack.decode(read_checkpoint(folder)[1], type=Checkpoint)
+    return live.let_go(folder, alone.rounds, alone.trace_states)
 
 
 def files(folder: RunFolder, rounds: int) -> list[Path]:

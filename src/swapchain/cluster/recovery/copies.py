@@ -5,10 +5,11 @@ Parcels of one history share their bundles. A parcel is held once its `.parcel` 
 
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from msgspec import msgpack
+from msgspec import DecodeError, msgpack
 
 from swapchain.cluster.recovery.bundles import read
 from swapchain.cluster.recovery.messages import Extent, Parcel, Saved
@@ -24,7 +25,10 @@ class Copies:
 
     def __init__(self, folder: Path) -> None:
         self.path = folder / "copies"
-        parcels = (msgpack.decode(file.read_bytes(), type=Parcel) for file in self.path.glob("*.parcel"))
+        parcels: list[Parcel] = []
+        for file in self.path.glob("*.parcel"):
+            with suppress(DecodeError, UnicodeDecodeError):  # other machines have it too
+                parcels.append(msgpack.decode(file.read_bytes(), type=Parcel))
         self.held = {(parcel.saved, parcel.rank): parcel for parcel in parcels if self.is_whole(parcel)}
 
     def is_whole(self, parcel: Parcel) -> bool:

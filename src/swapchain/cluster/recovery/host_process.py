@@ -26,25 +26,30 @@ _PR_SET_PDEATHSIG: Final = 1
 class HostProcess:
     """Make it in the main thread. It loads its modules, and waits for `begin`.
 
-    It and its children inherit the folder's `lock`. `notify` gets its events, and None once they have all ended.
+    It and its children inherit the folder's `descriptors`. `notify` gets its events, and None once they have all ended.
     """
 
-    def __init__(self, lock: int, notify: Callable[["HostProcess", HostEvent | None], None]) -> None:
+    def __init__(
+        self, descriptors: tuple[int, ...], notify: Callable[["HostProcess", HostEvent | None], None]
+    ) -> None:
         self._notify = notify
         reading, writing = os.pipe()
         command = [sys.executable, "-P", "-m", __name__, str(writing)]
-        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=(lock, writing))
+        self._process = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=(*descriptors, writing))
         os.close(writing)
         self._reader = Thread(target=self._read, args=(reading,), daemon=True)
         self._reader.start()
 
     def begin(self, config: HostConfig) -> None:
-        Thread(target=self.tell, args=(config,), daemon=True).start()
+        Thread(target=self._send, args=(config.encode(),), daemon=True).start()
 
-    def tell(self, message: HostConfig | int) -> None:
+    def tell(self, kept: int) -> None:
+        self._send(b"%d\n" % kept)
+
+    def _send(self, line: bytes) -> None:
         assert self._process.stdin is not None
         with suppress(OSError, ValueError):
-            self._process.stdin.write(json.encode(message) + b"\n")
+            self._process.stdin.write(line)
             self._process.stdin.flush()
 
     def signal(self, number: int) -> None:
@@ -83,7 +88,7 @@ def main(events: int) -> None:
     if not (config := sys.stdin.buffer.readline()).endswith(b"\n"):
         return
     try:
-        host = Host(json.decode(config, type=HostConfig), announce)
+        host = Host(HostConfig.decode(config), announce)
         gc.freeze()
         gc.enable()
         Thread(target=pass_on_checkpoints, daemon=True).start()

@@ -15,6 +15,8 @@ from typing import Final
 from msgspec import Raw, json
 from msgspec.structs import replace
 
+from swapchain.cluster.admission import State, check_folder, occupy, state_of
+from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Starting
 from swapchain.cluster.host.join import identity
 from swapchain.cluster.host.main import Host
@@ -23,19 +25,21 @@ from swapchain.cluster.net.rpc import serve
 from swapchain.cluster.recovery.audit_share import read_checkpoint
 from swapchain.cluster.recovery.copier import Copier, Progress
 from swapchain.cluster.recovery.copies import Copies
+from swapchain.cluster.recovery.earlier_folders import as_if_kept, retired_folders
+from swapchain.cluster.recovery.evidence import as_far_as_whole, whole_nodes
 from swapchain.cluster.recovery.local_host import Ending, LocalHost
 from swapchain.cluster.recovery.messages import GetPlan, Plan, Report
 from swapchain.cluster.recovery.parcels import Packer
 from swapchain.cluster.recovery.peers import Peers, Unavailable, hearing_each_other
 from swapchain.cluster.recovery.proposer import Proposer
-from swapchain.cluster.recovery.retired import retired_folders
 from swapchain.cluster.recovery.server import KeeperServer
 from swapchain.cluster.recovery.voter import Voter
-from swapchain.cluster.run_dir import ClusterInfo, lock_folder, open_folder, write_cluster_info
+from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.cores import usable_cores
-from swapchain.errors import RunFailed
+from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import write_durably
 from swapchain.files.space import log
+from swapchain.formats.folder import RunFolder
 
 # All in wall seconds.
 _TICK: Final = 0.05
@@ -47,9 +51,9 @@ def host_for(
     config: HostConfig, announce: Callable[[HostEvent], None], stopped: Callable[[], bool] = lambda: False
 ) -> "Host | Keeper":
     """A keeper, if the machines can go back to a checkpoint."""
-    if config.machines and (
-        config.resume_at is not None or (config.machines[1:] and config.options.recovers)
-    ):
+    recovers = bool(config.machines[1:]) and config.options.recovers
+    goes_on = not config.options.stay_up and state_of(Path(config.folder)) is State.RESUMABLE
+    if config.machines and (config.resume_at is not None or recovers or goes_on):
         return Keeper(config, announce)
     return Host(config, announce, stopped)
 
@@ -62,23 +66,27 @@ class Keeper:
         self._config = config
         self._announce = announce
         announce(Starting())
-        resuming, path = config.resume_at is not None, Path(config.folder)
-        self._folder = open_folder(path, config.scenario, config.machines, config.rank, resuming)
+        resuming = config.resume_at is not None
+        self._retired = retired_folders(config) if resuming else {}
+        self._folder = occupy(config)
+        assert config.held is not None
         self._news = Event()
-        self._host = LocalHost(lock_folder(self._folder), announce, self._news)
-        self._voter, self._copies = Voter(path), Copies(path)
-        self._retired = retired_folders(config) if resuming else []
-        self._voter.adopt([folder.path for folder in self._retired])
+        self._host = LocalHost(config.held, announce, self._news)
+        for folder in (self._folder, *self._retired.values()):
+            as_if_kept(folder, config)
+        self._voter, self._copies = Voter(self._folder.path), Copies(self._folder.path)
+        self._voter.adopt([folder.path for folder in self._retired.values()])
         if resuming and (plan := self._voter.votes.plan) and _was_stopped(plan):
             self._voter.store(replace(self._voter.votes, plan=replace(plan, summary=b"")))
         self._addresses = [(address, port + 1) for address, port in map(resolve, config.machines)]
         self._own = Report(
             identity(config, []) | {"rank": str(config.rank)}, secrets.randbits(63), usable_cores()
         )
+        self._own.was_over = resuming and self._voter.votes.age()[1]
         self._peers = Peers(config.rank, self._addresses, config.key, replace(self._own), self._news)
         self._copier = Copier(self._folder, config.rank, self._copies, self._voter, self._peers)
         self._proposer = Proposer(config, self._peers)
-        sources = [self._copies, *(Copies(folder.path) for folder in self._retired)]
+        sources = [self._copies, *(Copies(folder.path) for folder in self._retired.values())]
         self._server = KeeperServer(self._own.life, self._voter, sources, self._peers, self._news)
         self._moving = Lock()  # held while files are moved
         self._agreed: Plan | None = None  # by all its members, and with no earlier host left here
@@ -116,6 +124,7 @@ class Keeper:
     def _step(self) -> Plan | None:
         """Returns the plan with the summary, once that counts."""
         own, plan, reports = self._own, self._current(), self._peers.reports()
+        check_folder(self._config)
         self._host.take_events()
         if self._error is not None:
             raise self._error
@@ -147,6 +156,7 @@ class Keeper:
         own.hears = sorted(self._peers.reports())
         own.promised, (own.accepted, own.finished, own.kept) = votes.promised, votes.age()
         own.known = votes.plan is not None and votes.plan.hosts_file == own.identity["hosts file"]
+        own.run_id = votes.plan.generation.run_id if votes.plan and (own.kept or own.finished) else ""
         own.sure |= votes.plan is not None and votes.plan.lives.get(self._config.rank) == own.life
         _, own.saved, own.copied, own.rounds = progress if progress.generation == own.accepted else Progress()
         self._peers.publish(replace(own))
@@ -179,6 +189,8 @@ class Keeper:
 
     def _begin(self, plan: Plan) -> None:
         config, generation = self._config, plan.generation
+        if generation.time < (config.resume_at or 0):
+            raise BadInput(f"the first machine cannot see the checkpoint in {Path(config.folder).parent}")
         if generation.placement and config.rank == generation.ranks[0]:
             absent = config.name(sorted(set(range(len(config.machines))) - plan.lives.keys()))
             log(f"Going on from {generation.time / 1000:,.0f} ms{f', without {absent}' if absent else ''}.")
@@ -222,22 +234,43 @@ class Keeper:
 
     def _conclude(self, plan: Plan) -> None:
         self._voter.conclude(plan)
-        write_durably(self._folder.path / "summary.json", plan.summary)
+        earlier = any(report.was_over for report in self._peers.reports().values())
+        summary = self._confirm(plan) if earlier else plan.summary
+        write_durably(self._folder.path / "summary.json", summary)
         self._own.over, self._own.healthy = True, False
         self._publish()
         deadline = monotonic() + _LINGER
         while not all(report.over for report in self._peers.reports().values()) and monotonic() < deadline:
             sleep(0.005)
-        if not _was_stopped(plan):
+        if not _was_stopped(plan) and summary == plan.summary:
             with self._moving:
                 Packer(self._folder, self._copies.path).let_go(read_checkpoint(self._folder)[0])
-                left_out = [] if self._config.rank in plan.audited_by else [self._folder]
-                for folder in (*left_out, *self._retired):
-                    Packer(folder, self._copies.path).clear()
-                for folder in (self._folder, *self._retired):
+                for rank, folder in self._folders().items():
+                    if rank not in plan.audited_by:  # its nodes have gone on elsewhere
+                        Packer(folder, self._copies.path).clear()
                     for name in ("copies", "checkpoints"):
                         rmtree(folder.path / name, ignore_errors=True)
-        self._announce(Finished(Raw(plan.summary), min(plan.lives)))
+        self._announce(Finished(Raw(summary), min(plan.lives), earlier))
+
+    def _folders(self) -> dict[int | None, RunFolder]:
+        return self._retired | {self._config.rank: self._folder}
+
+    def _confirm(self, plan: Plan) -> bytes:
+        """The summary of a run that was over. It waits for every machine, so that a late one is told too."""
+        config, waited, found = self._config, AwakeClock(), dict[int, list[int]]()
+        audited = [folder for rank, folder in self._folders().items() if rank in plan.audited_by]
+        self._own.whole = whole_nodes(audited, config.scenario)
+        while len(found) < len(config.machines) and waited() < config.join_timeout:
+            if self._signalled:
+                raise RunFailed("stopped before every machine had answered")
+            self._publish()
+            for rank, report in self._peers.reports().items():
+                if report.whole is not None:
+                    found[rank] = report.whole
+                elif report.over:  # it has audited the run just now
+                    return plan.summary
+            sleep(_TICK)
+        return as_far_as_whole(plan.summary, set().union(*found.values()), config.scenario)
 
 
 def _is_healthy(plan: Plan, group: dict[int, Report]) -> bool:

@@ -26,9 +26,11 @@ class Ending(Struct):
 
 
 class LocalHost:
-    """For the main thread. `lock` is the folder's."""
+    """For the main thread. `descriptors` are the folder's."""
 
-    def __init__(self, lock: int, announce: Callable[[HostEvent], None], news: Event) -> None:
+    def __init__(
+        self, descriptors: tuple[int, ...], announce: Callable[[HostEvent], None], news: Event
+    ) -> None:
         self.generation = 0  # of the present host, if there is one
         self.running = False
         self.lost = False  # it has died, or missed another
@@ -36,7 +38,7 @@ class LocalHost:
         self.finished_at = 0.0
         self.move: Move | None = None  # that it asks for
         self._timeline = Timeline()
-        self._lock = lock
+        self._descriptors = descriptors
         self._announce = announce
         self._news = news
         self._events: SimpleQueue[tuple[HostProcess, HostEvent | None]] = SimpleQueue()
@@ -44,11 +46,10 @@ class LocalHost:
         self._kept = 0
         self._failures = 0
         self._signalled = False
-        self.prepare()
 
     def prepare(self) -> None:
-        """The next host loads its modules while its generation is being agreed."""
-        self._process = self._process or HostProcess(self._lock, self._notify)
+        """The next host loads its modules while its generation is being agreed. It logs where this process does now."""
+        self._process = self._process or HostProcess(self._descriptors, self._notify)
 
     def begin(self, config: HostConfig) -> None:
         self.prepare()

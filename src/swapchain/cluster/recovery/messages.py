@@ -92,6 +92,9 @@ class Report(Struct, array_like=True):
     kept: int = 0
     finished: bool = False
     over: bool = False  # a majority has its summary
+    run_id: str = ""  # once it has a checkpoint or a result, and so must not mix with another run
+    was_over: bool = False  # its run had finished before it started
+    whole: list[int] | None = None  # of such a run, the nodes whose files it has, once it has looked
 
 
 class Watch(Struct, tag=True):

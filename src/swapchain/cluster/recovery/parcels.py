@@ -10,15 +10,15 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 from shutil import rmtree
-from typing import Final
+from typing import Final, NamedTuple
 
-from msgspec import Struct, json, msgpack
+from msgspec import json, msgpack
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, node_file
 from swapchain.cluster.recovery import audit_share
 from swapchain.cluster.recovery.bundles import Part, bundle, expand
 from swapchain.cluster.recovery.messages import Extent, Files, Parcel, Saved
-from swapchain.files.durable import sync, write_durably
+from swapchain.files.durable import sync
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 from swapchain.storage.packing import Write
@@ -31,8 +31,8 @@ _Entry = tuple[Packs, list[Write]]  # of a disk's log, with the writes after tho
 Reader = Callable[[Parcel, list[Extent]], Iterator[bytes]]
 
 
-class _InPlace(Struct):
-    """`in-place.json`: the history that the folder's disks are of."""
+class _InPlace(NamedTuple):
+    """The history that the folder's files are of."""
 
     generation: int
     start: Saved | None
@@ -45,10 +45,10 @@ class Packer:
         self._folder = folder
         self._copies = copies
         self._checkpoints = Checkpoints(folder)
-        self._marker = folder.path / "in-place.json"
         self._last = Parcel(Saved(0, 0, ()), 0)  # as far as it is of the folder's history
         self._dropped: dict[int, int] = {}  # by node, the bytes at its trace's start
-        self._intact = False  # no power cut can have come since the folder was unpacked
+        # Only what this process has put in place is known to be neither an old copy nor cut short by a power cut.
+        self._in_place: _InPlace | None = None
 
     def newest(self, rank: int) -> int:
         """The time of the last checkpoint that this machine's host has saved."""
@@ -66,6 +66,9 @@ class Packer:
             parts.append(Part(name, blocks[-1].end if blocks else start, end or file.stat().st_size))
             return name
 
+        parcel.rounds, audited = audit_share.for_parcel(folder)
+        if len(audited) > 1:  # one machine's own audit has dropped the traces, where a keeper would have
+            self._dropped = audit_share.dropped_alone(folder)
         manifest = json.decode((folder.path / add(self._manifest(parcel))).read_bytes(), type=Manifest)
         logged = write_log.LogReader(folder.disks).read()
         for node, its in manifest.nodes.items():
@@ -80,9 +83,8 @@ class Packer:
                 size = blocks[-1].end if blocks else 0
                 parts.append(Part(_log_of(node), size, size + len(entry), entry))
                 names += [_log_of(node), *map(add, self._asides(node, lambda until: until < saved.time))]
-        parcel.rounds, content = audit_share.read_checkpoint(folder)
-        parts.append(Part(audit_share.CHECKPOINT, 0, len(content), content))
-        parcel.audit = list(map(add, audit_share.files(folder, parcel.rounds)))
+        parts += [Part(name, 0, len(content), content) for name, content in audited.items()]
+        parcel.audit = [*map(add, audit_share.files(folder, parcel.rounds)), *[*audited][1:]]
         for name, blocks in bundle(folder.path, parts, self._copies, parcel.name()).items():
             parcel.files[name] = parcel.files.get(name, []) + blocks
         for name in {block.bundle for blocks in parcel.files.values() for block in blocks}:
@@ -97,9 +99,7 @@ class Packer:
 
     def clear(self, keep: Callable[[str], bool] = lambda name: False) -> None:
         """Delete what the last generation left."""
-        folder, self._intact = self._folder, False
-        self._marker.unlink(missing_ok=True)
-        sync(folder.path)
+        folder, self._in_place = self._folder, None
         for home in ("checkpoints", "audit", "results", _LOGS):
             for path in sorted([folder.path / home, *folder.path.glob(f"{home}/**/*")], reverse=True):
                 if path.is_dir() and not any(path.iterdir()):
@@ -127,11 +127,11 @@ class Packer:
         wanted = [
             self._wanted(parcel, nodes, parcel.rank in shares, earliest or parcel) for parcel in parcels
         ]
-        before = json.decode(self._marker.read_bytes(), type=_InPlace) if self._marker.exists() else None
+        before = self._in_place
         goes_back = start and before and (start.generation == before.generation or start == before.start)
         disks = {node for node in nodes if goes_back and folder.disk(node).exists()}
         of_disks = tuple(f"disks/{site}." for site in disks)
-        trusted = {name for files in wanted for name in files if goes_back and self._intact}
+        trusted = {name for files in wanted for name in files if goes_back}
         trusted -= {audit_share.CHECKPOINT, *(name for name in trusted if name.startswith("disks/"))}
         if disks:
             write_log.remove(folder.disks, folder.disk)
@@ -148,8 +148,7 @@ class Packer:
             list(pool.map(self._replay_writes, sites))
         rmtree(folder.path / _LOGS, ignore_errors=True)
         sync(folder.disks)
-        write_durably(self._marker, json.encode(_InPlace(generation, start)))
-        self._last, self._intact = Parcel(Saved(0, 0, ()), 0), True
+        self._last, self._in_place = Parcel(Saved(0, 0, ()), 0), _InPlace(generation, start)
         self._dropped = {
             node: blocks[0].start
             for files in wanted

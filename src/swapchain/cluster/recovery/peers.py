@@ -113,8 +113,10 @@ class Peers:
             sleep(_RETRY_AFTER)
 
     def _take(self, rank: int, report: Report) -> None:
-        for what, ours in (self._own.identity | {"rank": str(rank)}).items():
-            if (theirs := report.identity.get(what)) != ours:
+        run = {"run": self._own.run_id} if self._own.run_id and report.run_id else {}
+        identity = report.identity | {"run": report.run_id}
+        for what, ours in (self._own.identity | run | {"rank": str(rank)}).items():
+            if (theirs := identity.get(what)) != ours:
                 self.mismatches[rank] = f"has another {what} ({theirs}, and this machine has {ours})"
                 self.strangers[rank] = report, self.mismatches[rank]
                 return

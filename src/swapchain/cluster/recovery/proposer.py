@@ -3,9 +3,10 @@
 from collections import Counter
 from concurrent.futures import Future
 from threading import Thread
-from time import monotonic, sleep
+from time import sleep
 from typing import Final
 
+from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import HostConfig, Move
 from swapchain.cluster.recovery.messages import Plan, Report
 from swapchain.cluster.recovery.peers import Peers, Unavailable
@@ -33,7 +34,8 @@ class Proposer:
         self._peers = peers
         self._placer = Placer(config)
         self._rests = Rests(len(config.machines))
-        self._began = self._calm_since = self._well_at = monotonic()
+        self._clock = AwakeClock()
+        self._began = self._calm_since = self._well_at = self._clock()
         self._seen: tuple[list[int], int] = [], 0
         self._heard_since: dict[int, float] = {}
         self._members: set[int] = set()
@@ -45,7 +47,7 @@ class Proposer:
 
     def step(self, group: dict[int, Report], plan: Plan | None, move: Move | None) -> None:
         """`plan` is this machine's generation, if all is well with it, and `move` what its host asks for."""
-        now, seen = monotonic(), (sorted(group), group[self._config.rank].promised)
+        now, seen = self._clock(), (sorted(group), group[self._config.rank].promised)
         self._heard_since = {rank: self._heard_since.get(rank, now) for rank in group}
         if seen != self._seen:
             self._seen, self._calm_since = seen, now
@@ -73,11 +75,11 @@ class Proposer:
                 attempt.result()
             except (Unavailable, Incomplete) as failure:
                 self._obstacle, self.failed = str(failure), number
-            self._calm_since = monotonic()
+            self._calm_since = self._clock()
         return self._attempt is not None
 
     def _seek(self, group: dict[int, Report]) -> None:
-        config, now, own = self._config, monotonic(), group[self._config.rank]
+        config, now, own = self._config, self._clock(), group[self._config.rank]
         for rank, (report, mismatch) in self._peers.strangers.copy().items():
             # Of two that disagree, the one that has started is right, or else the first in the list.
             if (report.healthy or rank == 0) and not own.sure:
@@ -100,7 +102,7 @@ class Proposer:
         before, kept = max(self._considered, plan.generation.time), group[self._config.rank].kept
         if kept <= before or self._config.rank != plan.generation.ranks[0]:
             return
-        self._considered, now = kept, monotonic()
+        self._considered, now = kept, self._clock()
         steady = {
             rank
             for rank, since in self._heard_since.items()

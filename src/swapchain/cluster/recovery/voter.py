@@ -6,14 +6,15 @@ from threading import Lock
 from msgspec import json
 from msgspec.structs import replace
 
+from swapchain.cluster.admission import VOTES
 from swapchain.cluster.recovery.messages import Plan, Saved, Votes
 from swapchain.errors import BadInput
-from swapchain.files.durable import write_durably
+from swapchain.files.durable import read_json, write_durably
 
 
 def read_votes(folder: Path) -> Votes:
-    file = folder / "generation.json"
-    votes = json.decode(file.read_bytes(), type=Votes) if file.exists() else Votes()
+    file = folder / VOTES
+    votes = read_json(file, Votes) if file.exists() else Votes()
     if votes.format > Votes().format:
         raise BadInput(f"{file}: has format {votes.format}, from a later swapchain; upgrade")
     return votes
@@ -22,7 +23,7 @@ def read_votes(folder: Path) -> Votes:
 class Voter:
     def __init__(self, folder: Path) -> None:
         self.votes = read_votes(folder)
-        self._file = folder / "generation.json"
+        self._file = folder / VOTES
         self._lock = Lock()
 
     def promise(self, number: int) -> Votes | None:

@@ -1,0 +1,132 @@
+"""What state a folder is in, and which commands may use it. Nothing is written in a used one before that is settled."""
+
+import fcntl
+import os
+from collections.abc import Callable
+from enum import Enum, auto
+from pathlib import Path
+from threading import Thread
+from time import sleep
+from typing import Final
+
+from swapchain.checkpoints.folder import Checkpoints
+from swapchain.cluster.config import Failed, HostConfig, HostEvent
+from swapchain.cluster.run_dir import fingerprint, is_used, make_folder, read_cluster_info
+from swapchain.errors import BadInput, RunFailed
+from swapchain.failures import describe
+from swapchain.files.held_folder import hold, is_gone, reach
+from swapchain.formats.folder import RunFolder, new_run_id
+
+VOTES: Final = "generation.json"
+_LOOK_EVERY: Final = 0.1  # wall seconds
+
+
+class State(Enum):
+    NEW = auto()  # no node has run in it, though a host may have waited there for the others
+    SERVED = auto()  # outside clients, so it never goes back
+    RESUMABLE = auto()  # an unfinished run that has a checkpoint, or keepers
+    UNSAVED = auto()  # an unfinished run that has neither
+    FINISHED = auto()
+
+
+def state_of(path: Path) -> State:
+    if not is_used(path):
+        return State.NEW
+    folder, info = RunFolder(path), read_cluster_info(path)
+    never_met = info.rank is not None and folder.header().run_id == ""
+    if never_met and not any(path.glob("traces/*")) and not (path / VOTES).exists():
+        return State.NEW
+    if info.options.stay_up:
+        return State.SERVED
+    if folder.has_result():
+        return State.FINISHED
+    return State.RESUMABLE if (path / VOTES).exists() or Checkpoints(folder).exist() else State.UNSAVED
+
+
+def refuse_going_back(path: Path) -> None:
+    if state_of(path) is State.SERVED:
+        raise BadInput(
+            f"{path}: has served outside clients, so it cannot go back; use `swapchain up --out`, or `host --up`"
+        )
+
+
+def admit(config: HostConfig, rank: int | None) -> None:
+    """Raises unless this command may go on in the used folder. A launcher has no rank."""
+    path, machines, resuming = Path(config.folder), config.machines, config.resume_at is not None
+    folder, before, state = RunFolder(path), read_cluster_info(path), state_of(path)
+    if not config.options.stay_up:
+        refuse_going_back(path)
+    if state is not State.NEW and config.is_new:
+        again = f", or bring it up again with `swapchain up --out {path.parent}`" * (state is State.SERVED)
+        raise BadInput(f"{path}: holds another run, and is never overwritten; choose another --out{again}")
+    if fingerprint(folder.scenario()) != fingerprint(config.scenario):
+        raise BadInput(f"{path}: was used for another scenario; leave SCENARIO and --set out to resume it")
+    if state is not State.NEW and config.run_id and folder.run_id() not in ("", config.run_id):
+        raise BadInput(f"{path}: holds another run than the launcher's folder does")
+    shares = [1.0] if before.alone else [machine.cores for machine in before.machines]
+    same = shares == ([machine.cores for machine in machines] or [1.0])
+    if not (before.rank == rank and (same or resuming)) and not (resuming and before.alone and rank is None):
+        raise BadInput(f"{path}: was used with another hosts file or rank, and holds other nodes' files")
+    if config.options.stay_up:
+        if state is State.RESUMABLE:
+            raise BadInput(
+                f"{path}: holds an unfinished run, which `--resume` goes on with; choose another --out"
+            )
+    elif not resuming and state is State.FINISHED:
+        raise BadInput(f"{path}: holds a finished run, and is never overwritten; choose another --out")
+    elif not resuming and (path / "summary.json").exists():
+        raise BadInput(f"{path}: holds a run that was stopped; give --resume, or choose another --out")
+    elif not resuming and state is State.UNSAVED and machines[1:] and config.options.recovers:
+        raise BadInput(f"{path}: holds a run with no checkpoints; give --checkpoint-s 0 again, or --resume")
+    elif state is State.RESUMABLE:
+        Checkpoints(folder).check_build(config.scenario)
+
+
+def occupy(config: HostConfig) -> RunFolder:
+    """A host's or a keeper's folder, which it holds from now on. So do the processes that are given its config."""
+    path = Path(config.folder)
+    if config.held is None:
+        if not is_used(path):
+            make_folder(path, config.scenario, bool(config.machines))
+        config.held = hold(path), lock_folder(path)
+        for descriptor in config.held:
+            os.set_inheritable(descriptor, True)  # a takeover executes the host again
+        if is_used(path):
+            admit(config, config.rank)
+    folder = RunFolder(reach(config.held[0], path))
+    if config.options.stay_up and folder.header().run_id is None:
+        # The hosts of an older swapchain's run may come back one by one, so each must arrive at the same.
+        folder.set_run_id(fingerprint(config.scenario).hex() if config.machines else new_run_id())
+    return folder
+
+
+def lock_folder(path: Path) -> int:
+    """Keep every other host out of it for as long as some process has the descriptor that this returns."""
+    lock = os.open(path / "scenario.json", os.O_RDWR)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(lock)
+        raise BadInput(f"{path}: is in use by a cluster that is up") from None
+    return lock
+
+
+def check_folder(config: HostConfig) -> None:
+    """Raises if the folder that was occupied is no longer there."""
+    if config.held and is_gone(config.held[1], Path(config.folder, "scenario.json")):
+        raise RunFailed(f"{config.folder}: was moved, deleted or replaced, so its host has stopped")
+
+
+def stop_without_folder(config: HostConfig, announce: Callable[[HostEvent], None]) -> None:
+    """From now on this process ends as in a crash once its folder is gone, since no command could reach it."""
+
+    def watch() -> None:
+        try:
+            while True:
+                check_folder(config)
+                sleep(_LOOK_EVERY)
+        except RunFailed as error:
+            announce(Failed(describe(error), bad_input=False))
+            os._exit(3)
+
+    Thread(target=watch, daemon=True).start()
