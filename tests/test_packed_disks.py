@@ -10,7 +10,7 @@ from msgspec import msgpack
 from swapchain.formats.entries import SUMMARIES, Epoch, Frame, Summary, Void
 from swapchain.storage import packing
 from swapchain.storage.index import Index
-from swapchain.storage.store import Store, fold
+from swapchain.storage.store import NumberedWrite, Store, fold
 
 COUNT = 300
 
@@ -45,7 +45,7 @@ def held(store):
 def store(tmp_path):
     with closing(Store(tmp_path / "0.db", durable=False)) as store:
         for number, write in enumerate(drawn(), 1):
-            store.take_in([(0, number, *write)])
+            store.take_in([NumberedWrite(0, number, *write)])
         assert 0 < store.last_packed() < COUNT
         yield store
 

@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import random
+import shutil
 import sqlite3
 import struct
 from contextlib import closing
@@ -16,11 +17,12 @@ from swapchain.audit.traces import TraceState
 from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.writes.appender import Appender
 from swapchain.cluster.writes.mover import move_lap
-from swapchain.cluster.writes.slots import Slots
+from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.errors import BadInput
 from swapchain.formats.entries import Epoch, Frame
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
+from swapchain.storage.soundness import Damaged
 from swapchain.storage.store import Store
 from swapchain.storage.write_log import BLOCK
 
@@ -74,6 +76,13 @@ class Machine:
         slot = self.slots.of[site]
         self.slots.set_moved(slot, 0)
         write_log.roll_back(self.folder.disk(site), site, self.slots.last_time(slot), time, self.time)
+
+    def mend(self, site):
+        slot, disks = self.slots.of[site], self.folder.disks
+        self.slots.set_moved(slot, 0)
+        whole = write_log.mend(self.folder.disk(site), write_log.LogReader(disks).read_site(site))
+        write_log.cut(disks, site, self.slots.last_time(slot))
+        return whole
 
     def log(self, lap):
         return write_log.lap_file(self.folder.disks, lap)
@@ -257,13 +266,52 @@ def test_the_mover_holds_the_lock_that_a_rollback_takes(machine, monkeypatch):
     assert machine.move() and machine.slots.moved(machine.slots.of[A]) == 4
 
 
-def test_a_deleted_file_is_an_empty_disk_whatever_the_log_holds(machine):
+def test_a_site_does_not_start_on_a_deleted_file_until_that_is_mended(machine):
     machine.write(A, 10)
     for file in machine.folder.disks.glob(f"{A}.db*"):
         file.unlink()
+    with pytest.raises(Damaged):
+        machine.restart(A)
+    assert machine.slots.doubts() == {A: UNUSABLE}
+    assert not machine.mend(A)
     machine.restart(A)
     machine.write(A, 4)
     machine.assert_holds(A, [11, 12, 13, 14])
+
+
+def test_a_lap_stays_while_its_writes_do_not_continue_the_file(machine):
+    machine.write(A, 12)
+    for file in machine.folder.disks.glob(f"{A}.db*"):
+        file.unlink()
+    unmoved = machine.slots.unmoved_laps()
+    assert not machine.move()
+    assert (machine.slots.doubts(), machine.slots.unmoved_laps()) == ({A: UNUSABLE}, unmoved)
+    machine.mend(A)
+    assert machine.move()
+
+
+def test_an_older_file_is_not_continued_by_the_writes_of_a_later_disk(machine, tmp_path):
+    machine.write(A, 2)
+    machine.roll_back(A, 2)  # which moves both
+    with closing(sqlite3.connect(machine.folder.disk(A))) as file:
+        file.execute("VACUUM INTO ?", (str(tmp_path / "backup"),))
+    machine.roll_back(A, -1)
+    machine.restart(A)
+    machine.write(A, 4)
+    for file in machine.folder.disks.glob(f"{A}.db*"):
+        file.unlink()
+    shutil.copy(tmp_path / "backup", machine.folder.disk(A))
+    assert write_log.remove(machine.folder.disks, machine.folder.disk) == {A}
+    assert machine.in_file(A) == [1, 2]
+    assert len(list(tmp_path.glob("damaged/*/log-[01]"))) == 2
+
+
+def test_no_write_is_done_in_a_log_that_has_been_deleted(machine):
+    machine.write(A)
+    for lap in (0, 1):
+        machine.log(lap).unlink()
+    machine.write(B)
+    assert machine.audited(B) == [2]
 
 
 def test_a_write_may_be_longer_than_a_slot_and_a_lap(machine):
@@ -305,7 +353,7 @@ def test_the_log_stays_the_same_size_and_sites_learn_what_has_moved(machine):
 def test_a_log_of_a_newer_format_is_refused(machine):
     machine.write(A)
     overwrite(machine.log(1), 8, struct.pack("<I", write_log.FORMAT + 1))
-    with pytest.raises(BadInput, match="write log format 2"):
+    with pytest.raises(BadInput, match=f"write log format {write_log.FORMAT + 1}"):
         write_log.remove(machine.folder.disks, machine.folder.disk)
     assert machine.log(1).exists()
 

@@ -1,6 +1,7 @@
 """Reads an endpoint's disk, for the audit of its ledgers."""
 
 import sqlite3
+import zlib
 from collections.abc import Iterator
 from contextlib import closing
 from functools import lru_cache
@@ -13,6 +14,7 @@ import numpy as np
 from swapchain.audit.entry_rows import entry_rows
 from swapchain.audit.rows import COPY, CUT, NEVER, Rows, join
 from swapchain.audit.traces import TraceState
+from swapchain.storage.last_write import LastWrite
 from swapchain.storage.packing import Run
 from swapchain.storage.store import Store
 from swapchain.storage.write_log import LogReader
@@ -20,19 +22,25 @@ from swapchain.storage.write_log import LogReader
 _BATCH: Final = 50_000  # entries
 
 
-def read_disk(path: Path, trace_state: TraceState, reading: int = 0, until: int = NEVER) -> Iterator[Rows]:
+def read_disk(
+    path: Path, trace_state: TraceState, reading: int = 0, until: int = NEVER, live: bool = False
+) -> Iterator[Rows]:
     """`COPY` rows, in batches, of the writes that were begun since the last call and before `until`.
 
     A disk that has been wiped or rolled back meanwhile is read from its start, as this new `reading`. The trace
-    state notes if it is gone or damaged.
+    state notes if it is gone, damaged, or older than its site left it. A `live` one may be written meanwhile.
     """
     trace_state.disk, (count, time) = path.exists(), trace_state.last_write
     trace_state.last_write = 0, -1
     if not trace_state.disk:
         return
+    last_write = LastWrite(path).read()  # first, since the site may be writing
     logged = _write_log(path.parent).read_site(trace_state.node)
     try:
-        with closing(Store(path, read_only=True, logged=logged)) as store:
+        with closing(Store(path, read_only=True, logged=logged, live=live)) as store:
+            if until == NEVER and not store.holds(last_write):
+                trace_state.disk = False
+                return
             if not count or store.time_of(count) != time:
                 count, trace_state.reading = 0, reading
             batch, size = list[Run](), 0
@@ -44,7 +52,7 @@ def read_disk(path: Path, trace_state: TraceState, reading: int = 0, until: int 
                     batch, size = [], 0
             yield _rows(batch, trace_state)
             trace_state.last_write = count, store.time_of(count)
-    except (sqlite3.DatabaseError, msgspec.DecodeError):
+    except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error):
         trace_state.disk = False
 
 

@@ -1,7 +1,8 @@
-"""What a write does when the run folder's file system is full.
+"""What a write does when the run folder's file system is full or failing.
 
-A node waits for room. A host cannot wait, so it keeps a reserve: an allocated file, of which it frees a part
-whenever one of its own small writes finds no room.
+A node waits until the write works. A host cannot wait, so it tries again later, and it keeps a reserve: an allocated
+file, of which it frees a part whenever one of its own small writes finds no room. Whichever process meets an I/O
+error notes it here, where all of the host's processes see it for as long as it keeps coming.
 """
 
 import errno
@@ -9,6 +10,7 @@ import fcntl
 import mmap
 import os
 import sqlite3
+import struct
 import time
 from array import array
 from collections.abc import Callable
@@ -24,6 +26,22 @@ _FIRST_PART: Final = 16 << 10
 _RETRY: Final = 0.05  # wall seconds
 NO_ROOM: Final = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 _SQLITE_NO_ROOM: Final = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE)
+_FAILING: Final = (
+    errno.EIO,
+    errno.EROFS,
+    errno.ESTALE,
+    errno.ETIMEDOUT,
+    errno.ENODEV,
+    errno.ENXIO,
+    errno.EBADMSG,
+    errno.ENOTCONN,
+    117,  # EUCLEAN and EREMOTEIO, which only Linux names
+    121,
+)
+_SQLITE_FAILING: Final = (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_PROTOCOL)
+_NOTE_LASTS: Final = 0.3  # wall seconds, which are several tries
+_MOST_UNLOGGED: Final = 1 << 16  # bytes
+_MAPPED: Final = 64 << 10  # bytes, more than SQLite maps beside a file
 _FS_IOC_GETFLAGS: Final = 0x80086601
 _FS_IOC_SETFLAGS: Final = 0x40086602
 _FS_NOCOW_FL: Final = 0x00800000
@@ -35,6 +53,9 @@ _reserve: Path | None = None
 _flags: Final = mmap.mmap(-1, 2)
 _FULL: Final = 0  # set by the host
 _WAITING: Final = 1  # set by any node that waits for room, and cleared by the host
+_NOTE: Final = struct.Struct("dq")  # when an I/O error was last met, and its number
+_note: Final = mmap.mmap(-1, _NOTE.size)
+_unlogged: Final = bytearray()
 
 
 def is_no_room(error: BaseException) -> bool:
@@ -43,6 +64,30 @@ def is_no_room(error: BaseException) -> bool:
     code = getattr(error, "sqlite_errorcode", None)
     # SQLite does not say why it could not make a file, which on XFS takes room too.
     return code in _SQLITE_NO_ROOM or (code == sqlite3.SQLITE_CANTOPEN and announced_full())
+
+
+def is_passing(error: BaseException) -> bool:
+    """Whether it comes from a full or failing disk, so that the same call may work later. An I/O error is noted."""
+    if is_no_room(error):
+        return True
+    if isinstance(error, OSError):
+        number = error.errno if error.errno in _FAILING else None
+    else:
+        number = errno.EIO if getattr(error, "sqlite_errorcode", 0) & 0xFF in _SQLITE_FAILING else None
+    if number:
+        _NOTE.pack_into(_note, 0, time.monotonic(), number)
+    return bool(number)
+
+
+def io_error() -> int:
+    """The number of the I/O error that some process of this host is meeting, or 0."""
+    when, number = _NOTE.unpack_from(_note)
+    return int(number) if time.monotonic() < when + _NOTE_LASTS else 0
+
+
+def in_trouble() -> bool:
+    """Whether the disk is full or failing."""
+    return announced_full() or io_error() != 0
 
 
 def error_number(error: OSError | sqlite3.Error) -> int:
@@ -64,7 +109,7 @@ def extend(file: int, size: int) -> None:
 
 
 def allocate(file: int, size: int) -> bool:
-    """`extend`, if there is room for that."""
+    """`extend`, if the disk takes that."""
     return succeeds(lambda: extend(file, size))
 
 
@@ -81,15 +126,26 @@ def overwrite_in_place(folder: Path) -> None:
     os.close(file)
 
 
+def try_to_map(folder: Path) -> None:
+    """Before SQLite opens a file here. Fails if there is no room for what that would map.
+
+    SQLite allocates only one block of each page. With smaller blocks, a full disk would then show as a SIGBUS.
+    """
+    if os.statvfs(folder).f_frsize < mmap.PAGESIZE:
+        with TemporaryFile(dir=folder) as probe:
+            extend(probe.fileno(), _MAPPED)
+
+
 def when_there_is_room(write: Callable[[], _T], meanwhile: Callable[[], None] = lambda: None) -> _T:
     """For a node: try the write until it succeeds."""
     while True:
         try:
             return write()
         except (OSError, sqlite3.Error) as error:
-            if not is_no_room(error):
+            if not is_passing(error):
                 raise
-        _flags[_WAITING] = True
+            if is_no_room(error):
+                _flags[_WAITING] = True
         meanwhile()
         time.sleep(_RETRY)
 
@@ -116,7 +172,7 @@ def has_room(folder: Path) -> bool:
             extend(spare.fileno(), _ENOUGH)
 
     waiting, _flags[_WAITING] = _flags[_WAITING], False
-    return succeeds(probe) and not waiting
+    return (succeeds(probe) or io_error() != 0) and not waiting
 
 
 def with_reserve(write: Callable[[], _T]) -> _T:
@@ -132,11 +188,16 @@ def with_reserve(write: Callable[[], _T]) -> _T:
 
 
 def log(message: str) -> None:
-    """Write a line to standard error, which for a host is `host.log`. It never fails."""
-    rest = f"{time.strftime('%F %T')} {message}\n".encode(errors="backslashreplace")
-    with suppress(OSError):
+    """Write a line to standard error, which for a host is `host.log`. What cannot be written goes with the next."""
+    if len(_unlogged) < _MOST_UNLOGGED:
+        _unlogged.extend(f"{time.strftime('%F %T')} {message}\n".encode(errors="backslashreplace"))
+    rest = bytes(_unlogged)
+    del _unlogged[: len(rest)]
+    try:
         while rest:
             rest = rest[with_reserve(partial(os.write, 2, rest)) :]
+    except OSError:
+        _unlogged[:0] = rest[: _MOST_UNLOGGED // 2]
 
 
 def announce_full(full: bool) -> None:
@@ -148,12 +209,12 @@ def announced_full() -> bool:
     return bool(_flags[_FULL])
 
 
-def succeeds(write: Callable[[], None]) -> bool:
-    """False if there was no room for it."""
+def succeeds(write: Callable[[], object]) -> bool:
+    """False if the disk is full or failing."""
     try:
         write()
-    except OSError as error:
-        if not is_no_room(error):
+    except (OSError, sqlite3.Error) as error:
+        if not is_passing(error):
             raise
         return False
     return True

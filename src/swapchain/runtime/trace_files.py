@@ -41,7 +41,7 @@ def trace_window() -> MappedCells:
 class MappedTrace(Trace):
     """Continues the file after its last whole record.
 
-    No node may act without a record, so on a full disk it waits for room, and calls `while_waiting` now and then.
+    No node may act without a record, so it waits for a full or failing disk, and calls `while_waiting` now and then.
     A trace `with_spare_room` first has some thousands of records to go.
     """
 

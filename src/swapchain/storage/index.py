@@ -11,6 +11,7 @@ from msgspec import msgpack
 from swapchain.formats.entries import SUMMARIES, Entry, Summary
 from swapchain.storage import packing
 from swapchain.storage.packing import Outlines, Run
+from swapchain.storage.soundness import expect
 from swapchain.storage.store import Store
 
 _AHEAD: Final = 8192  # entries that are read at once, though fewer were asked for
@@ -37,6 +38,7 @@ class Index:
         return msgpack.decode(runs[-1].entries, type=Summary) if runs else None
 
     def read(self, store: Store, peer: int, stream: int, first: int, end: int) -> list[Entry]:
+        """All of them: a gap or a short read is damage."""
         self._catch_up(store)
         place, entries = self._ahead.pop((peer, stream), (0, []))
         if not place <= first <= end <= place + len(entries):
@@ -44,8 +46,11 @@ class Index:
             runs = self._runs(store, peer, stream, first, horizon)
             place, entries = runs[0].first if runs else first, []
             for run in runs:
+                expect(place <= run.first <= place + len(entries), f"the ledger with node {peer} has a gap")
                 entries[run.first - place :] = run.decoded()
             del entries[horizon - place :]  # a later run may have replaced these
+        whole = first >= end or place <= first < end <= place + len(entries)
+        expect(whole, f"the ledger with node {peer} lacks entries between {first} and {end}")
         if end < place + len(entries):
             self._ahead[peer, stream] = end, entries[end - place :]
             if len(self._ahead) > _CACHED:

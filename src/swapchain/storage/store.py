@@ -1,18 +1,19 @@
 """An endpoint's disk: all its ledgers in one SQLite file, as a sequence of writes that are numbered from 1.
 
 The latest writes are in `batches`, as they came. Once there are enough, they become a pack (see `packing.py`): a row
-of `packs`, and a row of `parts` for each ledger. Format 1 had a row of `writes` for each write.
+of `packs`, and a row of `parts` for each ledger. Format 1 had a row of `writes` for each write, and format 2
+had no sums in its batches.
 """
 
 import os
 import sqlite3
 import zlib
 from bisect import bisect_right
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from itertools import accumulate, pairwise, takewhile
 from pathlib import Path
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from msgspec import Raw, Struct, msgpack
 
@@ -23,8 +24,9 @@ from swapchain.formats.entries import ID_NODES, SUMMARIES, Entry, Frame
 from swapchain.storage import packing
 from swapchain.storage.database import connect
 from swapchain.storage.packing import Outlines, Run, Write
+from swapchain.storage.soundness import Lengths, check_pack, check_runs, decode_batch, encode_batch, expect
 
-FORMAT: Final = 2
+FORMAT: Final = 3
 PACK_SIZE = 256 << 10  # bytes of writes. A restart goes through all that are not packed
 _OLD_ROWS: Final = 1024  # of format 1, that are read at a time
 _ANY_TIME: Final = 1 << 62
@@ -35,11 +37,22 @@ _TABLES: Final = (
     "CREATE TABLE packs (last INTEGER PRIMARY KEY, time INTEGER NOT NULL, times BLOB NOT NULL, outlines BLOB NOT NULL)",
     "CREATE TABLE parts (key INTEGER PRIMARY KEY, peer, lowest0, lowest1, lowest2, part BLOB NOT NULL)",
     "CREATE INDEX ledgers ON parts (peer, key, lowest0, lowest1, lowest2)",
-    f"PRAGMA user_version = {FORMAT}",
 )
 
-NumberedWrite = tuple[int, int, int, bytes]  # its site, its number there, its time and its frames
+Position = tuple[int, int]  # a number of writes, and the time of the last
+NO_WRITE: Final = 0, -1
 Streams = tuple[list[Entry], list[Entry]]
+
+
+class NumberedWrite(NamedTuple):
+    """A write in the write log. No time is used twice, so `number` and `after` name the one disk that it continues."""
+
+    site: int
+    number: int
+    time: int
+    frames: bytes
+    after: int | None = None  # the time of the write before it. A log of format 1 does not say
+
 
 _encode: Final = msgpack.Encoder().encode
 _decode_writes: Final = msgpack.Decoder(list[Write]).decode
@@ -64,11 +77,11 @@ def peers_in(frames: bytes) -> list[int]:
 def _following(count: int, time: int, logged: Iterable[NumberedWrite]) -> Iterator[NumberedWrite]:
     """Those that carry on after so many writes, of which the last had this time.
 
-    The others are repeats, or belong to a disk that has been deleted or replaced.
+    The others are repeats, or belong to another disk. Whoever moves writes finds those with `Store.holds`.
     """
     for write in logged:
-        if write[1] == count + 1 and write[2] >= time:
-            count, time = write[1:3]
+        if write.number == count + 1 and (write.time >= time if write.after is None else write.after == time):
+            count, time = write.number, write.time
             yield write
 
 
@@ -90,6 +103,9 @@ class Store:
     Only `sim`'s own disks may do without `durable`. The last connection moves the log into the file as it closes,
     unless it is `read_only`. `logged` are the site's writes in the write log, which are read as part of the disk.
     Another thread may add to them, and take away those that the file holds.
+
+    A reader says if the file is `live`, so that a writer may open it at any moment. One that reads the file `alone`
+    leaves out SQLite's own log.
     """
 
     def __init__(
@@ -98,6 +114,8 @@ class Store:
         durable: bool = True,
         read_only: bool = False,
         logged: Collection[NumberedWrite] = (),
+        live: bool = False,
+        alone: bool = False,
     ) -> None:
         self._path = path
         self._logged = logged
@@ -107,7 +125,8 @@ class Store:
             with suppress(FileNotFoundError):
                 sync(log)
         # To read a file in WAL mode, SQLite makes files beside it, unless it is told that nothing can change.
-        frozen = (read_only or not os.access(path.parent, os.W_OK)) and not log.exists()
+        at_rest = (read_only and not live) or not os.access(path.parent, os.W_OK)
+        frozen = alone or (at_rest and not log.exists())
         self._db = connect(path, immutable=int(frozen), mode="ro" if read_only else "rwc")
         try:
             self._prepare(durable, read_only or frozen)
@@ -132,8 +151,9 @@ class Store:
         self._db.execute("PRAGMA journal_mode = WAL")
         with self._transaction("IMMEDIATE"):
             found, self._format = self._stored_format(), FORMAT  # another process may have come first
-            for statement in _TABLES if found < FORMAT else ():
+            for statement in _TABLES if found < 2 else ():
                 self._db.execute(statement)
+            self._db.execute(f"PRAGMA user_version = {FORMAT}")
             while found == 1 and (writes := self._old_writes(self.last()[0])):
                 self._add(writes)
             if found == 1:
@@ -147,17 +167,47 @@ class Store:
 
     # Reading
 
-    def last(self) -> tuple[int, int]:
+    def last(self) -> Position:
         """The number of writes in the file, and the time of the last."""
         newest = "SELECT * FROM (SELECT rowid, time FROM {} ORDER BY rowid DESC LIMIT 1)"
         tables = ("writes",) if self._format == 1 else ("batches", "packs")
-        return max(self._db.execute(" UNION ALL ".join(map(newest.format, tables))), default=(0, -1))
+        return max(self._db.execute(" UNION ALL ".join(map(newest.format, tables))), default=NO_WRITE)
 
     def following(self, logged: list[NumberedWrite]) -> tuple[int, list[NumberedWrite]]:
         """The number of writes with those of the write log that follow on from the file's, and those."""
         count, time = self.last()
         writes = list(_following(count, time, logged))
         return count + len(writes), writes
+
+    def holds(self, position: Position) -> bool:
+        """Whether the disk has the write of this number and time, and so all that came before it."""
+        return position == self.last() or self.time_of(position[0]) == position[1]
+
+    def check(self) -> None:
+        """Go through the whole file. If it is not sound, this raises an error that `is_damage`."""
+        for _ in self.sound_parts():
+            pass
+
+    def sound_parts(self) -> Generator[Packs | list[Write], None, None]:
+        """Each pack and then each batch, as far as the first damage."""
+        count, lengths = 0, Lengths()
+        with self._transaction():
+            while self._format == 1 and (writes := self._old_writes(count)):
+                check_runs(lengths, _runs_of(writes))
+                count += len(writes)
+                yield writes
+            for row in self._db.execute("SELECT * FROM packs ORDER BY last") if self._format > 1 else ():
+                parts = self._parts(count, row[0])
+                check_pack(lengths, count, row, parts)
+                yield Packs(count, [row], parts)
+                count = row[0]
+            for row in self._db.execute("SELECT * FROM batches ORDER BY last") if self._format > 1 else ():
+                writes = decode_batch(*row)
+                expect((count := count + len(writes)) == row[0], f"writes before {row[0]} are missing")
+                check_runs(lengths, _runs_of(writes))
+                yield writes
+            (found,) = self._db.execute("PRAGMA integrity_check(1)").fetchone()
+            expect(found == "ok", " ".join(found.split()))
 
     def time_of(self, count: int) -> int:
         """When the last of so many writes began, or -1 if the disk has fewer."""
@@ -225,12 +275,12 @@ class Store:
                 "SELECT * FROM packs WHERE last > ? AND time <= ? ORDER BY last",
             )
             rows = self._db.execute(query, (after, until)).fetchall()
-            keys = (after + 1) * ID_NODES, ((rows[-1][0] if rows else after) + 1) * ID_NODES
-            return Packs(
-                after,
-                rows,
-                self._db.execute("SELECT * FROM parts WHERE key >= ? AND key < ?", keys).fetchall(),
-            )
+            return Packs(after, rows, self._parts(after, rows[-1][0] if rows else after))
+
+    def _parts(self, after: int, last: int) -> list[tuple[Any, ...]]:
+        """Of the packs between these two writes."""
+        query = "SELECT * FROM parts WHERE key >= ? AND key < ? ORDER BY key"
+        return self._db.execute(query, ((after + 1) * ID_NODES, (last + 1) * ID_NODES)).fetchall()
 
     def packed_runs(self, packed: int, peer: int, stream: int, first: int, end: int) -> list[Run]:
         """Of so many packed writes, the runs that decide what a stream holds from `first` until before `end`."""
@@ -252,7 +302,7 @@ class Store:
         logged = list(self._logged)  # before the file is read: a write may move there at any moment
         with self._transaction():
             stored = self._stored_writes(after)
-            return stored or [write[2:] for write in self.following(logged)[1] if write[1] > after]
+            return stored or [write[2:4] for write in self.following(logged)[1] if write.number > after]
 
     def _stored_writes(self, after: int) -> list[Write]:
         if self._format == 1:
@@ -266,8 +316,8 @@ class Store:
         return self._db.execute(query, (after, _OLD_ROWS)).fetchall()
 
     def _batches_after(self, after: int) -> list[Write]:
-        batches = self._db.execute("SELECT writes FROM batches WHERE last > ? ORDER BY last", (after,))
-        return [write for (batch,) in batches for write in _decode_writes(batch)]
+        batches = self._db.execute("SELECT * FROM batches WHERE last > ? ORDER BY last", (after,))
+        return [write for row in batches for write in decode_batch(*row)]
 
     def _pack_after(self, after: int) -> tuple[int, list[int], list[tuple[int, bytes]]]:
         """The pack that holds the next write, if any: its last write, its writes' times, and each peer's part."""
@@ -287,7 +337,7 @@ class Store:
         """Add those that follow on. Returns the number of writes. A caller in a hurry may leave packing to the next."""
         with self._transaction("IMMEDIATE"):
             count, writes = self.following(logged)
-            self._add([write[2:] for write in writes], pack)
+            self._add([write[2:4] for write in writes], pack)
         return count
 
     def overwrite(self, after: int, writes: list[Write]) -> None:
@@ -312,7 +362,8 @@ class Store:
     def _add(self, writes: list[Write], pack: bool = True) -> None:
         if not writes:
             return
-        last, time, batch = self.last()[0] + len(writes), writes[-1][0], _encode(writes)
+        last, time = self.last()[0] + len(writes), writes[-1][0]
+        batch = encode_batch(last, writes)
         (unpacked,) = self._db.execute("SELECT total(length(writes)) FROM batches").fetchone()
         if not pack or unpacked + len(batch) < PACK_SIZE:
             self._db.execute("INSERT INTO batches VALUES (?, ?, ?)", (last, time, batch))
@@ -371,8 +422,11 @@ class Store:
             with aside.open("rb") as file:
                 if file.read(6) != b"SQLite":  # format 1 set aside a list of writes
                     return self.overwrite(0, [w for w in _decode_writes(aside.read_bytes()) if w[0] <= time])
+            with closing(Store(aside, read_only=True, alone=True)) as earlier:
+                earlier.check()
             with closing(connect(aside, immutable=1, mode="ro")) as copy:
                 copy.backup(self._db)
+            self._db.execute(f"PRAGMA user_version = {FORMAT}")
         (kept,) = self._db.execute(
             "SELECT coalesce(max(last), 0) FROM packs WHERE time <= ?", (time,)
         ).fetchone()

@@ -9,6 +9,7 @@ A rollback cannot take writes out of the log. It *cuts* them off: `disks/log-cut
 up to which the log's writes no longer count.
 """
 
+import errno
 import fcntl
 import os
 import secrets
@@ -23,14 +24,16 @@ from time import sleep
 from typing import Final
 from zlib import crc32
 
-from msgspec import json, msgpack
+from msgspec import DecodeError, json, msgpack
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync, write_durably
 from swapchain.files.space import extend, with_reserve
+from swapchain.storage.salvage import keep_aside, salvage
+from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import NumberedWrite, Store
 
-FORMAT: Final = 1
+FORMAT: Final = 2
 BLOCK: Final = 4096  # bytes
 
 _MAGIC: Final = b"swapwlog"
@@ -82,7 +85,13 @@ class LapWriter:
         self._size = 0  # bytes so far
         self._lap = lap
         self._salt = secrets.randbits(32)  # so that no bytes left in the file can pass for a batch
-        self._file = os.open(lap_file(disks, lap), os.O_WRONLY)
+        self._file = os.open(lap_file(disks, lap), os.O_WRONLY | os.O_CREAT, 0o644)
+        if not os.fstat(self._file).st_size:  # somebody has deleted the log
+            try:
+                sync(disks)
+            except OSError:
+                self.close()
+                raise
 
     def fits(self, size: int, lap_size: int) -> bool:
         """Whether writes of this size in all would end within so many bytes."""
@@ -98,6 +107,8 @@ class LapWriter:
             self._size += written
             rest = rest[written:]
         os.fdatasync(self._file)
+        if not os.fstat(self._file).st_nlink:
+            raise OSError(errno.ENOENT, os.strerror(errno.ENOENT))
 
     def close(self) -> None:
         os.close(self._file)
@@ -177,9 +188,36 @@ class LogReader:
 
 
 def move(disk: Path, writes: list[NumberedWrite], pack: bool = True) -> int:
-    """Make these of the log's writes durable in a site's own file. Returns how many writes that holds."""
+    """Make these of the log's writes durable in a site's own file. Returns how many writes that holds.
+
+    No write is skipped in silence: if they do not continue this file, the error `is_damage`.
+    """
     with closing(Store(disk)) as store:
-        return store.take_in(writes, pack)
+        count = store.take_in(writes, pack)
+        expect(not writes or store.holds(writes[-1][1:3]), "the write log's writes do not continue it")
+        return count
+
+
+def check(disk: Path) -> None:
+    """`Store.check`, if there is a file. Opening it to write could move a foreign log of SQLite's into it."""
+    if disk.exists():
+        with closing(Store(disk, read_only=True, live=True)) as store:
+            store.check()
+
+
+def mend(disk: Path, writes: list[NumberedWrite], pack: bool = True) -> bool:
+    """For a dead site: make its file sound, and move those that continue it. False if something has been lost."""
+    whole = True
+    try:
+        check(disk)
+    except Exception as error:
+        if not is_damage(error):
+            raise
+        salvage(disk, error)
+        whole = False
+    with closing(Store(disk)) as store:
+        store.take_in(writes, pack)
+        return whole and (not writes or store.holds(writes[-1][1:3]))
 
 
 def move_all(
@@ -192,30 +230,51 @@ def move_all(
         list(pool.map(move_one, logged, logged.values()))
 
 
-def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> None:
-    """`Store.roll_back` for a dead site, whose last write began at `last_time`. Hold the `lock`."""
-    disks = disk.parent
-    move(disk, LogReader(disks, only=site).read_site(site))
+def cut(disks: Path, site: int, last_time: int) -> None:
+    """The log's writes of a dead site no longer count, of which the last began then. Hold the `lock`."""
     cuts = _read_cuts(disks)
     write_durably(cuts_file(disks), json.encode(cuts | {site: max(last_time, cuts.get(site, -1))}))
+
+
+def roll_back(disk: Path, site: int, last_time: int, time: int, now: int) -> None:
+    """`Store.roll_back` for a dead site, whose last write began at `last_time`. Hold the `lock`."""
+    move(disk, LogReader(disk.parent, only=site).read_site(site))
+    cut(disk.parent, site, last_time)
     with closing(Store(disk)) as store:
         store.roll_back(time, now)
 
 
-def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> None:
-    """Move the rest of a log that nobody is writing, if there is one, and delete it. Somebody waits for that."""
-    logged = LogReader(disks, unmoved).read()
-    move_all(logged, lambda site, writes: with_reserve(partial(move, disk_of(site), writes, False)), 1)
-    for file in (lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)):  # the cuts must outlast the laps
+def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2)) -> set[int]:
+    """Move the rest of a log that nobody is writing, if there is one, and delete it. Somebody waits for that.
+
+    Returns the sites whose files were damaged, or could not take all their writes. The log is then kept aside.
+    """
+    lacking: set[int] = set()
+
+    def move_one(site: int, writes: list[NumberedWrite]) -> None:
+        try:
+            with_reserve(partial(move, disk_of(site), writes, False))
+        except Exception as error:
+            if not is_damage(error):
+                raise
+            mend(disk_of(site), LogReader(disks, only=site).read_site(site), False)
+            lacking.add(site)
+
+    move_all(LogReader(disks, unmoved).read(), move_one, 1)
+    files = lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)  # the cuts must outlast the laps
+    if lacking:
+        keep_aside(files, disks)
+    for file in files:
         with suppress(FileNotFoundError):
             file.unlink()
             sync(disks)
+    return lacking
 
 
 @contextmanager
 def lock(disks: Path, meanwhile: Callable[[], None] = lambda: None) -> Iterator[None]:
     """Keeps a rollback and the moving of a lap apart. Otherwise writes could be moved after they were cut off."""
-    file = os.open(lap_file(disks, 0), os.O_RDWR)
+    file = os.open(lap_file(disks, 0), os.O_RDWR | os.O_CREAT, 0o644)
     try:
         while not try_lock(file):
             meanwhile()
@@ -240,10 +299,10 @@ def _sum(body: bytes, lap: int, salt: int) -> int:
 def _read_cuts(disks: Path) -> dict[int, int]:
     try:
         return json.decode(cuts_file(disks).read_bytes(), type=dict[int, int])
-    except FileNotFoundError:
+    except (FileNotFoundError, DecodeError):  # writes that come back for lack of it make only an older disk
         return {}
 
 
 def _after(cuts: dict[int, int], site: int, laps: list[_LapReader]) -> list[NumberedWrite]:
-    cut = cuts.get(site, -1)
-    return [write for lap in laps for write in lap.writes.get(site, ()) if write[2] > cut]
+    last = cuts.get(site, -1)
+    return [write for lap in laps for write in lap.writes.get(site, ()) if write.time > last]

@@ -188,7 +188,11 @@ class Auditor:
             return
         pairs = [np.zeros((2, 0), np.int64)]
         for rows in read_disk(
-            self.context.folder.disk(trace_state.node), trace_state, self.number, self.until
+            self.context.folder.disk(trace_state.node),
+            trace_state,
+            self.number,
+            self.until,
+            self.context.live,
         ):
             out.add(rows, self.buckets.of_ledgers(rows["node"], rows["peer"]))
             delivered = rows["tag"] == DELIVERED_TAG

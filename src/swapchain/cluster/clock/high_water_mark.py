@@ -2,10 +2,11 @@
 
 import os
 import struct
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from msgspec import Struct, json
+from msgspec import DecodeError, Struct, json
 
 from swapchain.files.durable import boot_id, sync
 from swapchain.files.space import with_reserve
@@ -17,28 +18,46 @@ _COPY: Final = struct.Struct("32xdd16x")  # the mark, and the one before it
 class _Stored(Struct):
     limit: int = 0  # microseconds
     boot_id: str = ""  # the machine's, when this was written
+    birth: tuple[int, int] | None = None  # the folder's, which no copy of it has
 
 
 class HighWaterMark:
     def __init__(self, folder: Path) -> None:
         self._file, self._copy = folder / "mark.json", folder / "clock"
-        text = _read(self._file)
-        stored = json.decode(text, type=_Stored) if text else _Stored()
+        self._birth = _birth(folder)
+        try:
+            stored = json.decode(_read(self._file), type=_Stored)
+        except DecodeError:  # it is missing or damaged, and the folder's other files have the time
+            stored = _Stored()
         self.time = stored.limit
-        # The copy is never synced. If it is as new as the mark, so are the traces.
+        # A copy may have been made while the cluster was up, so that each of its files ends at another moment.
+        self.copied = bool(self.time) and (stored.birth not in (None, self._birth) or _put_back(self._file))
+        # `clock` is never synced. If it is as new as the mark, so are the traces.
         copy = _read(self._copy)
-        self.cache_survived = (
-            stored.boot_id == boot_id() and len(copy) == _COPY.size and self.time in _COPY.unpack(copy)
-        )
+        same_cache = stored.boot_id == boot_id() and not self.copied
+        self.cache_survived = same_cache and len(copy) == _COPY.size and self.time in _COPY.unpack(copy)
 
     def write(self, time: int) -> None:
-        _overwrite(
-            self._copy, _COPY.pack(time, self.time), 0
-        )  # both, in case a kill comes before the next line
-        _overwrite(self._file, json.encode(_Stored(time, boot_id())).ljust(_SIZE), os.O_SYNC)
-        if not self.time:  # the file is new
+        before = self.time
+        _overwrite(self._copy, _COPY.pack(time, before), 0)  # both, in case a kill comes before the mark
+        self.time = min(time, before)  # a write that fails may have arrived all the same
+        _overwrite(self._file, json.encode(_Stored(time, boot_id(), self._birth)).ljust(_SIZE), os.O_SYNC)
+        if not before:  # the file is new
             sync(self._file.parent)
         self.time = time
+
+
+def _birth(folder: Path) -> tuple[int, int] | None:
+    with suppress(FileNotFoundError):
+        status = (folder / "scenario.json").stat()
+        return status.st_ino, status.st_ctime_ns
+    return None
+
+
+def _put_back(path: Path) -> bool:
+    """A backup program gives a file its old time of writing, but cannot give it its old time of change."""
+    status = path.stat()
+    return status.st_ctime_ns != status.st_mtime_ns
 
 
 def _read(path: Path) -> bytes:

@@ -73,6 +73,11 @@ class RealFaults:
         for node in nodes:
             self._end(self._log_new(lost_at, "kill", (node,), ()))
 
+    def note_lost_disk(self, site: int) -> None:
+        """The site is dead, and its disk holds less than it did."""
+        self._end(self._log_new(self._processes.earliest_change([site]), "rollback", (site,), ()))
+        self._log.flush(durably=True)
+
     def note_stops(self, stopped: set[int]) -> None:
         """These are the nodes that an outside signal has stopped."""
         for node in stopped - self._stopped.keys():

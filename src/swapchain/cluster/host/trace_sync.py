@@ -1,11 +1,13 @@
 """Syncs a machine's traces in turn, so that a power cut loses only their last seconds."""
 
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from time import monotonic, sleep
 from typing import Final, NoReturn
 
 from swapchain.files.durable import sync
+from swapchain.files.space import when_there_is_room
 
 _EVERY: Final = 5.0  # wall seconds
 
@@ -17,6 +19,6 @@ def keep_syncing(traces: list[Path]) -> NoReturn:
         start = monotonic()
         for count, path in enumerate(paths):
             sleep(max(start + _EVERY * count / len(paths) - monotonic(), 0))
-            with suppress(OSError):  # what is lost shows as unchecked
-                sync(path)
+            with suppress(OSError):  # such as a missing trace, which shows as unchecked
+                when_there_is_room(partial(sync, path))
         sleep(max(start + _EVERY - monotonic(), 0))

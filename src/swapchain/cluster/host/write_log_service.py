@@ -1,10 +1,9 @@
-"""A host's part in the write log: it makes and removes the log, runs its two processes, and rolls disks back."""
+"""A host's part in the write log: it keeps the log and its two processes, and rolls back and mends disks."""
 
 import os
-import sqlite3
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from functools import partial
 from time import monotonic
 
@@ -12,12 +11,17 @@ from swapchain.cluster.control.child_messages import AppendWrites, MoveWrites
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.heartbeat import HostState
 from swapchain.cluster.host.supervisor import Supervisor
+from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.mirror.state import MirrorState
-from swapchain.cluster.writes.slots import Slots
+from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.errors import RunFailed
-from swapchain.files.space import NO_ROOM, announced_full, is_no_room, log
+from swapchain.files.space import NO_ROOM, announced_full, io_error, log, succeeds
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
+from swapchain.storage.last_write import LastWrite
+from swapchain.storage.salvage import keep_aside, replace
+from swapchain.storage.soundness import is_damage
+from swapchain.storage.store import NO_WRITE, Store
 
 _LAP_FOR_EACH_SITE = 256 << 10  # bytes. Moving a lap costs a commit for each site, however little it wrote
 _LONGEST_LAP = 64 << 20  # a site that restarts reads the whole log
@@ -30,6 +34,7 @@ class WriteLogService:
         self._slots = slots
         self._mirror = mirror
         self.last_times: dict[int, int] = {}  # by site, of a write that is known to be on its disk
+        self._damaged: set[int] = set()  # at the start
         self._cuts: dict[int, int] = {}
         self._failing_since = 0.0
         self._lap_size = min(_LAP_FOR_EACH_SITE * len(slots.of), _LONGEST_LAP)
@@ -37,14 +42,44 @@ class WriteLogService:
         self._mover = Supervisor(fork_server, MoveWrites(), "the write log's mover")
         self._remove = partial(write_log.remove, folder.disks, folder.disk)
 
-    def recover(self) -> None:
-        """Before anything else touches the disks: take in the log that a killed host has left."""
-        self._remove()
+    def recover(self, check: bool = True) -> None:
+        """Before anything else touches the disks: take in the log that a killed host has left, and `check` them."""
+        self._folder.disks.mkdir(exist_ok=True)
+        disks = {
+            site: disk for site in self._slots.of if check and (disk := self._folder.disk(site)).exists()
+        }
+        with ThreadPoolExecutor(8) as pool:
+            whole = pool.map(lambda disk: write_log.mend(disk, []), disks.values())
+            self._damaged = {site for site, sound in zip(disks, whole, strict=True) if not sound}
+        self._damaged |= self._remove()
+        self.last_times = last_times(
+            {s: disk for s in self._slots.of if (disk := self._folder.disk(s)).exists()}
+        )
+
+    def lost_meanwhile(self) -> list[int]:
+        """After `recover`, and after the mirrors have been asked: the sites whose disks hold less than they did."""
+        return [site for site in self._slots.of if self._lacks(site, site in self._damaged)]
+
+    def accept(self, site: int) -> None:
+        """The site is dead, and goes on from what its file holds now."""
+        LastWrite(disk := self._folder.disk(site)).forget()
+        if disk.exists():
+            with closing(Store(disk)) as store:
+                LastWrite(disk).note(store.last())
+
+    def _lacks(self, site: int, damaged: bool) -> bool:
+        last_write = LastWrite(disk := self._folder.disk(site)).read()
+        if last_write == NO_WRITE:
+            return damaged
+        with closing(Store(disk)) as store:
+            return not store.holds(last_write)
 
     @contextmanager
     def starting(self) -> Iterator[None]:
         """Sites may be started inside this. Their writes wait until its end."""
         self._folder.raise_format()  # an older swapchain would overlook the log
+        for site in self._slots.of:
+            self.accept(site)
         write_log.allocate(self._folder.disks, self._lap_size)
         with ThreadPoolExecutor(1) as pool:
             filled = pool.submit(write_log.fill, self._folder.disks, self._lap_size)
@@ -58,13 +93,52 @@ class WriteLogService:
         failure = failure_of(self._folder, self._slots)
         if bool(failure) != bool(self._failing_since):
             self._failing_since = monotonic() if failure else 0.0
-            log(failure or f"{self._folder.disks}: the write log can be written again")
+            log(failure or f"{self._folder.path}: can be written again")
         if failure and not stay_up and monotonic() > self._failing_since + _LASTING:
             raise RunFailed(failure)
         state.interrupted |= bool(failure) and state.closing
 
+    def doubted(self, alive: Container[int]) -> list[int]:
+        """The sites whose files must be mended. One that is not `alive` checks a changed file itself, as it starts."""
+        return [site for site, why in self._slots.doubts().items() if why == UNUSABLE or site in alive]
+
+    def mend(self, site: int, now: int) -> bool:
+        """Make a dead site's file sound, with all of the log that continues it. True if it holds less than it did."""
+        disk = self._folder.disk(site)
+        self._folder.disks.mkdir(exist_ok=True)
+        with self._changing(site) as last_time:
+            whole = write_log.mend(disk, write_log.LogReader(disk.parent, only=site).read_site(site))
+            if last_times({site: disk})[site] >= now:
+                replace(
+                    disk, "has writes of a time that is still to come, so it is from another copy of the run"
+                )
+                whole = False
+            write_log.cut(disk.parent, site, last_time)
+            lacks = self._lacks(site, not whole)
+            self._slots.trust(self._slots.of[site])
+        return lacks
+
     def roll_back(self, site: int, time: int, now: int) -> None:
-        """The site must be dead."""
+        """The site must be dead. Whatever else has happened to its files makes the disk older still."""
+        disk = self._folder.disk(site)
+        self._folder.disks.mkdir(exist_ok=True)
+        with self._changing(site) as last_time:
+            LastWrite(disk).forget()
+            try:
+                write_log.roll_back(disk, site, last_time, time, now)
+            except Exception as error:
+                if not is_damage(error):
+                    raise
+                write_log.mend(disk, [])
+                write_log.cut(disk.parent, site, last_time)
+                keep_aside(list(disk.parent.glob(f"{site}.until-*")), disk.parent)
+                write_log.roll_back(disk, site, last_time, time, now)
+            self.accept(site)
+            self._slots.trust(self._slots.of[site])
+
+    @contextmanager
+    def _changing(self, site: int) -> Iterator[int]:
+        """Around any change to a disk that is no write. Gives the time of the site's last write."""
         slot = self._slots.of[site]
         with write_log.lock(self._folder.disks, self._mover.resume):
             self._slots.set_moved(slot, 0)
@@ -72,7 +146,7 @@ class WriteLogService:
             self.last_times[site] = -1
             self._mirror.begin_rollback(slot, last_time)
             try:
-                write_log.roll_back(self._folder.disk(site), site, last_time, time, now)
+                yield last_time
             finally:
                 self._mirror.end_rollback()
 
@@ -90,11 +164,7 @@ class WriteLogService:
         # SQLite maps a file with holes, so an attempt could end the host with SIGBUS.
         if announced_full() or self._slots.error():
             return
-        try:
-            self._remove(self._slots.unmoved_laps() or range(2))
-        except (OSError, sqlite3.Error) as error:
-            if not is_no_room(error):
-                raise
+        succeeds(partial(self._remove, self._slots.unmoved_laps() or range(2)))
 
     def errors(self) -> list[str]:
         failures = [failure_of(self._folder, self._slots)] if self._slots.error() not in NO_ROOM else []
@@ -103,6 +173,10 @@ class WriteLogService:
 
 def failure_of(folder: RunFolder, slots: Slots) -> str:
     """Why writes cannot be made durable just now. Empty if they can, or if `SpaceMonitor` has said why not."""
-    if not (error := slots.error()) or announced_full():
+    if announced_full():
         return ""
-    return f"{folder.disks}: the write log cannot be written: {os.strerror(error)}"
+    if error := slots.error():
+        return f"{folder.disks}: the write log cannot be written: {os.strerror(error)}"
+    return (
+        f"{folder.path}: cannot be written or synced: {os.strerror(error)}" if (error := io_error()) else ""
+    )

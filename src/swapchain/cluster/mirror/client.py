@@ -18,13 +18,14 @@ from typing import Final
 
 from msgspec import msgpack
 
-from swapchain.cluster.mirror.server import Append, Attach, Position
+from swapchain.cluster.mirror.server import Append, Attach, MirroredWrite
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.rpc import Address, RpcConnection
 from swapchain.files.space import announced_full
 from swapchain.formats.folder import RunFolder
 from swapchain.protocol.interfaces import NEVER
-from swapchain.storage.store import NumberedWrite, Store
+from swapchain.storage.soundness import is_damage
+from swapchain.storage.store import NumberedWrite, Position, Store
 from swapchain.storage.write_log import LogReader
 
 _TIMEOUT: Final = 1.0  # wall seconds, before the next machine is tried
@@ -56,8 +57,8 @@ class MirrorClient:
         self._mirror_servers = mirror_servers
         self._key = key
         self._lock = Lock()  # for the next two, and for what the state says that the mirror lacks
-        self._newest: list[NumberedWrite] = []  # the only batch that may not be in the log yet
-        self._unsent: list[NumberedWrite] | None = None  # None while there is no mirror
+        self._newest: list[MirroredWrite] = []  # the only batch that may not be in the log yet
+        self._unsent: list[MirroredWrite] | None = None  # None while there is no mirror
         self._wake_reader, self._wake_writer = os.pipe2(os.O_NONBLOCK)
         self._counts: dict[int, int] = {}  # of each site's writes that have been sent
         self._rollbacks = 0
@@ -67,7 +68,7 @@ class MirrorClient:
 
     def offer(self, writes: list[bytes]) -> None:
         """Before these are appended to the log. It never waits for the mirror."""
-        batch = [_decode(write) for write in writes]
+        batch = [_decode(write)[:4] for write in writes]
         with self._lock:
             for site, _, time, _ in batch:
                 self._state.lacks(self._slot_of[site], time)
@@ -114,7 +115,10 @@ class MirrorClient:
     def _keep(self, rank: int, connection: RpcConnection) -> None:
         while True:
             with suppress(_RolledBack):
-                self._catch_up(connection)
+                try:
+                    self._catch_up(connection)
+                except Exception as error:  # the host mends a damaged file, and then this is tried again
+                    raise ConnectionAbortedError if is_damage(error) else error from None
                 connection.ask(Append([], complete=True), int)
                 self._have_recorded(rank)
                 connection.ask(Append([]), int)  # it may have lost its folder meanwhile
@@ -160,7 +164,7 @@ class MirrorClient:
                     self._counts[site] += len(writes)
 
     def _follow(self, connection: RpcConnection) -> None:
-        under_way: deque[list[NumberedWrite]] = deque()
+        under_way: deque[list[MirroredWrite]] = deque()
         poll = select.poll()
         poll.register(self._wake_reader, select.POLLIN)
         poll.register(connection.socket, select.POLLIN)
@@ -179,7 +183,7 @@ class MirrorClient:
             if connection.socket.fileno() in ready or len(under_way) >= _MOST_UNDER_WAY:
                 self._take_answer(connection, under_way)
 
-    def _send(self, connection: RpcConnection, under_way: deque[list[NumberedWrite]]) -> None:
+    def _send(self, connection: RpcConnection, under_way: deque[list[MirroredWrite]]) -> None:
         with self._lock:
             batch = list(self._unsent or ())
             if self._rollbacks != self._state.rollbacks():
@@ -196,11 +200,11 @@ class MirrorClient:
         under_way.append(batch)
         connection.send(Append(writes))
 
-    def _take_answer(self, connection: RpcConnection, under_way: deque[list[NumberedWrite]]) -> None:
+    def _take_answer(self, connection: RpcConnection, under_way: deque[list[MirroredWrite]]) -> None:
         answered = [under_way.popleft() for _ in range(connection.receive(int))]
         self._release([write[0] for batch in answered for write in batch], under_way)
 
-    def _release(self, sites: list[int], under_way: deque[list[NumberedWrite]]) -> None:
+    def _release(self, sites: list[int], under_way: deque[list[MirroredWrite]]) -> None:
         """The mirror has all of these sites' writes but those that are under way or unsent."""
         self._stalled_for = 0.0
         lacking = {self._slot_of[site]: NEVER for site in sites}

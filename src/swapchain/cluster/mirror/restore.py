@@ -6,9 +6,9 @@ from contextlib import closing
 from pathlib import Path
 from typing import Final
 
-from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites
+from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites, MirroredWrite
 from swapchain.cluster.net.rpc import Address, RpcConnection, ask
-from swapchain.storage.store import NumberedWrite, Store
+from swapchain.storage.store import Store
 
 _TIMEOUT: Final = 30.0  # wall seconds
 
@@ -48,13 +48,13 @@ class Mirrors:
         for rank, sites in wanted.items():
             with closing(RpcConnection.call(self._mirror_servers[rank], self._key, _TIMEOUT)) as connection:
                 row = 0
-                while (answer := connection.ask(FetchWrites(sites, row), tuple[list[NumberedWrite], int]))[0]:
+                while (answer := connection.ask(FetchWrites(sites, row), tuple[list[MirroredWrite], int]))[0]:
                     self._overwrite(answer[0])
                     row = answer[1]
         return {site for sites in wanted.values() for site in sites}
 
-    def _overwrite(self, writes: list[NumberedWrite]) -> None:
-        by_site: dict[int, list[NumberedWrite]] = defaultdict(list)
+    def _overwrite(self, writes: list[MirroredWrite]) -> None:
+        by_site: dict[int, list[MirroredWrite]] = defaultdict(list)
         for write in writes:
             by_site[write[0]].append(write)
         for site, rows in by_site.items():

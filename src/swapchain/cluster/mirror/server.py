@@ -16,12 +16,11 @@ from msgspec import Struct
 from swapchain.cluster.net.rpc import RpcConnection, serve
 from swapchain.errors import BadInput
 from swapchain.storage.database import connect
-from swapchain.storage.store import FORMAT, NumberedWrite, Store
+from swapchain.storage.store import FORMAT, NO_WRITE, Position, Store
 
 _FETCH: Final = 8 << 20  # bytes
 
-Position = tuple[int, int]  # a number of writes, and the time of the last
-_EMPTY: Final = 0, -1
+MirroredWrite = tuple[int, int, int, bytes]  # its site, its number there, its time and its frames
 
 
 class Attach(Struct, tag=True):
@@ -40,7 +39,7 @@ class Append(Struct, tag=True):
     Those that have come together share a sync, and then one answer, which is how many they were.
     """
 
-    writes: list[NumberedWrite]
+    writes: list[MirroredWrite]
     complete: bool = False  # the mirror has caught up
 
 
@@ -128,7 +127,7 @@ class MirrorServer:
         if isinstance(request, Attach):
             self._attached[connection] = request.rank
             return {site: self._position(site, count) for site, count in request.counts.items()}
-        return {site: self._positions.get(site, _EMPTY)[1] for site in request.sites}
+        return {site: self._positions.get(site, NO_WRITE)[1] for site in request.sites}
 
     def _append(self, connection: RpcConnection, appends: list[Append]) -> int:
         if connection not in self._attached:  # a delayed write must not undo later ones
@@ -138,7 +137,7 @@ class MirrorServer:
             for append in appends:
                 for write in append.writes:
                     site, number, time, _ = write
-                    if number <= self._positions.get(site, _EMPTY)[0]:
+                    if number <= self._positions.get(site, NO_WRITE)[0]:
                         self._db.execute(
                             "DELETE FROM writes WHERE site = ? AND place >= ? - 1", (site, number)
                         )
@@ -149,13 +148,13 @@ class MirrorServer:
         return len(appends)
 
     def _position(self, site: int, most: int) -> Position:
-        if (position := self._positions.get(site, _EMPTY))[0] <= most:
+        if (position := self._positions.get(site, NO_WRITE))[0] <= most:
             return position
         query = "SELECT place + 1, time FROM writes WHERE site = ? AND place = ?"
-        return self._db.execute(query, (site, most - 1)).fetchone() or _EMPTY
+        return self._db.execute(query, (site, most - 1)).fetchone() or NO_WRITE
 
-    def _fetch(self, request: FetchWrites) -> tuple[list[NumberedWrite], int]:
-        writes: list[NumberedWrite] = []
+    def _fetch(self, request: FetchWrites) -> tuple[list[MirroredWrite], int]:
+        writes: list[MirroredWrite] = []
         sites, last, size = set(request.sites), request.row, 0
         query = "SELECT site, place + 1, time, frames, rowid FROM writes WHERE rowid > ? ORDER BY rowid"
         with closing(self._db.execute(query, (last,))) as rows:

@@ -1,29 +1,36 @@
 """An endpoint's real disk. It hands each write to the machine's write log, and the node goes on while that syncs."""
 
+import os
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from time import sleep
-from typing import Final
+from typing import Final, TypeVar
 
 from msgspec import msgpack
 from mypy_extensions import i64
 
-from swapchain.cluster.writes.slots import Slots
-from swapchain.files.space import when_there_is_room
+from swapchain.cluster.writes.slots import UNUSABLE, Slots
+from swapchain.files.space import try_to_map, when_there_is_room
 from swapchain.formats.entries import Entry, Summary
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
 from swapchain.storage.index import Index
+from swapchain.storage.last_write import LastWrite
+from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import NumberedWrite, Store
-from swapchain.storage.write_log import LogReader
+from swapchain.storage.write_log import LogReader, check
 
 _encode: Final = msgpack.Encoder().encode
+
+_T = TypeVar("_T")
 
 
 class RealDisk(Disk):
     """It only reads the site's own file, and remembers the writes that have not been moved there yet.
 
     If it `hides_errors`, a write that fails is only slow. That keeps the results of a `run` those of `sim`.
+    A file that is not as the site left it ends the process. The host mends it, and starts the site again.
     """
 
     def __init__(self, path: Path, site: int, slots: Slots, hides_errors: bool = False) -> None:
@@ -34,14 +41,40 @@ class RealDisk(Disk):
         self._slot: i64 = slots.of[site]
         self._index = Index()
         self._unmoved: deque[NumberedWrite] = deque()
+        self._last_write = LastWrite(path)
+        self._noted = True
+        self.count, self._time = 0, -1  # of the last write
+        slots.trust(self._slot)
         self._moved: i64 = 0
         while not slots.durable(self._slot):  # the previous incarnation's last write
             slots.wake_appender()
             sleep(0.001)
-        logged = LogReader(path.parent, slots.unmoved_laps(), site).read_site(site)
-        self._store = when_there_is_room(self.open)
-        self.count, following = self._store.following(logged)
+        self._store = self._reading(self._load)
+
+    def _load(self) -> Store:
+        slots, path = self._slots, self._path
+        logged = LogReader(path.parent, slots.unmoved_laps(), self._site).read_site(self._site)
+        moved = slots.moved(self._slot)
+        try_to_map(path.parent)
+        check(path)
+        store = self.open()
+        expect(store.last()[0] >= moved, "it lacks writes that were moved there")
+        self.count, following = store.following(logged)
+        self._unmoved.clear()
         self._unmoved.extend(following)
+        self._time = store.time_of(self.count)
+        expect(not logged or store.holds(logged[-1][1:3]), "it lacks the write log's writes")
+        expect(store.holds(self._last_write.read()), "it lacks the site's last write")
+        slots.set_inode(self._slot, os.stat(path).st_ino % (1 << 63))
+        return store
+
+    def _reading(self, read: Callable[[], _T]) -> _T:
+        try:
+            return when_there_is_room(read)
+        except Exception as error:
+            if is_damage(error) or not self._path.exists():
+                self._slots.doubt(self._slot, UNUSABLE)
+            raise
 
     def open(self) -> Store:
         """A connection that sees every write so far, for any one thread."""
@@ -49,7 +82,8 @@ class RealDisk(Disk):
 
     def write(self, time: int, frames: bytes) -> None:
         self.count += 1
-        write = self._site, self.count, time, frames
+        write = NumberedWrite(self._site, self.count, time, frames, self._time)
+        self._time, self._noted = time, False
         self._slots.hand_over(self._slot, time, _encode(write))
         self._unmoved.append(write)
         moved = self._slots.moved(self._slot)
@@ -59,7 +93,11 @@ class RealDisk(Disk):
                 self._unmoved.popleft()
 
     def done(self) -> bool:
-        return self._slots.durable(self._slot)
+        durable = self._slots.durable(self._slot)
+        if durable and not self._noted:
+            self._noted = True
+            self._last_write.note((self.count, self._time))
+        return durable
 
     def wait(self) -> None:
         """Until the last write is done, however slow the disk is. A failing disk is not waited for."""
@@ -73,10 +111,10 @@ class RealDisk(Disk):
         return not self._slots.durable(self._slot) and self.error() != 0
 
     def outlines(self) -> Outlines:
-        return self._index.outlines(self._store)
+        return self._reading(lambda: self._index.outlines(self._store))
 
     def summary(self, peer: int) -> Summary | None:
-        return self._index.summary(self._store, peer)
+        return self._reading(lambda: self._index.summary(self._store, peer))
 
     def read(self, peer: int, stream: int, first: int, end: int) -> list[Entry]:
-        return self._index.read(self._store, peer, stream, first, end)
+        return self._reading(lambda: self._index.read(self._store, peer, stream, first, end))

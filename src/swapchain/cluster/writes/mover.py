@@ -2,39 +2,56 @@
 
 import errno
 import sqlite3
+from threading import Thread
 from time import sleep
 from typing import Final
 
-from swapchain.cluster.writes.slots import Slots
+from swapchain.cluster.writes.lookout import Lookout
+from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.files.space import announced_full, error_number
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
+from swapchain.storage.soundness import is_damage
+from swapchain.storage.store import NumberedWrite
 
 _RETRY: Final = 0.05  # wall seconds
 
 
 def move_laps(folder: RunFolder, slots: Slots) -> None:
     slots.wake_appender()  # the last mover may have died before it could
+    lookout = Lookout(folder, slots)
+    Thread(target=lookout.watch, daemon=True).start()
     while True:
-        if not move_lap(folder, slots):
+        if not move_lap(folder, slots, lookout):
             sleep(_RETRY)
 
 
-def move_lap(folder: RunFolder, slots: Slots) -> bool:
-    """Waits for the next. False if it must be tried again. Moving a write twice does no harm."""
-    lap, failure = slots.await_lap(), errno.EIO
+def move_lap(folder: RunFolder, slots: Slots, lookout: Lookout | None = None) -> bool:
+    """Waits for the next. False if it must be tried again. Moving a write twice does no harm.
+
+    A lap stays until each site's file has taken its writes, or the host has mended that file and cut them off.
+    """
+    lap, failure, lookout = slots.await_lap(), errno.EIO, lookout or Lookout(folder, slots)
+    unusable: list[int] = []
+
+    def move(site: int, writes: list[NumberedWrite]) -> None:
+        try:
+            lookout.look(site)
+            slots.set_moved(slots.of[site], write_log.move(folder.disk(site), writes))
+            lookout.note_own_change(site)
+        except Exception as error:
+            if not is_damage(error):
+                raise
+            unusable.append(site)
+            slots.doubt(slots.of[site], UNUSABLE)
+
     try:
         if announced_full():  # as in `WriteLogService.stop`
             failure = errno.ENOSPC
             return False
         with write_log.lock(folder.disks):
-            write_log.move_all(
-                write_log.LogReader(folder.disks, range(lap, lap + 1)).read(),
-                lambda site, writes: slots.set_moved(
-                    slots.of[site], write_log.move(folder.disk(site), writes)
-                ),
-            )
-        failure = 0
+            write_log.move_all(write_log.LogReader(folder.disks, range(lap, lap + 1)).read(), move)
+        failure = errno.EIO if unusable else 0
     except (OSError, sqlite3.OperationalError) as error:
         failure = error_number(error)
     finally:

@@ -37,7 +37,12 @@ _WAITING: Final = SEMAPHORE
 _SIZE: Final = SEMAPHORE + 1
 _TIME: Final = SEMAPHORE + 2  # of its last write
 _MOVED: Final = SEMAPHORE + 3  # how many writes the site's own file holds, at least
-_ROW: Final = 8
+_INODE: Final = SEMAPHORE + 4  # of the file that it has open, or 0
+_DOUBT: Final = SEMAPHORE + 5  # why the host must mend that file, or 0. Whoever has a reason writes it
+_ROW: Final = 16
+
+CHANGED: Final = 1  # somebody has touched it, which matters only while the site runs
+UNUSABLE: Final = 2
 
 
 class Slots:
@@ -103,6 +108,14 @@ class Slots:
 
     def moved(self, slot: i64) -> i64:
         return self._cells[self._rows + _ROW * slot + _MOVED]
+
+    def set_inode(self, slot: i64, inode: i64) -> None:
+        self._cells[self._rows + _ROW * slot + _INODE] = inode
+
+    def doubt(self, slot: i64, why: i64) -> None:
+        cell = self._rows + _ROW * slot + _DOUBT
+        if why > self._cells[cell]:
+            self._cells[cell] = why
 
     def wake_appender(self) -> None:
         """This makes a system call only if it sleeps."""
@@ -188,6 +201,23 @@ class Slots:
         last = self._cells[self._head + _LAP]
         _fence()
         return range(self._cells[self._head + _MOVED_LAP] + 1, last + 1)
+
+    def inode(self, slot: i64) -> i64:
+        return self._cells[self._rows + _ROW * slot + _INODE]
+
+    def doubts(self) -> dict[int, int]:
+        """By site, `CHANGED` or `UNUSABLE`."""
+        found: dict[int, int] = {}
+        for site, slot in self.of.items():
+            if why := self._cells[self._rows + _ROW * slot + _DOUBT]:
+                found[site] = why
+        return found
+
+    def trust(self, slot: i64) -> None:
+        """The site is about to check its file itself."""
+        row = self._rows + _ROW * slot
+        self._cells[row + _INODE] = 0
+        self._cells[row + _DOUBT] = 0
 
     def last_time(self, slot: i64) -> i64:
         return self._cells[self._rows + _ROW * slot + _TIME]

@@ -1,0 +1,84 @@
+"""Disks that are really lost, older or damaged. Each counts as a `rollback`, and its site restores from its peers."""
+
+import secrets
+from collections.abc import Iterable
+from functools import partial
+from typing import Final
+
+from swapchain.cluster.clock.latest_time import latest_time
+from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.host.node_processes import NodeProcesses
+from swapchain.cluster.host.real_faults import RealFaults
+from swapchain.cluster.host.write_log_service import WriteLogService
+from swapchain.cluster.host_context import HostContext
+from swapchain.files.space import announced_full, log, succeeds
+
+_MOST_SKIPPED: Final = 100_000  # microseconds
+
+
+class LostDisks:
+    def __init__(
+        self, context: HostContext, processes: NodeProcesses, time: Timekeeper, write_log: WriteLogService,
+        real: RealFaults,
+    ) -> None:  # fmt: skip
+        self.unmended: set[int] = set()  # these sites must stay dead
+        # A copy of a folder that may have been up. Any of its disks may lack what some trace tells of.
+        self._torn = time.mark.copied and context.folder.facts() is None
+        self._context = context
+        self._processes = processes
+        self._time = time
+        self._write_log = write_log
+        self._real = real
+
+    def resume_clock(self, logged_times: Iterable[int]) -> bool:
+        """Once the write log is recovered: go on after every time in the folder. True if its mark was older than that.
+
+        A copy skips some time at random. Its sites' restarts can then be told from those of any other copy.
+        """
+        context, time = self._context, self._time
+        latest = latest_time(context.folder, context.places, self._write_log.last_times.values())
+        outdated = latest > time.origin
+        time.origin = max(time.origin, latest + 1, *(logged + 1 for logged in logged_times), 0)
+        if time.mark.copied:
+            time.origin += secrets.randbelow(_MOST_SKIPPED)
+        return outdated
+
+    def note_earlier(self) -> None:
+        """Before any site starts: see to what has happened to the disks since the folder's last use."""
+        for site in (lost := self._write_log.lost_meanwhile()):
+            self._note(site)
+        if self._torn:
+            log(f"{self._context.folder.path}: is a copy of a folder that had not been shut down.")
+            for site in self._context.clients.keys() - lost:
+                self._real.note_lost_disk(site)
+
+    def poll(self) -> list[int]:
+        """Stop the sites whose files are in doubt, and mend those. Returns the sites that may start again."""
+        for site in self._write_log.doubted(self._processes.alive.keys() - self._processes.booting):
+            self.unmended.add(site)
+            if site in self._processes.alive:
+                self._processes.kill([site])
+                self.stopped(site)
+        mended = [s for s in self.unmended if not announced_full() and succeeds(partial(self._mend, s))]
+        self.unmended.difference_update(mended)
+        return mended
+
+    def doubts(self, site: int) -> bool:
+        return site in self._write_log.doubted([site])
+
+    def stopped(self, site: int) -> None:
+        self.unmended.add(site)
+        self._real.crashed(site, "was stopped, since its file is not as it left it", False)
+
+    def _mend(self, site: int) -> None:
+        if self._write_log.mend(site, max(self._time.now(), self._time.unused())):
+            self._note(site)
+        self._write_log.accept(site)
+
+    def _note(self, site: int) -> None:
+        self._real.note_lost_disk(site)
+        log(
+            f"{self._context.folder.disk(site)}: was lost, damaged or replaced by an older file. "
+            f"{self._context.planner.network.names[site]} restores its ledgers from its peers. "
+            "What a peer's disk lacks too is gone, and the audit counts it."
+        )

@@ -1,0 +1,75 @@
+"""Notices that somebody has deleted, replaced or changed the file of a site that is running. It runs in the mover."""
+
+import os
+import sqlite3
+from contextlib import closing, suppress
+from pathlib import Path
+from time import sleep
+from typing import Final, NoReturn
+
+from swapchain.cluster.writes.slots import CHANGED, Slots
+from swapchain.files.space import announced_full
+from swapchain.formats.folder import RunFolder
+from swapchain.storage import write_log
+from swapchain.storage.salvage import beside
+from swapchain.storage.soundness import is_damage
+from swapchain.storage.store import Store
+
+_EVERY: Final = 0.25  # wall seconds
+
+_Stamp = tuple[int, int, int] | None  # a file's inode, size and time
+
+
+class Lookout:
+    """Only the mover writes to a running site's file, so any other change has the file checked in full."""
+
+    def __init__(self, folder: RunFolder, slots: Slots) -> None:
+        self._disks = folder.disks
+        self._files = {site: (disk := folder.disk(site), beside(disk, "-wal")) for site in slots.of}
+        self._slots = slots
+        self._seen: dict[int, list[_Stamp]] = {}
+
+    def watch(self) -> NoReturn:
+        while True:
+            sleep(_EVERY)
+            with suppress(OSError, sqlite3.Error):  # it looks again
+                changed = [site for site in self._files if self._stamps(site) != self._seen.get(site)]
+                if changed and not announced_full():
+                    self._disks.mkdir(exist_ok=True)
+                    with write_log.lock(self._disks):
+                        for site in changed:
+                            self.look(site)
+
+    def look(self, site: int) -> None:
+        """Hold the log's lock."""
+        slot = self._slots.of[site]
+        inode, stamps = self._slots.inode(slot), self._stamps(site)
+        if inode and not (stamps[0] and stamps[0][0] % (1 << 63) == inode and self._is_whole(site, stamps)):
+            self._slots.doubt(slot, CHANGED)
+        self._seen[site] = stamps
+
+    def note_own_change(self, site: int) -> None:
+        self._seen[site] = self._stamps(site)
+
+    def _is_whole(self, site: int, stamps: list[_Stamp]) -> bool:
+        if stamps == self._seen.get(site):
+            return True
+        try:
+            with closing(Store(self._files[site][0], read_only=True, live=True)) as store:
+                store.check()
+                return store.last()[0] >= self._slots.moved(self._slots.of[site])
+        except Exception as error:
+            if not is_damage(error):
+                raise
+            return False
+
+    def _stamps(self, site: int) -> list[_Stamp]:
+        return [_stamp(file) for file in self._files[site]]
+
+
+def _stamp(file: Path) -> _Stamp:
+    try:
+        status = os.stat(file)
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns

@@ -1,0 +1,43 @@
+"""`traces/N.written`: the last write that a site has acted on. A disk that lacks it is lost, older or damaged.
+
+It lies with the site's trace, which tells of the same writes, and so it outlives whatever happens to `disks/`.
+It is not synced. If it is lost, so is the end of the trace, and the audit says that.
+"""
+
+import os
+import struct
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+from swapchain.formats.folder import RunFolder
+from swapchain.storage.store import NO_WRITE, Position
+
+_LAYOUT: Final = struct.Struct("<qq")
+
+
+class LastWrite:
+    """Of the site whose file is `disk`."""
+
+    def __init__(self, disk: Path) -> None:
+        self._path = str(RunFolder(disk.parent.parent).trace(int(disk.stem)).with_suffix(".written"))
+
+    def read(self) -> Position:
+        try:
+            count, time = _LAYOUT.unpack(Path(self._path).read_bytes())
+        except (OSError, struct.error):
+            return NO_WRITE
+        return count, time
+
+    def note(self, position: Position) -> None:
+        """A note that fails leaves an earlier one, which is as true."""
+        with suppress(OSError):
+            file = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o644)
+            try:
+                os.pwrite(file, _LAYOUT.pack(*position), 0)
+            finally:
+                os.close(file)
+
+    def forget(self) -> None:
+        """Before the disk is set back on purpose."""
+        Path(self._path).unlink(missing_ok=True)
