@@ -20,6 +20,8 @@ from pathlib import Path
 from tempfile import TemporaryFile
 from typing import Final, TypeVar
 
+from swapchain.files.held_folder import with_names
+
 _RESERVE: Final = 2 << 20  # bytes
 _ENOUGH: Final = 512 << 10  # with less than this free besides the reserve, a disk counts as full
 _FIRST_PART: Final = 16 << 10
@@ -132,7 +134,7 @@ def try_to_map(folder: Path) -> None:
     SQLite allocates only one block of each page. With smaller blocks, a full disk would then show as a SIGBUS.
     """
     if os.statvfs(folder).f_frsize < mmap.PAGESIZE:
-        with TemporaryFile(dir=folder) as probe:
+        with TemporaryFile(dir=f"{folder}/.") as probe:
             extend(probe.fileno(), _MAPPED)
 
 
@@ -167,7 +169,7 @@ def has_room(folder: Path) -> bool:
     def probe() -> None:
         assert _reserve is not None
         _reserve.touch()
-        with _reserve.open("r+b") as reserve, TemporaryFile(dir=folder) as spare:
+        with _reserve.open("r+b") as reserve, TemporaryFile(dir=f"{folder}/.") as spare:
             extend(reserve.fileno(), _RESERVE)
             extend(spare.fileno(), _ENOUGH)
 
@@ -190,7 +192,9 @@ def with_reserve(write: Callable[[], _T]) -> _T:
 def log(message: str) -> None:
     """Write a line to standard error, which for a host is `host.log`. What cannot be written goes with the next."""
     if len(_unlogged) < _MOST_UNLOGGED:
-        _unlogged.extend(f"{time.strftime('%F %T')} {message}\n".encode(errors="backslashreplace"))
+        _unlogged.extend(
+            f"{time.strftime('%F %T')} {with_names(message)}\n".encode(errors="backslashreplace")
+        )
     rest = bytes(_unlogged)
     del _unlogged[: len(rest)]
     try:

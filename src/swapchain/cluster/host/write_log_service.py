@@ -15,6 +15,7 @@ from swapchain.cluster.mirror.restore import last_times
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.errors import RunFailed
+from swapchain.files.held_folder import with_names
 from swapchain.files.space import NO_ROOM, announced_full, io_error, log, succeeds
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
@@ -176,7 +177,7 @@ def failure_of(folder: RunFolder, slots: Slots) -> str:
     if announced_full():
         return ""
     if error := slots.error():
-        return f"{folder.disks}: the write log cannot be written: {os.strerror(error)}"
-    return (
-        f"{folder.path}: cannot be written or synced: {os.strerror(error)}" if (error := io_error()) else ""
-    )
+        return with_names(f"{folder.disks}: the write log cannot be written: {os.strerror(error)}")
+    if error := io_error():
+        return with_names(f"{folder.path}: cannot be written or synced: {os.strerror(error)}")
+    return ""
