@@ -1,6 +1,8 @@
 """The SQLite file behind a site's request index, `traces/N.history`. It is made when it is first written.
 
 It is only a view of the ledgers. A power cut may take its last changes, and a file that is damaged is thrown away.
+SQLite does not notice pages of different ages, or changed bytes in a row. So each write also keeps a sum over all the
+rows and the file's owner, which is worked out afresh when the file is opened.
 """
 
 import sqlite3
@@ -8,35 +10,48 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Final
+from zlib import crc32
 
+from msgspec import msgpack
+
+from swapchain.files.space import is_no_room
 from swapchain.storage.database import connect
 
-FORMAT: Final = 1
+FORMAT: Final = 2
+_COLUMNS: Final = {
+    "ended": ("peer", "app", "incoming", "key", "id", "status"),
+    "verdicts": ("peer", "app", "cursor", "request", "line"),
+    "marks": ("peer", "mark"),
+}
 # With the file to itself, SQLite maps nothing, so a full disk can only show as an error.
 _SETUP: Final = f"""PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
-    PRAGMA temp_store = MEMORY; BEGIN;
+    PRAGMA temp_store = MEMORY; PRAGMA recursive_triggers = ON; BEGIN;
     CREATE TABLE IF NOT EXISTS ended (peer, app, incoming, key, id, status, PRIMARY KEY (peer, id));
     CREATE INDEX IF NOT EXISTS keys ON ended (peer, app, incoming, key);
     CREATE TABLE IF NOT EXISTS verdicts (peer, app, cursor, request, line, PRIMARY KEY (peer, app, cursor))
         WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS marks (peer PRIMARY KEY, mark);
+    CREATE TABLE IF NOT EXISTS total AS SELECT 0 AS checksum;
     PRAGMA user_version = {FORMAT}; COMMIT;"""
 
 Change = tuple[str, Iterable[tuple[object, ...]]]  # a statement, and its rows
 
 
 class IndexFile:
-    def __init__(self, path: Path, keep: bool) -> None:
+    """`owner` names the run and the site."""
+
+    def __init__(self, path: Path, keep: bool, owner: str) -> None:
         self._path = path
+        self._seed = crc32(owner.encode())
         self._db: sqlite3.Connection | None = None
-        if keep and path.exists():
-            try:
-                self._open()
+        try:
+            if keep and path.exists() and _is_whole(self._open()):
                 return
-            except sqlite3.OperationalError:  # such as a full disk
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # SQLite's message may quote the damage
+            if is_no_room(error):
+                self.close()
                 raise
-            except sqlite3.DatabaseError:
-                pass
+        self.close()
         self._remove()
 
     def read(self, query: str, *values: object) -> list[Any]:
@@ -57,6 +72,7 @@ class IndexFile:
     def close(self) -> None:
         if self._db:
             self._db.close()
+            self._db = None
 
     def _open(self) -> sqlite3.Connection:
         db = connect(self._path)
@@ -66,7 +82,14 @@ class IndexFile:
             if found not in (0, FORMAT):
                 raise sqlite3.DatabaseError(f"{self._path}: has format {found}")
             db.executescript(_SETUP)
-        except sqlite3.Error:
+            db.create_function("digest", -1, lambda *row: crc32(msgpack.encode(row), self._seed))
+            for table in _COLUMNS:
+                for change, sign, row in (("INSERT", "+", "new"), ("DELETE", "-", "old")):
+                    db.execute(
+                        f"CREATE TEMP TRIGGER {table}_{row} AFTER {change} ON {table} "
+                        f"BEGIN UPDATE total SET checksum = checksum {sign} {_digest(table, row)}; END"
+                    )
+        except BaseException:
             db.close()
             raise
         self._db = db
@@ -85,3 +108,15 @@ class IndexFile:
     def _remove(self) -> None:
         for suffix in ("", "-wal"):
             self._path.with_name(self._path.name + suffix).unlink(missing_ok=True)
+
+
+def _digest(table: str, row: str) -> str:
+    return f"digest({', '.join(f'{row}.{column}' for column in _COLUMNS[table])})"
+
+
+def _is_whole(db: sqlite3.Connection) -> bool:
+    """The first check compares SQLite's indexes with the rows, and the second the rows with what was written."""
+    sums = " + ".join(f"(SELECT coalesce(sum({_digest(each, each)}), 0) FROM {each})" for each in _COLUMNS)
+    if db.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+        return False
+    return db.execute(f"SELECT checksum = {sums} FROM total").fetchall() == [(1,)]

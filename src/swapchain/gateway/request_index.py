@@ -44,12 +44,12 @@ class _Unsaved:
 
 
 class RequestIndex:
-    def __init__(self, path: Path, restarted: bool) -> None:
+    def __init__(self, path: Path, restarted: bool, owner: str = "") -> None:
         self.unfinished: dict[str, tuple[Topic, Status]] = {}  # by identity
         self._by_topic: dict[Topic, dict[tuple[bool, str], Status]] = {}  # those, by `incoming` and key
         self._unsaved: dict[str, _Unsaved] = defaultdict(_Unsaved)  # by peer
         self._void: set[str] = set()  # peers whose rows in the file do not count, and are yet to be deleted
-        self._file = IndexFile(path, restarted)
+        self._file = IndexFile(path, restarted, owner)
 
     def add_request(self, topic: Topic, status: Status) -> None:
         self.unfinished[status.request] = topic, status

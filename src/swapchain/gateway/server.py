@@ -61,8 +61,10 @@ class Gateway:
         self._me = endpoint.me
         self._names = endpoint.network.names
         trace = RunFolder(folder).trace(self._me)
+        self._run = RunFolder(folder).run_id()
+        history, owner = trace.with_suffix(".history"), f"{self._run}/{self._me}"
         self._publisher = EventPublisher(
-            when_there_is_room(lambda: RequestIndex(trace.with_suffix(".history"), bool(endpoint.boot)))
+            when_there_is_room(lambda: RequestIndex(history, bool(endpoint.boot), owner))
         )
         self._positions = when_there_is_room(
             lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names))
