@@ -5,20 +5,28 @@ good only for as long as the socket that they were made with is open.
 """
 
 import os
+import re
 import secrets
+import select
 import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from hashlib import sha256
 from pathlib import Path
 from typing import Final
 
 import msgspec
 from msgspec import Struct
 
+from swapchain.errors import BadInput
 from swapchain.files.durable import boot_id, write_durably
+from swapchain.formats.folder import RunFolder
 
 LOOPBACK: Final = "127.0.0.1"
+FROM_TUNNEL: Final = "127.0.0.2"  # a site knows forwarded clients by this source address
 FORWARDED: Final = "forwarded"  # the folder, within a host's, for the sites of the other machines
+_LONGEST_NAME: Final = 240  # bytes
+_HOST: Final = re.compile(r"host-\d+")
 
 
 class Address(Struct):
@@ -30,26 +38,47 @@ class Address(Struct):
 
 
 def address_file(folder: Path, site: str) -> Path:
-    name = os.fsencode(site.replace("%", "%25").replace("/", "%2F"))[:240]
-    return folder / "gateways" / f"{os.fsdecode(name)}.json"
+    name = site.replace("%", "%25").replace("/", "%2F")
+    if len(os.fsencode(name)) > _LONGEST_NAME:
+        name = f"%%{sha256(site.encode()).hexdigest()}"
+    return folder / "gateways" / f"{name}.json"
 
 
 def read_address(folder: Path, site: str) -> Address:
     return msgspec.json.decode(address_file(folder, site).read_bytes(), type=Address)
 
 
-def find_addresses(folder: Path, site: str) -> Iterator[tuple[Address, bool]]:
-    """Every way to the site from this machine, the most direct first, and whether it is the folder's own.
+def find_addresses(folder: Path, site: str, run: str = "") -> Iterator[Address]:
+    """Every way to the site from this machine, the most direct first. `run` is by default the folder's.
 
     The run's other hosts may have their folders here too. On a shared file system, theirs are others' ports.
     """
-    parent = folder.absolute().parent if folder.absolute().match("host-*") else folder
-    for home in (folder, *sorted(set(parent.glob("host-*")) - {folder.absolute()})):
-        for place in (home, home / FORWARDED):
-            with suppress(OSError):
-                address = read_address(place, site)
-                if home is folder or address.boot_id == boot_id():
-                    yield address, home is folder
+    folder = folder.absolute()
+    yield from _addresses_in(folder, site)
+    parent, run = folder.parent if _HOST.fullmatch(folder.name) else folder, run or _run_of(folder)
+    for home in sorted(set(parent.glob("host-*")) - {folder}):
+        # A folder that has been emptied names no run. Then only the hosts of a run on several machines count.
+        if _HOST.fullmatch(home.name) and (_run_of(home) == run if run else (home / FORWARDED).is_dir()):
+            yield from (address for address in _addresses_in(home, site) if address.boot_id == boot_id())
+
+
+def _addresses_in(home: Path, site: str) -> Iterator[Address]:
+    for place in (home, home / FORWARDED):
+        with suppress(OSError, msgspec.DecodeError):
+            yield read_address(place, site)
+
+
+def _run_of(folder: Path) -> str:
+    with suppress(OSError, BadInput, msgspec.DecodeError):
+        return RunFolder(folder).run_id()
+    return ""
+
+
+def has_hung_up(client: socket.socket) -> bool:
+    """Whether a client on this machine has closed its end, though what it sent before may be unread."""
+    poll = select.poll()
+    poll.register(client, select.POLLRDHUP)
+    return bool(poll.poll(0))
 
 
 def listen(folder: Path, site: str) -> tuple[socket.socket, Address]:

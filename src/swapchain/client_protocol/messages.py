@@ -5,7 +5,7 @@ Times are simulated milliseconds. Identities are strings, because they outgrow a
 
 from typing import Annotated, Final, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 VERSION: Final = 1
 LONGEST_LINE: Final = 1 << 16  # bytes
@@ -41,6 +41,11 @@ class Hello(Command):
     app: App = "default"
     after: dict[str, Annotated[int, Meta(ge=0, le=2**53)]] = {}
     version: int = VERSION
+    last: dict[str, str] = {}  # for a cursor in `after`: the `subject` of its event
+
+
+class Ping(Command):
+    """Asks whether the site is there, and how far it has got with the history."""
 
 
 class Submit(Command):
@@ -77,7 +82,7 @@ class Teleport(Command):
     bit: Annotated[int, Meta(ge=0, le=1)]
 
 
-AnyCommand = Hello | Submit | Ask | Cancel | Measure | Teleport
+AnyCommand = Hello | Ping | Submit | Ask | Cancel | Measure | Teleport
 
 
 class Message(Struct, kw_only=True, tag=str.lower):
@@ -107,6 +112,15 @@ class Welcome(Message):
     version: int
     ref: int | None = None
     proof: str = ""  # as in the site's address file
+    run: str = ""  # cursors count only within one run
+
+
+class Pong(Message):
+    """The peers of whom there is history still to come."""
+
+    behind: list[str]  # it is being sent
+    waiting: list[str]  # it must first be agreed with that peer
+    ref: int | None = None
 
 
 class Status(Request):
@@ -136,6 +150,7 @@ class Refused(Message):
     message: str
     retry_ms: float | None = None  # when the same command may succeed
     ref: int | None = None
+    proof: str | UnsetType = UNSET  # as in a `Welcome`, for a hello that had the token
 
 
 class Accepted(Request):
@@ -189,9 +204,14 @@ class Ended(Message):
     delivered: int
 
 
-Answer = Welcome | Status | Measured | Teleported | Refused
+Answer = Welcome | Pong | Status | Measured | Teleported | Refused
 Verdict = Delivered | Void | Ended
 Event = Accepted | Opened | Verdict
+
+
+def subject(verdict: Verdict) -> str:
+    """What a verdict is about. It tells two histories apart that have the same cursor."""
+    return verdict.request if isinstance(verdict, Ended) else verdict.pair
 
 
 class Refusal(Exception):

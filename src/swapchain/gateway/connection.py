@@ -2,20 +2,29 @@
 
 import socket
 from collections import deque
+from collections.abc import Callable
 from selectors import EVENT_READ, EVENT_WRITE, BaseSelector
 from typing import Final
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
+from swapchain.client_protocol.address import FROM_TUNNEL, has_hung_up
 from swapchain.client_protocol.messages import LONGEST_LINE, MOST_UNREAD, Message, Refusal, Refused
 
 _KERNEL_BUFFER: Final = 1 << 16
+_MOST_OVERTAKEN: Final = 4096  # requests; past that, every request counts as overtaken
+
+RequestName = tuple[str, str, bool, str]  # the application, the peer, `incoming` and the key
 
 encode: Final = msgspec.json.Encoder().encode
 
 
 class Connection:
-    def __init__(self, sock: socket.socket, selector: BaseSelector) -> None:
+    """Output is held back unless `may_speak`, however long ago it was asked for."""
+
+    def __init__(self, sock: socket.socket, selector: BaseSelector, may_speak: Callable[[], bool]) -> None:
+        self._forwarded = sock.family != socket.AF_UNIX and sock.getpeername()[0] == FROM_TUNNEL
         sock.setblocking(False)
         if sock.family != socket.AF_UNIX:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -27,25 +36,51 @@ class Connection:
         self.busy = False  # there is work to do for it besides its lines
         self._sock = sock
         self._selector = selector
+        self._may_speak = may_speak
+        self._overtaken: set[RequestName] = set()
         self._partial = b""
         self._interest = EVENT_READ
         selector.register(sock, EVENT_READ, self)
 
-    def receive(self) -> None:
+    def receive(self) -> bool:
+        """Whether there was anything. The connection's end takes its turn after the lines before it."""
         try:
             data = self._sock.recv(LONGEST_LINE)
         except BlockingIOError:
-            return
+            return False
         except OSError:
             data = b""
         lines = (self._partial + data).split(b"\n")
-        if not data:
-            self.close()
-        elif len(lines[0]) > LONGEST_LINE:
+        if len(lines[0]) > LONGEST_LINE:
             self.dismiss(Refusal("line_too_long", f"a line may have {LONGEST_LINE} bytes"))
-        else:
+        elif data:
             self._partial = lines.pop()
             self.lines.extend(filter(bytes.strip, lines))
+        elif not self.lines:
+            self.close()
+        return bool(data) and not self.closed
+
+    def receive_all(self) -> None:
+        """Up to a limit, so that a flood takes neither all the memory nor all the time."""
+        for _ in range((MOST_UNREAD - sum(map(len, self.lines))) // LONGEST_LINE):
+            if self.closed or not self.receive():
+                return
+
+    def overtake(self, request: RequestName) -> None:
+        """A later connection has had a command about this request."""
+        if self.app in ("", request[0]) and len(self._overtaken) < _MOST_OVERTAKEN:
+            self._overtaken.add(request)
+
+    def close_if_given_up(self, request: RequestName) -> bool:
+        """Before a command takes effect: its client may have left, and been answered on a later connection.
+
+        The end of a forwarded connection comes behind its commands. A client that is still there reconnects.
+        """
+        overtaken = request in self._overtaken or len(self._overtaken) == _MOST_OVERTAKEN
+        if overtaken and (self._forwarded or has_hung_up(self._sock)):
+            self.flush()
+            self.close()
+        return self.closed
 
     def send(self, message: Message) -> None:
         self.send_line(encode(message))
@@ -56,8 +91,8 @@ class Connection:
     def refuse(self, refusal: Refusal, ref: int | None) -> None:
         self.send(Refused(refusal.reason, refusal.message, refusal.retry_ms, ref))
 
-    def dismiss(self, refusal: Refusal, ref: int | None = None) -> None:
-        self.refuse(refusal, ref)
+    def dismiss(self, refusal: Refusal, ref: int | None = None, proof: str | UnsetType = UNSET) -> None:
+        self.send(Refused(refusal.reason, refusal.message, refusal.retry_ms, ref, proof))
         self.flush()
         self.close()
 
@@ -70,7 +105,7 @@ class Connection:
         if self.closed:
             return
         try:
-            if self.unsent:
+            if self.unsent and self._may_speak():
                 del self.unsent[: self._sock.send(self.unsent)]
         except BlockingIOError:
             pass

@@ -23,44 +23,35 @@ from swapchain.files.space import announced_full
 from swapchain.formats import records
 from swapchain.formats.entries import Request
 from swapchain.formats.scenario_model import micros
+from swapchain.gateway.connection import RequestName
+from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.request_index import RequestIndex, Topic
-from swapchain.gateway.subscription import Subscription
+from swapchain.gateway.subscription import Call, Subscription
 from swapchain.protocol.identities import stamp_of
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 _HOLDS: Final = (5000, 2000, 1000)  # a request that names no hold gets the longest of these that fits
-_RECONCILING: Final = ""  # in place of a key: waits for the whole ledger
 _CLOSING: Final = "the network is shutting down"
 _CLOSING_RETRY_MS: Final = 1000.0
 
 
 class RequestHandler:
-    def __init__(self, endpoint: Endpoint, index: RequestIndex) -> None:
-        self.peers = {
-            endpoint.network.names[node]: node for node in endpoint.network.endpoints if node != endpoint.me
-        }
+    def __init__(self, endpoint: Endpoint, index: RequestIndex, ledgers: Ledgers) -> None:
         self.stalled = False  # time stands still for lack of room, so the endpoint must be left alone
         self._closing = False  # the run could never end if new requests kept coming
         self._endpoint = endpoint
         self._index = index
+        self._ledgers = ledgers
         # By peer and ledger key. A key is here from its submission until its answer, even if no one waits.
         # Cancels wait under their request's identity.
-        self._waiting: dict[tuple[int, str], list[tuple[Subscription, Submit | Ask]]] = {}
+        self._waiting: dict[tuple[int, str], list[tuple[Subscription, Call]]] = {}
         self._unanswered: dict[tuple[int, str], int] = {}  # the identities of those requests
         self._open: dict[str, set[int]] = {}  # by application: the unfinished requests that it submitted here
-        # Whose ledgers the index still lacks.
-        self._not_replayed = set(self.peers.values() if endpoint.boot else ())
 
     def close(self, now: int) -> None:
         """Refuse new requests from now on, and those that wait for admission."""
         self._closing = True
         self._endpoint.refuse_waiting(now, micros(_CLOSING_RETRY_MS), _CLOSING)
-
-    def reconciled(self, peer: str) -> bool:
-        peer_state = self._endpoint.peer_states.get(self.peers[peer])
-        return peer_state is None or (
-            peer_state.ready and not (self.stalled and peer_state.peer in self._not_replayed)
-        )
 
     def disk_full(self) -> Refusal:
         return Refusal(
@@ -69,24 +60,29 @@ class RequestHandler:
             20 * self._endpoint.network.base_timeout / 1000,
         )
 
-    def number(self, peer: str) -> int:
-        if peer not in self.peers:
-            raise Refusal("unknown_peer", f"{peer[:100]!r} is not one of the other sites")
-        return self.peers[peer]
-
-    def handle(self, now: int, subscription: Subscription, command: Submit | Ask) -> None:
-        app, peer = subscription.connection.app, self.number(command.peer)
-        key, incoming = f"{app}/{command.key}", isinstance(command, Ask) and command.incoming
-        if not self.reconciled(command.peer):
-            self._wait(peer, _RECONCILING, subscription, command)
+    def handle(self, now: int, subscription: Subscription, call: Call) -> None:
+        connection, command, identities = subscription.connection, call.command, self._endpoint.identities
+        name = name_of(connection.app, command)
+        app, _, incoming, _ = name
+        peer, key = self._ledgers.number(command.peer), f"{app}/{command.key}"
+        if isinstance(command, Submit) and not call.identity and not self.stalled:
+            if now < identities.available_at():
+                subscription.retries.appendleft(call)
+                return
+            call.identity = identities.take(now)
+        if not subscription.ready(command.peer):
+            self._count_waiting(subscription)
+            subscription.held.setdefault(command.peer, []).append(call)
         elif status := self._index.find(Topic(app, command.peer), incoming, command.key):
-            self._answer(now, subscription, command, status)
+            self._answer(now, subscription, call, status)
+        elif isinstance(command, Submit | Cancel) and connection.close_if_given_up(name):
+            return
         elif not incoming and (peer, key) in self._waiting:
-            self._wait(peer, key, subscription, command)
+            self._wait(peer, key, subscription, call)
             if isinstance(command, Cancel):
                 self._endpoint.cancel_waiting(now, peer, self._unanswered[peer, key])
         elif isinstance(command, Submit):
-            self._submit(now, peer, key, subscription, command)
+            self._submit(now, peer, key, subscription, call)
         else:
             raise Refusal("unknown_request", f"no request with {command.peer} has the key {command.key!r}")
 
@@ -97,12 +93,13 @@ class RequestHandler:
 
     def on_refused(self, peer: int, request: Request, refusal: Refusal) -> None:
         self.on_ended(peer, request)
-        waiting = self._take_waiting(peer, request.key)
-        for subscription, command in waiting[:1]:
-            subscription.waiting -= 1
-            subscription.connection.refuse(refusal, command.ref)
-            subscription.connection.flush()
-        self._release(waiting[1:])
+        for subscription, call in self._take_waiting(peer, request.key):
+            if call.identity == request.id:
+                subscription.waiting -= 1
+                subscription.connection.refuse(refusal, call.command.ref)
+                subscription.connection.flush()
+            else:
+                subscription.release(call)
 
     def on_cancelled(self, peer: int, request: int) -> None:
         self._release(self._waiting.pop((peer, str(request)), []))
@@ -114,16 +111,13 @@ class RequestHandler:
         if not self._open[app]:
             del self._open[app]
 
-    def on_reconciled(self, peer: int) -> None:
-        self._not_replayed.discard(peer)
-        self._release(self._waiting.pop((peer, _RECONCILING), []))
-
     def forget(self, subscription: Subscription) -> None:
         for waiting in self._waiting.values() if subscription.waiting else ():
             waiting[:] = [entry for entry in waiting if entry[0] is not subscription]
 
-    def _submit(self, now: int, peer: int, key: str, subscription: Subscription, command: Submit) -> None:
-        endpoint, app = self._endpoint, subscription.connection.app
+    def _submit(self, now: int, peer: int, key: str, subscription: Subscription, call: Call) -> None:
+        endpoint, app, command = self._endpoint, subscription.connection.app, call.command
+        assert isinstance(command, Submit)
         if self.stalled or announced_full():
             raise self.disk_full()
         if self._closing:
@@ -131,11 +125,8 @@ class RequestHandler:
         if len(self._open.get(app, ())) >= MOST_OPEN:
             message = f"an application may have {MOST_OPEN} unfinished requests at a site"
             raise Refusal("too_many_requests", message, endpoint.network.base_timeout / 1000)
-        if now < endpoint.identities.available_at():
-            subscription.retries.appendleft(command)
-            return
-        self._wait(peer, key, subscription, command)
-        identity, measure = endpoint.identities.take(now), command.kind == "measure"
+        self._wait(peer, key, subscription, call)
+        identity, measure = call.identity, command.kind == "measure"
         load = endpoint.network.scenario.load
         least = load.min_fidelity if command.min_fidelity is None else command.min_fidelity
         request = Request(
@@ -160,39 +151,46 @@ class RequestHandler:
             purified += [hold] * offer.purifies()
         return max(purified, default=_HOLDS[-1])
 
-    def _answer(self, now: int, subscription: Subscription, command: Submit | Ask, status: Status) -> None:
+    def _answer(self, now: int, subscription: Subscription, call: Call, status: Status) -> None:
+        connection, command = subscription.connection, call.command
         if isinstance(command, Submit) and (options := _differences(command, status)):
             raise Refusal(
                 "key_conflict", f"the key {command.key!r} names a request with other {', '.join(options)}"
             )
         if isinstance(command, Cancel):
-            peer, identity = self.peers[status.peer], int(status.request)
+            peer, identity = self._ledgers.peers[status.peer], int(status.request)
             job = self._endpoint.peer_states[peer].jobs.get(identity) if status.outcome == "open" else None
             if job is not None and not job.told_cancel:
-                self._wait(peer, status.request, subscription, command)
-                self._endpoint.cancel(now, job)
+                if not connection.close_if_given_up(name_of(connection.app, command)):
+                    self._wait(peer, status.request, subscription, call)
+                    self._endpoint.cancel(now, job)
                 return
             self._endpoint.trace.record(records.CANCEL, identity, 0, 0, peer)
         subscription.expect(status)
-        subscription.connection.send(replace(status, ref=command.ref))
+        connection.send(replace(status, ref=command.ref))
 
-    def _wait(self, peer: int, key: str, subscription: Subscription, command: Submit | Ask) -> None:
+    def _wait(self, peer: int, key: str, subscription: Subscription, call: Call) -> None:
+        self._count_waiting(subscription)
+        self._waiting.setdefault((peer, key), []).append((subscription, call))
+
+    def _count_waiting(self, subscription: Subscription) -> None:
         if subscription.waiting >= MOST_WAITING:
             message = f"a connection may have {MOST_WAITING} commands that wait for an answer"
             raise Refusal("too_many_requests", message, self._endpoint.network.base_timeout / 1000)
         subscription.waiting += 1
-        self._waiting.setdefault((peer, key), []).append((subscription, command))
 
-    def _take_waiting(self, peer: int, key: str) -> list[tuple[Subscription, Submit | Ask]]:
+    def _take_waiting(self, peer: int, key: str) -> list[tuple[Subscription, Call]]:
         self._unanswered.pop((peer, key), None)
         return self._waiting.pop((peer, key), [])
 
     @staticmethod
-    def _release(waiting: list[tuple[Subscription, Submit | Ask]]) -> None:
-        for subscription, command in waiting:
-            subscription.waiting -= 1
-            subscription.retries.append(command)
-            subscription.connection.ask_for_turn()
+    def _release(waiting: list[tuple[Subscription, Call]]) -> None:
+        for subscription, call in waiting:
+            subscription.release(call)
+
+
+def name_of(app: str, command: Submit | Ask) -> RequestName:
+    return app, command.peer, isinstance(command, Ask) and command.incoming, command.key
 
 
 def _differences(command: Submit, first: Status) -> list[str]:

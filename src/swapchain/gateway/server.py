@@ -5,29 +5,41 @@ and leaves the descriptor readable if there is more.
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from hmac import compare_digest
+from itertools import takewhile
 from pathlib import Path
 from selectors import EVENT_READ, DefaultSelector
 from socket import socket
 from typing import Final
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct
 
 from swapchain.client_protocol import messages
 from swapchain.client_protocol.address import Address, listen
-from swapchain.client_protocol.messages import AnyCommand, Cancel, Hello, Measure, Refusal, Teleport, Welcome
+from swapchain.client_protocol.messages import (
+    AnyCommand,
+    Cancel,
+    Hello,
+    Measure,
+    Ping,
+    Refusal,
+    Teleport,
+    Welcome,
+)
 from swapchain.files.space import when_there_is_room
 from swapchain.formats.entries import REASONS, Delivered, Request, Summary
 from swapchain.formats.folder import RunFolder
 from swapchain.gateway.connection import Connection
 from swapchain.gateway.events import EventPublisher, describe
+from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.pairs import LeaseOver, OpenPairs
 from swapchain.gateway.replay import ReplayPositions, replay_ledger
 from swapchain.gateway.request_index import Mark, RequestIndex
-from swapchain.gateway.requests import RequestHandler
-from swapchain.gateway.subscription import Subscription
+from swapchain.gateway.requests import RequestHandler, name_of
+from swapchain.gateway.subscription import Call, Subscription
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.ledger.replay import fits
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -44,6 +56,10 @@ class _Ref(Struct):
     ref: int | None = None
 
 
+class _Token(Struct):
+    token: str
+
+
 class Gateway:
     """`listening` is a server socket and its address, for a site that should have no TCP port."""
 
@@ -56,6 +72,8 @@ class Gateway:
         self.on_offer: Callable[[Pair, bool], None] = lambda pair, attached: None
         # A pair was used too late. It is given the call that says so.
         self.on_late_use: Callable[[Pair, Callable[[], None]], None] = lambda pair, refuse: refuse()
+        # Whether the site may say anything now. Another may have taken its place.
+        self.may_speak: Callable[[], bool] = lambda: True
         self._endpoint = endpoint
         self._site = site
         self._me = endpoint.me
@@ -69,7 +87,8 @@ class Gateway:
         self._positions = when_there_is_room(
             lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names))
         )
-        self._handler = RequestHandler(endpoint, self._publisher.index)
+        self._ledgers = Ledgers(endpoint)
+        self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
         self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
         self._server, self._address = listening or when_there_is_room(
@@ -99,6 +118,23 @@ class Gateway:
                     connection.receive()
                 connection.flush()
         self._remove_closed()
+
+    def receive_all(self) -> None:
+        for connection in self._connections:
+            connection.receive_all()
+            connection.flush()
+
+    def serve_uses(self, now: int) -> None:
+        """Carry out the uses that have been read, ahead of the commands before them."""
+        for connection, subscription in self._publisher.subscriptions.items():
+            lines = list(connection.lines)
+            connection.lines.clear()
+            for line in lines:
+                if b'"pair"' in line and _is_use(line):
+                    self._handle(now, subscription, line)
+                else:
+                    connection.lines.append(line)
+            connection.flush()
 
     def serve_stalled(self) -> None:
         """While time stands still for lack of room, even in mid-event: answer what needs nothing of the endpoint."""
@@ -162,7 +198,7 @@ class Gateway:
             replay_ledger(now, peer_state, self._site, self._publisher, mark, self._positions.get(peer))
             if mark.summary.lengths < start.lengths:  # the index was behind, and need not be built again
                 peer_state.owe_summary()
-        self._handler.on_reconciled(peer)
+        self._ledgers.not_replayed.discard(peer)
         for connection in self._publisher.subscriptions:
             connection.ask_for_turn()
 
@@ -170,7 +206,7 @@ class Gateway:
 
     def _admit(self) -> None:
         try:
-            connection = Connection(self._server.accept()[0], self._selector)
+            connection = Connection(self._server.accept()[0], self._selector, lambda: self.may_speak())
         except OSError:  # the client has gone already
             return
         self._remove_closed()
@@ -178,7 +214,19 @@ class Gateway:
         if len(self._connections) > messages.MOST_CLIENTS:
             # Those that have not shown the token make room, oldest first, so silence cannot lock others out.
             oldest = next(other for other in self._connections if not other.app)
-            oldest.dismiss(Refusal("too_many_clients", f"a site takes {messages.MOST_CLIENTS} connections"))
+            oldest.receive()
+            refusal = Refusal("too_many_clients", f"a site takes {messages.MOST_CLIENTS} connections")
+            self._turn_away(oldest, oldest.lines[0] if oldest.lines else b"", refusal)
+
+    def _turn_away(self, connection: Connection, hello: bytes, refusal: Refusal) -> None:
+        """With the proof if it has shown the token, since a client believes no refusal without."""
+        connection.dismiss(refusal, _ref(hello), self._address.proof if self._has_token(hello) else UNSET)
+
+    def _has_token(self, hello: bytes) -> bool:
+        with suppress(*_MALFORMED):
+            token = msgspec.json.decode(hello, type=_Token).token
+            return compare_digest(token.encode(), self._address.token.encode())
+        return False
 
     def _remove_closed(self) -> None:
         for connection in [connection for connection in self._connections if connection.closed]:
@@ -187,61 +235,69 @@ class Gateway:
                 self._handler.forget(subscription)
 
     def _turn(self, now: int, connection: Connection) -> None:
-        try:
-            if not connection.app and connection.lines:
-                self._greet(connection, connection.lines.popleft())
-            if subscription := self._publisher.subscriptions.get(connection):
-                self._handle_commands(now, subscription)
-                connection.flush()
-                connection.busy = subscription.catch_up(self._handler.reconciled) or bool(
-                    subscription.retries
-                )
-        except Refusal as refusal:
-            connection.dismiss(refusal)
+        if not connection.app and connection.lines:
+            line = connection.lines.popleft()
+            try:
+                self._greet(connection, line)
+            except Refusal as refusal:
+                self._turn_away(connection, line, refusal)
+        if subscription := self._publisher.subscriptions.get(connection):
+            for _ in range(_PER_TURN):
+                if queue := not connection.closed and (subscription.retries or connection.lines):
+                    self._handle(now, subscription, queue.popleft())
+            connection.flush()
+            connection.busy = subscription.catch_up() or bool(subscription.retries)
 
     def _greet(self, connection: Connection, line: bytes) -> None:
-        hello = _parse(line)
-        token, proof = self._address.token, self._address.proof
-        if not isinstance(hello, Hello) or not compare_digest(hello.token.encode(), token.encode()):
+        hello, ledgers = _parse(line), self._ledgers
+        if not isinstance(hello, Hello) or not self._has_token(line):
             raise Refusal("bad_token", "the first line must be a hello with this site's token")
         if hello.version != messages.VERSION:
             raise Refusal("bad_version", f"this site speaks version {messages.VERSION}")
         for peer in hello.after:
-            self._handler.number(peer)
-        connection.app = hello.app
-        cursors = dict.fromkeys(self._handler.peers, 0) | hello.after
-        self._publisher.subscriptions[connection] = Subscription(connection, self._publisher.index, cursors)
+            ledgers.number(peer)
+        connection.app, proof = hello.app, self._address.proof
+        self._publisher.subscriptions[connection] = Subscription(
+            connection, self._publisher.index, ledgers, hello
+        )
         connection.send(
-            Welcome(self._names[self._me], list(self._handler.peers), messages.VERSION, hello.ref, proof)
+            Welcome(self._names[self._me], list(ledgers.peers), messages.VERSION, hello.ref, proof, self._run)
         )
 
-    def _handle_commands(self, now: int, subscription: Subscription) -> None:
+    def _handle(self, now: int, subscription: Subscription, next_up: bytes | Call) -> None:
         connection = subscription.connection
-        for _ in range(_PER_TURN):
-            if connection.closed or not (subscription.retries or connection.lines):
-                return
-            next_up = subscription.retries.popleft() if subscription.retries else connection.lines.popleft()
-            try:
-                self._carry_out(now, subscription, _parse(next_up) if isinstance(next_up, bytes) else next_up)
-            except Refusal as refusal:
-                ref = _ref(next_up) if isinstance(next_up, bytes) else next_up.ref
-                if isinstance(refusal, LeaseOver):
-                    self.on_late_use(refusal.pair, partial(_refuse, connection, refusal, ref))
-                else:
-                    connection.refuse(refusal, ref)
+        try:
+            self._carry_out(now, subscription, next_up)
+        except Refusal as refusal:
+            ref = _ref(next_up) if isinstance(next_up, bytes) else next_up.command.ref
+            if isinstance(refusal, LeaseOver):
+                self.on_late_use(refusal.pair, partial(_refuse, connection, refusal, ref))
+            else:
+                connection.refuse(refusal, ref)
 
-    def _carry_out(self, now: int, subscription: Subscription, command: AnyCommand) -> None:
+    def _carry_out(self, now: int, subscription: Subscription, next_up: bytes | Call) -> None:
         connection = subscription.connection
+        command = _parse(next_up) if isinstance(next_up, bytes) else next_up.command
         if self._handler.stalled and isinstance(command, Measure | Teleport | Cancel):
             raise self._handler.disk_full()
         if isinstance(command, Measure):
             connection.send(self._pairs.measure(now, connection.app, command))
         elif isinstance(command, Teleport):
             connection.send(self._pairs.teleport(now, connection.app, command))
+        elif isinstance(command, Ping):
+            connection.send(subscription.progress(command.ref))
         elif isinstance(command, Hello):
             raise Refusal("bad_command", "a connection says hello once")
         else:
-            self._handler.handle(now, subscription, command)
+            for older in takewhile(lambda other: other is not connection, self._connections):
+                older.overtake(name_of(connection.app, command))
+            self._handler.handle(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
+
+
+def _is_use(line: bytes) -> bool:
+    with suppress(Refusal):
+        return isinstance(_parse(line), Measure | Teleport)
+    return False
 
 
 def _refuse(connection: Connection, refusal: Refusal, ref: int | None) -> None:

@@ -2,33 +2,88 @@
 
 With each peer, a subscription is either *behind*, and fed from the index as fast as it reads, or *live*, and
 sent each event as it happens. Either way a request is introduced, with `accepted`, before its other events.
+Neither begins until the client's cursor is known to lie in this history.
 """
 
 from collections import deque
-from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Final
 
+import msgspec
 from msgspec.structs import astuple
 
-from swapchain.client_protocol.messages import Accepted, Ask, Ended, Event, Opened, Refusal, Status, Submit
+from swapchain.client_protocol.messages import (
+    Accepted,
+    Ask,
+    Ended,
+    Event,
+    Hello,
+    Opened,
+    Pong,
+    Refusal,
+    Status,
+    Submit,
+    Verdict,
+    subject,
+)
 from swapchain.gateway.connection import Connection
+from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.request_index import RequestIndex, Topic
 
-_PER_TURN: Final = 128  # verdicts
+_PER_TURN: Final = 128  # verdicts of one peer, or introductions
+_ENOUGH: Final = 1 << 15  # bytes of output, after which the other peers wait for the next turn
+_MISSED_PER_TURN: Final = (
+    32  # so many new events earn a turn, so that the history is sent faster than it grows
+)
+
+_decode: Final = msgspec.json.Decoder(Verdict).decode
+
+
+@dataclass(slots=True)
+class Call:
+    """A command that may have to wait."""
+
+    command: Submit | Ask
+    identity: int = 0  # of the request that a submit would make. Its deadline runs from this identity's stamp
 
 
 class Subscription:
-    def __init__(self, connection: Connection, index: RequestIndex, cursors: dict[str, int]) -> None:
+    def __init__(self, connection: Connection, index: RequestIndex, ledgers: Ledgers, hello: Hello) -> None:
         self.connection = connection
-        self.retries: deque[Submit | Ask] = deque()  # commands that had to wait, and can now be tried again
+        self.retries: deque[Call] = deque()  # commands that had to wait, and can now be tried again
         self.waiting = 0  # commands that still wait
+        self.held: dict[str, list[Call]] = {}  # by peer: those that wait until it is `ready`
         self._index = index
-        self._behind = cursors
+        self._ledgers = ledgers
+        self._behind = dict.fromkeys(ledgers.peers, 0) | hello.after  # whose turn is next comes first
+        self._unchecked = {peer: hello.last.get(peer) for peer in self._behind}
+        self._to_introduce: deque[Status] = deque()
         self._introduced: set[str] = set()  # and not ended yet
+        self._missed = 0
+
+    def ready(self, peer: str) -> bool:
+        """Whether the site knows as much of this peer's ledger as the client does."""
+        if peer in self._unchecked and self._ledgers.reconciled(peer) and self._cursor_is_reached(peer):
+            del self._unchecked[peer]
+            for call in self.held.pop(peer, ()):
+                self.release(call)
+        return peer not in self._unchecked
+
+    def release(self, call: Call) -> None:
+        self.waiting -= 1
+        self.retries.append(call)
+        self.connection.ask_for_turn()
 
     def on_event(self, status: Status, event: Event | None) -> None:
         """An event has just happened to this request; None stands for its acceptance."""
+        if not self.ready(status.peer):
+            return
         if status.peer in self._behind and not isinstance(event, Opened):
+            self._missed += 1
+            if not self._missed % _MISSED_PER_TURN:
+                self.connection.flush()
+                self.catch_up()
+            self.connection.ask_for_turn()
             return
         self._introduce(status)
         if event is not None:
@@ -42,41 +97,58 @@ class Subscription:
         if status.outcome == "open" or self._behind.get(status.peer, status.cursor) < status.cursor:
             self._introduce(status)
 
-    def catch_up(self, reconciled: Callable[[str], bool]) -> bool:
+    def catch_up(self) -> bool:
         """Send a little of what the client has missed. Returns whether more could be sent."""
+        peers = [peer for peer in self._behind if self.ready(peer)]
         if self.connection.unsent:
-            return bool(self._behind)
-        room = _PER_TURN
-        for peer in [peer for peer in self._behind if reconciled(peer)]:
-            room -= self._resend(Topic(self.connection.app, peer), room)
-            if not room:
-                return True
-        return False
+            return bool(peers or self._to_introduce)
+        for _ in range(min(len(self._to_introduce), _PER_TURN)):
+            if (status := self._to_introduce.popleft()).outcome == "open":
+                self._introduce(status)
+        for peer in peers:
+            self._resend(Topic(self.connection.app, peer))
+            if len(self.connection.unsent) > _ENOUGH:
+                break
+        return bool(self._to_introduce) or any(peer in self._behind for peer in peers)
 
-    def _resend(self, topic: Topic, most: int) -> int:
+    def progress(self, ref: int | None) -> Pong:
+        behind = {*self._behind, *(status.peer for status in self._to_introduce)}
+        waiting = {peer for peer in self._behind if not self.ready(peer)}
+        return Pong(sorted(behind - waiting), sorted(waiting), ref)
+
+    def _resend(self, topic: Topic) -> None:
         index, peer = self._index, topic.peer
-        rows = index.verdicts(topic, self._behind[peer], most)
+        rows = index.verdicts(topic, self._behind.pop(peer), _PER_TURN)
         for cursor, request, line in rows:
             status = index.status(peer, request)
             self._introduce(status)
             self.connection.send_line(line)
-            self._behind[peer] = cursor
             if status.outcome != "open" and cursor == status.cursor:
                 self._introduced.discard(request)
-        if len(rows) < most:
-            self._go_live(topic)
-        return len(rows)
+        if len(rows) == _PER_TURN:
+            self._behind[peer] = rows[-1][0]
+        else:
+            self._to_introduce.extend(index.unfinished_of(topic))
 
-    def _go_live(self, topic: Topic) -> None:
-        cursor, last = self._behind.pop(topic.peer), self._index.last_cursor(topic)
-        if cursor > last:
-            raise Refusal(
-                "history_lost",
-                f"the cursor for {topic.peer} is {cursor}, but the ledger ends at {last}: it is from another "
-                "run or application, or both sites have lost their disks",
-            )
-        for status in self._index.unfinished_of(topic):
-            self._introduce(status)
+    def _cursor_is_reached(self, peer: str) -> bool:
+        """Closes the connection if the cursor is of another history."""
+        topic, cursor, last = Topic(self.connection.app, peer), self._behind[peer], self._unchecked[peer]
+        if not cursor:
+            return True
+        if rows := self._index.verdicts(topic, cursor - 1, 1):
+            if last in (None, subject(_decode(rows[0][2]))):
+                return True
+            why = "the ledger has another event there"
+        elif cursor <= (end := self._index.last_cursor(topic)) + self._ledgers.most_untold(topic):
+            return False
+        else:
+            why = f"the ledger ends at {end}"
+        message = (
+            f"the cursor for {peer} is {cursor}, but {why}: it is from another run or application, or both "
+            "sites have lost their disks"
+        )
+        self.connection.dismiss(Refusal("history_lost", message))
+        return False
 
     def _introduce(self, status: Status) -> None:
         if status.request not in self._introduced:

@@ -14,16 +14,24 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 from threading import Lock, Thread
-from time import monotonic, sleep
+from time import sleep
 from typing import Final
 
 from msgspec import DecodeError
 
-from swapchain.client_protocol.address import FORWARDED, Address, address_file, listen, read_address
+from swapchain.client_protocol.address import (
+    FORWARDED,
+    FROM_TUNNEL,
+    Address,
+    address_file,
+    has_hung_up,
+    listen,
+    read_address,
+)
 from swapchain.client_protocol.messages import MOST_UNREAD
 from swapchain.cluster.control.api import GetPlacement, Tunnel
 from swapchain.cluster.control.client import ControlClient
-from swapchain.cluster.net.rpc import RpcConnection
+from swapchain.cluster.net.rpc import RpcConnection, WrongKey
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
 from swapchain.files.descriptors import allow_most_files
@@ -31,14 +39,15 @@ from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 
 _FOLLOW_EVERY: Final = 1.0  # wall seconds
-_GONE: Final = 20.0  # no host answers while they all start again, after a takeover
+_LOOK_EVERY: Final = 2.0
+_GONE: Final = 20.0  # no host listens while they all start again, after a takeover
 _Placement = tuple[int, list[int]]
 
 
 def connect_to_site(connection: RpcConnection, folder: Path, site: str) -> None:
     """At the host: tell the far end the site's secrets, and carry bytes both ways until either side closes."""
     address = read_address(folder, site)
-    with socket.create_connection((address.host, address.port)) as gateway:
+    with socket.create_connection((address.host, address.port), None, (FROM_TUNNEL, 0)) as gateway:
         connection.send(address)
         _copy_both_ways(gateway, connection)
     raise ConnectionAbortedError
@@ -49,6 +58,7 @@ def _copy_both_ways(plain: socket.socket, connection: RpcConnection) -> None:
         with suppress(OSError):
             while data := plain.recv(1 << 16):
                 connection.send(data)
+        with suppress(OSError):  # a socket that is closed with unread data ends in a reset
             connection.send(b"")
 
     plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -82,18 +92,21 @@ def _forward_client(path: Path, rank: int, site: int, ours: Address, client: soc
         control = ControlClient(path)  # the cluster may have been brought up again, with a new key
         machine = control.info.machines[rank]
         client.settimeout(10)
-        hello = _with_first_line(lambda: client.recv(1 << 16)).lstrip()
-        if b"\n" not in hello:
+        hello, newline, commands = _with_first_line(lambda: client.recv(1 << 16)).lstrip().partition(b"\n")
+        if not newline:
             return
         client.settimeout(None)
         with closing(RpcConnection.call((machine.address, machine.port), control.key, None)) as connection:
             # The site judges the hello. Only a client that showed our token is given the site's in its place.
             # Likewise, only a listener that showed the site's proof has ours shown for it.
             theirs = connection.ask(Tunnel(site), Address)
-            connection.send(hello.replace(ours.token.encode(), theirs.token.encode(), 1))
+            connection.send(hello.replace(ours.token.encode(), theirs.token.encode(), 1) + newline)
             welcome = _with_first_line(lambda: connection.receive(bytes))
             client.sendall(welcome.replace(theirs.proof.encode(), ours.proof.encode(), 1))
-            if b"\n" in welcome:
+            # A client that has left by now may have made its next connection before the site saw this one.
+            if b"\n" in welcome and not has_hung_up(client):
+                if commands:
+                    connection.send(commands)
                 _copy_both_ways(client, connection)
 
 
@@ -184,11 +197,29 @@ def _forward(path: Path) -> None:
         print(describe(error), flush=True)
         return
     print(flush=True)
-    answered = monotonic()
-    while not (path / "summary.json").exists() and monotonic() < answered + _GONE:
-        sleep(2)
-        if ControlClient(path).fetch_statuses():
-            answered = monotonic()
+    _await_end(path)
+
+
+def _await_end(path: Path) -> None:
+    """Silence says nothing, since it may be this machine that is cut off. The cluster needs most of its hosts."""
+    gone_for = 0.0
+    while not (path / "summary.json").exists() and gone_for < _GONE:
+        sleep(_LOOK_EVERY)
+        control = ControlClient(path)
+        ranks = range(len(control.info.machines))
+        gone = not control.fetch_statuses() and 2 * sum(_is_gone(control, rank) for rank in ranks) > len(
+            ranks
+        )
+        gone_for = gone_for + _LOOK_EVERY if gone else 0.0
+
+
+def _is_gone(control: ControlClient, rank: int) -> bool:
+    """Whether the machine says that it has no host of this run."""
+    try:
+        control.ask(rank, GetPlacement(), _Placement)
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError | WrongKey)
+    return False
 
 
 if __name__ == "__main__":

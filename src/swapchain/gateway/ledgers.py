@@ -1,0 +1,36 @@
+"""How a site's ledgers stand, as far as its gateway needs to know."""
+
+from swapchain.client_protocol.messages import Refusal, app_of
+from swapchain.formats.entries import DELIVERED_TAG, ENDED_TAG, VOID_TAG
+from swapchain.gateway.request_index import Topic
+from swapchain.protocol.nodes.endpoint import Endpoint
+
+
+class Ledgers:
+    def __init__(self, endpoint: Endpoint) -> None:
+        network = endpoint.network
+        self.peers = {network.names[node]: node for node in network.endpoints if node != endpoint.me}
+        self.not_replayed = set(self.peers.values() if endpoint.boot else ())  # the index still lacks these
+        self._endpoint = endpoint
+
+    def number(self, peer: str) -> int:
+        if peer not in self.peers:
+            raise Refusal("unknown_peer", f"{peer[:100]!r} is not one of the other sites")
+        return self.peers[peer]
+
+    def reconciled(self, peer: str) -> bool:
+        peer_state = self._endpoint.peer_states.get(self.peers[peer])
+        return peer_state is None or (peer_state.ready and peer_state.peer not in self.not_replayed)
+
+    def most_untold(self, topic: Topic) -> int:
+        """By how many cursors the peer may be ahead: it tells a verdict before this site hears that it has it."""
+        peer_state = self._endpoint.peer_states.get(self.peers[topic.peer])
+        if peer_state is None:
+            return 0
+        verdicts = peer_state.ledger.own if peer_state.me < peer_state.peer else peer_state.ledger.copy
+        untold = (verdicts.at(index) for index in range(verdicts.told, verdicts.length))
+        jobs = (
+            peer_state.jobs.get(e.request) for e in untold if e.tag in (DELIVERED_TAG, VOID_TAG, ENDED_TAG)
+        )
+        # A request's last pair also ends it.
+        return 2 * sum(1 for job in jobs if job and not job.serial and app_of(job.request.key) == topic.app)

@@ -1,0 +1,69 @@
+"""Each answer goes to its own command, and a connection that was given up cannot undo a later one's answer."""
+
+import socket
+
+import pytest
+from gateway.test_overload import queue_up
+
+SUBMIT = {"peer": "fern", "key": "k", "kind": "measure", "pairs": 1000}
+
+
+def forwarded(lab, monkeypatch):
+    """A client as a tunnel connects it. What it sends may have been on its way for any time."""
+    dial = socket.create_connection
+    with monkeypatch.context() as patch:
+        patch.setattr(socket, "create_connection", lambda address: dial(address, None, ("127.0.0.2", 0)))
+        return lab.connect("aspen")
+
+
+@pytest.mark.parametrize("word", ["submit", "ask", "cancel"])
+def test_a_forwarded_submit_that_comes_after_a_later_connections_refusal_is_dropped(lab, monkeypatch, word):
+    old, new = forwarded(lab, monkeypatch), lab.connect("aspen")
+    fields = (
+        SUBMIT | {"kind": "keep", "hold_ms": 10_000} if word == "submit" else {"peer": "fern", "key": "k"}
+    )
+    assert new.call(word, **fields)["type"] == "refused"
+    assert old.call("submit", **SUBMIT | {"key": "another"})["type"] == "status"
+    old.send("submit", **SUBMIT)
+    lab.wait(200)
+    assert old.closed and new.call("ask", peer="fern", key="k")["reason"] == "unknown_request"
+    assert forwarded(lab, monkeypatch).call("submit", **SUBMIT)["type"] == "status"
+
+
+def test_a_forwarded_cancel_does_not_end_what_a_later_connection_has_submitted(lab, monkeypatch):
+    old, new = forwarded(lab, monkeypatch), lab.connect("aspen")
+    new.call("submit", **SUBMIT)
+    old.send("cancel", peer="fern", key="k")
+    assert new.nth("ended")["outcome"] == "delivered"
+
+
+@pytest.mark.parametrize("leaves", [True, False])
+def test_a_submit_behind_other_commands_is_dropped_only_if_its_client_has_left(lab, leaves):
+    old, new = lab.connect("aspen"), lab.connect("aspen")
+    for _ in range(200):
+        old.send("ask", peer="fern", key="another")
+    old.send("submit", **SUBMIT)
+    if leaves:
+        old.sock.shutdown(socket.SHUT_WR)
+    assert new.call("ask", peer="fern", key="k")["reason"] == "unknown_request"
+    lab.wait(200)
+    assert bool(new.all("accepted")) != leaves
+
+
+def test_an_ask_does_not_get_the_refusal_of_a_submit_whose_client_has_left(lab):
+    submitter, _ = queue_up(lab)
+    asker = lab.connect("aspen")
+    ref = asker.send("ask", peer="beech", key="8")
+    lab.exchange()
+    submitter.close()
+    lab.exchange()
+    for gateway in lab.gateways.values():
+        gateway.refuse_new_requests(lab._now)
+    assert lab.until(lambda: asker.answer(ref))["reason"] == "unknown_request"
+
+
+@pytest.mark.parametrize("wrong", [{"version": 9}, {"app": "no spaces"}, {"after": {"nobody": 1}}])
+def test_a_refused_hello_has_its_ref_and_the_proof_only_for_the_token(lab, wrong):
+    owner, stranger = lab.connect("aspen", **wrong), lab.connect("aspen", token="guess", **wrong)
+    assert owner.answer(1)["type"] == stranger.answer(1)["type"] == "refused"
+    assert owner.answer(1)["proof"] == owner.address.proof and "proof" not in stranger.answer(1)

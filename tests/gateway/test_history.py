@@ -1,0 +1,99 @@
+"""What a connection is told of the past, and which cursors it may resume from."""
+
+from gateway.lab import VERDICTS
+
+from swapchain.client_protocol import messages
+
+
+def test_a_cursor_that_the_other_site_has_just_given_out_is_good(lab):
+    follower = lab.connect("fern")
+    follower.call("submit", peer="aspen", key="k", kind="measure", pairs=40)
+    follower.nth("delivered")
+    cursor = follower.all(*VERDICTS)[-1]["cursor"]
+    assert not lab.connect("aspen").all(*VERDICTS)  # the sequencer has yet to hear that the follower has it
+    resumed = lab.connect("aspen", after={"fern": cursor})
+    too_far = lab.connect("aspen", after={"fern": 1000})
+    assert too_far.nth("refused")["reason"] == "history_lost"
+    assert resumed.call("ask", peer="fern", key="k", incoming=True)["cursor"] >= cursor
+    resumed.nth("ended")
+    assert [each["cursor"] for each in resumed.all(*VERDICTS)] == [
+        each["cursor"] for each in follower.all(*VERDICTS) if each["cursor"] > cursor
+    ]
+
+
+def test_a_cursor_is_refused_once_another_history_has_grown_as_long(make_lab):
+    lab = make_lab("fault=[{at_ms=300, do='wipe', nodes=['aspen', 'fern'], for_ms=100}]")
+    before = lab.connect("aspen")
+    before.call("submit", peer="fern", key="k", kind="measure", pairs=3)
+    old = before.nth("delivered", 2)
+    lab.wait(401)
+    since = lab.connect("aspen")
+    since.call("submit", peer="fern", key="k", kind="measure", pairs=5)
+    new = since.nth("delivered", 2)
+    since.nth("ended")
+    stale, good = (
+        lab.connect("aspen", after={"fern": each["cursor"]}, last={"fern": each["pair"]})
+        for each in (old, new)
+    )
+    assert stale.nth("refused")["reason"] == "history_lost" and not stale.all(*VERDICTS)
+    assert good.nth("ended") == since.nth("ended")
+
+
+def test_unfinished_requests_are_introduced_at_the_clients_pace(lab, monkeypatch):
+    here = lab.connect("aspen")
+    for number in range(1000):
+        here.send("submit", peer="fern", key=str(number), kind="measure", deadline_ms=86_400_000)
+        lab.exchange()
+    here.nth("accepted", 1000)
+    unfinished = 1000 - len(here.all("ended"))
+    monkeypatch.setattr("swapchain.gateway.connection.MOST_UNREAD", 50_000)
+    assert unfinished > 900
+    there = lab.connect("fern")
+    there.nth("accepted", 1000), there.call("ask", peer="aspen", key="999", incoming=True)
+    assert not there.closed
+
+
+def test_a_late_client_catches_up_with_every_peer_however_few_turns_it_gets(lab):
+    busy = lab.connect("beech")
+    busy.call("submit", peer="aspen", key="long", kind="measure", pairs=10**6, deadline_ms=86_400_000)
+    busy.nth("delivered", 600)
+    busy.close()
+    lab.connect("fern").call("submit", peer="aspen", key="short", kind="measure")
+    lab.wait(300)
+    late, gateway = lab.connect("aspen", hello=False), lab.gateways[lab._network.names.index("aspen")]
+    late.send("hello", token=late.address.token)
+    for _ in range(3):  # to accept, to read and to greet. Then it has no turn at all
+        gateway.serve(lab._now)
+    for _ in range(1000):
+        lab._run_until(lab._now + 5000, None)
+        late.read()
+        if late.all("ended") and len(late.heard) > 1100:
+            break
+    cursors = [each["cursor"] for each in late.all(*VERDICTS) if each["peer"] == "beech"]
+    assert late.all("ended") and len(cursors) > 1000 and cursors == list(range(1, len(cursors) + 1))
+
+
+def test_a_request_that_waits_for_its_ledger_keeps_its_deadline(make_lab):
+    kill = "{at_ms=100, do='kill', nodes=['aspen'], for_ms=10}"
+    lab = make_lab(f"fault=[{kill}, {{at_ms=50, do='partition', nodes=['fern'], for_ms=2000}}]")
+    lab.wait(150)
+    client = lab.connect("aspen")
+    answer = client.call("submit", peer="fern", key="k", kind="measure", deadline_ms=300)
+    assert lab.now_ms > 2000
+    assert answer["type"] == "refused" or client.nth("ended")["outcome"] == "expired"
+    assert not client.all("delivered")
+    lab.finish()
+
+
+def test_past_the_limit_of_commands_that_wait_each_is_still_answered_once(make_lab):
+    kill = "{at_ms=100, do='kill', nodes=['aspen'], for_ms=10}"
+    lab = make_lab(f"fault=[{kill}, {{at_ms=50, do='partition', nodes=['fern'], for_ms=200}}]")
+    lab.wait(150)
+    client, most = lab.connect("aspen"), messages.MOST_WAITING
+    for _ in range(most + 10):
+        client.send("ask", peer="fern", key="k")
+        lab.exchange()
+    client.nth("refused", most + 10)
+    refusals = client.all("refused")
+    assert [each["reason"] for each in refusals] == ["too_many_requests"] * 10 + ["unknown_request"] * most
+    assert len({each["ref"] for each in refusals}) == most + 10
