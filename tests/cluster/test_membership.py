@@ -141,8 +141,7 @@ class Site:
             is_majority=bool,
             state=HostState(),
         )
-        self.reached = 60
-        self.grants = Grants(0, self.right, members, lambda rank: 1.0, lambda: 70, lambda: self.reached)
+        self.grants = Grants(0, self.right, members, lambda rank: 1.0, lambda: 70, lambda: 60)
         self.now = uptime() - 60 * SECOND
 
     def wait(self, seconds, hearing, acted=0, unused=0, phase="running"):
@@ -203,26 +202,22 @@ def test_a_site_goes_on_without_a_silent_machine_but_uses_no_pair_that_it_shares
 
 
 def test_once_a_third_machine_is_lost_a_lease_is_not_called_over_while_the_other_end_is_behind(site):
-    assert not site.right.untied()
     site.wait(1.1, (1,), acted=99)
-    assert site.right.untied() == 70 and not site.right.is_past(1, 100)
+    assert not site.right.is_past(1, 100, 500)
     site.wait(0.1, (1,), acted=100)
-    assert site.right.is_past(1, 100)
+    assert site.right.is_past(1, 100, 0)
 
 
 def test_a_lease_is_not_called_over_while_its_other_end_on_this_machine_may_be_behind(site):
     """Two sites whose relay was on a lost machine have no link that ties their times."""
     site.wait(2, (1,), acted=500)
-    assert site.right.is_past(0, 60) and not site.right.is_past(0, 61)
-    site.reached = 100
-    site.wait(0.1, (1,), acted=500)
-    assert site.right.is_past(0, 100)
+    assert site.right.is_past(0, 60, 60) and not site.right.is_past(0, 61, 60)
 
 
 def test_a_lease_is_called_over_once_a_silent_machine_has_no_grant_left(site, monkeypatch):
     monkeypatch.setattr("swapchain.cluster.host.grants.uptime", lambda: site.now)
     granted_until = 0
-    while not site.right.is_past(2, 100):
+    while not site.right.is_past(2, 100, 0):
         granted_until = max(granted_until, site.now + SECOND * site.grants.grant_to(2))
         site.wait(0.1, (1,))
     assert 0 < granted_until <= site.now and not site.grants.grant_to(2) and site.grants.grant_to(1)

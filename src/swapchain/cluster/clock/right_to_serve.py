@@ -4,8 +4,8 @@ In each heartbeat a host promises to wait so much longer for the receiver. That 
 times by its own clock. After a grant has run out, the next one counts only from the sender's simulated time on.
 `models/away.pml` is the model.
 
-Links tie two machines' times together, unless some machine is left behind. So around that moment, a site says that a
-lease is over only once the other end can no longer use the pair.
+Two sites' times can differ, by the delay between them or, once a machine is left behind, by more. So a site says
+that a lease is over only once the other end can no longer use the pair.
 """
 
 from collections.abc import Iterable
@@ -15,8 +15,7 @@ from typing import Final
 from swapchain.cluster.clock.shared import SharedCells
 
 _NOT_BEFORE: Final = 0  # simulated time
-_UNTIED: Final = 1  # the last simulated time at which machines were seen to part or meet
-_HEAD: Final = 2
+_HEAD: Final = 1
 
 # A row for each machine.
 _UNTIL: Final = 0  # when its grant runs out. This machine's own stands for all that it waits for
@@ -47,17 +46,11 @@ class RightToServe:
         ranks = {self._rank, *(self._placement[peer] for peer in peers)}
         return min(self.until(rank) for rank in ranks) > uptime() and now >= self.not_before()
 
-    def is_past(self, peer: int, time: int) -> bool:
+    def is_past(self, peer: int, time: int, reached_here: int) -> bool:
         """Whether a site will stamp no use before this time. Even one on this machine may be behind."""
-        row = _HEAD + _ROW * self._placement[peer]
-        gone = self._placement[peer] != self._rank and uptime() > self._cells[row + _OWED_UNTIL]
-        return gone or self._cells[row + _REACHED] >= time
-
-    def untied(self) -> int:
-        return self._cells[_UNTIED]
-
-    def untie(self, time: int) -> None:
-        self._cells[_UNTIED] = time
+        if (rank := self._placement[peer]) == self._rank:
+            return reached_here >= time
+        return uptime() > self.owed_until(rank) or self._cells[_HEAD + _ROW * rank + _REACHED] >= time
 
     def owed_until(self, rank: int) -> int:
         return self._cells[_HEAD + _ROW * rank + _OWED_UNTIL]
@@ -65,10 +58,6 @@ class RightToServe:
     def note_heartbeat(self, rank: int, reached: int, owed_until: int) -> None:
         self._cells[_HEAD + _ROW * rank + _REACHED] = reached
         self._cells[_HEAD + _ROW * rank + _OWED_UNTIL] = owed_until
-
-    def note_reached(self, time: int) -> None:
-        """Every node of this machine has got so far."""
-        self._cells[_HEAD + _ROW * self._rank + _REACHED] = time
 
     def not_before(self) -> int:
         return self._cells[_NOT_BEFORE]

@@ -149,7 +149,10 @@ class Membership:
         grant = int(self.patience(rank) * 1e9)
         idle = self._spare or state.phase in STARTING
         unused, acted = (time.origin, 0) if idle else (time.unused(), time.acted())
-        reached = NEVER if idle else time.reached()  # if so, it has no open pair
+        # One that is starting may open pairs from its origin on, before its next heartbeat is heard.
+        reached = (
+            NEVER if self._spare or state.phase == "gathering" else time.origin if idle else time.reached()
+        )
         heartbeat = Heartbeat(
             sent, echo, sent - since, answering is not None, unused, acted, reached, grant, state, peer.written,
             peer.stored,

@@ -18,7 +18,6 @@ _OWED: Final = (
 class Grants:
     """`patience` is as in `BridgeService`, and 0 for a machine that this one has gone on without.
 
-    No node here has acted at `now`, and all are as far as `reached`.
     `leased_until` is as in `TakeoverService`. The `spares` have no simulated time, and so grant nothing.
     """
 
@@ -38,11 +37,8 @@ class Grants:
         self._right = right
         self._membership = membership
         self._patience = patience
-        self._now = now
-        self._reached = reached
         self._leased_until = leased_until
         self._spares = spares
-        self._outages: tuple[set[int], set[tuple[int, int]]] = set(), set()
         self._looked = 0
         self._back_since: int | None = None
 
@@ -81,13 +77,7 @@ class Grants:
                 granted.add(rank)
             elif not beat.grant and now < sent + _AWAY and self._patience(rank):
                 refusing.add(rank)
-        right.note_reached(self._reached())
         lapsed = membership.peers.keys() - granted - self._spares
-        states = {rank: beat.state for rank, beat in beats.items()} | {self._rank: membership.state}
-        outages = lapsed, {(rank, state.left_behind) for rank, state in states.items() if state.left_behind}
-        if outages != self._outages:
-            self._outages = outages
-            right.untie(self._now())
         # Silence shows that a machine is gone only to a host that was there to hear it.
         heard = granted | (alive.keys() - beats.keys())
         if self._back_since is not None and (

@@ -63,6 +63,7 @@ def run_node(context: HostContext, command: StartNode, pipe: ChildPipe, inboxes:
         gateway = Gateway(context.folder.path, runtime)
         host.clients = OutsideClients(runtime, gateway, options, context.right_to_serve)
         gateway.on_offer, gateway.on_late_use = host.clients.on_offer, host.clients.on_late_use
+        gateway.may_speak = host.clients.may_speak
         if not command.asking:
             host.clients.cancel_soon()
     faults.plan(command.faults)

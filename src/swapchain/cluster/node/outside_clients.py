@@ -6,6 +6,7 @@ from threading import Event, Thread
 from time import monotonic
 from typing import Final, Protocol
 
+from swapchain.client_protocol.messages import app_of
 from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.config import RunOptions
 from swapchain.cluster.node.runtime import SocketRuntime
@@ -18,6 +19,10 @@ _HOLD: Final = 0.05  # wall seconds from a pair's opening in which no lease ends
 _OVERDUE: Final = 0.2  # wall seconds for which a client has waited for simulated time to move
 _RETRY: Final = 0.02  # wall seconds, while the site has no right to serve
 _LOOK_AGAIN: Final = 500  # microseconds at least, for a refusal that waits for the other end
+_LOOK_SOON: Final = 0.005  # the same in wall seconds, while time stands still
+_FOR_REFUSAL: Final = (
+    0.5  # wall seconds for which an open pair may wait for a program that waits for a refusal
+)
 # An outside client may ask for anything, for any time, so a drain gives it only so many base timeouts.
 _GRACE: Final = 20
 
@@ -27,6 +32,12 @@ class ClientServer(Protocol):
         """Readable when a client needs attention."""
 
     def serve(self, now: int) -> None: ...
+
+    def receive_all(self) -> None:
+        """Read all that has been sent by now."""
+
+    def serve_uses(self, now: int) -> None:
+        """Of what has been read, carry out the uses alone."""
 
     def serve_stalled(self) -> None:
         """Answer what takes no simulated time."""
@@ -50,6 +61,7 @@ class OutsideClients(Timer):
         self._speed = options.speed or options.fastest
         self._hold = 0.0 if options.speed else _HOLD
         self._last_chances: dict[LastChance, None] = {}
+        self._refusals: dict[_Refusal, None] = {}  # that wait
         self._waiting = False
         self._overdue = False
         self._served = Event()
@@ -75,33 +87,58 @@ class OutsideClients(Timer):
     def on_offer(self, pair: Pair, attached: bool) -> None:
         """A pair has opened. Time waits for its use only if a program is attached."""
         seconds = float(pair.closes - self._runtime.clock()) / 1e6 / self._speed
-        chance = LastChance(
-            self, pair.chain, pair.peer, monotonic() + max(seconds, self._hold) if attached else 0.0
-        )
+        chance = LastChance(self, pair, monotonic() + max(seconds, self._hold) if attached else 0.0)
         self._last_chances[chance] = None
         self._runtime.set_timer(chance, pair.closes - 1)
 
     def on_late_use(self, pair: Pair, refuse: Callable[[], None]) -> None:
-        """Only a pair that was under way when the machines' times came apart may be far behind at its other end."""
-        network, untied = self._endpoint.network, self._right.untied()
-        if untied and pair.closes < untied + network.longest_fade + network.base_timeout:
-            _Refusal(self._runtime, self._right, pair, refuse).on_timer(self._runtime.clock())
+        refusal = _Refusal(self, pair, pair.closes + self._endpoint.network.clock_error, refuse)
+        self._refusals[refusal] = None
+        self.refuse_if_over(refusal)
+
+    def refuse_if_over(self, refusal: "_Refusal") -> None:
+        """A lease is called over once it is over at the other end too, whose time may be behind."""
+        runtime = self._runtime
+        late = int(runtime.now) - refusal.over
+        if late >= 0 and self._right.is_past(refusal.peer, refusal.over, int(runtime.bounds.floor())):
+            runtime.cancel(refusal)
+            del self._refusals[refusal]
+            refusal.refuse()
         else:
-            refuse()
+            runtime.set_timer(refusal, int(runtime.clock()) + max(late // 4, _LOOK_AGAIN))
 
     def wait_for_use(self, now: int, chance: "LastChance") -> None:
-        """Time stands still here until the pair is used, or the program has had its share of wall time."""
+        """Time stands still here until the pair is used, or the program has had its share of wall time.
+
+        A program that waits for a refusal is not charged for that. One late use would make all its next ones late.
+        """
         del self._last_chances[chance]
-        while chance.until and self._endpoint.usable(now, chance.chain):
+        until, latest = chance.until, monotonic() + _FOR_REFUSAL
+        while until and self._endpoint.usable(now, chance.chain):
+            owed = [
+                each for each in self._refusals if each.app == chance.app and each.over < self._runtime.now
+            ]
+            if owed and monotonic() < latest:
+                until = max(until, monotonic() + _HOLD)
             self._runtime.stand_still()
-            readable = self._poll(max(chance.until - monotonic(), 0.0))
+            readable = self._poll(_LOOK_SOON if owed else max(until - monotonic(), 0.0))
             self._runtime.go_on()
-            if not readable or monotonic() > chance.until + _HOLD:  # a flood must not prolong it
+            for refusal in owed:
+                self.refuse_if_over(refusal)
+            if monotonic() >= until:
+                # A use may have come in time while the site was busy. A flood must not prolong the wait.
+                self._gateway.receive_all()
+                if self._may_serve(now, [chance.peer]):
+                    self._gateway.serve_uses(now)
                 return
-            if not self._may_serve(now, [chance.peer]):
-                return
-            self._gateway.serve(now)
-            self._endpoint.flush(now)
+            if readable:
+                if not self._may_serve(now, [chance.peer]):
+                    return
+                self._gateway.serve(now)
+                self._endpoint.flush(now)
+
+    def may_speak(self) -> bool:
+        return self._right.allows(self._runtime.now, [])
 
     def cancel_soon(self) -> None:
         runtime = self._runtime
@@ -112,8 +149,13 @@ class OutsideClients(Timer):
 
     def _may_serve(self, now: int, peers: list[int]) -> bool:
         """The gateway carries out only commands that it had read before this was asked."""
+        runtime = self._runtime
+        if (
+            runtime.bounds.present_from(runtime.place) > runtime.now
+        ):  # it was stopped in this turn, and left behind
+            return False
         usable = [chance.peer for chance in self._last_chances if self._endpoint.usable(now, chance.chain)]
-        return self._right.allows(self._runtime.now, peers + usable)
+        return self._right.allows(runtime.now, peers + usable)
 
     def _have_served(self) -> None:
         self._waiting = False
@@ -140,10 +182,11 @@ class OutsideClients(Timer):
 class LastChance(Timer):
     """It fires in the last microsecond of a pair's lease."""
 
-    def __init__(self, clients: OutsideClients, chain: int, peer: int, until: float) -> None:
+    def __init__(self, clients: OutsideClients, pair: Pair, until: float) -> None:
         super().__init__()
-        self.chain = chain
-        self.peer = peer
+        self.chain = pair.chain
+        self.peer = pair.peer
+        self.app = app_of(pair.job.request.key)
         self.until = until  # wall time
         self._clients = clients
 
@@ -152,25 +195,18 @@ class LastChance(Timer):
 
 
 class _Refusal(Timer):
-    """Says that a lease is over once it is over at the other end too, whose time may be behind."""
+    """Of a late use. No end can use the pair from the time `over` on."""
 
-    def __init__(
-        self, runtime: SocketRuntime, right: RightToServe, pair: Pair, refuse: Callable[[], None]
-    ) -> None:
+    def __init__(self, clients: OutsideClients, pair: Pair, over: int, refuse: Callable[[], None]) -> None:
         super().__init__()
-        self._runtime = runtime
-        self._right = right
-        self._peer = pair.peer
-        self._over = pair.closes + runtime.node.network.clock_error
-        self._refuse = refuse
+        self.peer = pair.peer
+        self.app = app_of(pair.job.request.key)
+        self.over = over
+        self.refuse = refuse
+        self._clients = clients
 
     def on_timer(self, now: int) -> None:
-        runtime = self._runtime
-        late = int(runtime.now) - self._over
-        if late >= 0 and self._right.is_past(self._peer, self._over):
-            self._refuse()
-        else:
-            runtime.set_timer(self, now + max(late // 4, _LOOK_AGAIN))
+        self._clients.refuse_if_over(self)
 
 
 class _Cancel(Timer):
