@@ -3,7 +3,7 @@
 //
 //     node examples/receiver.mjs FOLDER SITE [APP]
 
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { connect } from "node:net";
 
 const [folder, site, app = "default"] = process.argv.slice(2);
@@ -11,20 +11,28 @@ const after = {}; // for each peer, the cursor of the last verdict
 const delivered = [];
 const bits = new Map(); // by pair
 const asked = []; // the pair of each measurement, by ref
+let run; // in which the cursors count
+let dials = 0;
+if (!existsSync(`${folder}/run.json`)) throw new Error(`${folder} is not a run folder`);
 
 function dial() {
-  const { host, port, token, proof } = JSON.parse(readFileSync(`${folder}/gateways/${site}.json`, "utf8"));
+  // On several machines, one of two files leads to the site.
+  const place = dials++ % 2 ? "forwarded/gateways" : "gateways";
+  const file = `${folder}/${place}/${site.replaceAll("%", "%25").replaceAll("/", "%2F")}.json`;
+  if (!existsSync(file)) return setTimeout(dial, 50);
+  const { host, port, token, proof } = JSON.parse(readFileSync(file, "utf8"));
   const socket = connect({ host, port, noDelay: true }).setEncoding("utf8");
   const send = (command) => socket.write(JSON.stringify(command) + "\n");
   let partial = ""; // a line that the connection's end cuts short is dropped with it
   let trusted = false; // while the site is down, another program may have its port
+  socket.setTimeout(5000, () => trusted || socket.destroy());
   socket.on("data", (text) => {
     const lines = (partial + text).split("\n");
     partial = lines.pop();
     for (const line of lines) {
+      trusted ||= line.includes(proof);
+      if (!trusted) return socket.destroy();
       const message = JSON.parse(line);
-      trusted ||= message.proof === proof;
-      if (!trusted && message.type !== "refused") return socket.destroy();
       hear(message, send);
     }
   });
@@ -36,6 +44,7 @@ function hear(message, send) {
   if (["delivered", "void", "ended"].includes(message.type)) after[message.peer] = message.cursor;
   switch (message.type) {
     case "welcome":
+      if (message.run !== (run ??= message.run)) throw new Error("the folder now has another run");
       console.error(`connected to ${message.site}`);
       break;
     case "opened":

@@ -223,5 +223,5 @@ def test_a_client_tries_its_own_host_first_and_no_port_of_another_machine(tmp_pa
     for port, (place, boot) in enumerate(places.items()):
         (file := address_file(tmp_path / place, "west")).parent.mkdir(parents=True)
         file.write_bytes(json.encode(Address("127.0.0.1", port, "token", "proof", boot)))
-    found = [(address.port, own) for address, own in find_addresses(tmp_path / "host-1", "west")]
-    assert found == [(1, True), (2, True), (0, False)]
+        (tmp_path / place.split("/")[0] / FORWARDED).mkdir(exist_ok=True)
+    assert [address.port for address in find_addresses(tmp_path / "host-1", "west")] == [1, 2, 0]

@@ -6,6 +6,7 @@ with connect("lab", "west") as site:
 """
 
 from swapchain.client.blocking import Site, connect
+from swapchain.client.cursor import Cursor
 from swapchain.client_protocol.messages import (
     Accepted,
     Basis,
@@ -21,8 +22,8 @@ from swapchain.client_protocol.messages import (
 )
 
 __all__ = [
-    "Accepted", "Basis", "Delivered", "Ended", "Event", "Opened", "Pauli", "Refusal", "Request", "Site",
-    "Status", "Void", "connect", "correct",
+    "Accepted", "Basis", "Cursor", "Delivered", "Ended", "Event", "Opened", "Pauli", "Refusal", "Request",
+    "Site", "Status", "Void", "connect", "correct",
 ]  # fmt: skip
 
 

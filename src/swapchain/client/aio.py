@@ -11,7 +11,17 @@ from swapchain.client.connection import ReconnectingConnection
 from swapchain.client.inbox import Inbox
 from swapchain.client_protocol import messages
 from swapchain.client_protocol.address import find_addresses
-from swapchain.client_protocol.messages import Accepted, Basis, Event, Kind, Opened, Pauli, Request, Status
+from swapchain.client_protocol.messages import (
+    Accepted,
+    Basis,
+    Event,
+    Kind,
+    Opened,
+    Pauli,
+    Refusal,
+    Request,
+    Status,
+)
 from swapchain.errors import BadInput
 from swapchain.formats.folder import RunFolder
 
@@ -49,7 +59,9 @@ class Site:
 
     async def accept(self, peer: str | None = None, key: str | None = None) -> Accepted:
         """Take the oldest request that another site has made to this one, or wait for one."""
-        return await self._link.until(lambda: self._inbox.take_incoming(peer, key))
+        link, inbox = self._link, self._inbox
+        # An older one may be on its way. One that is named is taken at once, since its pairs may be opening.
+        return await link.until(lambda: inbox.take_incoming(peer, key) if key or link.caught_up else None)
 
     async def ask(self, peer: str, key: str, incoming: bool = False) -> Status:
         """How a request stands. `incoming` means that it was submitted at `peer`."""
@@ -62,6 +74,10 @@ class Site:
     async def follow(self, request: Request) -> AsyncGenerator[Event, None]:
         """Take one request's events, up to its `Ended`."""
         inbox, identity = self._inbox, request.request
+        if inbox.exhausted(identity):  # or not heard of yet: the site introduces it before it answers
+            known = await self.ask(request.peer, request.key, request.incoming)
+            if known.request != identity:
+                raise Refusal("unknown_request", f"the key {request.key!r} names another request here")
         while not inbox.exhausted(identity):
             event = await self._link.until(
                 lambda: inbox.exhausted(identity) or inbox.take_of(identity), identity
@@ -99,7 +115,7 @@ async def connect(
     """
     _check_site(Path(folder), site)
     inbox = Inbox(dict(after or {}))
-    link = ReconnectingConnection(Path(folder), site, app, inbox, reconnect_s)
+    link = ReconnectingConnection(Path(folder).absolute(), site, app, inbox, reconnect_s)
     try:
         await link.connected()
         yield Site(link, inbox)

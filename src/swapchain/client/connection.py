@@ -2,34 +2,39 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
-from hmac import compare_digest
+from contextlib import suppress
 from itertools import count
+from math import isfinite
+from numbers import Real
 from pathlib import Path
 from typing import Final, TypeVar
 
-import msgspec
+from msgspec.structs import asdict
 
+from swapchain.client.cursor import Cursor
+from swapchain.client.dialler import Dialler, Link, decode, encode_lines
 from swapchain.client.inbox import Inbox
-from swapchain.client_protocol.address import Address, find_addresses
 from swapchain.client_protocol.messages import (
-    MOST_UNREAD,
     Answer,
     Ask,
     Command,
     Event,
-    Hello,
+    Ping,
+    Pong,
     Refusal,
     Refused,
+    Status,
     Submit,
-    Welcome,
 )
 
-_PAUSE_S: Final = 0.05  # between tries to connect
-_DETOUR_S: Final = 5.0  # for a welcome by way of another host, which may be paused
-
-_encode_lines: Final = msgspec.json.Encoder(enc_hook=lambda scalar: scalar.item()).encode_lines  # NumPy's
-_decode: Final[Callable[[bytes], Answer | Event]] = msgspec.json.Decoder(Answer | Event).decode
+# All in wall seconds.
+_PING_S: Final = 1.0
+_EAGER_PING_S: Final = 0.02  # until the history has come
+_SILENT_S: Final = 5.0  # after which the site is looked for elsewhere
+_RECONCILE_S: Final = (
+    5.0  # for which `accept` waits for a ledger that its site has yet to agree with the peer
+)
+_PING_REF: Final = 0
 
 T = TypeVar("T")
 
@@ -37,7 +42,11 @@ T = TypeVar("T")
 class ReconnectingConnection:
     def __init__(self, folder: Path, site: str, app: str, inbox: Inbox, reconnect_s: float) -> None:
         self.peers: list[str] = []
-        self._folder, self._site, self._app = folder, site, app
+        self.caught_up = False  # the site has sent the history that it has
+        self._folder, self._site = folder, site
+        self._dialler = Dialler(folder, site, app, inbox)
+        self._heard = 0  # lines
+        self._patient_until = 0.0
         self._inbox = inbox
         self._reconnect_s = reconnect_s
         self._writer: asyncio.StreamWriter | None = None  # while connected
@@ -67,8 +76,12 @@ class ReconnectingConnection:
     async def call(self, command: Command, expected: type[T]) -> T:
         if self._failure:
             raise self._failure
+        for name, value in asdict(command).items():
+            # JSON would have null for it, which asks for the default.
+            if isinstance(value, Real) and not isinstance(value, int) and not isfinite(value):
+                raise Refusal("bad_command", f"`{name}` must be a finite number")
         ref = command.ref = next(self._refs)
-        line = _encode_lines([command])
+        line = encode_lines([command])
         self._calls[ref], self._answers[ref] = command, asyncio.get_running_loop().create_future()
         answered = self._answers[ref]
         if self._writer:
@@ -82,54 +95,89 @@ class ReconnectingConnection:
             del self._answers[ref]
         if isinstance(answer, Refused):
             raise _refusal(answer)
+        if isinstance(answer, Status):
+            answer.cursor = Cursor(answer.cursor, self._inbox.run)
         assert isinstance(answer, expected)
         return answer
 
     async def _run(self) -> None:
-        clock = asyncio.get_running_loop().time
-        give_up_at = clock() + self._reconnect_s
         try:
+            link = None
             while True:
-                for address, own in find_addresses(self._folder, self._site):
-                    left_s = max(give_up_at - clock(), 1)
-                    with suppress(OSError, EOFError):
-                        await self._run_connection(address, left_s if own else min(left_s, _DETOUR_S))
-                    if self._writer:
-                        break
-                if self._writer:
-                    self._writer, give_up_at = None, clock() + self._reconnect_s
-                    self._give_up_uses()
-                if clock() >= give_up_at:
-                    raise ConnectionError(
-                        f"{self._site} has not answered for {self._reconnect_s:g} s; "
-                        f"see `swapchain status {self._folder}`"
-                    )
-                await asyncio.sleep(_PAUSE_S)
+                link = link or await self._dialler.dial(self._reconnect_s)
+                if link is None:
+                    raise self._out_of_reach()
+                link = await self._use(link)
+                self._give_up_uses()
         except Exception as error:
             self._fail(error)
 
-    async def _run_connection(self, address: Address, timeout_s: float) -> None:
-        """One connection, until it breaks."""
-        with ExitStack() as cleanup:
-            async with asyncio.timeout(timeout_s):
-                reader, writer = await asyncio.open_connection(address.host, address.port, limit=MOST_UNREAD)
-                cleanup.callback(writer.transport.abort)
-                writer.write(_encode_lines([Hello(address.token, self._app, self._inbox.cursors)]))
-                self.peers = _welcome(await _first_line(reader), address.proof).peers
-            self._writer = writer
-            writer.write(_encode_lines(self._calls.values()))
-            self._wake(None)
+    async def _use(self, link: Link) -> Link | None:
+        """Until it breaks, or is silent while the site answers elsewhere. Returns the link that leads there."""
+        self.peers, self._writer, self.caught_up = link.welcome.peers, link.writer, False
+        self._patient_until = asyncio.get_running_loop().time() + _RECONCILE_S
+        self._inbox.on_connected(link.welcome.run)
+        link.writer.write(encode_lines(self._calls.values()))
+        self._wake(None)
+        reading, silent_s = asyncio.create_task(self._read(link)), 0.0
+
+        def still_silent() -> bool:
+            return heard == self._heard and not reading.done()
+
+        try:
+            while not reading.done():
+                heard, pause_s = self._heard, _PING_S if self.caught_up else _EAGER_PING_S
+                if not silent_s:
+                    link.writer.write(encode_lines([Ping(ref=_PING_REF)]))
+                await asyncio.wait([reading], timeout=pause_s)
+                silent_s = (
+                    silent_s + pause_s if still_silent() else 0.0
+                )  # not the time that this program was away
+                if silent_s >= _SILENT_S:
+                    if other := await self._dialler.dial(
+                        self._reconnect_s - silent_s, still_silent, link.address
+                    ):
+                        return other
+                    if still_silent():
+                        raise self._out_of_reach()
+                    silent_s = 0.0
+            return reading.result()
+        finally:
+            self._writer = None
+            reading.cancel()
+            link.writer.transport.abort()
+
+    async def _read(self, link: Link) -> None:
+        with suppress(OSError, EOFError):
             while True:
-                self._take(_decode(await reader.readuntil()))
+                self._take(decode(await link.reader.readuntil()))
 
     def _take(self, message: Answer | Event) -> None:
+        self._heard += 1
         if isinstance(message, Event):
             self._inbox.add(message)
             self._wake(None, message.request)
+        elif message.ref == _PING_REF:  # a site of an earlier release refuses it
+            self._note_progress(message if isinstance(message, Pong) else None)
         elif isinstance(message, Refused) and message.ref is None:
             raise _refusal(message)
         elif message.ref is not None:
             self._answer(message.ref, message)
+
+    def _note_progress(self, pong: Pong | None) -> None:
+        if pong and (lost := self._inbox.forgotten({*pong.behind, *pong.waiting})):
+            message = f"{self._site} no longer has the request {lost.key!r}: both sites have lost their disks"
+            raise Refusal("history_lost", message)
+        patient = asyncio.get_running_loop().time() < self._patient_until
+        self.caught_up = not pong or not (pong.behind or (pong.waiting and patient))
+        self._wake(None)
+
+    def _out_of_reach(self) -> ConnectionError:
+        refused = f", and its port last gave {self._dialler.unproved!r}" if self._dialler.unproved else ""
+        return ConnectionError(
+            f"{self._site} has not answered for {self._reconnect_s:g} s{refused}; "
+            f"see `swapchain status {self._folder}`"
+        )
 
     def _wake(self, *requests: str | None) -> None:
         for request in requests:
@@ -158,20 +206,3 @@ class ReconnectingConnection:
 
 def _refusal(answer: Refused) -> Refusal:
     return Refusal(answer.reason, answer.message, answer.retry_ms)
-
-
-async def _first_line(reader: asyncio.StreamReader) -> bytes:
-    with suppress(asyncio.LimitOverrunError):
-        return await reader.readuntil()
-    return b""
-
-
-def _welcome(line: bytes, proof: str) -> Welcome:
-    """While a site is down, another program can get its port. That is like no answer: the site will move."""
-    with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        answer = _decode(line)
-        if isinstance(answer, Welcome) and compare_digest(answer.proof.encode(), proof.encode()):
-            return answer
-        if isinstance(answer, Refused) and answer.reason != "bad_token":
-            raise _refusal(answer)
-    raise ConnectionError("another program has the site's port")

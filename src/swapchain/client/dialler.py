@@ -1,0 +1,114 @@
+"""Finds a site, and opens a connection on which it has proved who it is."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from hmac import compare_digest
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+
+from swapchain.client.cursor import Cursor
+from swapchain.client.inbox import Inbox
+from swapchain.client_protocol.address import Address, find_addresses
+from swapchain.client_protocol.messages import MOST_UNREAD, Answer, Event, Hello, Refusal, Refused, Welcome
+
+_PAUSE_S: Final = 0.05  # between tries to connect
+_HEAD_START_S: Final = 1.0  # of each address over the next, which is less direct
+
+encode_lines: Final = msgspec.json.Encoder(enc_hook=lambda scalar: scalar.item()).encode_lines  # NumPy's
+decode: Final[Callable[[bytes], Answer | Event]] = msgspec.json.Decoder(Answer | Event).decode
+
+
+class Link(NamedTuple):
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+    address: Address
+    welcome: Welcome
+
+
+class Dialler:
+    def __init__(self, folder: Path, site: str, app: str, inbox: Inbox) -> None:
+        self.unproved = ""  # the latest refusal that may not have been the site's
+        self._folder, self._site, self._app = folder, site, app
+        self._inbox = inbox
+        self._again = False
+
+    async def dial(
+        self, within_s: float, wanted: Callable[[], bool] = lambda: True, but: Address | None = None
+    ) -> Link | None:
+        """None if the time is up, or it is no longer `wanted`. An address that is silent holds up no other."""
+        clock = asyncio.get_running_loop().time
+        give_up_at, self.unproved = clock() + within_s, ""
+        tries: dict[asyncio.Task[Link | None], Address] = {}
+        failed: list[Address] = []  # in this round
+        try:
+            while True:
+                found = find_addresses(self._folder, self._site, self._inbox.run)
+                if address := next((a for a in found if a not in (but, *failed, *tries.values())), None):
+                    tries[asyncio.create_task(self._try(address))] = address
+                    await asyncio.wait(tries, timeout=_HEAD_START_S, return_when=asyncio.FIRST_COMPLETED)
+                else:
+                    failed.clear()
+                    await asyncio.sleep(_PAUSE_S)
+                if not wanted():
+                    return None
+                for done in [each for each in tries if each.done()]:
+                    failed.append(tries.pop(done))
+                    if link := done.result():
+                        self._again = True
+                        return link
+                if not address and clock() >= give_up_at:
+                    return None
+        finally:
+            for each in tries:
+                if not each.cancel() and not each.exception() and (spare := each.result()):
+                    spare.writer.transport.abort()
+
+    async def _try(self, address: Address) -> Link | None:
+        """While a site is down, another program can get its port. That is like no answer: the site will move."""
+        failures = (
+            OSError,
+            EOFError,
+            asyncio.LimitOverrunError,
+            msgspec.DecodeError,
+            UnicodeError,
+            RecursionError,
+        )
+        with suppress(*failures), ExitStack() as unless_welcome:
+            reader, writer = await asyncio.open_connection(address.host, address.port, limit=MOST_UNREAD)
+            unless_welcome.callback(writer.transport.abort)
+            writer.write(encode_lines([self._hello(address)]))
+            answer = decode(await reader.readuntil())
+            if not isinstance(answer, Welcome | Refused):
+                return None
+            proved = isinstance(answer.proof, str) and compare_digest(
+                answer.proof.encode(), address.proof.encode()
+            )
+            if isinstance(answer, Refused):
+                # The site may still count this client's last connection.
+                if proved and not (self._again and answer.reason == "too_many_clients"):
+                    raise Refusal(answer.reason, answer.message, answer.retry_ms)
+                self.unproved = answer.reason[:40]
+            elif proved and answer.site == self._site:
+                self._check_run(answer.run)
+                unless_welcome.pop_all()
+                return Link(reader, writer, address, answer)
+        return None
+
+    def _hello(self, address: Address) -> Hello:
+        cursors = self._inbox.cursors
+        after = {peer: int(each) if isinstance(each, Cursor) else each for peer, each in cursors.items()}
+        last = {
+            peer: c.subject for peer, c in cursors.items() if isinstance(c, Cursor) and c.run and c.subject
+        }
+        return Hello(address.token, self._app, after, last=last)
+
+    def _check_run(self, run: str) -> None:
+        runs = {each.run for each in self._inbox.cursors.values() if isinstance(each, Cursor)}
+        if others := {self._inbox.run, *runs} - {"", run}:
+            message = (
+                f"{self._folder} has the run {run}, but this client's history is of the run {min(others)}"
+            )
+            raise Refusal("history_lost", message)

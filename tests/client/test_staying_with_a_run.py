@@ -1,0 +1,152 @@
+"""The Python client talks to its own site of its own run, or says that it cannot."""
+
+import pickle
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import pytest
+from client.test_taken_ports import take_port
+from cluster.rig import HANG_TIMEOUT, until
+
+from swapchain.client import Cursor, Delivered, Refusal, connect
+from swapchain.client_protocol.address import address_file, read_address
+
+QUIET = ("--set", "fault=[]", "--set", "duration_ms=1", "--set", "warmup_ms=0", "--speed", "auto")
+
+
+def attach(folder, site="aspen", **options):
+    return connect(folder, site, **{"timeout_s": HANG_TIMEOUT, "reconnect_s": HANG_TIMEOUT} | options)
+
+
+def serve(site, peer, key=None, pairs=1):
+    return list(site.follow(site.submit(peer, key, kind="measure", pairs=pairs)))
+
+
+@pytest.fixture
+def quiet(cluster):
+    cluster.up(*QUIET)
+    return cluster
+
+
+@pytest.mark.parametrize("names", [("host-a", "host-b"), ("host-0", "host-1")])
+def test_another_cluster_beside_its_folder_is_no_way_to_the_site(cluster, names):
+    for name in names:
+        cluster.do("up", *QUIET, "--out", name)
+    cluster.do("fault", names[0], "kill", "aspen")
+    with pytest.raises(ConnectionError), attach(cluster.path / names[0], reconnect_s=0):
+        pass
+
+
+def test_it_reconnects_after_the_program_has_changed_directory(quiet, monkeypatch):
+    monkeypatch.chdir(quiet.path)
+    with attach("out") as site:
+        request = serve(site, "beech", "k")[0].request
+        monkeypatch.chdir(quiet.out / "traces")
+        quiet.fault("kill", "aspen", 10)
+        assert site.ask("beech", "k").request == request
+
+
+def test_neither_a_client_nor_its_cursor_goes_on_in_another_run(quiet):
+    with attach(quiet.out) as site, attach(quiet.out, app="idle") as idle:
+        cursor = pickle.loads(pickle.dumps(serve(site, "beech", pairs=3)[-1].cursor))
+        quiet.down()
+        shutil.rmtree(quiet.out)
+        quiet.up(*QUIET)
+        with pytest.raises(Refusal, match="history_lost"):
+            idle.submit("beech")
+    with attach(quiet.out, "beech") as other:
+        events = serve(other, "aspen", pairs=10)
+    for stale in (cursor, Cursor(int(cursor), cursor.run)):
+        with pytest.raises(Refusal, match="history_lost"), attach(quiet.out, after={"beech": stale}) as site:
+            site.accept()
+    with attach(quiet.out, after={"beech": events[4].cursor}) as site:
+        assert [each.cursor for each in site.follow(site.accept())] == [each.cursor for each in events[5:]]
+
+
+def test_a_request_that_was_lost_before_its_first_verdict_is_not_awaited_for_ever(cluster):
+    cluster.up(*QUIET[:-1], "1", "--set", "hardware.link_success=0.00001")
+    with attach(cluster.out) as site:
+        request = site.submit("beech", kind="measure", deadline_ms=86_400_000)
+        cluster.do("fault", cluster.out, "wipe", "aspen", "beech", "--for-ms", 10)
+        with pytest.raises(Refusal, match="history_lost"):
+            list(site.follow(request))
+
+
+def test_follow_on_a_new_connection_waits_for_the_history(quiet):
+    with attach(quiet.out) as site:
+        serve(site, "beech", pairs=2000)
+        request = serve(site, "beech", pairs=20)[0]
+        assert not list(site.follow(request))
+    with attach(quiet.out) as site:
+        assert sum(isinstance(event, Delivered) for event in site.follow(request)) == 20
+
+
+def test_a_program_that_connects_late_accepts_the_oldest_request_first(quiet):
+    with attach(quiet.out, "fern") as fern, attach(quiet.out, "aspen") as aspen:
+        for key, site in enumerate([fern, aspen, fern, aspen]):
+            serve(site, "beech", str(key), pairs=200)
+    with attach(quiet.out, "beech") as site:
+        assert [site.accept().key for _ in range(4)] == list("0123")
+
+
+def test_sites_whose_long_names_begin_alike_have_their_own_addresses(cluster):
+    one, other = ("駅" * 80 + end for end in "AB")
+    (cluster.path / "nodes.csv").write_text(
+        f"name,role\n{one},endpoint\nr,relay\n{other},endpoint\n", "utf-8"
+    )
+    (cluster.path / "links.csv").write_text(
+        f"a,b,delay_ab_ms,delay_ba_ms\n{one},r,1,1\nr,{other},1,1\n", "utf-8"
+    )
+    (cluster.path / "scenario.toml").write_text('[network]\nnodes = "nodes.csv"\nlinks = "links.csv"\n')
+    cluster.up("scenario.toml")
+    with attach(cluster.out, one) as first, attach(cluster.out, other) as second:
+        assert (first.peers, second.peers) == ([other], [one])
+    shutil.copy(address_file(cluster.out, one), address_file(cluster.out, other))
+    with pytest.raises(ConnectionError), attach(cluster.out, other, reconnect_s=0):
+        pass
+
+
+@pytest.mark.parametrize(
+    "says", [b'{"type":"refused","reason":"history_lost","message":"","ref":null}\n', b""]
+)
+def test_whoever_has_the_old_port_can_neither_refuse_nor_hold_up_the_client(quiet, says):
+    with attach(quiet.out, reconnect_s=2 * HANG_TIMEOUT) as site:
+        request, address = serve(site, "beech", "k")[0].request, read_address(quiet.out, "aspen")
+        quiet.do("fault", quiet.out, "kill", "aspen")
+        with take_port(address) as server, server.accept()[0] as caller:
+            caller.sendall(says)
+            quiet.do("fault", quiet.out, "heal")
+            assert site.ask("beech", "k").request == request
+
+
+def test_a_site_that_stays_silent_ends_in_a_connection_error(quiet):
+    with attach(quiet.out, reconnect_s=1) as site:
+        quiet.do("fault", quiet.out, "pause", "aspen")
+        with pytest.raises(ConnectionError):
+            site.ask("beech", "k")
+
+
+def test_threads_that_are_busy_as_their_site_closes_get_a_connection_error(quiet):
+    def work(site, started):
+        with pytest.raises(ConnectionError):
+            while True:
+                with pytest.raises(Refusal):
+                    started.set()
+                    site.submit("nobody")
+
+    for _ in range(10):
+        pool, started = ThreadPoolExecutor(8), Event()
+        with attach(quiet.out) as site:
+            workers = [pool.submit(work, site, started) for _ in range(8)]
+            started.wait()
+        until(lambda workers=workers: all(each.done() for each in workers), "the threads have ended")
+        assert not any(each.exception() for each in workers)
+        with pytest.raises(ConnectionError):
+            site.accept()
+
+
+@pytest.mark.parametrize("terms", [{"hold_ms": float("inf")}, {"min_fidelity": float("nan")}])
+def test_a_term_that_is_not_finite_does_not_become_the_default(quiet, terms):
+    with attach(quiet.out) as site, pytest.raises(Refusal, match="bad_command"):
+        site.submit("beech", **terms)
