@@ -333,5 +333,5 @@ def _gaps(context: RunContext, trace_states: list[TraceState]) -> list[str]:
             span += "" if stop == NEVER else f" until {ms(stop)}"
             lines.append(f"{subject}{span}: its trace is {'cut short' if span else 'missing'}")
         if not trace_state.disk and trace_state.synced:
-            lines.append(f"{name}'s copies of its ledgers: its disk is missing, damaged or unsaved")
+            lines.append(f"{name}'s copies of its ledgers: its disk is missing, damaged, older or unsaved")
     return lines

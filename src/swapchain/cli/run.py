@@ -150,6 +150,7 @@ def up(
     with ProgressLine(scenario.duration_ms) as line:
         launcher.until_running(line.show_hosts)
     launcher.detach()
+    _warn(launcher.warnings)
     if machines:
         start_tunnel(path)
     typer.echo(
@@ -236,6 +237,7 @@ def _be_host(config: "HostConfig") -> NoReturn:
 
     def announce(event: HostEvent) -> None:
         if isinstance(event, Running):
+            _warn(event.warnings)
             typer.echo(f"Machine {rank} of {len(config.machines)} is running, in {path}", err=True)
         elif isinstance(event, Finished):
             endings.append(event)
@@ -325,6 +327,11 @@ def _where_to_resume(path: Path, on_hosts: bool) -> int:
         with occupied(folder):
             say_where_from(folder)
     return Checkpoints(folder).kept()
+
+
+def _warn(warnings: list[str]) -> None:
+    for warning in warnings:
+        typer.echo(f"Warning: {warning}", err=True)
 
 
 def _machines(hosts: Path | None) -> "tuple[Machine, ...]":

@@ -140,6 +140,7 @@ class Running(Struct, tag=True):
     """The nodes are up and the clock runs."""
 
     run_id: str
+    warnings: list[str] = []  # of what may have been lost since the folder's last use
 
 
 class Move(Struct):

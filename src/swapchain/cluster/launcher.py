@@ -59,6 +59,7 @@ class Launcher:
         self._events: SimpleQueue[tuple[int, HostEvent | str]] = SimpleQueue()  # or its last output
         self._control: ControlClient | None = None
         self._heard: set[int] = set()
+        self.warnings: list[str] = []
         self._running: set[int] = set()
         self._ended: dict[int, str] = {}
         self._interrupted = Event()
@@ -166,6 +167,7 @@ class Launcher:
         elif isinstance(event, Listening) and self._recorded:
             self._control = self._control or ControlClient(self._path)
         elif isinstance(event, Running):
+            self.warnings += event.warnings
             if self._config.machines and not self._running:
                 self._record()
                 RunFolder(self._path).set_run_id(event.run_id)

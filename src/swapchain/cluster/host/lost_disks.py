@@ -24,6 +24,7 @@ class LostDisks:
         self.unmended: set[int] = set()  # these sites must stay dead
         # A copy of a folder that may have been up. Any of its disks may lack what some trace tells of.
         self._torn = time.mark.copied and context.folder.facts() is None
+        self.warnings: list[str] = []  # for whoever has started the host
         self._context = context
         self._processes = processes
         self._time = time
@@ -45,12 +46,22 @@ class LostDisks:
 
     def note_earlier(self) -> None:
         """Before any site starts: see to what has happened to the disks since the folder's last use."""
-        for site in (lost := self._write_log.lost_meanwhile()):
+        lost, names = self._write_log.lost_meanwhile(), self._context.planner.network.names
+        for site in lost:
             self._note(site)
-        if self._torn:
-            log(f"{self._context.folder.path}: is a copy of a folder that had not been shut down.")
-            for site in self._context.clients.keys() - lost:
-                self._real.note_lost_disk(site)
+        for site in self._context.clients.keys() - lost if self._torn else ():
+            self._real.note_lost_disk(site)
+        if self._time.mark.copied:
+            self.warnings.append(
+                f"{self._context.config.folder} is a copy or a restored backup. Whatever was confirmed after it "
+                "was made is gone, unless another machine has it."
+            )
+            log(self.warnings[-1])
+        if lost:
+            self.warnings.append(
+                f"the ledger files of {', '.join(names[site] for site in lost)} were lost, damaged or replaced by "
+                "older ones. Each ledger is restored from its other site, and what both lack is gone."
+            )
 
     def poll(self) -> list[int]:
         """Stop the sites whose files are in doubt, and mend those. Returns the sites that may start again."""

@@ -10,7 +10,7 @@ from swapchain.client_protocol.messages import app_of
 from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.config import RunOptions
 from swapchain.cluster.node.runtime import SocketRuntime
-from swapchain.files.space import announced_full
+from swapchain.files.space import in_trouble
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -72,7 +72,7 @@ class OutsideClients(Timer):
         if self._waiting and self.due == NEVER:
             present = int(self._runtime.bounds.highest()) + self._runtime.skew
             self._runtime.set_timer(self, min([present, *[chance.due for chance in self._last_chances]]))
-        if self._waiting and self._overdue and announced_full():  # some node waits for room, and holds up all
+        if self._waiting and self._overdue and in_trouble():  # something waits for the disk, and holds up all
             self._gateway.serve_stalled()
             self._have_served()
 
@@ -174,7 +174,7 @@ class OutsideClients(Timer):
             self._runtime.bounds.wake(self._runtime.place)
             overdue_at = monotonic() + _OVERDUE
             while not self._served.wait(_RETRY):
-                self._overdue = monotonic() > overdue_at and announced_full()
+                self._overdue = monotonic() > overdue_at and in_trouble()
                 if self._overdue or self._held_back:
                     self._runtime.bounds.wake(self._runtime.place)
 
