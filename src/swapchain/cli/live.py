@@ -50,10 +50,11 @@ def fault(
     in_flight: Annotated[int | None, typer.Option(help="after_swap: die with so many swaps unsent.")] = None,
 ) -> None:
     """Inject a fault now. Its times are simulated milliseconds, as in a scenario."""
-    from swapchain.cluster.control.api import Heal
     from swapchain.cluster.control.client import ControlClient
     from swapchain.formats.folder import RunFolder
     from swapchain.scenario.faults import FaultReader
+    from swapchain.scenario.rules import Number
+    from swapchain.scenario.schema import MAX_MS
 
     remote, names = ControlClient(folder), targets or []
     given = {"for_ms": for_ms, "to_ms": to_ms, "by_ms": by_ms, "when": when, "in_flight": in_flight}
@@ -61,7 +62,7 @@ def fault(
     if do == "heal":
         if names or table:
             raise BadInput("heal ends every fault, and takes no nodes or options")
-        remote.ask_any(Heal(), None)
+        remote.heal()
         typer.echo("Every fault that had begun is over.")
         return
     if do in ("cut", "slow") and names:
@@ -70,7 +71,11 @@ def fault(
         table["nodes"] = names
     scenario = RunFolder(folder).scenario()
     now = max(status.now for status in remote.answering().values())
-    read = FaultReader(scenario.nodes, scenario.links).read("fault", {"do": do, "at_ms": now / 1000} | table)
+    reader = FaultReader(scenario.nodes, scenario.links)
+    reader.rules["at_ms"] = reader.rules["to_ms"] = Number(
+        0, max(MAX_MS, now / 1000)
+    )  # a clock outlives the limit
+    read = reader.read("fault", {"do": do, "at_ms": now / 1000} | table)
     typer.echo(f"Fault {remote.inject(read)}: {do} {' '.join(names)}")
 
 

@@ -83,9 +83,15 @@ class Timekeeper:
 
     def reached(self) -> int:
         """Every event before this time has been handled."""
-        bounds = self._bounds
-        self._reached = max(self._reached, bounds.limit() + 1 if bounds.complete() else bounds.floor())
+        bounds, now = self._bounds, self.now()  # first, since another thread may raise the limit
+        handled = now if bounds.complete() else bounds.floor()
+        # Once `hold_at` has lowered the limit, a node that comes back may still act from there on.
+        self._reached = max(self._reached, min(handled, self.now()))
         return self._reached
+
+    def is_held(self) -> bool:
+        """Whether the host must leave the nodes as they are, just before `now`."""
+        return self.now() >= self.held_before
 
     def speed(self) -> float:
         """Simulated seconds per wall second, lately."""

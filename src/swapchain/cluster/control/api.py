@@ -41,32 +41,43 @@ class HostStatus(Struct):
     disk_full: bool = False
     disk_error: str = ""  # why else the write log cannot be written
     takeovers: int = 0
+    healed: int = -1  # the time of the last heal that it has carried out
 
 
 class FaultSet(Struct, tag=True):
-    """All faults given to the live cluster. As a request, it is merged with the host's, which is the answer."""
+    """The faults and heals given to the live cluster, each with its time.
+
+    As a request, it is merged with the host's, which is the answer.
+    """
 
     faults: dict[int, Fault] = {}
     healed: int = -1  # every fault that had begun by then is over
     earlier_heals: list[int] = []  # a run that is resumed must do them again
 
+    def heals(self) -> set[int]:
+        return {*self.earlier_heals, self.healed} - {-1}
+
     def merged(self, other: "FaultSet") -> "FaultSet":
-        *earlier, last = sorted({*self.earlier_heals, self.healed, *other.earlier_heals, other.healed})
-        return FaultSet(other.faults | self.faults, last, [time for time in earlier if time >= 0])
+        *earlier, last = sorted(self.heals() | other.heals()) or [-1]
+        return FaultSet(other.faults | self.faults, last, earlier)
 
     def digest(self) -> bytes:
         """Equal for two hosts that know the same set of faults."""
-        return sha256(repr((sorted(self.faults), self.healed)).encode()).digest()[:8]
+        return sha256(repr((sorted(self.faults), sorted(self.heals()))).encode()).digest()[:8]
 
 
 class Inject(Struct, tag=True):
-    """The host puts in the time, and answers with the fault's number."""
+    """The host puts in the time, and answers with the fault's number, or `Declined`."""
 
     fault: Fault
 
 
 class Heal(Struct, tag=True):
-    """Answered with None."""
+    """Answered with its time, or `Declined`."""
+
+
+class Declined(Struct, tag=True):
+    """The host's nodes do not run, and it has done nothing."""
 
 
 class Close(Struct, tag=True):

@@ -2,13 +2,13 @@
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from threading import Thread
 from time import monotonic, sleep
 from typing import Any, Final
 
-from swapchain.cluster.control.api import GetStatus, HostStatus, Inject
+from swapchain.cluster.control.api import Declined, GetStatus, Heal, HostStatus, Inject
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import RunFailed
@@ -17,6 +17,7 @@ from swapchain.runtime.faults import on_links
 
 _TIMEOUT: Final = 5.0  # wall seconds
 _TAKES_HOLD: Final = 10.0
+_COMMAND_TIMEOUT: Final = 60.0
 
 
 class ControlClient:
@@ -35,32 +36,67 @@ class ControlClient:
         return ask((machine.address, machine.port), self.key, request, kind, timeout)
 
     def ask_any(self, request: object, kind: Any, timeout: float | None = _TIMEOUT) -> Any:
-        """The answer of the first host that gives one. The hosts pass such requests on among themselves."""
-        statuses = self.answering()
-        for rank in sorted(statuses, key=lambda rank: not statuses[rank].nodes):
+        """The answer of the first host that gives one, to a request that does no harm if several get it."""
+        for rank in self._preferred():
             with suppress(OSError):
                 return self.ask(rank, request, kind, timeout)
-        raise RunFailed(
-            f"{self.path}: no host could do that: the cluster is starting or stopping{self._log()}"
-        )
+        raise self._nobody_could()
 
     def inject(self, fault: Fault) -> int:
         """Returns its number once it has taken hold: at all its nodes or, on a link, at the ends that are there."""
-        number: int = self.ask_any(Inject(fault), int)
+        number: int = self._command(Inject(fault))
         touched = {*fault.nodes, *(node for link in fault.links for node in link)}
+        what = f"fault {number}"
+        hosts = self._await(what, lambda s: bool(touched & s.pids.keys()) and number not in s.taken_hold)
+        reached = touched.intersection(node for status in hosts for node in status.pids)
+        if not reached or (not on_links(fault) and reached != touched):
+            raise _not_yet(what, "the machine of one of its nodes does not answer")
+        return number
+
+    def heal(self) -> None:
+        """Returns once every host whose nodes run has carried it out."""
+        time = self._command(Heal()) or -1  # earlier releases heal at once, and name no time
+        self._await(
+            "the heal", lambda s: bool(s.pids) and s.phase in ("running", "draining") and s.healed < time
+        )
+
+    def _command(self, request: Inject | Heal) -> Any:
+        """The hosts pass it on among themselves, so it goes to no other once one may have it."""
+        for rank in self._preferred():
+            machine = self.info.machines[rank]
+            try:
+                host = RpcConnection.call((machine.address, machine.port), self.key, _TIMEOUT)
+            except OSError:
+                continue
+            with closing(host):
+                host.timeout = _COMMAND_TIMEOUT
+                try:
+                    answer = host.ask(request, int | Declined | None)
+                except OSError as error:
+                    raise RunFailed(
+                        f"{self.path}: machine {rank} was given the command, but has not confirmed it ({error}). "
+                        f"It may still be carried out; see `swapchain status` before you repeat it{self._log()}"
+                    ) from None
+            if not isinstance(answer, Declined):
+                return answer
+        raise self._nobody_could()
+
+    def _await(self, what: str, is_behind: Callable[[HostStatus], bool]) -> list[HostStatus]:
         deadline = monotonic() + _TAKES_HOLD
-        while True:
-            hosts = [s for s in self.answering(in_detail=True).values() if touched & s.pids.keys()]
-            behind = [status for status in hosts if number not in status.taken_hold]
-            missing = not hosts or (not on_links(fault) and touched.difference(*(s.pids for s in hosts)))
-            if not behind and not missing:
-                return number
-            if not behind or monotonic() > deadline:
-                why = "the machine of one of its nodes does not answer"
-                if behind:
-                    why = f"simulated time is waiting for {behind[0].waiting_for or 'the nodes'}"
-                raise RunFailed(f"fault {number} is scheduled, but has not taken hold yet: {why}")
+        while behind := list(filter(is_behind, hosts := list(self.answering(in_detail=True).values()))):
+            if monotonic() > deadline:
+                raise _not_yet(what, f"simulated time is waiting for {behind[0].waiting_for or 'the nodes'}")
             sleep(0.01)
+        return hosts
+
+    def _preferred(self) -> list[int]:
+        statuses = self.answering()
+        return sorted(statuses, key=lambda rank: not statuses[rank].nodes)
+
+    def _nobody_could(self) -> RunFailed:
+        return RunFailed(
+            f"{self.path}: no host could do that: the cluster is starting or stopping{self._log()}"
+        )
 
     def answering(self, in_detail: bool = False) -> dict[int, HostStatus]:
         if statuses := self.fetch_statuses(in_detail):
@@ -134,3 +170,7 @@ class ControlClient:
         log = self.path / "host.log"
         text = log.read_text().strip() if log.exists() else ""
         return f"; host.log says:\n{text}" if text else ""
+
+
+def _not_yet(what: str, why: str) -> RunFailed:
+    return RunFailed(f"{what} is scheduled, but has not taken hold yet: {why}")

@@ -3,11 +3,11 @@
 One host leads, over a connection to each, itself included. If that is lost, the host goes on.
 
     leader                      each host
-    Hold                  ->    raises its limit no further, and says how far that is
+    Hold                  ->    names a time that it has not used, and neither passes it nor carries out its faults
     the latest of those   ->    runs up to it, waits for what is still on its way, and saves its nodes
     Release               ->    goes on and, if all have saved, makes the checkpoint durable
 
-A host declines if a fault that nobody injected is in force, or if anything has been stamped with that very time.
+A host declines if a fault that nobody injected is in force.
 """
 
 from collections.abc import Callable
@@ -41,7 +41,7 @@ from swapchain.runtime.trace_files import trace_length
 # All in wall seconds.
 _PATIENCE: Final = 60.0
 _LAST_PATIENCE: Final = 15.0  # a batch system kills soon after it has warned
-_LAST_TRIES: Final = 20  # a host declines at the very time of a fault, and during a rollback
+_LAST_TRIES: Final = 20  # a host declines while a crashed node restarts, and during a rollback
 _POLL_EVERY: Final = 0.002
 _LOOK_EVERY: Final = 0.1
 _COST_A_NODE: Final = 0.008  # of one core, as for the first checkpoint of `continental`
@@ -122,6 +122,8 @@ class Checkpointer:
                 if last and cost is None and (tries := tries - 1):
                     sleep(_LOOK_EVERY)
                 elif last:
+                    if cost is None and not self._state.interrupted:
+                        log("No last checkpoint was saved: a node or a machine was not ready for one.")
                     self._stop()
                 if cost is None:
                     pace.failed()
@@ -156,7 +158,8 @@ class Checkpointer:
         with self._one_at_a_time:
             try:
                 with self._lock:
-                    unused = self._time.held_before = self._time.unused()
+                    # A fault may already have been stamped with the first unused time.
+                    unused = self._time.held_before = self._time.unused() + 1
                 time = self._time.held_before = leader.ask(unused, int)
                 manifest, cost = self._save(time) if time > self._newest else (None, None)
                 release = leader.ask(cost, Release)
@@ -174,7 +177,7 @@ class Checkpointer:
         """With the wall seconds for which that has held the nodes up."""
         processes, slots = self._processes, self._context.slots
         try:
-            self._await(lambda: self._injector.applied_until >= time)
+            self._await(lambda: self._time.reached() >= time)
             began = monotonic()
             self._bridge.flush(time)
             self._await(lambda: self._bridge.flushed(time))

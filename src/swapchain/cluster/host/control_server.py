@@ -1,6 +1,7 @@
 """Answers the requests on a host's control port, each caller in a thread of its own."""
 
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from threading import RLock, Thread
 from time import monotonic, sleep
@@ -13,6 +14,7 @@ from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import (
     AcceptTakeover,
     Close,
+    Declined,
     FaultSet,
     GetOffer,
     GetPlacement,
@@ -45,6 +47,7 @@ from swapchain.cluster.run_dir import fingerprint
 from swapchain.files.space import announced_full
 
 _NOTICE: Final = 0.15  # wall seconds, for other machines to hear of a live fault before it fires
+_EXCHANGE_WITHIN: Final = 2.0  # wall seconds
 
 
 class ControlServer:
@@ -77,7 +80,13 @@ class ControlServer:
     def exchange_faults(self, rank: int, timeout: float) -> None:
         """Afterwards that host and this one both know the live faults that either did."""
         address, key = self._context.hosts[rank], self._context.config.key
-        self._change_faults(ask(address, key, self._injector.fault_set, FaultSet, timeout))
+        self._merge(ask(address, key, self._injector.fault_set, FaultSet, timeout))
+
+    def learn_faults(self) -> None:
+        """Before the nodes start from a checkpoint. Any machine may be the only one that knows of a later fault."""
+        left = list(self._membership.peers)
+        while (left := self._exchange_with(left)) and not self._membership.state.interrupted:
+            sleep(0.03)
 
     def wait_for_clients(self) -> None:
         deadline = monotonic() + 5
@@ -102,8 +111,10 @@ class ControlServer:
             self._checkpointer.serve(connection)
         elif isinstance(request, GetStatus):
             connection.send(self._status(request.in_detail))
-        elif isinstance(request, FaultSet | Inject | Heal):
-            connection.send(self._change_faults(request))
+        elif isinstance(request, FaultSet):
+            connection.send(self._merge(request))
+        elif isinstance(request, Inject | Heal):
+            connection.send(self._take_command(request))
         else:
             self._waiting.add(connection)
             try:
@@ -134,7 +145,7 @@ class ControlServer:
             with self._lock:
                 status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}
                 status.paused, status.faults = sorted(processes.paused), self._injector.in_force()
-                status.taken_hold = self._injector.taken_hold()
+                status.taken_hold, status.healed = self._injector.taken_hold(), self._injector.healed
                 used = processes.column(counter_layout.MEMORIES)
                 status.memories = {node: used[place] / 1000 for node, place in places.items()}
         return status
@@ -145,25 +156,41 @@ class ControlServer:
         state.interrupted |= (request.at_once and state.phase != "auditing") or state.phase == "gathering"
         return self._audit_coordinator.await_summary()
 
-    def _change_faults(self, request: FaultSet | Inject | Heal) -> FaultSet | int | None:
+    def _take_command(self, request: Inject | Heal) -> int | Declined:
+        """It is answered once the other machines that can be reached have it on their disks too."""
         injector, hosts, rank = self._injector, len(self._context.hosts), self._context.config.rank
         with self._lock:
-            if not injector.active and not isinstance(request, FaultSet):
-                raise ConnectionRefusedError
-            answer: FaultSet | int | None = None
-            if isinstance(request, FaultSet):
-                injector.merge(request)
-                answer = injector.fault_set
-            elif isinstance(request, Heal):
-                injector.merge(FaultSet({}, self._soon()))
+            if not injector.active:
+                return Declined()
+            if isinstance(request, Heal):
+                answer = max(self._soon(), injector.healed + 1)
+                self._merge(FaultSet({}, answer))
             else:
                 answer = max(injector.faults, default=-1) + 1
                 answer += (rank - answer) % hosts  # so that two hosts never give out the same number
-                start = max(self._soon(), injector.fault_set.healed + 1)
-                injector.merge(FaultSet({answer: replace(request.fault, at_ms=start / 1000)}))
-            self._membership.state.faults = injector.fault_set.digest()
-        self._membership.send_now()
+                start = max(self._soon(), injector.healed + 1)
+                self._merge(FaultSet({answer: replace(request.fault, at_ms=start / 1000)}))
+        self._exchange_with([other for other in self._membership.present() if other != rank])
         return answer
+
+    def _merge(self, fault_set: FaultSet) -> FaultSet:
+        with self._lock:
+            self._injector.merge(fault_set)
+            self._membership.state.faults = self._injector.fault_set.digest()
+            self._membership.send_now()
+            return self._injector.fault_set
+
+    def _exchange_with(self, ranks: list[int]) -> list[int]:
+        """Returns those that did not answer."""
+
+        def fails(rank: int) -> bool:
+            with suppress(OSError):
+                self.exchange_faults(rank, _EXCHANGE_WITHIN)
+                return False
+            return True
+
+        with ThreadPoolExecutor(16) as pool:
+            return [rank for rank, failed in zip(ranks, pool.map(fails, ranks), strict=True) if failed]
 
     def _soon(self) -> int:
         return self._time.unused() + int(_NOTICE * self._time.speed() * 1e6 * bool(self._membership.peers))
@@ -174,7 +201,6 @@ class ControlServer:
             mine.faults = self._injector.fault_set.digest()
         while True:
             sleep(0.03)
-            for rank, state in self._membership.present().items():
-                if self._injector.active and state.faults != mine.faults:
-                    with suppress(OSError):
-                        self.exchange_faults(rank, 2)
+            others = [r for r, state in self._membership.present().items() if state.faults != mine.faults]
+            if others and self._injector.active:
+                self._exchange_with(others)

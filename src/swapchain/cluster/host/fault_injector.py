@@ -26,6 +26,7 @@ from swapchain.formats.scenario_model import Fault, micros
 from swapchain.runtime.faults import ActiveFaults, FaultSchedule, disk_kept_until, on_links, span_of
 
 _LINKS = -1  # stands for the nodes of a fault on links, which takes hold and lets go as a whole
+_HEAL = 1 << 62  # stands for a heal in the schedule, where it follows the faults of its own time
 
 
 class FaultInjector:
@@ -50,8 +51,8 @@ class FaultInjector:
         # For each node, the faults that it carries out itself.
         self._local_faults: dict[int, dict[int, Fault]] = {node: {} for node in context.places}
         self._began = -1  # when this host started its nodes, unless that was the run's very first start
-        self._healed = -1  # the last heal that has been seen to
-        self._forgotten = -1  # no fault that began by then is planned
+        self.healed = -1  # the last heal that has been carried out
+        self._scheduled_heals: set[int] = set()
         # Each is a site, the time that it keeps, and the fault's time.
         self._rollbacks: list[tuple[int, int, int]] = []
 
@@ -60,17 +61,18 @@ class FaultInjector:
         context = self._context
         self._began = -1 if fresh else self._time.now()
         self.faults = dict(enumerate(context.config.scenario.faults)) | self.fault_set.faults
-        if resumed is not None:
-            self._heal_again(resumed.time)
         self.real.end_earlier()
         self._replay_log(self.log.earlier)
         self._activate(list(self.faults))
+        from_checkpoint = resumed is not None and resumed.time > 0
+        if not from_checkpoint:  # which was saved before the faults of its own time
+            self._apply_due()
         self.active = True
         # Endpoints come first, since they have routes to plan.
         nodes = sorted(context.places, key=lambda node: node not in context.clients)
         saved = resumed.saved if resumed else set()
         starting = {node: self._local_faults[node] for node in nodes if self._may_run(node) or node in saved}
-        self._processes.start(starting, fresh and not (resumed and resumed.time), saved)
+        self._processes.start(starting, fresh and not from_checkpoint, saved)
         self._processes.pause([node for node in saved if self._active.paused(node)])
 
     def merge(self, fault_set: FaultSet) -> None:
@@ -78,16 +80,18 @@ class FaultInjector:
         new = {
             number: fault for number, fault in fault_set.faults.items() if number not in self.fault_set.faults
         }
-        if not new and fault_set.healed <= self.fault_set.healed:
+        heals = fault_set.heals() - self.fault_set.heals()
+        if not new and not heals:
             return
         merged = self.fault_set.merged(fault_set)
         write_live_faults(self._context.folder, merged)
         self.fault_set = merged
         if self.active:
-            if merged.healed > self._healed:
+            if heals:
                 self._processes.continue_stopped()
             self.faults |= new
             self._activate(list(new))
+            self._apply_due()
 
     def healing(self) -> bool:
         return self.schedule.healing() or self.real.healing() or bool(self._rollbacks)
@@ -136,27 +140,28 @@ class FaultInjector:
         """The live faults whose time the nodes have reached."""
         return [n for n, fault in self.fault_set.faults.items() if micros(fault.at_ms) <= self.applied_until]
 
-    def _heal_again(self, since: int) -> None:
-        """After a checkpoint, each heal from its time on becomes the end of the faults that it ended."""
-        heals = [*self.fault_set.earlier_heals, self.fault_set.healed]
-        self._healed = self.fault_set.healed
-        self._forgotten = max([time for time in heals if time < since], default=-1)
-        for number, fault in self.faults.items():
-            start, end = span_of(fault)
-            if since <= (heal := min([time for time in heals if time >= start], default=-1)) < end:
-                self.faults[number] = replace(fault, for_ms=(heal - start) / 1000)
-
     def _activate(self, numbers: list[int]) -> None:
-        self._tell({node for number in numbers for node in self._plan(number)})
-        self._heal(self.fault_set.healed)
-        self._apply_due()
+        """A heal waits for its time, so that a resumed run repeats it. A cluster that stays up never goes back."""
+        heals, at_once = self.fault_set.heals(), self._context.config.options.stay_up
+        past = max([self.healed, *(time for time in heals if at_once or time < self._time.now())])
+        self._tell({node for n in numbers if span_of(self.faults[n])[0] > past for node in self._plan(n)})
+        self._heal(past)
+        for time in heals - self._scheduled_heals:
+            if time > past:
+                self.schedule.add(time, _HEAL, False, ())
+        self._scheduled_heals = heals
 
     def _apply_due(self) -> None:
         reached = self._time.reached()
-        while self.schedule.next_time() <= reached:
-            time, number, undo, nodes = self.schedule.pop()
-            self._change(number, undo, nodes, time if nodes == (_LINKS,) else None)
-        self.applied_until = reached
+        if not self._time.is_held():
+            while self.schedule.next_time() <= reached:
+                time, number, undo, nodes = self.schedule.pop()
+                if number == _HEAL:
+                    self._heal(time)
+                else:
+                    self._change(number, undo, nodes, time if nodes == (_LINKS,) else None)
+            self.applied_until = reached
+        self.log.flush()
 
     def _replay_log(self, events: list[FaultEvent]) -> None:
         lasting: dict[tuple[int, int], int] = {}
@@ -177,8 +182,6 @@ class FaultInjector:
         start, end = span_of(fault)
         targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._local_faults]
         nodes = tuple(node for node in targets if (number, node) not in self._fired)
-        if start <= (self.fault_set.healed if self.fault_set.healed > self._healed else self._forgotten):
-            return set()
         if start <= self._began and len(self._context.hosts) > 1 and not on_links(fault):
             if fault.when:
                 return set()
@@ -197,9 +200,9 @@ class FaultInjector:
         return runners
 
     def _heal(self, time: int) -> None:
-        if time <= self._healed:
+        if time <= self.healed:
             return
-        self._healed = self._forgotten = time
+        self.healed = time
         over = {number for number, fault in self.faults.items() if micros(fault.at_ms) <= time}
         self.schedule.forget(over)
         runners = {node for node, local_faults in self._local_faults.items() if over & local_faults.keys()}
@@ -233,9 +236,11 @@ class FaultInjector:
                 event.time = processes.earliest_change(nodes)
             self.schedule.fired(event.time, number, fault, nodes)
         kept = None if undo else disk_kept_until(fault)
-        if not self.log.append(event, durably=kept is not None or fault.when is not None):
-            # A fault that is not in the log could be carried out again, so the disk is left alone.
-            event.do = event.do if kept is None else "kill"
+        self.log.append(event)
+        if kept is not None and not self.log.flush():
+            event.do = (
+                "kill"  # one that is not in the log could be carried out again, so the disk is left alone
+            )
         elif kept is not None:
             for site in context.clients.keys() & nodes:
                 self._rollbacks.append((site, kept, event.time))

@@ -1,5 +1,9 @@
 """A host's own fault log, and the live faults that it knows. On a full disk, new lines wait in memory."""
 
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import reduce
+
 from msgspec import json
 
 from swapchain.cluster.control.api import FaultSet
@@ -13,28 +17,42 @@ class FaultLog:
         self._folder = folder
         self._rank = rank
         self._unwritten: list[FaultEvent] = []
+        self._synced = True
 
-    def append(self, event: FaultEvent, durably: bool = False) -> bool:
+    def append(self, event: FaultEvent) -> None:
+        """The host must `flush` before time goes on, or the fault could fire again after a power cut."""
         self._unwritten.append(event)
-        return self.flush(durably)
+        self._synced = False
+        with suppress(OSError):
+            self._write()
 
-    def flush(self, durably: bool = False) -> bool:
-        """False if the disk has not taken it all."""
-        try:
-            if self._unwritten:
-                self._folder.log_faults(self._unwritten, self._rank)
-                self._unwritten = []
-            if durably:
+    def flush(self) -> bool:
+        """Whether all is durable."""
+        with suppress(OSError):
+            if not self._synced:
+                self._write()
                 sync(path := self._folder.fault_log(self._rank))
                 sync(path.parent)
-        except OSError:
-            return False
-        return True
+                self._synced = True
+        return self._synced
+
+    def _write(self) -> None:
+        if self._unwritten:
+            self._folder.log_faults(self._unwritten, self._rank)
+            self._unwritten = []
+
+
+class _Stored(FaultSet, tag=False):
+    """`faults/live.json`, whatever type it names. That was `FaultBook` in 0.1.0."""
 
 
 def read_live_faults(folder: RunFolder) -> FaultSet:
     file = folder.path / "faults" / "live.json"
-    return json.decode(file.read_bytes(), type=FaultSet) if file.exists() else FaultSet()
+    return FaultSet().merged(json.decode(file.read_bytes(), type=_Stored)) if file.exists() else FaultSet()
+
+
+def adopt_live_faults(folder: RunFolder, others: Iterable[FaultSet]) -> None:
+    write_live_faults(folder, reduce(FaultSet.merged, others, read_live_faults(folder)))
 
 
 def write_live_faults(folder: RunFolder, faults: FaultSet) -> None:

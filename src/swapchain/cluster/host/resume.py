@@ -1,15 +1,17 @@
 """Takes a host's folder back to a checkpoint. The checkpoint may be from other machines, with another placement."""
 
+from contextlib import suppress
 from typing import NamedTuple
 
-from msgspec import json
+from msgspec import DecodeError, json
 from msgspec.structs import replace
 
 from swapchain.checkpoints.folder import Checkpoints, Manifest, node_file
 from swapchain.cluster.control.api import FaultSet
-from swapchain.cluster.host.fault_log import read_live_faults, write_live_faults
+from swapchain.cluster.host.fault_log import adopt_live_faults, read_live_faults
 from swapchain.cluster.host_context import HostContext
-from swapchain.formats.folder import FaultEvent
+from swapchain.errors import BadInput
+from swapchain.formats.folder import FaultEvent, RunFolder
 
 
 class Resumed(NamedTuple):
@@ -28,12 +30,23 @@ def go_back(context: HostContext, time: int) -> Resumed:
     manifests = checkpoints.manifests(time, context.config.scenario)
     checkpoints.go_back(time, manifests, context.places, map(node_file, context.places))
     folder.log_faults(_own_events(context, manifests, first), context.config.rank)
-    live = read_live_faults(folder)
-    for manifest in manifests:
-        live = live.merged(json.decode(manifest.live_faults, type=FaultSet))
-    write_live_faults(folder, live)
+    saved = [json.decode(each.live_faults, type=FaultSet) for each in manifests]
+    adopt_live_faults(folder, [*saved, *_faults_of_former_machines(context)])
     names = {name for manifest in manifests for name in manifest.checksums}
     return Resumed(time, {n for n in context.places if node_file(n) in names}, manifests if first else [])
+
+
+def _faults_of_former_machines(context: HostContext) -> list[FaultSet]:
+    """From the run's folders beside this one that no host uses now, such as that of a run that began on one machine."""
+    generation, run, found = context.config.generation, context.folder.path.parent, []
+    if generation is None:
+        return []
+    in_use = {run / f"host-{rank}" for rank in generation.ranks}
+    for folder in map(RunFolder, {run, *run.glob("host-*")} - in_use):
+        with suppress(OSError, BadInput, DecodeError):  # a lost machine's folder may be in any state
+            if folder.run_id() == generation.run_id:
+                found.append(read_live_faults(folder))
+    return found
 
 
 def _own_events(context: HostContext, manifests: list[Manifest], first: bool) -> list[FaultEvent]:
