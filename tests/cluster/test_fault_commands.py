@@ -16,12 +16,13 @@ LOSES_ITS_ANSWER = """
 import os
 from swapchain.cluster.net.rpc import RpcConnection
 
-def send(self, message, send=RpcConnection.send):
-    if type(message) is int and os.environ.get("SLURM_PROCID") == "0":
-        raise ConnectionResetError
-    send(self, message)
+def receive(self, kind, receive=RpcConnection.receive):
+    message = receive(self, kind)
+    if type(message).__name__ == "Inject" and os.environ.get("SLURM_PROCID") == "0":
+        self.send = lambda answer: self.close()
+    return message
 
-RpcConnection.send = send
+RpcConnection.receive = receive
 """
 NOTES_WHAT_IS_SYNCED = """
 import shutil

@@ -11,7 +11,7 @@ from typing import Any, Final
 from swapchain.cluster.control.api import Declined, GetStatus, Heal, HostStatus, Inject
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
-from swapchain.errors import RunFailed
+from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.scenario_model import Fault
 from swapchain.runtime.faults import on_links
 
@@ -24,6 +24,8 @@ class ControlClient:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.info = read_cluster_info(path)
+        if not self.info.is_of(path):
+            raise BadInput(f"{path}: is a copy of the folder of a cluster, and none is up in it")
         self.key = read_key(path / "key")
         self._wrong_key = False
         self._cached: list[HostStatus] = []

@@ -247,6 +247,8 @@ class Host:
         log.recover()
         outdated, last_end = time.origin == 0, time.origin - 1
         fresh = self._config.generation is not None or joining.first_unused() == 0
+        if self._config.generation:
+            self._control_server.learn_faults()
         if membership.peers:
             keep_placement(context.folder.path, context.first_placement)
         if context.mirrored:

@@ -1,6 +1,7 @@
 """Takes a host's folder back to a checkpoint. The checkpoint may be from other machines, with another placement."""
 
 from contextlib import suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import DecodeError, json
@@ -38,7 +39,7 @@ def go_back(context: HostContext, time: int) -> Resumed:
 
 def _faults_of_former_machines(context: HostContext) -> list[FaultSet]:
     """From the run's folders beside this one that no host uses now, such as that of a run that began on one machine."""
-    generation, run, found = context.config.generation, context.folder.path.parent, []
+    generation, run, found = context.config.generation, Path(context.config.folder).parent, []
     if generation is None:
         return []
     in_use = {run / f"host-{rank}" for rank in generation.ranks}
