@@ -76,7 +76,7 @@ class RealFaults:
     def note_lost_disk(self, site: int) -> None:
         """The site is dead, and its disk holds less than it did."""
         self._end(self._log_new(self._processes.earliest_change([site]), "rollback", (site,), ()))
-        self._log.flush(durably=True)
+        self._log.flush()
 
     def note_stops(self, stopped: set[int]) -> None:
         """These are the nodes that an outside signal has stopped."""
