@@ -19,7 +19,7 @@ from swapchain.client_protocol.messages import (
     Submit,
     app_of,
 )
-from swapchain.files.space import announced_full
+from swapchain.files.space import announced_full, in_trouble, io_error
 from swapchain.formats import records
 from swapchain.formats.entries import Request
 from swapchain.formats.scenario_model import micros
@@ -54,11 +54,10 @@ class RequestHandler:
         self._endpoint.refuse_waiting(now, micros(_CLOSING_RETRY_MS), _CLOSING)
 
     def disk_full(self) -> Refusal:
-        return Refusal(
-            "disk_full",
-            "the run folder's disk is full",
-            20 * self._endpoint.network.base_timeout / 1000,
-        )
+        retry_ms = 20 * self._endpoint.network.base_timeout / 1000
+        if io_error() and not announced_full():
+            return Refusal("disk_error", "the run folder's disk is failing", retry_ms)
+        return Refusal("disk_full", "the run folder's disk is full", retry_ms)
 
     def handle(self, now: int, subscription: Subscription, call: Call) -> None:
         connection, command, identities = subscription.connection, call.command, self._endpoint.identities
@@ -118,7 +117,7 @@ class RequestHandler:
     def _submit(self, now: int, peer: int, key: str, subscription: Subscription, call: Call) -> None:
         endpoint, app, command = self._endpoint, subscription.connection.app, call.command
         assert isinstance(command, Submit)
-        if self.stalled or announced_full():
+        if self.stalled or in_trouble():
             raise self.disk_full()
         if self._closing:
             raise Refusal("unreachable", _CLOSING, _CLOSING_RETRY_MS)

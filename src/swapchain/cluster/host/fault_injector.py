@@ -5,7 +5,7 @@ again. Among several machines a folder may have been deleted or replaced by an o
 trusted for faults that began before this host did: see `_without_lasting_harm`.
 """
 
-import sqlite3
+from functools import partial
 from time import monotonic
 
 from msgspec.structs import replace
@@ -14,13 +14,14 @@ from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.api import FaultSet
 from swapchain.cluster.control.child_messages import Faults
 from swapchain.cluster.host.fault_log import FaultLog, read_live_faults, write_live_faults
+from swapchain.cluster.host.lost_disks import LostDisks
 from swapchain.cluster.host.node_processes import Crash, NodeProcesses
 from swapchain.cluster.host.real_faults import RealFaults
 from swapchain.cluster.host.resume import Resumed
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
 from swapchain.errors import RunFailed
-from swapchain.files.space import announced_full, is_no_room
+from swapchain.files.space import announced_full, succeeds
 from swapchain.formats.folder import FaultEvent
 from swapchain.formats.scenario_model import Fault, micros
 from swapchain.runtime.faults import ActiveFaults, FaultSchedule, disk_kept_until, on_links, span_of
@@ -37,6 +38,7 @@ class FaultInjector:
         self.fault_set = read_live_faults(context.folder)
         self.log = FaultLog(context.folder, context.config.rank)
         self.real = RealFaults(context, processes, self.log)
+        self.lost_disks = LostDisks(context, processes, time, write_log, self.real)
         self.applied_until = 0
         self.active = False  # between the start of the nodes and their end
         self.faults: dict[int, Fault] = {}
@@ -94,10 +96,10 @@ class FaultInjector:
             self._apply_due()
 
     def healing(self) -> bool:
-        return self.schedule.healing() or self.real.healing() or bool(self._rollbacks)
+        return self.schedule.healing() or self.real.healing() or self.rolling_back()
 
     def rolling_back(self) -> bool:
-        return bool(self._rollbacks)
+        return bool(self._rollbacks or self.lost_disks.unmended)
 
     def seconds_until_due(self) -> float:
         """Of wall time, until a crashed node is to be restarted."""
@@ -112,12 +114,16 @@ class FaultInjector:
     def poll(self) -> None:
         """See to what has happened to the nodes, and to all that is due."""
         for node, report in self._processes.listen():
-            if isinstance(report, Crash):
+            if isinstance(report, Crash) and self.lost_disks.doubts(node):
+                self.lost_disks.stopped(node)
+            elif isinstance(report, Crash):
                 self.real.crashed(node, *report)
             elif self._local_faults[node].pop(report.fault, None):
                 self._change(report.fault, False, (node,), report.time)
             else:  # the fault was healed just too late
                 self._enforce(node)
+        for site in self.lost_disks.poll():
+            self._enforce(site)
         self.real.note_stops(self._processes.stopped)
         self._apply_due()
         for node in self.real.take_due():
@@ -247,20 +253,17 @@ class FaultInjector:
             self._roll_back()
 
     def _roll_back(self) -> None:
-        """On a full disk the rollbacks wait, in order, and their sites stay dead meanwhile."""
+        """On a full or failing disk the rollbacks wait, in order, and their sites stay dead meanwhile."""
         while self._rollbacks and not announced_full():
             site, kept, time = self._rollbacks[0]
-            try:
-                self._write_log.roll_back(site, kept, time)
-            except (OSError, sqlite3.Error) as error:
-                if not is_no_room(error):
-                    raise
+            if not succeeds(partial(self._write_log.roll_back, site, kept, time)):
                 return
             del self._rollbacks[0]
             self._enforce(site)
 
     def _may_run(self, node: int) -> bool:
         held = self._active.paused(node) or self._active.dead(node) or node in self.real.down
+        held |= node in self.lost_disks.unmended
         return not held and all(site != node for site, _, _ in self._rollbacks)
 
     def _enforce(self, node: int) -> None:

@@ -244,8 +244,12 @@ class Host:
         context, membership, time, log = self._context, self._membership, self._time, self._write_log
         joining = self._joining
         joining.await_peers()
-        log.recover()
+        injector, goes_back = self._injector, self._config.generation is not None or self._resumed is not None
+        log.recover(check=not goes_back)
         outdated, last_end = time.origin == 0, time.origin - 1
+        if not goes_back:
+            logged = [injector.fault_set.healed, *(event.time for event in injector.log.earlier)]
+            outdated |= injector.lost_disks.resume_clock(logged)
         fresh = self._config.generation is not None or joining.first_unused() == 0
         if self._config.generation:
             self._control_server.learn_faults()
@@ -266,6 +270,8 @@ class Host:
         membership.state.phase, membership.state.origin = "starting", time.origin
         if not fresh and (inherited := recover_folder(context, time, last_end, outdated)):
             self._injector.real.note_inherited(inherited, context.takeovers.past[-1].time)
+        if not fresh:
+            injector.lost_disks.note_earlier()
         if context.mirrored:
             joining.reserve(time.origin)
         return fresh
@@ -311,7 +317,7 @@ class Host:
         self._checkpointer.start(self._addresses)
         if self._config.generation:
             self._pulse.start()
-        self._announce(Running(self._membership.run_id))
+        self._announce(Running(self._membership.run_id, self._injector.lost_disks.warnings))
 
     def _poll(self, seconds: float) -> None:
         """Wait that long at most, and see to the nodes' reports and to the faults that are due."""

@@ -1,0 +1,113 @@
+"""A spell of I/O errors ends no host and no node, and is named."""
+
+import pytest
+from cluster.lab import Lab
+from cluster.rig import FOREVER, assert_clean, until
+
+from swapchain.client import Refusal
+
+_FAIL = """
+import errno, os
+
+def failing(name, real):
+    def call(file, *arguments):
+        try:
+            with open({control!r}) as control:
+                calls, part = control.read().split()
+        except FileNotFoundError:
+            return real(file, *arguments)
+        if name in calls and part in os.readlink(f"/proc/self/fd/{{file}}"):
+            os.close(os.open({control!r} + ".met", os.O_CREAT))
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return real(file, *arguments)
+    return call
+
+for name in ("write", "pwrite", "fsync", "fdatasync", "posix_fallocate"):
+    setattr(os, name, failing(name, getattr(os, name)))
+"""
+ALL = "pwrite,fsync,fdatasync,posix_fallocate"
+
+
+class FailingLab(Lab):
+    def __init__(self, path):
+        super().__init__(path)
+        self._control = path / "failing"
+        self.run_first(_FAIL.format(control=str(self._control)))
+
+    def fail(self, part, calls=ALL):
+        """These calls, for the files whose paths begin so within the run folder."""
+        (draft := self.path / "failing.new").write_text(f"{calls} {self.out}/{part}")
+        draft.replace(self._control)
+
+    def await_failure(self):
+        until((self.path / "failing.met").exists, "a call has failed")
+
+    def await_report(self):
+        self.wait_for(lambda status: "Input/output error" in str(status["disk_errors"]), "status names it")
+
+    def heal(self):
+        self._control.unlink()
+
+
+@pytest.fixture
+def lab(tmp_path):
+    lab = FailingLab(tmp_path)
+    yield lab
+    lab.dismantle()
+
+
+def refusal_of(site):
+    try:
+        site.submit("a", kind="measure")
+    except Refusal as refusal:
+        return refusal.reason
+    except TimeoutError:
+        pass
+
+
+def assert_unharmed(lab):
+    lab.heal()
+    until(lambda: "can be written again" in lab.log(), "host.log says that it is over")
+    assert "Input/output error" in lab.log()
+    assert lab.assert_keeps_all() == []
+    assert lab.summary()["node_crashes"] == 0
+
+
+@pytest.mark.parametrize("part", ["", "mark.json"])
+def test_sites_refuse_while_time_stands_still_for_a_failing_disk(lab, part):
+    lab.up()
+    lab.ask()
+    with lab.site("b") as site:
+        lab.fail(part)
+        lab.await_report()
+        site.timeout_s = 1  # one that slips in between two tries of the disk waits for it
+        assert until(lambda: refusal_of(site), "a request is refused") == "disk_error"
+    assert_unharmed(lab)
+
+
+def test_a_wipe_waits_for_a_failing_disk(lab):
+    lab.up()
+    lab.ask()
+    lab.fail("disks")
+    lab.do("fault", lab.out, "wipe", "a", "--for-ms", 20)
+    lab.await_report()
+    assert_unharmed(lab)
+    assert list(lab.out.glob("disks/0.until-*"))
+
+
+def test_failing_syncs_of_traces_are_named(lab):
+    lab.up()
+    lab.fail("traces", "fsync")
+    lab.await_report()
+    assert_unharmed(lab)
+
+
+def test_no_node_dies_of_a_failing_trace(lab):
+    lab.do("up", "--out", lab.out, "--speed", "auto", *FOREVER)
+    lab.fail("traces", "pwrite,posix_fallocate")
+    lab.await_report()
+    lab.heal()
+    lab.deliver()
+    lab.do("down", lab.out)
+    assert_clean(lab.summary())
+    assert lab.summary()["node_crashes"] == 0

@@ -1,0 +1,143 @@
+"""An operator deletes, damages and restores real files. Nothing that was confirmed is lost in silence."""
+
+import shutil
+
+import pytest
+from cluster.lab import Lab
+from cluster.rig import until
+
+
+@pytest.fixture
+def lab(tmp_path):
+    lab = Lab(tmp_path)
+    lab.up()
+    lab.ask()
+    yield lab
+    lab.dismantle()
+
+
+def back_up(lab):
+    return shutil.copytree(lab.out, lab.path / "backup")
+
+
+def go_far_ahead(lab):
+    """Further than a new cluster gets while a test waits."""
+    lab.do("fault", lab.out, "pause", "r", "--for-ms", 600_000)
+    lab.down()  # the drain waits for that
+    lab.up()
+    lab.ask()
+
+
+def test_disks_that_are_put_into_a_new_folder_keep_later_writes(lab):
+    go_far_ahead(lab)
+    lab.down()
+    lab.out.rename(lab.path / "backup")
+    lab.up()
+    lab.down()
+    shutil.rmtree(lab.out / "disks")
+    shutil.copytree(lab.path / "backup" / "disks", lab.out / "disks")
+    lab.up()
+    lab.assert_keeps_all()
+
+
+@pytest.mark.parametrize("mark", ["older", "missing", "damaged"])
+def test_the_clock_goes_on_after_the_ledgers_whatever_its_mark_says(lab, mark):
+    older = (file := lab.out / "mark.json").read_bytes()
+    go_far_ahead(lab)
+    lab.kill_all()
+    file.unlink()
+    if mark != "missing":
+        file.write_bytes(older if mark == "older" else older[:9])
+    lab.up()
+    lab.assert_keeps_all()
+
+
+def test_a_backup_that_is_unpacked_over_a_crashed_folder_keeps_later_writes(lab):
+    lab.down()
+    backup = back_up(lab)
+    lab.up()
+    lab.ask()
+    lab.kill_all()
+    shutil.copytree(backup, lab.out, dirs_exist_ok=True)
+    lab.up()
+    lab.assert_keeps_all()
+
+
+def damage(file):
+    content = bytearray(file.read_bytes())
+    content[4096:] = bytes(byte ^ 0x10 for byte in content[4096:])
+    with file.open("r+b") as opened:
+        opened.write(content)
+
+
+@pytest.mark.parametrize("when", ["running", "dead", "down"])
+@pytest.mark.parametrize(("site", "how"), [("a", "deleted"), ("b", "older"), ("b", "damaged")])
+def test_a_site_restores_a_file_that_is_really_lost(lab, site, how, when):
+    lab.down()
+    backup = back_up(lab)
+    lab.up()
+    lab.ask()
+    lab.down()
+    if when != "down":
+        lab.up()
+        lab.ask()
+    if when == "dead":
+        lab.do("fault", lab.out, "kill", site)
+    if how == "deleted":
+        lab.delete(site)
+    elif how == "older":
+        lab.put_back(site, backup)
+    else:
+        damage(lab.files(site)[0])
+    if when == "dead":
+        lab.do("fault", lab.out, "heal")
+    elif when == "down":
+        lab.up()
+    until(lambda: lab.losses(site), "the host has noticed")
+    assert lab.assert_keeps_all() == []
+    assert bool(list(lab.out.glob("damaged/*/*.db"))) == (how == "damaged")
+
+
+def test_a_file_from_before_a_wipe_is_not_joined_to_the_write_log(lab):
+    lab.down()
+    backup = back_up(lab)
+    lab.up()
+    lab.do("fault", lab.out, "wipe", "b", "--for-ms", 10)
+    lab.ask(20)
+    lab.kill_all()
+    lab.put_back("b", backup)
+    lab.up()
+    assert lab.losses("b") == 1
+    assert lab.assert_keeps_all() == []
+
+
+@pytest.mark.parametrize("how", ["deleted", "older"])
+def test_the_loss_of_both_disks_is_said_and_breaks_no_promise(lab, how):
+    lab.down()
+    backup, kept = back_up(lab), dict(lab.told) if how == "older" else {}
+    lab.up()
+    lab.ask()
+    lab.down()
+    shutil.rmtree(lab.out / "disks")
+    if how == "older":
+        shutil.copytree(backup / "disks", lab.out / "disks")
+    lab.do("check", lab.out, status=1)
+    assert any("its disk is missing" in line for line in lab.unchecked())
+    lab.up()
+    assert (lab.losses("a"), lab.losses("b")) == (1, 1)
+    assert lab.known() == kept
+    lab.told = kept
+    assert any("lost with both ends' disks" in line for line in lab.assert_keeps_all())
+
+
+def test_the_traces_of_a_copy_of_a_live_folder_are_not_taken_for_whole(lab):
+    backup = back_up(lab)
+    lab.ask()
+    lab.kill_all()
+    shutil.copy2(lab.out / "traces" / "0.trace", backup / "traces")  # as if the copy had got to it later
+    shutil.copy2(lab.out / "traces" / "0.written", backup / "traces")
+    shutil.rmtree(lab.out)
+    backup.rename(lab.out)
+    lab.up()
+    lab.told = lab.known()
+    assert any("its trace is cut short" in line for line in lab.assert_keeps_all())
