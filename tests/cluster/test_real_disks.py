@@ -141,3 +141,11 @@ def test_the_traces_of_a_copy_of_a_live_folder_are_not_taken_for_whole(lab):
     lab.up()
     lab.told = lab.known()
     assert any("its trace is cut short" in line for line in lab.assert_keeps_all())
+
+
+@pytest.mark.parametrize("stop", [Lab.down, Lab.kill_all])
+def test_a_trace_that_is_missing_at_the_start_is_a_gap(lab, stop):
+    stop(lab)
+    (lab.out / "traces" / "2.trace").unlink()
+    lab.up()
+    assert any(line.startswith("r's memories") for line in lab.assert_keeps_all())

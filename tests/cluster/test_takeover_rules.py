@@ -29,6 +29,7 @@ from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
 from swapchain.scenario.load import load_scenario
 from swapchain.storage.database import connect
+from swapchain.storage.soundness import with_sum
 from swapchain.storage.store import Store
 
 SECOND = 10**9
@@ -215,7 +216,8 @@ def test_a_machine_that_comes_back_keeps_its_disks_as_mirrors_and_its_traces_asi
     set_aside(folder, 2)
     assert not folder.disk(A).exists() and (folder.path / f"taken-over/1/traces/{A}.trace").exists()
     with closing(connect(folder.path / "mirrors.db")) as db:
-        assert db.execute("SELECT * FROM writes").fetchall() == [(A, 0, 10, msgpack.encode(frames))]
+        stored = with_sum(A + 1 + 10, msgpack.encode(frames))
+        assert db.execute("SELECT * FROM writes").fetchall() == [(A, 0, 10, stored)]
 
 
 def test_a_client_tries_its_own_host_first_and_no_port_of_another_machine(tmp_path):

@@ -1,7 +1,7 @@
 """Replaces a site's damaged file by as much of its beginning as is sound. The site's peers have the rest."""
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from time import time_ns
@@ -16,14 +16,14 @@ def beside(disk: Path, suffix: str) -> Path:
     return disk.with_name(disk.name + suffix)
 
 
-def keep_aside(files: Iterable[Path], disks: Path) -> Path:
-    """Nothing that cannot be used is deleted. It goes into a new folder in `damaged/`, which is returned."""
-    (aside := disks.parent / "damaged" / str(time_ns())).mkdir(parents=True)
+def keep_aside(files: list[Path], folder: Path) -> Path:
+    """Nothing that cannot be used is deleted. It goes into a new part of the run's `damaged/`, which is returned."""
+    (aside := folder / "damaged" / str(time_ns())).mkdir(parents=True)
     for file in files:
         with suppress(FileNotFoundError):
             file.rename(aside / file.name)
-    for folder in (aside, aside.parent, disks.parent, disks):
-        sync(folder)
+    for changed in (aside, aside.parent, folder, *{file.parent for file in files}):
+        sync(changed)
     return aside
 
 
@@ -42,7 +42,7 @@ def salvage(disk: Path, why: object) -> None:
 def replace(disk: Path, why: str, by: Path | None = None) -> None:
     """With an empty disk, unless another is given."""
     beside(disk, "-shm").unlink(missing_ok=True)
-    aside = keep_aside([beside(disk, "-wal"), disk], disk.parent)
+    aside = keep_aside([beside(disk, "-wal"), disk], disk.parent.parent)
     if by is not None:
         os.replace(by, disk)
         sync(disk.parent)

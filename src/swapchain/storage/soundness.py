@@ -12,7 +12,7 @@ from swapchain.formats.entries import ID_NODES, SUMMARIES
 from swapchain.storage import packing
 from swapchain.storage.packing import Outlines, Run, Write
 
-_SUMMED: Final = b"\xc1"  # starts no MessagePack value, and so no batch of format 2
+_SUMMED: Final = b"\xc1"  # starts no MessagePack value, and so no row of format 2
 # What SQLite says of a file whose bytes are wrong, as opposed to one that cannot be used just now.
 _WRONG_BYTES: Final = (
     sqlite3.SQLITE_ERROR,
@@ -45,21 +45,26 @@ def expect(condition: bool, otherwise: str) -> None:
         raise Damaged(otherwise)
 
 
+def with_sum(number: int, body: bytes) -> bytes:
+    """`body` is MessagePack, for the row of this number."""
+    return _SUMMED + zlib.crc32(body, number & 0xFFFFFFFF).to_bytes(4) + body
+
+
+def without_sum(number: int, stored: bytes) -> bytes:
+    if stored[:1] != _SUMMED:
+        return stored
+    expect(with_sum(number, body := stored[5:]) == stored, "a row has a wrong sum")
+    return body
+
+
 def encode_batch(last: int, writes: list[Write]) -> bytes:
-    body = _encode(writes)
-    return _head(last, body) + body
+    return with_sum(last, _encode(writes))
 
 
 def decode_batch(last: int, time: int, batch: bytes) -> list[Write]:
-    body = batch[5:] if batch[:1] == _SUMMED else batch
-    expect(body is batch or batch[:5] == _head(last, body), f"the batch up to write {last} has a wrong sum")
-    writes: list[Write] = _decode_writes(body)
+    writes: list[Write] = _decode_writes(without_sum(last, batch))
     expect(writes[-1][0] == time, f"the batch up to write {last} has a wrong time")
     return writes
-
-
-def _head(last: int, body: bytes) -> bytes:
-    return _SUMMED + zlib.crc32(body, last & 0xFFFFFFFF).to_bytes(4)
 
 
 def check_runs(lengths: Lengths, runs: Iterable[Run]) -> None:

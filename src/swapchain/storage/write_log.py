@@ -263,7 +263,7 @@ def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2
     move_all(LogReader(disks, unmoved).read(), move_one, 1)
     files = lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)  # the cuts must outlast the laps
     if lacking:
-        keep_aside(files, disks)
+        keep_aside(list(files), disks.parent)
     for file in files:
         with suppress(FileNotFoundError):
             file.unlink()

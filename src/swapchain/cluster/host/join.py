@@ -267,7 +267,8 @@ def recover_folder(context: HostContext, time: Timekeeper, last_end: int, outdat
     new = [node for node in inherited if not trace_length(folder.trace(node))]
     traces = [folder.trace(node) for node in context.places.keys() - new]
     unsealed = [trace for trace in traces if not (closed and is_sealed(trace, last_end))]
-    lost = outdated or (bool(unsealed) and (closed or not time.mark.cache_survived))
+    kept = time.mark.cache_survived and not closed and all(map(trace_length, unsealed))
+    lost = outdated or (bool(unsealed) and not kept)
     forget_the_end(folder)
     for trace in unsealed:
         seal(trace, now, lost)

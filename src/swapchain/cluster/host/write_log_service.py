@@ -132,7 +132,7 @@ class WriteLogService:
                     raise
                 write_log.mend(disk, [])
                 write_log.cut(disk.parent, site, last_time)
-                keep_aside(list(disk.parent.glob(f"{site}.until-*")), disk.parent)
+                keep_aside(list(disk.parent.glob(f"{site}.until-*")), self._folder.path)
                 write_log.roll_back(disk, site, last_time, time, now)
             self.accept(site)
             self._slots.trust(self._slots.of[site])

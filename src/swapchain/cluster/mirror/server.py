@@ -15,7 +15,10 @@ from msgspec import Struct
 
 from swapchain.cluster.net.rpc import RpcConnection, serve
 from swapchain.errors import BadInput
+from swapchain.files.space import log
 from swapchain.storage.database import connect
+from swapchain.storage.salvage import beside, keep_aside
+from swapchain.storage.soundness import is_damage, with_sum, without_sum
 from swapchain.storage.store import FORMAT, NO_WRITE, Position, Store
 
 _FETCH: Final = 8 << 20  # bytes
@@ -71,6 +74,18 @@ def _open(path: Path) -> sqlite3.Connection:
     return db
 
 
+def _open_anew(path: Path, damage: Exception) -> sqlite3.Connection:
+    """The other machines then send their disks again."""
+    aside = keep_aside([beside(path, "-shm"), beside(path, "-wal"), path], path.parent)
+    log(f"{path}: is damaged ({damage}), and starts again empty. The file is kept in {aside}.")
+    return _open(path)
+
+
+def _row(write: MirroredWrite) -> MirroredWrite:
+    site, number, time, frames = write
+    return site, number - 1, time, with_sum(site + number + time, frames)
+
+
 def hand_in(path: Path, disks: dict[int, Path]) -> None:
     """While no server runs: make these sites' disks their mirrors here."""
     with closing(_open(path)) as db, db:
@@ -80,13 +95,16 @@ def hand_in(path: Path, disks: dict[int, Path]) -> None:
             with closing(Store(disk)) as store:
                 count = 0
                 while writes := store.writes(count, _FETCH):
-                    rows = [(site, place, *write) for place, write in enumerate(writes, count)]
+                    rows = [_row((site, number, *write)) for number, write in enumerate(writes, count + 1)]
                     db.executemany("INSERT INTO writes VALUES (?, ?, ?, ?)", rows)
                     count += len(writes)
 
 
 class MirrorServer:
-    """`on_complete` is given the rank of each machine whose mirror here has become complete."""
+    """`on_complete` is given the rank of each machine whose mirror here has become complete.
+
+    `on_empty` is called if the file was missing or damaged, so that no mirror here is complete any longer.
+    """
 
     def __init__(
         self,
@@ -94,8 +112,18 @@ class MirrorServer:
         listener: socket.socket,
         key: bytes,
         on_complete: Callable[[int], None] = lambda rank: None,
+        on_empty: Callable[[], None] = lambda: None,
     ) -> None:
-        self._db = _open(path)
+        self._path = path
+        self._on_empty = on_empty
+        if not path.exists():
+            on_empty()
+        try:
+            self._db = _open(path)
+        except sqlite3.DatabaseError as error:
+            if not is_damage(error):
+                raise
+            self._start_again(error)
         self._on_complete = on_complete
         self._lock = Lock()
         self._attached: dict[RpcConnection, int] = {}
@@ -115,10 +143,18 @@ class MirrorServer:
                     self._positions = {site: (count, time) for site, count, time in self._db.execute(query)}
                     self._known = True
                 answer = self._append(connection, appends) if appends else self._answer(connection, request)
-            except sqlite3.OperationalError as error:  # such as a full disk: the caller tries another machine
+            except sqlite3.DatabaseError as error:  # such as a full disk: the caller tries another machine
                 self._known = False
+                if is_damage(error):
+                    self._attached.clear()
+                    self._db.close()
+                    self._start_again(error)
                 raise ConnectionAbortedError from error
         connection.send(answer)
+
+    def _start_again(self, damage: Exception) -> None:
+        self._on_empty()
+        self._db = _open_anew(self._path, damage)
 
     def _answer(self, connection: RpcConnection, request: Attach | GetLastWrites | FetchWrites) -> object:
         if isinstance(request, FetchWrites):
@@ -141,7 +177,7 @@ class MirrorServer:
                         self._db.execute(
                             "DELETE FROM writes WHERE site = ? AND place >= ? - 1", (site, number)
                         )
-                    self._db.execute("INSERT INTO writes VALUES (?, ? - 1, ?, ?)", write)
+                    self._db.execute("INSERT INTO writes VALUES (?, ?, ?, ?)", _row(write))
                     self._positions[site] = number, time
         if any(append.complete for append in appends):
             self._on_complete(self._attached[connection])
@@ -160,7 +196,7 @@ class MirrorServer:
         with closing(self._db.execute(query, (last,))) as rows:
             for row in rows:
                 if row[0] in sites:
-                    writes.append(row[:4])
+                    writes.append((row[0], row[1], row[2], without_sum(sum(row[:3]), row[3])))
                     last, size = row[4], size + len(row[3])
                     if size >= _FETCH:
                         break

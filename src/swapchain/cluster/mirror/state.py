@@ -111,6 +111,11 @@ class MirrorState:
         """It has all of that machine's disks."""
         self._cells[self._held + rank] = 1
 
+    def hold_none(self) -> None:
+        """Its file is new."""
+        for rank in range(self._machines):
+            self._cells[self._held + rank] = 0
+
     # What the host does
 
     def held(self) -> list[int]:
