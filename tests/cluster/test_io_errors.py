@@ -1,5 +1,7 @@
 """A spell of I/O errors ends no host and no node, and is named."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from cluster.lab import Lab
 from cluster.rig import FOREVER, assert_clean, until
@@ -83,6 +85,31 @@ def test_sites_refuse_while_time_stands_still_for_a_failing_disk(lab, part):
         site.timeout_s = 1  # one that slips in between two tries of the disk waits for it
         assert until(lambda: refusal_of(site), "a request is refused") == "disk_error"
     assert_unharmed(lab)
+
+
+@pytest.mark.parametrize(
+    "calls",
+    [
+        ALL,
+        pytest.param(
+            "fdatasync",
+            marks=pytest.mark.xfail(
+                reason="a request whose own sync is the first to fail waits, since it may yet be accepted"
+            ),
+        ),
+    ],
+)
+def test_the_first_request_to_meet_a_failing_disk_is_refused(lab, calls):
+    lab.up()
+    with lab.site("b") as site:
+        lab.fail("disks", calls)
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(refusal_of, site)
+            lab.await_failure()
+            if calls != ALL:
+                lab.await_report()
+                lab.heal()
+            assert first.result() == "disk_error"
 
 
 def test_a_wipe_waits_for_a_failing_disk(lab):

@@ -81,7 +81,7 @@ class Host:
         self.majority = Majority(path, rank, self.members, MirrorState(1, count), takeovers=True)
         context = SimpleNamespace(
             config=config, hosts=hosts, takes_over=True, takeovers=Takeovers(path), sites=[0, 1, 2],
-            placement=[0, 1, 2],
+            placement=[0, 1, 2], folder=SimpleNamespace(run_id=lambda: ""),
         )  # fmt: skip
         self.joining = Joining(context, self.members, self.majority, time)
         self.service = TakeoverService(context, None, self.members, self.majority.stored, None, None, 0.0)

@@ -18,7 +18,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryFile
-from typing import Final, TypeVar
+from typing import IO, Final, TypeVar
 
 from swapchain.files.held_folder import with_names
 
@@ -136,6 +136,23 @@ def try_to_map(folder: Path) -> None:
     if os.statvfs(folder).f_frsize < mmap.PAGESIZE:
         with TemporaryFile(dir=f"{folder}/.") as probe:
             extend(probe.fileno(), _MAPPED)
+
+
+class Probe:
+    """Finds out whether a folder takes writes, by overwriting one byte of a file that has no name."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._file: IO[bytes] | None = None
+
+    def error(self) -> int:
+        """Its number, or 0."""
+        try:
+            self._file = self._file or TemporaryFile(dir=f"{self._folder}/.")  # noqa: SIM115
+            os.pwrite(self._file.fileno(), b"\0", 0)
+        except OSError as error:
+            return error_number(error) if is_passing(error) else 0
+        return 0
 
 
 def when_there_is_room(write: Callable[[], _T], meanwhile: Callable[[], None] = lambda: None) -> _T:

@@ -11,7 +11,7 @@ from msgspec import msgpack
 from mypy_extensions import i64
 
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
-from swapchain.files.space import try_to_map, when_there_is_room
+from swapchain.files.space import Probe, try_to_map, when_there_is_room
 from swapchain.formats.entries import Entry, Summary
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
@@ -42,6 +42,7 @@ class RealDisk(Disk):
         self._index = Index()
         self._unmoved: deque[NumberedWrite] = deque()
         self._last_write = LastWrite(path)
+        self._probe = Probe(path.parent)
         self._noted = True
         self.count, self._time = 0, -1  # of the last write
         slots.trust(self._slot)
@@ -104,11 +105,11 @@ class RealDisk(Disk):
         self._slots.wait(self._slot, self._hides_errors)
 
     def error(self) -> int:
-        """A site that has nothing to write knows it too, from the others that share the log."""
-        return 0 if self._hides_errors else int(self._slots.error())
+        """For a new request, which can no longer be refused once it is in a write. So the disk is tried first."""
+        return 0 if self._hides_errors else int(self._slots.error()) or self._probe.error()
 
     def failing(self) -> bool:
-        return not self._slots.durable(self._slot) and self.error() != 0
+        return not self._hides_errors and not self._slots.durable(self._slot) and self._slots.error() != 0
 
     def outlines(self) -> Outlines:
         return self._reading(lambda: self._index.outlines(self._store))
