@@ -87,6 +87,7 @@ def occupy(config: HostConfig) -> RunFolder:
     path = Path(config.folder)
     if config.held is None:
         if not is_used(path):
+            _check_parent(config)
             make_folder(path, config.scenario, bool(config.machines))
         config.held = hold(path), lock_folder(path)
         for descriptor in config.held:
@@ -98,6 +99,15 @@ def occupy(config: HostConfig) -> RunFolder:
         # The hosts of an older swapchain's run may come back one by one, so each must arrive at the same.
         folder.set_run_id(fingerprint(config.scenario).hex() if config.machines else new_run_id())
     return folder
+
+
+def _check_parent(config: HostConfig) -> None:
+    """A host's folder may go into that of a run on one machine only to go on with that run."""
+    parent = Path(config.folder).parent
+    if config.machines and (parent / "run.json").exists():
+        alone = is_used(parent) and read_cluster_info(parent).alone
+        if RunFolder(parent).header().engine == "sim" or (alone and config.resume_at is None):
+            raise BadInput(f"{parent}: holds another run, and is never overwritten; choose another --out")
 
 
 def lock_folder(path: Path) -> int:

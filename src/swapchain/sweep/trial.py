@@ -36,7 +36,7 @@ def run_point(point: Point, scratch: Path | None = None) -> Figures:
     scenario = point.resolve()
     same_state = point.own_code is None or _has_the_state(scenario, point.own_code)
     with TemporaryDirectory(prefix="swapchain-sweep-", dir=scratch) as path:
-        tables = audit_tables(simulate(scenario, Path(path)), workers=1)
+        tables = audit_tables(simulate(scenario, Path(path), durable=False), workers=1)
     summary, pairs = tables.summary, tables.pairs
     if summary.interrupted:
         raise KeyboardInterrupt

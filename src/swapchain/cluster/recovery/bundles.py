@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import BinaryIO, Final, NamedTuple
 
@@ -60,6 +61,19 @@ def expand(folder: Path, files: Files, data: Iterator[bytes]) -> None:
                     raise RunFailed(
                         f"the checkpoint's copy of {name}, in copies/{block.bundle}, is damaged"
                     ) from None
+
+
+def is_sound(copies: Path, files: Files) -> bool:
+    """Whether every block has its checksum."""
+    from zstandard import ZstdDecompressor, ZstdError
+
+    decompress = ZstdDecompressor().decompress
+    try:
+        for block in chain.from_iterable(files.values()):
+            decompress(read(copies / block.bundle, block.offset, block.size))
+    except (ZstdError, OSError, MemoryError):  # a damaged head may ask for any amount
+        return False
+    return True
 
 
 def _compress(folder: Path, piece: tuple[Part, int]) -> bytes:

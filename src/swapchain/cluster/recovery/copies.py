@@ -11,7 +11,7 @@ from typing import Final
 
 from msgspec import DecodeError, msgpack
 
-from swapchain.cluster.recovery.bundles import read
+from swapchain.cluster.recovery.bundles import is_sound, read
 from swapchain.cluster.recovery.messages import Extent, Parcel, Saved
 from swapchain.files.durable import sync, write_durably
 
@@ -29,7 +29,11 @@ class Copies:
         for file in self.path.glob("*.parcel"):
             with suppress(DecodeError, UnicodeDecodeError):  # other machines have it too
                 parcels.append(msgpack.decode(file.read_bytes(), type=Parcel))
-        self.held = {(parcel.saved, parcel.rank): parcel for parcel in parcels if self.is_whole(parcel)}
+        self.held = {
+            (parcel.saved, parcel.rank): parcel
+            for parcel in parcels
+            if self.is_whole(parcel) and is_sound(self.path, parcel.files)
+        }
 
     def is_whole(self, parcel: Parcel) -> bool:
         """Others would ask again and again for one that has lost a bundle."""

@@ -1,0 +1,123 @@
+"""What a run must have on its disk before it lets go of its checkpoints, and what it goes on from."""
+
+import shutil
+import signal
+import time
+from contextlib import suppress
+from types import SimpleNamespace
+
+import pytest
+from cluster.folders import SHORT, do_hosts, machines
+from cluster.rig import EAGER_ROUNDS, assert_clean, some_are_dropped, until
+from cluster.test_recovery import FIGURES, SCENARIO, Run, sim  # noqa: F401
+
+from swapchain.cluster.config import HostConfig, Machine, RunOptions
+from swapchain.cluster.recovery.messages import Report
+from swapchain.cluster.recovery.proposer import Proposer
+from swapchain.errors import RunFailed
+from swapchain.scenario.load import load_scenario
+
+_NOTE_SYNCS = """
+import os
+from swapchain.formats.folder import RunFolder
+
+def note(line):
+    with open({log!r}, "a") as log:
+        log.write(line + "\\n")
+
+def fsync(file, fsync=os.fsync):
+    size = os.fstat(file).st_size
+    fsync(file)
+    note(f"{{os.readlink(f'/proc/self/fd/{{file}}')}} {{size}}")
+
+def write_facts(self, facts, write_facts=RunFolder.write_facts):
+    note(f"finished {{self.path.resolve()}}")
+    write_facts(self, facts)
+
+os.fsync, RunFolder.write_facts = fsync, write_facts
+"""
+
+
+@pytest.mark.parametrize("engine", ["sim", "run", "host"])
+def test_a_run_counts_as_finished_only_once_its_files_are_synced(rig, engine):
+    rig.run_first(_NOTE_SYNCS.format(log=str(rig.path / "syncs")))
+    machines(rig, 2)
+    out = rig.path / "new" / "out"
+    do_hosts(rig, 2, *SHORT, out=out) if engine == "host" else rig.do(engine, *SHORT, "--out", out)
+    lines = (rig.path / "syncs").read_text().splitlines()
+    for home in [*out.glob("host-*")] or [out]:
+        synced = lines[: lines.index(f"finished {home}")]
+        files = [home / "run.json"] * (engine != "host") + [
+            home / "scenario.json",
+            *home.glob("traces/*.trace"),
+        ]
+        assert len(files) > 3 and {f"{file} {file.stat().st_size}" for file in files} <= set(synced)
+        others = [*home.glob("disks/*.db"), home / "traces", home, out.parent, rig.path]
+        assert set(map(str, others)) <= {line.rpartition(" ")[0] for line in synced}
+
+
+def test_a_run_that_has_dropped_traces_on_one_machine_goes_on_with_several(rig, sim):  # noqa: F811
+    rig.run_first(EAGER_ROUNDS)
+    rig.hold_at(2300)
+    run = rig.start("run", *SCENARIO, "--drop-traces", "--checkpoint-s", "0.3", "--out", rig.out)
+    until(lambda: some_are_dropped(rig.out), "traces are dropped")
+    run.terminate()
+    rig.finish(run, 1)
+    rig.release()
+    machines(rig, 3)
+    do_hosts(rig, 3, "--resume", "--drop-traces")
+    summary, expected = rig.summary(rig.out / "host-0"), rig.summary(sim)
+    assert_clean(summary)
+    assert [summary[key] for key in FIGURES] == [expected[key] for key in FIGURES]
+
+
+def test_a_machine_with_an_old_copy_of_its_folder_is_resumed_with_the_others(rig, sim):  # noqa: F811
+    run = Run(rig, 3)
+    rig.hold_at(600)
+    run.begin()
+    run.passes(2, 400)
+    rig.signal_all(signal.SIGSTOP)
+    shutil.copytree(rig.out, rig.path / "old")
+    rig.hold_at(1000)
+    rig.signal_all(signal.SIGCONT)
+    run.passes(2, 900)
+    rig.kill_all()
+    for rank in (1, 2):  # the first still has every part of the checkpoint
+        shutil.rmtree(run.folder(rank))
+        (rig.path / "old" / f"host-{rank}").rename(run.folder(rank))
+    run.begin(options=("--resume",))
+    run.finishes_as(sim, 0, 1, 2)
+
+
+def test_a_keeper_does_not_count_a_suspension_as_waiting(monkeypatch):
+    now = [time.monotonic()]
+    for module in ("recovery.proposer", "awake_clock"):
+        with suppress(ImportError):
+            monkeypatch.setattr(f"swapchain.cluster.{module}.monotonic", lambda: now[0], raising=False)
+    three, alone = tuple(Machine("127.0.0.1", port) for port in (1, 3, 5)), {0: Report({}, 1, 1)}
+    config = HostConfig("", load_scenario("demo"), RunOptions(), b"", three, join_timeout=10)
+    proposer = Proposer(config, SimpleNamespace(reports=lambda: alone, strangers={}, mismatches={}))
+
+    def after(*steps):
+        for seconds in steps:
+            now[0] += seconds
+            proposer.step(alone, None, None)
+
+    after(0.1, 1000, *[0.1] * 80)
+    with pytest.raises(RunFailed, match="after 10 s of waiting"):
+        after(*[0.1] * 25)
+
+
+def test_a_damaged_copy_of_a_checkpoint_gives_way_to_a_good_one(rig, sim):  # noqa: F811
+    run = Run(rig, 2)
+    run.begin()
+    run.passes(0, 400)
+    run.passes(1, 400)
+    rig.kill_all()
+    for bundle in run.folder(0).glob("copies/*-trace*"):
+        damaged = bytearray(bundle.read_bytes())
+        damaged[-1] ^= 1
+        bundle.write_bytes(damaged)
+    assert damaged
+    run.begin(options=("--resume",))
+    run.finishes_as(sim, 0, 1)

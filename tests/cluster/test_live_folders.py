@@ -1,0 +1,156 @@
+"""What operators do to the folder of a cluster that is up: they delete it, copy it, or start it a second time."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from cluster.folders import SHORT, SSH, changed, contents, machines, start_hosts
+from cluster.rig import FOREVER, assert_clean, until
+
+SLOW = (*FOREVER, "--speed", "0.2")
+
+
+@pytest.mark.parametrize("command", ["up", "sim"])
+@pytest.mark.parametrize("remove", [shutil.rmtree, lambda path: path.rename(path.with_name("moved"))])
+def test_a_forgotten_run_writes_nothing_in_a_new_folder_of_its_name(rig, command, remove):
+    old = rig.start(command, *FOREVER, "--out", rig.out, AGE="old")
+    if command == "up":
+        rig.finish(old)
+    until(lambda: any(trace.stat().st_size for trace in rig.out.glob("traces/*.trace")), "it runs")
+    rig.signal_all(signal.SIGSTOP, AGE="old")
+    remove(rig.out)
+    rig.do("run", *SHORT, "--out", rig.out)
+    before, moved = contents(rig.out), rig.path / "moved" / "traces" / "0.trace"
+    size = moved.exists() and moved.stat().st_size
+    rig.signal_all(signal.SIGCONT, AGE="old")
+    until(
+        lambda: (
+            not rig.processes(AGE="old")
+            or changed(before, contents(rig.out))
+            or (command == "sim" and moved.exists() and moved.stat().st_size > size + 1_000_000)
+        ),
+        "the old one has stopped, or gone on elsewhere",
+    )
+    assert changed(before, contents(rig.out)) == []
+
+
+def test_commands_on_a_copy_leave_the_original_alone(rig):
+    rig.do("up", *SLOW, "--out", rig.out)
+    rig.deliver(1)
+    rig.signal_all(signal.SIGSTOP)
+    copy = shutil.copytree(rig.out, rig.path / "copy")
+    rig.signal_all(signal.SIGCONT)
+    for words in (("status", copy), ("fault", copy, "wipe", "aspen", "beech"), ("down", copy)):
+        assert "is a copy" in rig.do(*words, status=2)
+    assert "is up again" in rig.do("up", "--out", copy)
+    rig.do("down", copy, "--now", status=1)
+    rig.deliver(1)
+    rig.do("down", rig.out)
+    assert rig.summary()["faults_fired"] == 0
+
+
+def test_a_launchers_folder_may_be_renamed(rig):
+    machines(rig, 1)
+    rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)
+    rig.signal_all(signal.SIGSTOP)
+    renamed = rig.out.rename(rig.path / "renamed")
+    rig.out.mkdir()
+    (renamed / "host-0").rename(rig.out / "host-0")  # which stands for another machine's disk
+    rig.signal_all(signal.SIGCONT)
+    rig.do("down", renamed)
+
+
+@pytest.mark.parametrize("hosts", [True, False], ids=["on hosts", "on one machine"])
+def test_a_refused_resume_leaves_a_run_that_is_going_within_reach(rig, hosts):
+    machines(rig, 2)
+    options = "--hosts", "hosts", *SSH
+    launcher = rig.start("run", *SLOW, "--out", rig.out, *options * hosts)
+    rig.first_delivery()
+    launcher.kill()
+    before = contents(rig.out, "key", "cluster.json")
+    assert "is in use" in rig.do("run", "--resume", rig.out, *options, status=2)
+    assert changed(before, contents(rig.out, "key", "cluster.json")) == []
+    rig.do("down", rig.out)
+
+
+def test_up_while_no_host_answers_keeps_the_key(rig):
+    machines(rig, 2)
+    rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)
+    rig.signal_all(signal.SIGSTOP)
+    assert "is in use" in rig.do("up", "--out", rig.out, *SSH, status=2)
+    rig.signal_all(signal.SIGCONT)
+    assert rig.status()
+    rig.do("down", rig.out)
+
+
+def test_up_that_cannot_reach_one_lost_machine_leaves_the_cluster_up(rig):
+    addresses = machines(rig, 5)
+    rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH, "--take-over-after", "never")
+    rig.deliver(1)
+    for address in addresses[3:]:
+        rig.kill_all(MACHINE=address)
+    (rig.path / f"{addresses[3]}.away").touch()
+    again = rig.start("up", "--out", rig.out, *SSH)
+
+    def running(status):
+        return [*status["machines"].values()].count("running")
+
+    rig.wait_for(lambda status: running(status) == 4, "the last machine is back")
+    (rig.path / "give-up").touch()
+    assert "machine 3" in rig.finish(again, 3)
+    assert running(rig.status()) == 4
+    (rig.path / f"{addresses[3]}.away").unlink()
+    rig.do("up", "--out", rig.out, *SSH)
+    rig.do("down", rig.out, status=None)
+    assert not any(rig.summary()["violations"].values()) and not rig.summary()["unsettled"]
+
+
+def test_up_does_not_start_empty_where_every_machine_has_lost_its_folder(rig):
+    machines(rig, 2)
+    rig.do("up", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)
+    rig.kill_all()
+    for home in rig.out.glob("host-*"):
+        shutil.rmtree(home)
+    assert "no machine has its folder" in rig.do("up", "--out", rig.out, *SSH, status=2)
+
+
+def test_the_folders_of_two_runs_do_not_mix(rig):
+    machines(rig, 2)
+    for out in ("other", "out"):
+        start_hosts(rig, 2, *SLOW, "--up", out=out)
+        rig.deliver(1, rig.path / out / "host-0")
+        rig.kill_all()
+    shutil.rmtree(rig.out / "host-1")
+    (rig.path / "other" / "host-1").rename(rig.out / "host-1")
+    before, hosts = contents(rig.out, "*/disks/*.db"), start_hosts(rig, 2, *SLOW, "--up")
+    until(
+        lambda: hosts[1].poll() is not None or changed(before, contents(rig.out, "*/disks/*.db")), "it ends"
+    )
+    assert changed(before, contents(rig.out, "*/disks/*.db")) == []
+    assert "has the folder of another run" in rig.finish(hosts[1], 2)
+
+
+@pytest.mark.parametrize("hosts", [0, 2])
+def test_a_folders_name_need_not_be_utf8(rig, hosts):
+    machines(rig, hosts)
+    rig.environment["LC_ALL"] = "C.UTF-8"
+    out, options = rig.path / os.fsdecode(b"caf\xe9"), ("--hosts", "hosts", *SSH) if hosts else ()
+    for words in (("run", *SHORT, "--out", out, *options), ("up", "--out", out, *SSH), ("down", out)):
+        command = rig.start(*words)
+        command.stdout.reconfigure(errors="surrogateescape")
+        rig.finish(command)
+        if words[0] == "run":
+            rig.expect_no_processes()
+    assert_clean(rig.summary(out))
+
+
+def test_the_first_hosts_of_a_launched_run_log_to_their_folders(rig):
+    machines(rig, 2)
+    rig.start("run", *SLOW, "--out", rig.out, "--hosts", "hosts", *SSH)
+    name, pid = next(iter(rig.first_delivery().items()))
+    os.kill(pid, signal.SIGKILL)
+    rig.wait_for(
+        lambda status: status["nodes"].get(name, {}).get("pid") not in (pid, None), "it is restarted"
+    )
+    assert any(name.encode() in log for log in contents(rig.out, "*/host.log").values())
