@@ -30,7 +30,7 @@ Each opening of a `keep` pair, and each use of one, must meet all of these:
 - The time is within the lease. In a run with no fault, loss or late message, at least `hold_ms` of the lease is
   left at the opening.
 - For a `confirmed` pair, the other end already had the commit. A request that insists on `confirmed` gets no other.
-  A pair is delivered with the lower of its two ends' grades.
+  A pair opens and is delivered with its planned grade. Up to run folder format 5, it was delivered with the lower of its two ends' grades.
 
 In a circuit each end leases with its own expiry. The commits must then have one expiry, which is no later than either lease's, and
 that is the pair's. An end has a commit only for joined halves that both ends have leased, and opens only after it.

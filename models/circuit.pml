@@ -21,6 +21,8 @@
  * With one try, the model has time, restarts of every node and the ledger. With -DTRIES=2, it has none of those but
  * for crashes of relays, and only the first relay's outcome varies.
  *
+ * The pairs are `leased`, or with -DCONFIRMED open only with the other end's confirm.
+ *
  * -DPURIFY adds one step of purification to that. Any node but the follower may lead it, on any side. Its partner is
  * whichever node the step finds with both halves unswapped, even an end that has leased them. The bits may agree or not,
  * and a step always flips the correction.
@@ -94,6 +96,9 @@ byte joined[6 * TRIES];  /* the half that this one was swapped with, or 0 if non
 bit pauli[6 * TRIES];    /* that swap's outcome */
 bool kept[6 * TRIES];    /* an end's memory holds the leased half */
 bool reloaded[6 * TRIES];
+#ifdef CONFIRMED
+bool had_commit[6 * TRIES];
+#endif
 bool crashed;
 
 #ifdef PURIFY
@@ -122,6 +127,7 @@ bool agreed;                             /* ground truth */
 PROPERTY(really_joined);    /* a pair that is used is made of fresh halves, and both ends mean the same two */
 PROPERTY(right_correction);
 PROPERTY(other_end_has_it);
+PROPERTY(other_end_knows);  /* the other end of a CONFIRMED pair has had the commit */
 PROPERTY(accepted);         /* the request is on both disks */
 PROPERTY(on_its_way);       /* with no crash, the commit reaches the other end too, unless a message is lost or late */
 PROPERTY(rightly_purified); /* a step on the pair's halves was made at both its nodes, and their bits agreed */
@@ -241,9 +247,22 @@ inline commit(its_expiry, its_far, its_correction, its_late) {
 #endif
         H.state = COMMITTED; H.far = its_far; H.correction = its_correction;
         SEND(confirm, FAR(H.far), H.expiry, TRY(me), H.correction, 0);
-        IN.expiry = 0; IN.far = 0; IN.correction = 0; EMPTY(confirm[me])
+        IN.expiry = 0; IN.far = 0; IN.correction = 0;
+#ifdef CONFIRMED
+        had_commit[me] = true
+#else
+        EMPTY(confirm[me])
+#endif
     fi
 }
+
+#if !defined(CONFIRMED)
+#define HEARD_ENOUGH (H.state == COMMITTED)
+#elif defined(FALL_BACK)  /* late in the window, an end does without the confirm */
+#define HEARD_ENOUGH (H.state == COMMITTED && (confirm[me].expiry || now + 1 >= H.expiry))
+#else
+#define HEARD_ENOUGH (H.state == COMMITTED && confirm[me].expiry)
+#endif
 
 #define COMMIT(box, turn) commit(box.expiry, box.far, box.correction ^ turn, box.late)
 
@@ -268,6 +287,9 @@ inline use() {
 #endif
 #endif
     check(other_end_has_it, kept[last]);
+#ifdef CONFIRMED
+    check(other_end_knows, had_commit[last]);
+#endif
     check(accepted, ledger == AGREED);
     check(on_its_way, crashed || half[last].state != LEASED || inbox[last].expiry
           || (half[second].state == SWAPPED && (inbox[FACING(first)].expiry || half[first].state == SWAPPED)));
@@ -335,7 +357,7 @@ active [6 * TRIES] proctype Node() {
 #ifdef CONFIRM_NAMES_NO_TRY
     :: d_step { END && H.state == LEASED && confirm[me ^ 1].expiry -> COMMIT(confirm[me ^ 1], 0) }
 #endif
-    :: d_step { END && H.state == COMMITTED && BEFORE_CLOSE(H.expiry) -> use() }
+    :: d_step { END && HEARD_ENOUGH && BEFORE_CLOSE(H.expiry) -> use() }
     :: d_step { END && H.state >= LEASED && PAST(H.expiry) -> release() }
 #ifdef CLOSE_FREES_LEASES
     :: d_step { END && H.state == LEASED -> release() }

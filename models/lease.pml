@@ -20,14 +20,13 @@
  * two sides of the inner link always agree. With both settings, the commit points are on the inner link. A
  * round may be loaded at any time, or never, so the second stands for a late round as well as for a planned one.
  *
- * CONFIRMED is a strict timetable. With FALLBACK, an end that has the commit may open the pair at any time, and calls
- * it confirmed only if it has the confirm. A relay that has passed both leases may also send each end a second commit.
+ * A CONFIRMED pair opens only with the other end's confirm. For a LEASED pair, a relay that has passed both leases may
+ * also send each end a second commit.
  */
 
 #define LEASED    0
 #define CONFIRMED 1
 #define MEASURED  2
-#define FALLBACK  3
 #ifndef GRADE
 #define GRADE LEASED
 #endif
@@ -138,7 +137,7 @@ bool ended;
 PROPERTY(really_joined);    /* a pair that is used is made of fresh halves, one link pair on each link */
 PROPERTY(right_correction);
 PROPERTY(other_end_has_it); /* the other half is there, unfaded, or its own application has had it */
-PROPERTY(other_end_knows);  /* a pair is called confirmed only if its other end has had the commit */
+PROPERTY(other_end_knows);  /* unless it was planned as LEASED or MEASURED, its other end has had the commit */
 PROPERTY(accepted);         /* the request is on both disks */
 PROPERTY(passed_a_commit_point); /* both leases met there, so only a later fault leaves the pair one-sided */
 PROPERTY(one_owner);        /* no other chain loads a memory that a live role holds */
@@ -251,7 +250,7 @@ inline pass_on() {
         pass(DOWNSTREAM, UPSTREAM);
         if
         :: SIDE(UPSTREAM).passed && SIDE(DOWNSTREAM).passed ->
-#if GRADE == FALLBACK
+#if GRADE == LEASED
             second_commit = true; second_correction = SIDE(UPSTREAM).correction ^ P.outcome ^ SIDE(DOWNSTREAM).correction;
 #endif
             finish()
@@ -274,6 +273,8 @@ inline swap(result) {
 
 #ifdef OPEN_UNCONFIRMED
 #define HEARD_ENOUGH P.committed
+#elif defined(FALL_BACK)  /* late in the window, an end does without the confirm */
+#define HEARD_ENOUGH (P.committed && (P.confirmed || GRADE != CONFIRMED || now > 0))
 #else
 #define HEARD_ENOUGH (P.committed && (P.confirmed || GRADE != CONFIRMED))
 #endif
@@ -321,18 +322,11 @@ inline keep_try(named) {
 #define TAKES_CONFIRM true
 #endif
 
-#define CONFIRMS (GRADE == CONFIRMED || GRADE == FALLBACK)
-
-inline on_second_commit() {
-#ifdef SECOND_COMMIT_CONFIRMS
-    P.confirmed = true;
-#endif
-    keep_try(CONFIRMED_TRY); commit(second_correction)
-}
+inline on_second_commit() { keep_try(CONFIRMED_TRY); commit(second_correction) }
 
 inline on_confirm() {
     if
-    :: TAKES_CONFIRM -> keep_try(CONFIRMED_TRY); P.confirmed = CONFIRMS; commit(confirmed_correction[FAR])
+    :: TAKES_CONFIRM -> keep_try(CONFIRMED_TRY); P.confirmed = (GRADE == CONFIRMED); commit(confirmed_correction[FAR])
     :: else
     fi
 }
@@ -423,7 +417,7 @@ inline use() {
     check(other_end_has_it, kept[FAR] && (GRADE == MEASURED || !FADED(FAR)));
     check(accepted, on_disk[0] && on_disk[3]);
     check(passed_a_commit_point, decided[UPSTREAM] || decided[DOWNSTREAM]);
-    check(other_end_knows, !(GRADE == CONFIRMED || P.confirmed) || had_commit[FAR]);
+    check(other_end_knows, GRADE != CONFIRMED || had_commit[FAR]);
 #ifdef ONLY
     check(never_used, false);
 #endif
@@ -470,7 +464,7 @@ inline query() {
 #endif
 #ifdef TRUST_A_RESTARTED_FOLLOWER
 #define REPORT_LOST false
-#elif defined(FALLBACK_NEEDS_CONFIRM)
+#elif defined(LEASED_NEEDS_CONFIRM)
 #define REPORT_LOST (CRASHED(3) && confirm[0])
 #else
 #define REPORT_LOST (CRASHED(3) && (GRADE != CONFIRMED || confirm[0]))

@@ -33,6 +33,7 @@ from swapchain.protocol.ledger.replica import LedgerReplica
 from swapchain.protocol.ledger.verdicts import Sequencer
 from swapchain.protocol.memory_pool import MemoryPool
 from swapchain.protocol.nodes.endpoint import Endpoint
+from swapchain.protocol.nodes.pair_manager import PairManager
 
 SHORT = ("duration_ms=500", "warmup_ms=0", "load.deadline_ms=300", "fault=[]")
 LOSSY = ("channel.loss=0.03", "protocol.link_repair=false")
@@ -73,9 +74,12 @@ BUGS = {
     "open a confirmed pair unconfirmed": bug(
         "use", "had no commit", PairEnd.__init__, "self._confirmed = False", "self._confirmed = True", LOSSY,
     ),
-    "never fall back": bug(
-        "use", "had its commit in time", PairEnd._heard_enough, " or now >= self.closes - self.place.hold", "",
-        ("channel.loss=0.1", "protocol.link_repair=false", "protocol.second_route=never", "hardware.fade_ms=25"),
+    "fall back to leased": Bug(
+        "use", "where it was planned as confirmed",
+        (
+            Edit(PairEnd._heard_enough, "(self._confirmed and self._confirming)", "self._confirming"),
+            Edit(PairManager.on_open, "job, end.grade,", "job, end.grade if end._confirmed else 0,"),
+        ),
     ),
     "join mismatched tries": Bug(
         "use", "never joined",

@@ -36,7 +36,7 @@ def broken_property(folder, model, switches, optimise="-O0"):
         *(
             f"{setting} GRADE={grade}".strip()
             for setting in ("", "SETTLE", "RIDE", "RIDE SETTLE")
-            for grade in ("LEASED", "CONFIRMED", "FALLBACK")
+            for grade in ("LEASED", "CONFIRMED")
         ),
     ],
 )
@@ -44,9 +44,7 @@ def test_every_property_holds_in_every_state(tmp_path, bounds):
     assert broken_property(tmp_path, "lease", bounds, "-O1") is None
 
 
-@pytest.mark.parametrize(
-    "grade", ["LEASED", "CONFIRMED", "FALLBACK", "MEASURED", "LEASED RIDE", "CONFIRMED RIDE"]
-)
+@pytest.mark.parametrize("grade", ["LEASED", "CONFIRMED", "MEASURED", "LEASED RIDE", "CONFIRMED RIDE"])
 def test_the_lease_model_reaches_a_use(tmp_path, grade):
     assert broken_property(tmp_path, "lease", f"GRADE={grade} ONLY=never_used") == "never_used"
 
@@ -91,8 +89,8 @@ def test_the_lease_model_reaches_a_use(tmp_path, grade):
         # What the commit and the confirm add.
         ("NO_COMMIT_POINTS", "passed_a_commit_point"),
         ("OPEN_UNCONFIRMED GRADE=CONFIRMED", "other_end_knows"),
-        ("SECOND_COMMIT_CONFIRMS GRADE=FALLBACK", "other_end_knows"),
-        ("SETTLE FALLBACK_NEEDS_CONFIRM GRADE=FALLBACK", "verdict_first"),
+        ("FALL_BACK GRADE=CONFIRMED", "other_end_knows"),
+        ("SETTLE LEASED_NEEDS_CONFIRM", "verdict_first"),
     ],
 )
 def test_each_rule_of_pairs_is_needed(tmp_path, switches, broken):
@@ -118,14 +116,19 @@ def test_each_rule_of_restarts_is_needed(tmp_path, switch, broken):
     assert broken_property(tmp_path, "restart", f"{switch} ONLY={broken}") == broken
 
 
-@pytest.mark.parametrize("bounds", ["TRIES=1", "TRIES=2 PURIFY"])  # the second need not purify
+@pytest.mark.parametrize("bounds", ["TRIES=1", "TRIES=2 PURIFY", "TRIES=1 CONFIRMED", "TRIES=2 CONFIRMED"])
 def test_a_circuit_keeps_every_property_whatever_its_policy_does(tmp_path, bounds):
     assert broken_property(tmp_path, "circuit", bounds, "-O1") is None
 
 
 @pytest.mark.parametrize(
     ("bounds", "reached"),
-    [("TRIES=1", "never_used"), ("TRIES=2", "never_rebuilt"), ("TRIES=2 PURIFY", "never_purified")],
+    [
+        ("TRIES=1", "never_used"),
+        ("CONFIRMED", "never_used"),
+        ("TRIES=2", "never_rebuilt"),
+        ("TRIES=2 PURIFY", "never_purified"),
+    ],
 )
 def test_the_circuit_model_reaches_a_use(tmp_path, bounds, reached):
     assert broken_property(tmp_path, "circuit", f"{bounds} ONLY={reached}") == reached
@@ -134,6 +137,8 @@ def test_the_circuit_model_reaches_a_use(tmp_path, bounds, reached):
 @pytest.mark.parametrize(
     ("switches", "broken"),
     [
+        # A confirmed pair waits for its confirm.
+        ("CONFIRMED FALL_BACK", "other_end_knows"),
         # A lease is kept, and only a half that was neither swapped nor leased may be discarded.
         ("CLOSE_FREES_LEASES", "other_end_has_it"),
         ("DISCARD_AFTER_LEASING", "other_end_has_it"),

@@ -94,8 +94,10 @@ def test_a_second_machine_is_no_excuse_since_its_outages_are_logged(run):
 
 @pytest.mark.parametrize("commit", ["leased", "auto"])
 def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo, commit):
-    """Under `auto` the pair is planned as `confirmed`, and the end must fall back."""
+    """Under `auto` the pair is planned as `confirmed`, and up to format 5 the end had to fall back."""
     run = demo(f"protocol.commit={commit}", "channel.loss=0.001")
+    if commit == "auto":
+        run.set_header(format=5)
     at = withhold(run, r.OPEN)
     hold(run, "kill", "n4", at - 1000, at)
     assert says(run, "clover had its commit in time")
@@ -103,12 +105,32 @@ def test_nothing_but_its_own_end_excuses_a_commit_that_came_in_time(demo, commit
     assert not says(run, "had its commit in time")
 
 
-def test_a_folder_of_format_1_is_not_held_to_falling_back(demo):
+def test_only_folders_of_formats_2_to_5_are_held_to_falling_back(demo):
     run = demo("channel.loss=0.001")
     withhold(run, r.OPEN)
-    assert says(run, "had its commit in time")
-    run.set_header(format=1)
-    assert not says(run, "had its commit in time")
+    for first, now, held in [(1, 1, False), (4, 4, True), (5, 5, True), (5, 6, False), (6, 6, False)]:
+        run.set_header(format=now, first_format=first)
+        assert says(run, "had its commit in time") == held
+
+
+def test_only_an_earlier_release_may_have_opened_a_confirmed_pair_without_the_result_there(demo):
+    run = demo("channel.loss=0.001", "protocol.scheduler=calendar")
+    at = withhold(run, r.OPEN, r.COMMIT)
+    there, records = run.read("clover"), run.read("beech")
+    opens = (records["kind"] == r.OPEN) & (records["b"] == run.number("clover"))
+    alone = (
+        opens
+        & ~np.isin(records["id"], there["id"][there["kind"] == r.OPEN])
+        & (abs(records["time"] - at) < 50_000)
+    )
+    assert (records["flags"][alone] >> 2).tolist() == [e.CONFIRMED]
+    records["flags"][alone] &= 3
+    run.write("beech", records)
+    assert says(run, "where it was planned as confirmed")
+    for first, now in [(5, 5), (5, 6)]:
+        run.set_header(format=now, first_format=first)
+        assert not says(run, "planned as confirmed") and not says(run, "no commit to confirm")
+        assert audit(run).uses_without_result == 1
 
 
 @pytest.fixture

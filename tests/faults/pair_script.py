@@ -112,7 +112,7 @@ class PairScript(Script):
         sent = decode_peer_message(routed.payload)
         again = Confirm(
             sent.holder, sent.attempt, sent.far_attempt, sent.pair, sent.request, sent.grade, sent.expiry,
-            sent.correction, sent.stored, sent.strict, True, False,
+            sent.correction, sent.stored, True, False,
         )  # fmt: skip
         path = tuple(routed.node(place) for place in range(routed.last + 1))
         self._deliver("r1", other, route_along(path, encode_peer_message(again), place=routed.last))

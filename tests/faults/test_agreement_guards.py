@@ -13,7 +13,7 @@ from swapchain.protocol.nodes.pair_manager import PairManager
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
 
-OPENS = "and self._heard_enough(now)"
+OPENS = "and self._heard_enough()"
 LATE = "a_commit_after_the_window_does_not_open"
 CANNOT_CONFIRM = "an_end_that_cannot_confirm_does_not_open"
 FOLLOWER_ONLY = "a_request_waits_for_a_pair_that_opened_only_at_the_follower"
@@ -28,19 +28,11 @@ GUARDS = {
         "self.start + 30_000",
     ),
     "a confirmed pair needs the confirm": (
-        "a_lost_confirm_is_asked_for", PairEnd._heard_enough, "return self._confirmed and ", "return ",
+        "a_lost_confirm_is_asked_for", PairEnd._heard_enough, "self._confirmed and ", "",
     ),
-    "a strict end does not fall back": (
-        "a_strict_end_does_not_fall_back", PairEnd._heard_enough, "if self.place.strict:", "if False:",
-    ),
-    "an end waits for the confirm": (
-        "an_end_without_a_confirm_falls_back", PairEnd._heard_enough, "now >= self.closes - self.place.hold", "True",
-    ),
-    "an end falls back in time": (
-        "an_end_without_a_confirm_falls_back", PairEnd._next_chance, "now < falls_back", "False",
-    ),
-    "an end that falls back says so": (
-        "an_end_without_a_confirm_falls_back", PairEnd._open, "self.grade = LEASED", "pass",
+    "the confirm is needed late in the window too": (
+        "an_end_without_a_confirm_does_not_open", PairEnd._review, OPENS,
+        "and (self._heard_enough() or now >= self.closes - 5 * self.place.hold)",
     ),
     # Leases end first
     "no opening after the window": (LATE, PairEnd._review, "now < self.closes and", "now and"),

@@ -22,6 +22,7 @@ from swapchain.explore.rules import Rules
 from swapchain.explore.search import search
 from swapchain.explore.simulation import ScriptedSimulation
 from swapchain.explore.trial import RECORD_FILE, judge
+from swapchain.planning.planner import Planner
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.ledger.replica import LedgerReplica
@@ -31,7 +32,7 @@ from swapchain.protocol.nodes.relay import RelayNode
 from swapchain.protocol.nodes.restart_wait import RestartWait
 from swapchain.protocol.routing.failover import Failover
 
-OPENS = "and self._heard_enough(now)"
+OPENS = "and self._heard_enough()"
 # These break a Rule, or stall. The audit may miss them, so the explorer's own checks must catch them.
 RULE_BUGS = {
     "a cancel stops a leased half from opening": bug(
@@ -40,11 +41,12 @@ RULE_BUGS = {
     "a late commit is withheld": bug(
         "one-sided", "had the commit", PairEnd._review, OPENS, f"{OPENS} and now + self.place.hold <= self.closes",
     ),
-    "an end without a confirm never falls back": bug(
-        "one-sided", "had the commit", PairEnd._heard_enough, " or now >= self.closes - self.place.hold", "",
+    "a detour lowers the grade": bug(
+        "grade", "has a confirmed plan", Planner.detour, "self.graded(src, dst, need)",
+        "need._replace(confirmed=False, leased=True)",
     ),
     "an end that has not heard never asks": bug(
-        "one-sided", "no fault held", PairEnd._wait, "if self._misses_something(now):", "if False:",
+        "one-sided", "no fault held", PairEnd._wait, "if self._misses_something():", "if False:",
     ),
     "a request ends before its pairs are settled": bug(
         "verdict", "", Sequencer._end_if_settled, "if job.outcome != OPEN or job.leases:", "if job.outcome != OPEN:",

@@ -4,10 +4,9 @@ import pytest
 from faults.rig import SURE, A, B, audited, line, network, one
 
 from swapchain.formats import records
-from swapchain.formats.entries import CONFIRMED, GRADES
+from swapchain.formats.entries import CONFIRMED
 from swapchain.formats.scenario_model import Ask
 
-STRICT = "protocol.commit=confirmed"
 # The chain takes the upper line. The lower one is far dearer, but a message can cross it in time.
 LADDER = ["a r1 1", "r1 r2 1", "r2 r3 1", "r3 b 1", "a r4 4", "r4 r2 4", "r2 r5 4", "r5 b 4", "r4 r5 4"]
 # The quickest way from a to b is by r2. A chain would rather take r1, whose delays are even.
@@ -41,34 +40,33 @@ def test_a_second_commit_saves_a_leased_pair_from_a_dying_relay(tmp_path, second
 @pytest.mark.parametrize(("second_route", "one_sided"), [("leased", 1), ("always", 0)])
 def test_a_second_confirm_saves_a_pair_from_a_dead_relay_off_its_chain(tmp_path, second_route, one_sided):
     kill = 'at_ms = 0, do = "kill", nodes = ["r2"], for_ms = 5000'
-    settings = (*SURE, STRICT, f"protocol.second_route={second_route}")
+    settings = (*SURE, f"protocol.second_route={second_route}")
     summary = audited(network(LOPSIDED, *settings, requests=one(), faults=[kill]), tmp_path).summary
     assert (summary.pairs_confirmed, summary.pairs_one_sided) == (1, one_sided)
 
 
 @pytest.mark.parametrize("receiver", ["a", "b"])
-def test_a_pair_whose_confirm_is_lost_is_delivered_as_leased(tmp_path, receiver):
-    """Whether the sequencer falls back or the follower, the ledger has the lower grade."""
+def test_a_pair_whose_confirm_is_lost_does_not_open_there(tmp_path, receiver):
+    """It opens at the other end, which has the receiver's confirm, and is void."""
     other = "b" if receiver == "a" else "a"
     links = ["a r1 3", "r1 b 3", f"{other} r2 0.5 20", f"r2 {receiver} 0.5 20"]
     kill = 'at_ms = 0, do = "kill", nodes = ["r2"], for_ms = 5000'
     run = audited(
         network(links, *SURE, "protocol.second_route=never", requests=one(), faults=[kill]), tmp_path
     )
-    grades = [GRADES[run.records(name, records.OPEN)["flags"].item() >> 2] for name in (receiver, other)]
-    assert grades == ["leased", "confirmed"]
-    assert (run.summary.pairs_leased, run.summary.pairs_confirmed, run.summary.pairs_one_sided) == (1, 0, 0)
+    assert [len(run.records(name, records.OPEN)) for name in (receiver, other)] == [1, 2]
+    assert (run.summary.pairs_leased, run.summary.pairs_confirmed, run.summary.pairs_one_sided) == (0, 1, 1)
 
 
-@pytest.mark.parametrize(("second_route", "one_sided"), [("never", 1), ("always", 0)])
-def test_a_second_commit_saves_a_pair_whose_confirm_dies_with_its_commit(tmp_path, second_route, one_sided):
-    """A second commit is no confirm, so the pair is only leased."""
+@pytest.mark.parametrize("second_route", ["never", "always"])
+def test_a_pair_whose_confirm_dies_with_its_commit_opens_nowhere(tmp_path, second_route):
     kill = 'at_ms = 0, do = "kill", nodes = ["r1"], when = "between_commits", for_ms = 60'
     settings = (*SURE, "hardware.fade_ms=16", f"protocol.second_route={second_route}")
     run = audited(network(LADDER, *settings, requests=one(), faults=[kill]), tmp_path)
-    assert run.records("a", records.LEASE)["flags"][0] == CONFIRMED
-    assert (run.summary.faults_fired, run.summary.pairs_one_sided) == (1, one_sided)
-    assert GRADES[run.records("a", records.OPEN)["flags"][0] >> 2] == "leased" or one_sided
+    first = run.records("b", records.LEASE)[0]
+    assert first["flags"] == CONFIRMED and first["id"] in run.records("b", records.COMMIT)["id"]
+    assert all(first["id"] not in run.records(name, records.OPEN)["id"] for name in "ab")
+    assert (run.summary.faults_fired, run.summary.pairs_one_sided, run.summary.pairs_confirmed) == (1, 0, 1)
 
 
 @pytest.mark.parametrize(("victim", "one_sided"), [("r1", 0), ("r2", 1)])
@@ -82,20 +80,22 @@ def test_a_second_commit_goes_round_the_relays_that_it_has_time_for(tmp_path, vi
 
 
 @pytest.mark.parametrize("ends", [(A, B), (B, A)])
-def test_a_detour_that_makes_confirms_too_slow_leads_to_a_new_plan(tmp_path, ends):
-    """With r2 dead, the pair fits only as a leased one, whichever end plans it."""
+def test_a_detour_that_makes_confirms_too_slow_stops_pairs_until_it_heals(tmp_path, ends):
+    """With r2 dead, the pair would fit only as a leased one, whichever end planned it."""
     links = ["a r1 10", "r1 b 10", "a r2 0.5 60", "r2 b 0.5 60", "a r3 60 0.5", "r3 b 60 0.5"]
     kill = 'at_ms = 300, do = "kill", nodes = ["r2"], for_ms = 5000'
-    settings = (*SURE, "hardware.fade_ms=40", "duration_ms=1500")
+    settings = (*SURE, "hardware.fade_ms=40", "duration_ms=8000")
     run = audited(network(links, *settings, clients=[(Ask(*ends), 1)], faults=[kill]), tmp_path)
-    assert run.summary.pairs_confirmed > 0 and run.summary.pairs_leased > 5
+    delivered = run.tables.pairs["delivered"][~run.tables.pairs["void"]]
+    assert (delivered < 300_000).any() and (delivered > 5_300_000).sum() > 5
+    assert run.summary.pairs_leased == 0
     assert run.summary.pairs_one_sided <= 2
 
 
 def test_a_confirm_follows_its_chain_when_no_disjoint_route_exists(tmp_path):
     kill = 'at_ms = 0, do = "kill", nodes = ["r2"], for_ms = 5000'
     links = ["a r0 1", *(link.replace("a ", "r0 ") for link in LOPSIDED)]
-    summary = audited(network(links, *SURE, STRICT, requests=one(), faults=[kill]), tmp_path).summary
+    summary = audited(network(links, *SURE, requests=one(), faults=[kill]), tmp_path).summary
     assert (summary.pairs_confirmed, summary.pairs_one_sided) == (1, 0)
 
 

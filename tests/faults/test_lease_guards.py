@@ -3,7 +3,6 @@
 import pytest
 from planted import assert_needed, guard
 
-from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.chain.end import ChainEnd, EndRole
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.chain.relay import RelayRole, _mismatched
@@ -59,18 +58,6 @@ GUARDS = {
         "end.awaits_commit() and ",
         "",
         error=ILLEGAL,
-    ),
-    "a second commit is no confirm": guard(
-        FAILOVER + "a_second_commit_saves_a_pair_whose_confirm_dies_with_its_commit",
-        PairEnd.on_confirm,
-        "not confirm.from_relay and ",
-        "",
-    ),
-    "the ledger has the lower grade": guard(
-        FAILOVER + "a_pair_whose_confirm_is_lost_is_delivered_as_leased",
-        Sequencer._judge,
-        "if fell_back",
-        "if False",
     ),
     "a late relay passes no lease": seen(
         "a_late_relay_passes_no_lease",

@@ -37,10 +37,9 @@ def test_a_streams_frame_is_what_a_store_reads(first, count):
 
 
 @pytest.mark.parametrize("chain", [0, 127, 128, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, HUGE])
-@pytest.mark.parametrize("fell_back", [False, True])
-def test_a_pairs_entries_are_those_of_the_format(chain, fell_back):
+def test_a_pairs_entries_are_those_of_the_format(chain):
     report, verdict = (
-        (chain, HUGE - chain, 3, 1, fell_back),
+        (chain, HUGE - chain, 3, 1),
         (HUGE - chain, chain, 2, -1, 0.875, (1, 3), (0, 1)),
     )
     for ours, entry in (
@@ -49,7 +48,7 @@ def test_a_pairs_entries_are_those_of_the_format(chain, fell_back):
     ):
         assert (ours.entry(), ours.chain, ours.request) == (entry, entry.chain, entry.request)
         assert ours.data == msgpack.encode(entry)
-    assert read_opened(pack_opened(*report)) == read_opened(pack(Opened(*report))) == (3, 1, fell_back)
+    assert read_opened(pack_opened(*report)) == read_opened(pack(Opened(*report))) == (3, 1)
 
 
 @pytest.mark.parametrize(
@@ -77,7 +76,7 @@ def test_a_confirm_arrives_as_it_was_sent(asks):
         "pair": HUGE - 1,
         "request": HUGE - 2,
     }
-    fields |= {"strict": asks, "asks": asks, "from_relay": not asks}
+    fields |= {"asks": asks, "from_relay": not asks}
     confirm = decode_peer_message(encode_peer_message(Confirm(**fields)))
     assert {name: getattr(confirm, name) for name in fields} == fields
 

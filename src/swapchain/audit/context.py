@@ -40,6 +40,8 @@ class RunContext:
         # scenario's least fidelity.
         self.strict = first_format > 1
         self._keeps_deadlines = first_format > 4  # through a crash
+        # Up to format 5, an end with no confirm fell back to `leased`. A resumed folder may have run under both rules.
+        self.may_fall_back, self.must_fall_back = first_format <= 5, self.header.format <= 5
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()

@@ -28,6 +28,7 @@ _TRUSTED_LATE_SHARE: Final = 0.01
 _COUNTS: Final = (
     *("submitted", "refused", "accepted", "delivered", "expired", "failed", "unsettled"),
     *("pairs_delivered", "pairs_confirmed", "pairs_leased", "pairs_one_sided", "uses_before_result"),
+    "uses_without_result",
 )
 
 
@@ -86,6 +87,7 @@ class Summary(Struct, kw_only=True):
     pairs_leased: int
     pairs_one_sided: int
     uses_before_result: int
+    uses_without_result: int | None = None  # None in an earlier release's summary
     peak_stranded_endpoints: int
     window_ms: tuple[float, float] | None  # None, like the rates, if the run ended during its warm-up
     delivered_per_sim_s: float | None

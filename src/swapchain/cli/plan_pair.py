@@ -24,7 +24,7 @@ from swapchain.protocol.rehearsal.estimate import estimate
 def show_pair(planner: Planner, a: str, b: str, need: Need, console: Console) -> None:
     network = planner.network
     found = between(planner, a, b, need)
-    src, dst, pairs, offer = found.src, found.dst, found.pairs, found.offer
+    src, dst, pairs, need, offer = found.src, found.dst, found.pairs, found.need, found.offer
     plan = offer.plans[0] if offer.plans else offer.nearest
     verdict = (GRADES[offer.grade()], "bold green") if offer.serves() else ("refused", "bold red")
     console.print(Text.assemble((f"{network.names[src]} to {network.names[dst]}: ", "bold"), verdict))
@@ -64,14 +64,14 @@ def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allow
     if grade == CONFIRMED:
         return "The route leaves time for each end to tell the other that it has the commit."
     assert grade == LEASED
-    confirmed = planner.offer(src, dst, need._replace(confirmed=True))
-    if confirmed.purifies():
-        return "A confirmed pair would have to be purified. A request may insist on it."
-    if not confirmed.plans:
+    confirmed = within(
+        planner.network, planner.offer(src, dst, need._replace(confirmed=True, leased=False)), allowed
+    )
+    if not confirmed.serves():
         return f"It cannot be confirmed as well: for that, {confirmed.note}."
-    if planner.network.scenario.protocol.commit == "leased":
-        return "A confirm would fit, but protocol.commit is leased."
-    return "A confirm would cost a dearer route, the slack, tries or fidelity. A request may insist on it."
+    if confirmed.purifies():
+        return "A confirmed pair would have to be purified, and protocol.commit is leased."
+    return "A confirm would fit, but protocol.commit is leased."
 
 
 def _facts(network: Network, offer: PlanSet, plan: Plan) -> Table:

@@ -1,12 +1,14 @@
 """When a request's first pair should open, so that a fault can be aimed at it."""
 
 from swapchain.formats.scenario_model import Ask, micros
+from swapchain.planning.deadlines import graded_for
 from swapchain.planning.planner import Planner, need_of
 
 
 def first_pair(planner: Planner, ask: Ask) -> tuple[int, int] | None:
     """Microseconds from the booking to the start, and from then until the pair opens. None if no route fits."""
-    offer = planner.offer(ask.src, ask.dst, need_of(ask), ask.pairs)
+    need = graded_for(planner, ask.src, ask.dst, need_of(ask), micros(ask.deadline_ms))
+    offer = planner.offer(ask.src, ask.dst, need, ask.pairs)
     if offer.circuits:
         circuit = offer.circuits[0].plan(ask.pairs)
         return circuit.table.lead, min(circuit.first_pair, micros(ask.deadline_ms))

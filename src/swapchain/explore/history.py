@@ -45,7 +45,7 @@ class History:
         self.lines = lines
         self.outages = list(_outages(scenario, events))
         self.pairs: dict[str, PairHistory] = {}
-        self.strict: set[str] = set()  # the requests that take only `confirmed` pairs
+        self.accepted: dict[str, Received] = {}  # by request, at either site
         self.endings: dict[str, dict[str, Received]] = defaultdict(dict)  # by request and site
         self._answers: dict[tuple[str, str], list[int]] = defaultdict(list)  # by site and peer
         for line in self.lines:
@@ -61,8 +61,7 @@ class History:
                 line.site, line
             )
         elif isinstance(message, messages.Accepted):
-            if message.confirmed or self.scenario.protocol.commit == "confirmed":
-                self.strict.add(message.request)
+            self.accepted[message.request] = line
         elif isinstance(message, messages.Ended):
             self.endings[message.request].setdefault(line.site, line)
         elif isinstance(line.command, messages.Ask):

@@ -20,7 +20,8 @@ from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import micros
-from swapchain.planning.planner import Planner
+from swapchain.planning.deadlines import within
+from swapchain.planning.planner import Need, Planner
 from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.interfaces import NEVER
 
@@ -31,6 +32,7 @@ class Rules:
     def __init__(self, history: History, planner: Planner, folder: RunFolder) -> None:
         self._history = history
         self._network = planner.network
+        self._planner = planner
         self._router = planner.router
         self._folder = folder
         self._lossless = history.scenario.channel.loss == 0
@@ -65,17 +67,39 @@ class Rules:
         ):
             return ""
         commits = self._commits(site, int(opened.pair))
-        if (
-            opened.request not in history.strict
-            and len(commits)
-            and max(commits[0], time + 2 * error) < closes
-        ):
+        if opened.grade == "leased" and len(commits) and max(commits[0], time + 2 * error) < closes:
             return f"which had the commit at {ms(commits[0])}, before the window closed"
         fault_free = history.longest_fault_free(time, closes)
         to_ask = max(closes - time, 0) // 4 + 2 * self._any_round_trip() + self._network.late_after
         if self._lossless and fault_free > to_ask and not history.stopped(peer, planned, closes):
             return f"although no fault held for {ms(fault_free)} of the window"
         return ""
+
+    def grades_are_kept(self) -> Iterator[str]:
+        """Whatever is lost or broken, a pair is `leased` only if the intact network has no confirmed plan for it."""
+        for identity, pair in self._history.pairs.items():
+            lines = [*pair.openings.values(), *pair.verdicts.values()]
+            grades = {
+                line.message.grade
+                for line in lines
+                if isinstance(line.message, messages.Opened | messages.Delivered)
+            }
+            if len(grades) > 1:
+                yield f"pair {identity} is both {' and '.join(sorted(grades))}"
+            elif grades == {"leased"} and self._must_confirm(pair.request):
+                yield f"pair {identity} is leased, although its request has a confirmed plan"
+
+    def _must_confirm(self, request: str) -> bool:
+        if (line := self._history.accepted.get(request)) is None:
+            return False
+        asked, commit = line.message, self._network.scenario.protocol.commit
+        assert isinstance(asked, messages.Accepted)
+        if asked.confirmed or commit != "auto":
+            return asked.confirmed or commit == "confirmed"
+        sites = (asked.peer, line.site) if asked.incoming else (line.site, asked.peer)
+        src, dst = map(self._network.names.index, sites)
+        offer = self._planner.offer(src, dst, Need(False, micros(asked.hold_ms), True, asked.min_fidelity))
+        return within(self._network, offer, micros(asked.deadline_ms)).serves()
 
     def every_pair_has_a_verdict(self) -> Iterator[str]:
         """Both ends give a verdict on a pair that either saw: `delivered` if both did, unless one crashed."""

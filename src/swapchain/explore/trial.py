@@ -95,6 +95,7 @@ def _checks(simulation: ScriptedSimulation, tables: Tables, history: History) ->
             for step in client.unanswered.values()
         ),
         "one-sided": rules.sent_lease_decides(),
+        "grade": rules.grades_are_kept(),
         "verdict": rules.every_pair_has_a_verdict(),
         "cancel": rules.cancels_last(),
         "restoring": rules.one_copy_is_restored_at_once(),

@@ -91,7 +91,7 @@ class Opened(Struct, array_like=True, gc=False, omit_defaults=True, tag=OPENED_T
     request: int
     basis: int
     bit: int
-    fell_back: bool = False  # it was planned as `confirmed`, and opened there as `leased`
+    fell_back: bool = False  # up to run folder format 5: it opened there as `leased`, against its plan
 
 
 class Cancel(Struct, array_like=True, gc=False, tag=CANCEL_TAG):
@@ -110,7 +110,7 @@ class Delivered(Struct, array_like=True, gc=False, tag=DELIVERED_TAG):
 
     chain: int
     request: int
-    grade: int  # `confirmed` only if it opened so at both ends
+    grade: int
     correction: int
     fidelity: float
     bases: tuple[int, int]  # the sequencer's, then the follower's; zeros for `keep`

@@ -17,7 +17,7 @@ from swapchain.errors import BadInput
 from swapchain.files.durable import append_lines, read_json, sync, whole_lines, write_durably
 from swapchain.formats.scenario_model import Action, Scenario
 
-FORMAT = 5
+FORMAT = 6
 _EVIDENCE = (".trace", ".db", ".db-wal", ".jsonl")
 
 

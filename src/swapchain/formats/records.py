@@ -45,7 +45,7 @@ on its disk; after a BOOT it says what the disk held.
 
 In a circuit, `chain` is the circuit in all records but DELIVER and VOID, which name the pair, and a LOAD and a
 LEASE have the flag IN_CIRCUIT. Tries that fail leave no record. Each end's LEASE follows the herald, and has its own
-expiry and the best grade that the circuit allows. A measured half may be leased when its memory holds another.
+expiry and the circuit's grade. A measured half may be leased when its memory holds another.
 PAIR gives a half its pair's identity: at the sequencer before the LEASE, and at
 the follower just before the COMMIT. That COMMIT has the pair's expiry as its value, and `a`, `b` and `c` as in PAIR.
 Two leases that meet too late for a pair leave no COMMIT, and both halves are released. There is no DECIDE. An ABORT

@@ -5,7 +5,7 @@ from typing import Final
 
 from swapchain.formats.entries import TOO_FAR
 from swapchain.planning.network import Network
-from swapchain.planning.planner import PlanSet
+from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.timetables.plan import Plan
 
 HOPELESS: Final = 1e-6  # a chance of a pair. It is so small that no error in an estimate can matter
@@ -40,3 +40,15 @@ def within(network: Network, offer: PlanSet, allowed: int) -> PlanSet:
     """The offer, or the refusal that a site gives a request with so much time."""
     note = too_soon(network, offer, offer.plans, allowed) if offer.serves() else ""
     return PlanSet([], TOO_FAR, note) if note else offer
+
+
+def graded_for(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> Need:
+    """As `Planner.graded`, but also `leased` if no confirmed pair could come in the time allowed."""
+    graded, network = planner.graded(src, dst, need), planner.network
+    if need.confirmed or not graded.confirmed or network.scenario.protocol.commit == "confirmed":
+        return graded
+    offer = planner.offer(src, dst, graded)
+    if allowed < offer.ample and too_soon(network, offer, offer.plans, allowed):
+        return Need(False, need.hold, False, need.min_fidelity, True)
+    offer.ample = min(offer.ample, float(allowed))
+    return graded

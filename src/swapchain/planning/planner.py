@@ -1,6 +1,6 @@
 """The planner, which finds the routes and timetables that can serve a request, or says why there are none."""
 
-from math import fsum
+from math import fsum, inf
 from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
@@ -34,7 +34,6 @@ _MOST_OFFERS: Final = 200_000
 _MOST_TRIALS: Final = 1000
 NO_CIRCUITS: Final = 1 << 62
 _DEAREST: Final = 1.6  # a further route may cost so many times the best one, for the same utility
-_LOSSY_PLAN: Final = 0.5  # a plan that loses this much to failed links and storage may suit a lower grade
 
 
 class Need(NamedTuple):
@@ -44,6 +43,7 @@ class Need(NamedTuple):
     hold: int
     confirmed: bool = False
     min_fidelity: float = MIN_FIDELITY
+    leased: bool = False  # once the planner has `graded` a need to keep, either this or `confirmed` is set
 
 
 def need_of(ask: Ask) -> Need:
@@ -65,6 +65,7 @@ class PlanSet:
         self.reason = reason
         self.note = note
         self.nearest = nearest
+        self.ample = inf  # the least time before a deadline that has been found to be enough for a pair
         self._rough_rate = -1.0
 
     def serves(self) -> bool:
@@ -101,6 +102,10 @@ def below_floor(network: Network, path: Path) -> float:
     return min([span.success / link_chance(span, 1) for span in network.along(path)])
 
 
+def _grade(need: Need) -> int:
+    return MEASURED if need.measure else LEASED if need.leased else CONFIRMED
+
+
 def _circuits_from(choice: Choice) -> int:
     return choice.fewest if choice.fewest <= MANY else NO_CIRCUITS
 
@@ -122,8 +127,19 @@ class Planner:
             tuple[tuple[Path, ...], Need, tuple[int, int], float], tuple[Trial | None, float]
         ] = {}
 
+    def graded(self, src: int, dst: int, need: Need) -> Need:
+        """The need, with its pairs' grade. Neither cost nor damage lowers that: only the lack of any confirmed plan."""
+        if need.measure or need.confirmed or need.leased:
+            return need
+        if self._commit != "leased":
+            confirmed = Need(False, need.hold, True, need.min_fidelity, False)
+            if self._commit == "confirmed" or self.offer(src, dst, confirmed, 0).serves():
+                return confirmed
+        return Need(False, need.hold, False, need.min_fidelity, True)
+
     def offer(self, src: int, dst: int, need: Need, pairs: int = 1) -> PlanSet:
         """The plans for so many pairs, in a network in which every link works."""
+        need = self.graded(src, dst, need)
         offer = self._offers.get((src, dst, need))
         if offer is None:
             if len(self._offers) >= _MOST_OFFERS:
@@ -141,6 +157,7 @@ class Planner:
 
     def detour(self, src: int, dst: int, need: Need, avoid: Avoid, by_circuit: bool = False) -> PlanSet:
         """Plans round the damage."""
+        need = self.graded(src, dst, need)
         offer = self._timetables(src, dst, need, avoid)
         if not by_circuit:
             return offer
@@ -221,8 +238,7 @@ class Planner:
 
     def _circuit_requirements(self, src: int, dst: int, need: Need, avoid: Avoid) -> Requirements:
         confirms = (0, 0) if need.measure else self.router.round_trip(src, dst, avoid)
-        grades = self._grades(need, confirms)
-        return Requirements(grades[0], need.hold, confirms, 0, need.min_fidelity, grades == [CONFIRMED])
+        return Requirements(_grade(need), need.hold, confirms, 0, need.min_fidelity)
 
     def _with_circuits(self, offer: PlanSet, routes: list[CircuitRoute]) -> PlanSet:
         rehearsed: CircuitRoute | None = None  # the first that works
@@ -277,21 +293,12 @@ class Planner:
                 [], NO_ROUTE, "every route is broken" if avoid else no_route_note(network, src, dst)
             )
         confirms = (0, 0) if need.measure else router.round_trip(src, dst, avoid)
-        best: list[Plan] = []
-        grades = self._grades(need, confirms)
-        for grade in grades:
-            requirements = Requirements(
-                grade, need.hold, confirms, network.margin, need.min_fidelity, grades == [CONFIRMED]
-            )
-            timings = self._timings(paths, requirements)
-            plans = self._cheapest(timings)
-            if not best or (plans and _DEAREST * plans[0].cost_per_utility < best[0].cost_per_utility):
-                best = plans
-            if best and best[0].linked * best[0].storage_utility > _LOSSY_PLAN:
-                break
-        if best:
-            return PlanSet(best)
-        # The last grade is the easiest. It gets dearer routes, and then does without slack.
+        requirements = Requirements(_grade(need), need.hold, confirms, network.margin, need.min_fidelity)
+        timings = self._timings(paths, requirements)
+        plans = self._cheapest(timings)
+        if plans:
+            return PlanSet(plans)
+        # It gets dearer routes, and then does without slack.
         others = [router.tightest(src, dst, requirements.confirms, avoid), router.shortest(src, dst, avoid)]
         if not all([timing.clean for timing in timings]):
             others.append(router.cleanest(src, dst, avoid))
@@ -299,12 +306,8 @@ class Planner:
         timings += self._timings(others, requirements)
         plans = self._cheapest(timings)
         if not plans and any([timing.slack >= 0 for timing in timings]):
-            timings = self._timings(
-                paths + others,
-                Requirements(
-                    requirements.grade, need.hold, confirms, 0, need.min_fidelity, requirements.strict
-                ),
-            )
+            tight = Requirements(requirements.grade, need.hold, confirms, 0, need.min_fidelity)
+            timings = self._timings(paths + others, tight)
             plans = self._cheapest(timings)
         return PlanSet(plans) if plans else self._refusal(timings)
 
@@ -329,15 +332,6 @@ class Planner:
 
     def search_for(self, path: Path, requirements: Requirements) -> TimetableSearch:
         return TimetableSearch(self.network, self._order, self._aligned, path, requirements)
-
-    def _grades(self, need: Need, confirms: tuple[int, int]) -> list[int]:
-        """What the pairs may be, best first."""
-        if need.measure:
-            return [MEASURED]
-        if need.confirmed or self._commit == "confirmed":
-            return [CONFIRMED]
-        hopeless = confirms[0] + confirms[1] + need.hold > self.network.longest_keep
-        return [LEASED] if self._commit == "leased" or hopeless else [CONFIRMED, LEASED]
 
     def _timings(self, paths: list[Path], requirements: Requirements) -> list[Timing]:
         return [self.search_for(path, requirements).best() for path in paths]

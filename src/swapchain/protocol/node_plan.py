@@ -77,7 +77,6 @@ class NodePlan(RoutePlace):
         ]
         self.ready: int = table.ready[place]
         self.grade: int = table.grade
-        self.strict: bool = table.strict
         self.opens: int = table.opens
         self.eager: bool = table.grade == MEASURED  # it opens as soon as it can
         self.delay: int = table.delay

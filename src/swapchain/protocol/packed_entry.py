@@ -25,7 +25,6 @@ _decode: Final = msgpack.Decoder(Entry).decode
 
 # MessagePack's markers. Those of unsigned numbers of 1, 2, 4 and 8 bytes follow each other.
 _FALSE: Final = 0xC2
-_TRUE: Final = 0xC3
 _FLOAT: Final = 0xCB
 _UNSIGNED: Final = 0xCC
 
@@ -58,19 +57,19 @@ def pack(entry: Entry) -> PackedEntry:
 # Every pair has one `Opened` and one `Delivered`, so these do without msgspec, which makes an object of each number.
 
 
-def pack_opened(chain: i64, request: i64, basis: i64, bit: i64, fell_back: bool) -> PackedEntry:
+def pack_opened(chain: i64, request: i64, basis: i64, bit: i64) -> PackedEntry:
     out = _begin(6, OPENED_TAG, chain, request)
     _write_number(out, basis)
     _write_number(out, bit)
-    out.append(_TRUE if fell_back else _FALSE)
+    out.append(_FALSE)
     return PackedEntry(out.getvalue(), request, chain)
 
 
-def read_opened(report: PackedEntry) -> tuple[i64, i64, bool]:
-    """Its `basis`, `bit` and `fell_back`."""
+def read_opened(report: PackedEntry) -> tuple[i64, i64]:
+    """Its `basis` and `bit`."""
     data = report.data
     at = _after_number(data, _after_number(data, 2))
-    return i64(data[at]), i64(data[at + 1]), at + 2 < len(data) and data[at + 2] == _TRUE
+    return i64(data[at]), i64(data[at + 1])
 
 
 def pack_delivered(

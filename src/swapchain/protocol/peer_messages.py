@@ -8,6 +8,7 @@ from typing import Final
 from librt.strings import BytesWriter, read_i8, read_i64_le, write_i64_le
 from mypy_extensions import i64, mypyc_attr
 
+from swapchain.formats.entries import CONFIRMED
 from swapchain.protocol.messages import Routed
 
 UPDATE_KIND: Final = 0
@@ -22,7 +23,6 @@ _IDLE_CHECK: Final = 8
 
 _FROM_RELAY: Final = 1  # the flags of a confirm
 _ASKS: Final = 2
-_STRICT: Final = 4
 
 
 @mypyc_attr(acyclic=True)
@@ -37,7 +37,7 @@ class Confirm(PeerMessage):
 
     def __init__(
         self, holder: i64, attempt: i64, far_attempt: i64, pair: i64, request: i64, grade: i64, expiry: i64,
-        correction: i64, stored: i64, strict: bool, asks: bool, from_relay: bool,
+        correction: i64, stored: i64, asks: bool, from_relay: bool,
     ) -> None:  # fmt: skip
         self.holder: Final = holder  # the chain or circuit
         self.attempt: Final = attempt  # the try that holds the receiver's half
@@ -48,12 +48,11 @@ class Confirm(PeerMessage):
         self.expiry: Final = expiry
         self.correction: Final = correction
         self.stored: Final = stored
-        self.strict: Final = strict  # the receiver cannot open without it
         self.asks: Final = asks  # for a confirm in return
         self.from_relay: Final = from_relay
 
     def write(self, out: BytesWriter) -> None:
-        flags = i64(self.strict) * _STRICT | i64(self.asks) * _ASKS | i64(self.from_relay) * _FROM_RELAY
+        flags = i64(self.asks) * _ASKS | i64(self.from_relay) * _FROM_RELAY
         out.append(_CONFIRM)
         write_i64_le(out, self.holder)
         write_i64_le(out, self.attempt << 24 | self.far_attempt << 8 | self.grade << 3 | flags)
@@ -144,8 +143,15 @@ def encode_peer_message(message: PeerMessage) -> bytes:
     return out.getvalue()
 
 
-def is_strict_confirm(routed: Routed) -> bool:
-    return _is_of_kind(routed, _CONFIRM) and read_i64_le(routed.body, 2 * routed.last + 11) & _STRICT != 0
+def is_needed_confirm(routed: Routed) -> bool:
+    """Whether it is a `confirmed` pair's, without which the receiver cannot open the pair."""
+    return (
+        _is_of_kind(routed, _CONFIRM) and _grade(read_i64_le(routed.body, 2 * routed.last + 11)) == CONFIRMED
+    )
+
+
+def _grade(head: i64) -> i64:
+    return head >> 3 & 0x1F
 
 
 def idle_check_in(routed: Routed) -> IdleCheck | None:
@@ -154,7 +160,7 @@ def idle_check_in(routed: Routed) -> IdleCheck | None:
 
 
 def _is_of_kind(routed: Routed, kind: i64) -> bool:
-    """With that flag and the idle checks, all that a relay reads of the messages that it carries."""
+    """With that grade and the idle checks, all that a relay reads of the messages that it carries."""
     at = 2 * routed.last + 2
     return at < len(routed.body) and i64(read_i8(routed.body, at)) == kind
 
@@ -166,8 +172,8 @@ def decode_short_message(data: bytes) -> PeerMessage:
         head, result = number_at(data, 1), number_at(data, 5)
         return Confirm(
             number_at(data, 0), head >> 24, head >> 8 & 0xFFFF, number_at(data, 2), number_at(data, 3),
-            head >> 3 & 0x1F, number_at(data, 4), result & 3, result >> 2,
-            head & _STRICT != 0, head & _ASKS != 0, head & _FROM_RELAY != 0,
+            _grade(head), number_at(data, 4), result & 3, result >> 2,
+            head & _ASKS != 0, head & _FROM_RELAY != 0,
         )  # fmt: skip
     if kind in (_LINK_DOWN, _LINK_UP):
         path = tuple([int(number_at(data, place)) for place in range(len(data) // 8)])

@@ -26,7 +26,6 @@ class RoutePlace:
         self.storage_weight: float = noise.weights[place]
         # What the table says of its pairs:
         self.grade: int = 0
-        self.strict: bool = False
         self.hold: int = 0
         self.noise: Final = noise
         self.place: int = place

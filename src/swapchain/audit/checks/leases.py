@@ -166,6 +166,10 @@ class Ends:
         flag(known & differ, lambda i: f"for request {self.open['value'][i]}, not {far_request[i]} as there")
         far_commit = self._far(self.commit["time"])
         confirmed = self.open["flags"] >> 2 == CONFIRMED
+        if not self._context.may_fall_back:
+            planned = lease["flags"] == CONFIRMED
+            flag(planned & ~confirmed, lambda i: "only as leased, where it was planned as confirmed")
+            confirmed |= planned
         flag(known & confirmed & (far_commit > when), lambda i: "the other end had no commit to confirm")
 
     def _check_commits(self) -> None:
@@ -320,9 +324,12 @@ class Ends:
         state = self._state(np.minimum(when, self.used), np.minimum(when, self.other["ended"]), slack)
         return fidelities(state) + 1 / r.FIDELITY_UNIT
 
-    def uses_before_result(self) -> int:
+    def uses_before_result(self) -> tuple[int, int]:
+        """How many `leased` pairs were used before the other end had the commit, and how many it never had in time."""
         leased = self.opened & (self.open["flags"] >> 2 == LEASED) & self.clear & self.joined
-        return int(np.count_nonzero(leased & (self.used < self._far(self.commit["time"]))))
+        far_commit = self._far(self.commit["time"])
+        early = leased & (self.used < far_commit)
+        return int(early.sum()), int((early & (far_commit >= self.expiry)).sum())
 
     def spread(self, values: Rows, missing: int) -> Rows:
         """One value for each of the chains' halves."""

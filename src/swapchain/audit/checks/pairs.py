@@ -122,8 +122,9 @@ class Pairs:
         h, ledgers, entry = self._histories, self._ledgers, self._delivery
         end, far, seen = self.ends[side], self.ends[1 - side], self.seen[side]
         measured, asked = entry["grade"] == e.MEASURED, h.entry.take(self._request)
-        # A pair is `confirmed` only if it opened so at both ends.
+        # Where ends could fall back, a pair is `confirmed` only if it opened so at both.
         far_fell_back = (end["grade"] == e.CONFIRMED) & (~self.seen[1 - side] | (far["grade"] == e.LEASED))
+        far_fell_back &= ledgers.context.may_fall_back
         allowed = (end["grade"] == entry["grade"]) | (far_fell_back & (entry["grade"] == e.LEASED))
         wanted = asked["measure"] & (asked["letters"] & _LETTERS.take(end["basis"]) > 0)
         true = (end["flags"] & JOINED > 0) & (ledgers.context.strict or side == 0)

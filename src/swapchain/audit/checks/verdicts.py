@@ -99,9 +99,10 @@ class _Undelivered:
         return lost or (following < len(boots) and boots[following] <= by)
 
     def _falls_back(self) -> bool:
-        """Whether the commit is all that an end needs, since the request takes a `leased` pair too."""
-        h, strict = self._histories, self._context.scenario.protocol.commit == "confirmed"
-        return bool(h.entered[self._request]) and not (strict or h.entry["confirmed"][self._request])
+        """Whether the commit was all that an end needed, as in earlier releases if the request took a `leased` pair."""
+        h, context = self._histories, self._context
+        takes_any = context.must_fall_back and context.scenario.protocol.commit != "confirmed"
+        return takes_any and bool(h.entered[self._request]) and not h.entry["confirmed"][self._request]
 
     def _check_miss(self, miss: np.void, happened: str) -> None:
         _, node, far, expiry, heard, faulted = miss.tolist()

@@ -236,7 +236,9 @@ class Auditor:
             ends.spread(ends.lease["time"], NEVER), ends.spread(ends.rode, False), has_trace_gap
         )
         ends.check(trace_states)
-        totals.add("uses_before_result", ends.uses_before_result())
+        before, without = ends.uses_before_result()
+        totals.add("uses_before_result", before)
+        totals.add("uses_without_result", without)
         totals.stranded += chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
         self._to_ledgers("ends", ends.truth())
         if self.context.strict:

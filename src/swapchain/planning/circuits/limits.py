@@ -45,7 +45,7 @@ class Limits:
         far_lease: int = last.start - table.links[0].start + last.period + network.crossing(nodes[::-1])
         self.has_time: Final[bool] = measured or spent + max(max(spent, swapping), far_lease) <= lasts
         # How long before a lease expires this node must swap or lease, for a pair that is worth its partners.
-        out, back = table.confirms if table.grade == CONFIRMED and (table.strict or self.has_time) else (0, 0)
+        out, back = table.confirms if table.grade == CONFIRMED else (0, 0)
         self.notice: Final[int] = (
             max(self.to_sequencer + out, self.to_follower + back) + self.hold + 3 * network.clock_error
         )

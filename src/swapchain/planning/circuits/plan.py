@@ -104,7 +104,7 @@ class CircuitPlan:
         self.rate: Final = size.rate
         self.first_pair: Final = size.first_pair
         self.table: Final = CircuitTable(
-            path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade, requirements.strict,
+            path, tuple(links), timing.nest.reaches(), size.cutoff, requirements.grade,
             requirements.hold, requirements.confirms, (state.x, state.y, state.z), requirements.min_werner,
             _lead(timing, links), _length(least, links, pairs, alone, books),
             timing.oldest + max([link.period for link in links]), lending,

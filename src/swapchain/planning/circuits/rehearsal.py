@@ -304,7 +304,7 @@ class Rehearsal:
             expiry = min(min(own.expiry, far.expiry), clean - 2 * error - 1)
             latest = expiry - limits.hold - 3 * error  # for the opening
             confirmed = (at_last + table.confirms[1], at_first + table.confirms[0])
-            if table.grade == CONFIRMED and (table.strict or max(confirmed) <= latest):
+            if table.grade == CONFIRMED:
                 at_first, at_last = max(at_first, confirmed[0]), max(at_last, confirmed[1])
             in_time = max(at_first, at_last) <= latest
             stored += self._noise.ends_loaded(-at_first, -at_last)

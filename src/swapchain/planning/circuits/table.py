@@ -21,8 +21,7 @@ class CircuitTable(Struct, array_like=True, frozen=True):
     links: tuple[CircuitLink, ...]
     reaches: tuple[tuple[int, int], ...]  # for each node, the two places that it joins in the nesting tree
     cutoff: int  # a relay discards a segment whose oldest link is older than this
-    grade: int  # the best that a pair may have
-    strict: bool  # no lower grade will do
+    grade: int
     hold: int
     confirms: tuple[int, int]  # the delays of a confirm from node 0, and to it
     state: tuple[float, float, float]  # a pair's eigenvalues, before any storage

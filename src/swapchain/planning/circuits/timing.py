@@ -8,7 +8,7 @@ from itertools import accumulate
 from math import inf
 from typing import Final
 
-from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
+from swapchain.formats.entries import MEASURED
 from swapchain.planning.circuits.nesting import Nest
 from swapchain.planning.network import Network
 from swapchain.planning.timetables.timing import Requirements
@@ -51,8 +51,8 @@ class CircuitTiming:
             first + max(self.kept[0], hops[0].left + self._out[-1]),
             last + max(self.kept[-1], hops[-1].right + self._back[-1]),
         ) + 2 * network.clock_error  # fmt: skip
-        confirm = max(requirements.confirms) if requirements.grade == CONFIRMED else 0
-        tail = (confirm if requirements.strict else 0) + requirements.hold + 6 * network.clock_error + 1
+        confirm = max(requirements.confirms)
+        tail = confirm + requirements.hold + 6 * network.clock_error + 1
         self.needs[0] = self._first_end() + tail if keeps else hops[0].left + 1
         self.needs[-1] = self._last_end() + tail if keeps else hops[-1].right + 1
         lifetimes = [network.lifetimes[self.nodes[(half + 1) // 2]] for half in range(len(self.needs))]
@@ -61,9 +61,8 @@ class CircuitTiming:
         self.spares: Final = [lifetimes[half] - need for half, need in enumerate(self.needs)]
         self.slack: Final = min(self.spares)
         self.needed: Final = self.needs[self.spares.index(self.slack)]
-        no_time = not requirements.strict and min(self.spares[0], self.spares[-1]) < confirm
-        self.grade: Final = LEASED if no_time and keeps else requirements.grade
-        self.opens += confirm if self.grade == CONFIRMED else 0
+        self.grade: Final = requirements.grade
+        self.opens += confirm
         self.kept[0] = self.opens + requirements.hold - first if keeps else hops[0].left
         self.kept[-1] = self.opens + requirements.hold - last if keeps else hops[-1].right
         if not keeps:

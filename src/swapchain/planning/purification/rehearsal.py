@@ -71,7 +71,7 @@ class SchemeRehearsal:
         if (
             requirements.grade != MEASURED
         ):  # an end gives up one that it could no longer lease, and does not spend it
-            confirms = requirements.confirms if requirements.strict or self._has_time else (0, 0)
+            confirms = requirements.confirms
             self._lasts[0] = lifetime - requirements.hold - route.out - max(confirms)
             self._lasts[-1] = lifetime - requirements.hold - route.back - max(confirms)
         self._draws: Final = Draws(0)
@@ -221,10 +221,9 @@ class SchemeRehearsal:
         heard = (
             max(max(at_first, right.knows), (at_first if has_time else left.leased) + route.out) + 2 * error
         )
-        confirmed = heard + max(requirements.confirms)
-        needed = (confirmed if requirements.strict or has_time else heard) + requirements.hold + 3 * error
+        opens = heard + max(requirements.confirms)
+        needed = opens + requirements.hold + 3 * error
         last = min(left.loaded, right.loaded) + lifetime - 3 * error
-        opens = confirmed if confirmed + requirements.hold + error < last else heard
         if requirements.grade == MEASURED or needed < last:
             self.times.append(opens)
             self.fidelities.append(self._state_at(piece, opens).fidelity())

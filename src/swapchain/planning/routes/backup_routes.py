@@ -21,11 +21,6 @@ def risk_of(path: Path, risks: Risks) -> float:
     return sum([risks.get(node, 0.0) for node in path])
 
 
-def left_by(path: Path, risks: Risks) -> Risks:
-    """The risks that a copy by this path does not remove."""
-    return {relay: risk for relay, risk in risks.items() if relay in path}
-
-
 def backup_route(
     network: Network, router: Router, first: Path, risks: Risks, limit: int, avoid: Avoid
 ) -> Path:

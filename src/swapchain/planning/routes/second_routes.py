@@ -1,4 +1,4 @@
-"""Second routes for a pair's commits, so that one dead relay cannot leave it open at one end only.
+"""Second routes for a `leased` pair's commits, so that one dead relay cannot leave it open at one end only.
 
 A lease runs well past the time at which the pair opens, so a copy that comes later costs no memory time. Where a route
 that shares no relay with the first would be too slow, the copy goes round the relays that are most likely to lose it.
@@ -6,9 +6,9 @@ that shares no relay with the first would be too slow, the copy goes round the r
 
 from msgspec.structs import replace
 
-from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.formats.entries import LEASED
 from swapchain.planning.network import Avoid, Network, Path
-from swapchain.planning.routes.backup_routes import Risks, backup_route, left_by, risk_of, risks_along
+from swapchain.planning.routes.backup_routes import Risks, backup_route, risk_of, risks_along
 from swapchain.planning.routes.router import Router
 from swapchain.planning.timetables.table import Timetable
 
@@ -25,17 +25,14 @@ def leases_meet(network: Network, table: Timetable, place: int) -> int:
 
 
 def with_second_routes(network: Network, router: Router, table: Timetable, avoid: Avoid) -> Timetable:
-    """Add another way for the commit to each end. A strict pair needs the confirm, so its ends copy that instead."""
-    if table.grade == MEASURED or table.strict:
+    """Add another way for the commit to each end. The ends of a `confirmed` pair copy their confirms instead."""
+    if table.grade != LEASED:
         return table
     second_routes: list[Path] = []
     for end in range(2):
         far = table.commit_points[1 - end]
         first = table.nodes[far:] if end else table.nodes[far::-1]
         risks = risks_along(network, first)
-        if table.grade == CONFIRMED:  # the other end's confirm is a copy already
-            way = router.fastest if end else router.way_home
-            risks = left_by(way(table.nodes[0], table.nodes[-1], avoid), risks)
         if second_route := _safest(network, router, table, first, risks, avoid):
             second_routes.append(_from_fork(second_route, first))
     return replace(table, second_routes=tuple(second_routes))

@@ -46,7 +46,7 @@ class Plan:
         self.table = Timetable(
             nodes, tuple(tries), tuple(loads), tuple(timing.ready),
             timing.schedule.swaps is not None, timing.commit_points, requirements.grade, timing.opens,
-            requirements.hold, expires, leeway, self.lead, delay, strict=requirements.strict,
+            requirements.hold, expires, leeway, self.lead, delay,
         )  # fmt: skip
         self.encoded_table: bytes = encode(self.table)
         self.requirements = requirements

@@ -16,11 +16,9 @@ class Requirements:
     """What a chain must give. `confirms` are the delays of a confirm from node 0 and to it."""
 
     def __init__(
-        self, grade: int, hold: int, confirms: tuple[int, int], slack: int = 0, min_fidelity: float = 0.0,
-        strict: bool = False,
-    ) -> None:  # fmt: skip
+        self, grade: int, hold: int, confirms: tuple[int, int], slack: int = 0, min_fidelity: float = 0.0
+    ) -> None:
         self.grade = grade
-        self.strict = strict  # only a `confirmed` pair will do
         self.hold = 0 if grade == MEASURED else hold
         self.confirms = confirms if grade == CONFIRMED else (0, 0)
         self.slack = slack  # of a memory's lifetime, to be left unused

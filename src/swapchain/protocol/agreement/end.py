@@ -3,8 +3,7 @@
 Before it has leased, an end may abort, and that is where cancels, deadlines and outcomes act. A sent lease decides:
 the pair opens if the end hears enough before the window closes.
 
-An end that has the commit knows all that a `leased` pair needs. So unless the pair is strict, it waits for a confirm
-only until just the hold is left, and then falls back: it opens the pair as `leased`.
+A pair opens with the grade that was planned for it, or not at all: a `confirmed` one only with the other end's confirm.
 
 An end asks for what is overdue, for as long as that can help: with a query if it lacks the commit, and otherwise with
 its own confirm. An end that has the commit answers until the lease expires, even if it has used the pair.
@@ -14,7 +13,7 @@ from typing import Final
 
 from mypy_extensions import i64
 
-from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
+from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.protocol.agreement import states
 from swapchain.protocol.agreement.terms import Terms
 from swapchain.protocol.context import NodeContext
@@ -71,7 +70,7 @@ class PairEnd(Timer):
         self.memory: i64 = -1  # while the half is in it
         self.attempt: i64 = -1
         self.terms: Terms | None = None  # from the commit on
-        self.grade: i64 = place.grade  # as which it opened
+        self.grade: Final[i64] = place.grade
         self.expiry: i64 = 0  # of its own lease and, from the commit on, of the pair
         self.closes: i64 = 0  # no use from then on
         self.opens: i64 = 0  # no opening before then
@@ -83,7 +82,9 @@ class PairEnd(Timer):
         self._far_attempt: i64 = 0
         self._longest_gap: i64 = 0  # between two asks, from the first on
         self._confirmed = False
-        self._confirming = False  # our own confirm can be in time; if not, a strict pair would open only here
+        self._confirming = (
+            False  # our own confirm can be in time; if not, a `confirmed` pair would open only here
+        )
 
     @property
     def leased(self) -> bool:
@@ -109,12 +110,9 @@ class PairEnd(Timer):
     def usable(self, now: i64) -> bool:
         return self.state == states.OPEN and now < self.closes
 
-    def fell_back(self) -> bool:
-        return self.terms is not None and self.grade != self.terms.grade
-
     def may_be_open_at_peer(self) -> bool:
         """Whether the other end's application may have seen a pair that has not opened here."""
-        return self._confirming if self.place.strict else self.place.grade != MEASURED
+        return self._confirming if self.grade == CONFIRMED else self.grade != MEASURED
 
     # What a chain or a circuit tells it
 
@@ -137,7 +135,7 @@ class PairEnd(Timer):
     def commit(self, now: i64, terms: Terms, far_attempt: i64, pair: i64, request: i64) -> None:
         """One that comes after the lease has expired only gives the pair its identity, for its verdict."""
         self._move(states.COMMIT)
-        self.terms, self.grade, self._far_attempt = terms, terms.grade, far_attempt
+        self.terms, self._far_attempt = terms, far_attempt
         self._set_expiry(terms.expiry)
         unnamed = not self.chain
         self.chain, self.request = pair, request
@@ -148,7 +146,7 @@ class PairEnd(Timer):
         if unnamed:
             self._owner.on_named(self)
         if terms.grade == CONFIRMED or not self.peer_can_query():
-            self._confirming = self._confirm(now, terms, self.place.strict, False)
+            self._confirming = self._confirm(now, terms, self.grade == CONFIRMED, False)
             self.overdue = self.confirm_due(now) + self.context.network.margin
         self._review(now)
 
@@ -213,7 +211,7 @@ class PairEnd(Timer):
         if self.leased and now >= kept_until:
             self._end(now, states.EXPIRY)
             return
-        if self.state == states.COMMITTED and self.opens <= now < self.closes and self._heard_enough(now):
+        if self.state == states.COMMITTED and self.opens <= now < self.closes and self._heard_enough():
             self._open(now)
         due: i64 = NEVER
         # Otherwise there is nothing to free, and nobody waits for it.
@@ -223,14 +221,11 @@ class PairEnd(Timer):
 
     def _next_chance(self, now: i64) -> i64:
         """When time alone may let the pair open."""
-        if self.state != states.OPEN and now < self.opens:
-            return self.opens
-        falls_back = self.closes - self.place.hold
-        return falls_back if self.state == states.COMMITTED and now < falls_back else NEVER
+        return self.opens if self.state != states.OPEN and now < self.opens else NEVER
 
     def _wait(self, now: i64, due: i64) -> None:
         """Sleep until then, but meanwhile ask for what is overdue."""
-        if self._misses_something(now):
+        if self._misses_something():
             if now >= self.overdue:
                 self._ask(now)
             due = min(due, self.overdue)
@@ -239,23 +234,19 @@ class PairEnd(Timer):
         elif due != self.due:
             self.context.runtime.set_timer(self, due)
 
-    def _heard_enough(self, now: i64) -> bool:
-        if self.grade != CONFIRMED:
-            return True
-        if self.place.strict:
-            return self._confirmed and self._confirming
-        return self._confirmed or now >= self.closes - self.place.hold
+    def _heard_enough(self) -> bool:
+        return self.grade != CONFIRMED or (self._confirmed and self._confirming)
 
     def _may_confirm(self) -> bool:
         """An end that will not open must not let the other open."""
-        return self._confirming or not self.place.strict
+        return self._confirming or self.grade != CONFIRMED
 
-    def _misses_something(self, now: i64) -> bool:
+    def _misses_something(self) -> bool:
         if self.terms is None:
             return self.state == states.WAITING
         if self._confirmed or not self._may_confirm():
             return False
-        return not self.peer_can_query() or (self.state == states.COMMITTED and not self._heard_enough(now))
+        return not self.peer_can_query() or (self.state == states.COMMITTED and not self._heard_enough())
 
     def _ask(self, now: i64) -> None:
         if self.terms is None:
@@ -272,7 +263,7 @@ class PairEnd(Timer):
     def _confirm(self, now: i64, terms: Terms, copied: bool, asks: bool) -> bool:
         confirm = Confirm(
             self.holder, self._far_attempt, self.attempt, self.chain, self.request, terms.grade, terms.expiry,
-            terms.correction, terms.stored, self.place.strict, asks, False,
+            terms.correction, terms.stored, asks, False,
         )  # fmt: skip
         # The terms leave the hold to spare even where the two clocks differ most.
         spare = min(2 * self.context.network.clock_error + 1, self.place.hold)
@@ -287,8 +278,6 @@ class PairEnd(Timer):
         self.fidelity = noise.fidelity(
             float(terms.stored) if measured else noise.kept_until(terms.stored, now, network.clock_error)
         )
-        if terms.grade == CONFIRMED and not self._confirmed:
-            self.grade = LEASED
         if terms.grade == MEASURED:
             self._end(now, states.USE)
         self._owner.on_open(now, self, job)

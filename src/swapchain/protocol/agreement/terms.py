@@ -7,7 +7,7 @@ from mypy_extensions import i64, mypyc_attr
 
 @mypyc_attr(acyclic=True, free_list_len=1)
 class Terms:
-    """A chain's grade and expiry come from its timetable and booking, and a circuit's from the swap results."""
+    """The grade comes from the plan. A chain's expiry comes from its booking, and a circuit's from the swap results."""
 
     def __init__(self, grade: i64, expiry: i64, correction: i64, stored: i64) -> None:
         self.grade: Final = grade

@@ -98,7 +98,7 @@ class RelayRole(ChainRole):
         terms = self.terms(correction, far.stored + self._stored + near.stored)
         second_commit = Confirm(
             self.chain, near.origin, far.origin, self.chain, 0, terms.grade, terms.expiry, correction, terms.stored,
-            False, False, True,
+            False, True,
         )  # fmt: skip
         place = self.node_plan.place + 1
         port = self.context.ports[path[place]]

@@ -73,7 +73,6 @@ class CircuitNodePlan(RoutePlace):
         self.cutoff: i64 = table.cutoff
         self.grade: int = table.grade
         self.measured: bool = table.grade == MEASURED
-        self.strict: bool = table.strict
         self.hold: int = limits.hold
         self.confirms: tuple[int, int] = table.confirms
         self.lifetime: i64 = limits.lifetime

@@ -4,7 +4,7 @@ A circuit has no timetable to say when a pair opens. Both ends work it out, in w
 the two leases, and the times and storage of the swaps between them. So they agree without another message.
 """
 
-from swapchain.formats.entries import CONFIRMED, LEASED, MEASURED
+from swapchain.formats.entries import CONFIRMED
 from swapchain.noise import unweighed
 from swapchain.planning.network import Network
 from swapchain.protocol.agreement.terms import Terms
@@ -44,15 +44,14 @@ def terms_of(network: Network, plan: CircuitNodePlan, own: SwapResult, far: Swap
     if plan.measured:
         if stored > plan.most_stored:
             return None
-        grade, tail = MEASURED, network.base_timeout
+        tail = network.base_timeout
     else:
         stored += plan.noise.ends_loaded(first.far_loaded, last.far_loaded)
         expiry = min(expiry, unweighed(plan.most_stored - stored, plan.noise.ends) - 2 * error - 1)
-        confirmed = max(at_sequencer + plan.confirms[0], at_follower + plan.confirms[1])
-        grade, tail = LEASED, network.longest_tail
-        if plan.grade == CONFIRMED and (plan.strict or confirmed + plan.hold + error <= expiry):
-            grade, opens = CONFIRMED, confirmed
+        tail = network.longest_tail
+        if plan.grade == CONFIRMED:
+            opens = max(at_sequencer + plan.confirms[0], at_follower + plan.confirms[1])
     needed = opens + plan.hold + error
     if needed > expiry:
         return None
-    return Terms(grade, min(expiry, needed + tail), far.correction, stored)
+    return Terms(plan.grade, min(expiry, needed + tail), far.correction, stored)

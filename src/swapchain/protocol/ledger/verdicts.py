@@ -15,9 +15,7 @@ follower for a watermark, which does.
 
 from typing import Final
 
-from mypy_extensions import i64
-
-from swapchain.formats.entries import EXPIRED, FAILED, LEASED, OPEN, Cancel, Ended, Void
+from swapchain.formats.entries import EXPIRED, FAILED, OPEN, Cancel, Ended, Void
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.context import NodeContext
@@ -56,7 +54,7 @@ class Follower(PeerState):
                 del self._missed[next(iter(self._missed))]
 
     def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
-        report = pack_opened(end_role.chain, job.id, end_role.basis, end_role.bit, end_role.fell_back())
+        report = pack_opened(end_role.chain, job.id, end_role.basis, end_role.bit)
         self.append_packed(now, report, False)
 
     def fail(self, now: int, job: Job, reason: int) -> None:
@@ -179,11 +177,10 @@ class Sequencer(PeerState):
             self._void_in_doubt(now)
             if job.leases > 1 and job.delivered + 1 == job.pairs:
                 self._judge_replaced(now, job)
-            basis, bit, fell_back = read_opened(report)
-            grade = i64(LEASED) if fell_back else end_role.grade
+            basis, bit = read_opened(report)
             bases, bits = (end_role.basis, basis), (end_role.bit, bit)
             pair = pack_delivered(
-                end_role.chain, job.id, grade, end_role.correction, end_role.fidelity, bases, bits
+                end_role.chain, job.id, end_role.grade, end_role.correction, end_role.fidelity, bases, bits
             )
             pair.job = job
             self.append_packed(now, pair, job.mine or job.serial == 0)
@@ -275,8 +272,8 @@ class Sequencer(PeerState):
             self._complete_until, self._watermark = max(self._complete_until, watermark.time), None
 
     def _report_due(self, end_role: PairEnd) -> int:
-        """Time enough for the follower's report to be lost once and sent again, unless its confirm was lost too."""
-        return end_role.expiry + (0 if end_role.fell_back() else 2 * self.ledger.patience)
+        """Time enough for the follower's report to be lost once and sent again."""
+        return end_role.expiry + 2 * self.ledger.patience
 
     def _is_due(self, now: int, deadline: int) -> bool:
         if now < deadline:

@@ -75,8 +75,6 @@ class PairManager(PairOwner):
                 end.memory, end.holder,
             )  # fmt: skip
             self._applications.opened(now, pair)
-        if end.fell_back():
-            self._suspect_confirm_path(now, peer_state)
         peer_state.on_open(now, end, job)
 
     def on_withdrawn(self, end: PairEnd) -> None:

@@ -5,7 +5,7 @@ from typing import Final
 from mypy_extensions import i64
 
 from swapchain.formats import records
-from swapchain.formats.entries import CONFIRMED, Request
+from swapchain.formats.entries import CONFIRMED
 from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.routes.router import Avoid, Path, Router, touches
 from swapchain.planning.routes.second_routes import with_second_routes
@@ -123,20 +123,10 @@ class RouteSet:
         self._choices: i64 = 0  # since it was last planned
         self._patience: i64 = _FIRST_REPLAN
         self.need = need
-        self._measure, self._hold, self._confirmed, self._min_fidelity = need  # unboxed, for `serves`
         self._most_chains = 0
         self.usual = [RouteState(context, planner.router, plan) for plan in self.offer.plans]
         self._route_states = self.usual
         self._avoid: Avoid | None = None  # for which they were chosen
-
-    def serves(self, request: Request) -> bool:
-        """Whether the request's need is this set's."""
-        return (
-            request.measure == self._measure
-            and max(request.hold, 1) == self._hold
-            and request.confirmed == self._confirmed
-            and request.min_fidelity == self._min_fidelity
-        )
 
     def route_states(self, avoid: Avoid) -> list[RouteState]:
         """The usual routes that are intact or, if none is, routes round the damage."""

@@ -9,14 +9,14 @@ from math import sqrt
 from typing import Final
 
 from librt.vecs import append, pop, vec
+from msgspec.structs import replace
 
-from swapchain.formats.entries import Request
+from swapchain.formats.entries import CONFIRMED, ID_NODES, Request
 from swapchain.hardware.rng import hash_wide
-from swapchain.planning.deadlines import HOPELESS, last_moments, too_soon
+from swapchain.planning.deadlines import HOPELESS, graded_for, last_moments, too_soon
 from swapchain.planning.planner import NO_CIRCUITS, Need, Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
-from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Timer
 from swapchain.protocol.priority_mix import MIXED_FOR, priority_of
 from swapchain.protocol.routing.failover import Failover
@@ -62,8 +62,7 @@ class ChainScheduler(Timer):
         self._planner = planner
         self._open_requests: Final = open_requests  # with a peer
         self._identities: Final = identities
-        self._route_sets: dict[tuple[int, bool, int, bool, float], RouteSet] = {}
-        self._latest_sets = IdentityMap[RouteSet]()  # by peer, the one of those that was last asked for
+        self._route_sets: dict[tuple[int, Need], RouteSet] = {}
         self.queue: Final = FairQueue()
         self._stranded = vec[Booking]()  # no route is left for these
         self._again = vec[Booking]()  # declined, and now placed where a relay holds a start for them
@@ -106,22 +105,31 @@ class ChainScheduler(Timer):
         return chains.circuits if offer.circuits and chains.circuits is not None else chains
 
     def _chain_set(self, peer: int, request: Request) -> RouteSet:
-        route_set = self._latest_sets.get(peer)
-        if route_set is not None and route_set.serves(request):
-            return route_set
-        key = (peer, request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity)
-        route_set = self._route_sets.get(key)
+        """Either end may plan a request, so both work out its grade from the site where it was submitted."""
+        me, stamp = self._context.me, stamp_of(request.id)
+        src, dst = (peer, me) if request.id % ID_NODES == peer else (me, peer)
+        need = Need(request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False)
+        need = graded_for(self._planner, src, dst, need, request.deadline - stamp)
+        route_set = self._route_sets.get((peer, need))
         if route_set is None:
             if len(self._route_sets) >= _MOST_ROUTE_SETS:
                 self._route_sets.clear()
-                self._latest_sets = IdentityMap[RouteSet]()
-            need = Need(*key[1:])
-            offer = self._planner.offer(self._context.me, peer, need, 0)
-            route_set = self._route_sets[key] = RouteSet(
+            offer = self._planner.offer(me, peer, need, 0)
+            route_set = self._route_sets[peer, need] = RouteSet(
                 self._context, self._planner, self.prices, peer, need, offer
             )
-        self._latest_sets[peer] = route_set
         return route_set
+
+    def best_hold(self, peer: int, request: Request, holds: tuple[int, ...]) -> int:
+        """The first of these falling holds that fits. But a shorter one is better than `leased` or purified pairs."""
+        ranked: list[tuple[bool, bool, int]] = []
+        for hold in holds:
+            offer = self.route_set(peer, replace(request, hold=hold)).offer
+            if offer.serves():
+                ranked.append((offer.grade() == CONFIRMED, not offer.purifies(), hold))
+                if ranked[-1][0] and ranked[-1][1]:
+                    break
+        return max(ranked)[2] if ranked else holds[-1]
 
     def too_soon(self, now: int, route_set: RouteSet, request: Request) -> str:
         """Why not even an idle network could give a pair in the time that the request allows, or nothing."""

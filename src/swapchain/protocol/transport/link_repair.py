@@ -17,7 +17,7 @@ from swapchain.hardware.rng import hash_wide
 from swapchain.planning.network import Network
 from swapchain.protocol.interfaces import NEVER, LinkPort, Runtime, Timer
 from swapchain.protocol.messages import Event, LinkMessage, LossReport, Routed
-from swapchain.protocol.peer_messages import is_strict_confirm
+from swapchain.protocol.peer_messages import is_needed_confirm
 from swapchain.protocol.transport.loss_rate import BURST, LossRate
 
 TAG_BITS: Final = 22
@@ -76,7 +76,7 @@ class NumberedPort(LinkPort):
         history = self.history
         if history is not None:
             history.keep(self.link_repair.runtime.clock(), number, message)
-            decisive = decisive or (isinstance(message, Routed) and is_strict_confirm(message))
+            decisive = decisive or (isinstance(message, Routed) and is_needed_confirm(message))
             for repeat in range(history.rate.repeats(self.sent - self._first, decisive)):
                 self.transmit(message, number << 1 & _TAGS | 1, (repeat + 1) * self.link_repair.spacing)
             if history.rate.clean(number - self._first):
