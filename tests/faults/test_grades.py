@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from faults.rig import SURE, A, B, audited, line, network
 
-from swapchain.formats import records
 from swapchain.formats.entries import GRADES
 from swapchain.formats.scenario_model import Ask
 from swapchain.planning.network import Network

@@ -9,7 +9,7 @@ from swapchain.protocol.interfaces import Runtime
 from swapchain.protocol.ledger.repair_messages import FetchEntries, LedgerRepair
 from swapchain.protocol.ledger.stream import Stream
 from swapchain.protocol.ledger.update import LedgerUpdate, decode_peer_message
-from swapchain.protocol.packed_entry import pack, pack_delivered, pack_opened, read_opened
+from swapchain.protocol.packed_entry import pack, pack_delivered, pack_opened
 from swapchain.protocol.peer_messages import (
     Confirm,
     LinkDown,
@@ -39,7 +39,7 @@ def test_a_streams_frame_is_what_a_store_reads(first, count):
 @pytest.mark.parametrize("chain", [0, 127, 128, 255, 256, 65_535, 65_536, 2**32 - 1, 2**32, HUGE])
 def test_a_pairs_entries_are_those_of_the_format(chain):
     report, verdict = (
-        (chain, HUGE - chain, 3, 1),
+        (chain, HUGE - chain, 3, chain),
         (HUGE - chain, chain, 2, -1, 0.875, (1, 3), (0, 1)),
     )
     for ours, entry in (
@@ -48,7 +48,6 @@ def test_a_pairs_entries_are_those_of_the_format(chain):
     ):
         assert (ours.entry(), ours.chain, ours.request) == (entry, entry.chain, entry.request)
         assert ours.data == msgpack.encode(entry)
-    assert read_opened(pack_opened(*report)) == read_opened(pack(Opened(*report))) == (3, 1)
 
 
 @pytest.mark.parametrize(

@@ -42,6 +42,7 @@ class RunContext:
         self._keeps_deadlines = first_format > 4  # through a crash
         # Up to format 5, an end with no confirm fell back to `leased`. A resumed folder may have run under both rules.
         self.may_fall_back, self.must_fall_back = first_format <= 5, self.header.format <= 5
+        self.claims_for_both = first_format > 5  # a delivered pair's fidelity was once only the sequencer's
         self.scenario = scenario = folder.scenario()
         self.facts = folder.facts()
         self.faults = folder.faults()

@@ -51,6 +51,8 @@ LEASED: Final = 0
 CONFIRMED: Final = 1
 MEASURED: Final = 2
 
+FIDELITY_PARTS: Final = 1 << 53  # so that a whole number holds a float exactly
+
 # The tag of each kind of entry, which is the first field of its MessagePack array.
 EPOCH_TAG: Final = 0
 REQUEST_TAG: Final = 1
@@ -89,8 +91,8 @@ class Opened(Struct, array_like=True, gc=False, omit_defaults=True, tag=OPENED_T
 
     chain: int
     request: int
-    basis: int
-    bit: int
+    basis: int  # 0 for `keep`
+    result: int  # the measured bit or, for `keep`, the fidelity at this opening in `FIDELITY_PARTS`
     fell_back: bool = False  # up to run folder format 5: it opened there as `leased`, against its plan
 
 
@@ -112,7 +114,7 @@ class Delivered(Struct, array_like=True, gc=False, tag=DELIVERED_TAG):
     request: int
     grade: int
     correction: int
-    fidelity: float
+    fidelity: float  # for `keep`, at the later of the two openings
     bases: tuple[int, int]  # the sequencer's, then the follower's; zeros for `keep`
     bits: tuple[int, int]
 

@@ -57,19 +57,12 @@ def pack(entry: Entry) -> PackedEntry:
 # Every pair has one `Opened` and one `Delivered`, so these do without msgspec, which makes an object of each number.
 
 
-def pack_opened(chain: i64, request: i64, basis: i64, bit: i64) -> PackedEntry:
+def pack_opened(chain: i64, request: i64, basis: i64, result: i64) -> PackedEntry:
     out = _begin(6, OPENED_TAG, chain, request)
     _write_number(out, basis)
-    _write_number(out, bit)
+    _write_number(out, result)
     out.append(_FALSE)
     return PackedEntry(out.getvalue(), request, chain)
-
-
-def read_opened(report: PackedEntry) -> tuple[i64, i64]:
-    """Its `basis` and `bit`."""
-    data = report.data
-    at = _after_number(data, _after_number(data, 2))
-    return i64(data[at]), i64(data[at + 1])
 
 
 def pack_delivered(
@@ -99,11 +92,6 @@ def _write_two(out: BytesWriter, numbers: tuple[i64, i64]) -> None:
     write_array_head(out, 2)
     _write_number(out, numbers[0])
     _write_number(out, numbers[1])
-
-
-def _after_number(data: bytes, at: i64) -> i64:
-    marker = i64(data[at])
-    return at + 1 if marker < 128 else at + 1 + (1 << marker - _UNSIGNED)
 
 
 def write_array_head(out: BytesWriter, length: i64) -> None:

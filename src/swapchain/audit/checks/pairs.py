@@ -128,7 +128,8 @@ class Pairs:
         allowed = (end["grade"] == entry["grade"]) | (far_fell_back & (entry["grade"] == e.LEASED))
         wanted = asked["measure"] & (asked["letters"] & _LETTERS.take(end["basis"]) > 0)
         true = (end["flags"] & JOINED > 0) & (ledgers.context.strict or side == 0)
-        own = true & (side == 0)  # the correction and the claim are the sequencer's
+        own = true & (side == 0)  # the correction is the sequencer's
+        claims = true if ledgers.context.claims_for_both else own
         least = np.maximum(asked["fidelity"], ledgers.context.least_fidelities(h.client.take(self._request)))
         self._check(
             self.delivered & (seen | ~ledgers.gaps[self.ledger, side]),
@@ -172,7 +173,7 @@ class Pairs:
                 ),
                 (
                     "physics",
-                    (true & (least > end["ceiling"])) | (own & (entry["fidelity"] > end["ceiling"])),
+                    (true & (least > end["ceiling"])) | (claims & (entry["fidelity"] > end["ceiling"])),
                     lambda i: (
                         f"its fidelity was at most {end['ceiling'][i]:.5f}, "
                         f"where {entry['fidelity'][i]:.5f} was claimed and {least[i]:.5f} asked for"

@@ -13,9 +13,11 @@ Silence never shows that a pair did not open at the follower. When a report is o
 follower for a watermark, which does.
 """
 
-from typing import Final
+from typing import Final, cast
 
-from swapchain.formats.entries import EXPIRED, FAILED, OPEN, Cancel, Ended, Void
+from mypy_extensions import i64
+
+from swapchain.formats.entries import EXPIRED, FAILED, FIDELITY_PARTS, OPEN, Cancel, Ended, Opened, Void
 from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.applications import Applications
 from swapchain.protocol.context import NodeContext
@@ -24,7 +26,7 @@ from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER
 from swapchain.protocol.ledger.peer_state import DirtyList, PeerState
 from swapchain.protocol.ledger.replica import LedgerReplica
-from swapchain.protocol.packed_entry import PackedEntry, pack_delivered, pack_opened, read_opened
+from swapchain.protocol.packed_entry import PackedEntry, pack_delivered, pack_opened
 from swapchain.protocol.peer_messages import Poll, Watermark
 from swapchain.protocol.scheduling.job import Job
 from swapchain.protocol.scheduling.scheduler import ChainScheduler
@@ -54,8 +56,8 @@ class Follower(PeerState):
                 del self._missed[next(iter(self._missed))]
 
     def on_open(self, now: int, end_role: PairEnd, job: Job) -> None:
-        report = pack_opened(end_role.chain, job.id, end_role.basis, end_role.bit)
-        self.append_packed(now, report, False)
+        result = end_role.bit if end_role.basis else i64(int(end_role.fidelity * FIDELITY_PARTS))
+        self.append_packed(now, pack_opened(end_role.chain, job.id, end_role.basis, result), False)
 
     def fail(self, now: int, job: Job, reason: int) -> None:
         if not job.closing:
@@ -177,10 +179,12 @@ class Sequencer(PeerState):
             self._void_in_doubt(now)
             if job.leases > 1 and job.delivered + 1 == job.pairs:
                 self._judge_replaced(now, job)
-            basis, bit = read_opened(report)
-            bases, bits = (end_role.basis, basis), (end_role.bit, bit)
+            there = cast(Opened, report.entry())
+            bases, bits = (end_role.basis, there.basis), (end_role.bit, there.result if there.basis else 0)
+            # Both applications are told this one, so it must be true at both openings.
+            fidelity = min(end_role.fidelity, 1.0 if there.basis else there.result / FIDELITY_PARTS)
             pair = pack_delivered(
-                end_role.chain, job.id, end_role.grade, end_role.correction, end_role.fidelity, bases, bits
+                end_role.chain, job.id, end_role.grade, end_role.correction, fidelity, bases, bits
             )
             pair.job = job
             self.append_packed(now, pair, job.mine or job.serial == 0)
