@@ -24,6 +24,7 @@ from swapchain.client_protocol.address import Address
 from swapchain.explore.case import ClientStep
 from swapchain.formats.scenario_model import micros
 from swapchain.gateway.server import Gateway
+from swapchain.protocol.nodes.endpoint import Endpoint
 from swapchain.runtime.applications import Listener
 from swapchain.runtime.callback_timer import CallbackTimer
 from swapchain.runtime.node_runtime import NodeRuntime
@@ -103,10 +104,12 @@ class ScriptedClient:
             self._exchange(connection)
             if not connection.busy() and not (self._due and self._due[0][0] <= runtime.now):
                 break
-        # A gateway that waits for the clock stays busy, so it is asked less and less often.
+        # A gateway that waits for the clock stays busy, so it is asked less and less often, and when its wait is over.
         connection.pause = 1 if len(self.lines) > heard or not connection.busy() else 2 * connection.pause
         if connection.busy():
             connection.set_timer_by(now + connection.pause)
+            if isinstance(runtime.node, Endpoint) and now < runtime.node.identities.available_at():
+                connection.set_timer_by(runtime.node.identities.available_at())
         if self._due:
             connection.set_timer_by(self._due[0][0] + runtime.skew)
 

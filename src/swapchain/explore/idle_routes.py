@@ -18,10 +18,15 @@ def refusals_when_idle(history: History, network: Network, requests: Rows) -> It
     """Some other request must have been open while the refused one waited, or just before.
 
     A fault may keep a site from learning that a request has ended. If both sites have lost their disks, a request
-    may be open again after its clients were told of its end, which the table of requests does not show.
+    may be open again after its clients were told of its end, which the table of requests does not show. Nor does it
+    show that a request was open until its site died, if it was sent again afterwards and then refused.
     """
     refused = requests["outcome"] == REFUSED
-    others = requests[~refused]
+    interrupted = [
+        history.stopped(network.names[src], submitted, ended)
+        for src, submitted, ended in requests[["src", "submitted", "ended"]].tolist()
+    ]
+    others = requests[~refused | np.array(interrupted, bool)]
     ends = np.where(others["ended"] < 0, NEVER, others["ended"])
     crossing = sum(span.out + network.jitter for spans in network.spans for span in spans.values())
     for request in requests[refused & (requests["reason"] == OVERLOADED)]:
@@ -31,8 +36,7 @@ def refusals_when_idle(history: History, network: Network, requests: Rows) -> It
         ]
         if all(ends_lost):
             continue
-        if not np.any((others["submitted"] <= until) & (ends >= since)) and not history.disturbed(
-            since, until
-        ):
+        beside = (others["submitted"] <= until) & (ends >= since) & (others["id"] != request["id"])
+        if not beside.any() and not history.disturbed(since, until):
             site = network.names[request["src"]]
             yield f"{site} refused request {request['id']} as overloaded at {ms(until)}, with no other open"

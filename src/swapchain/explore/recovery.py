@@ -1,4 +1,7 @@
-"""Checks recovery: a request that is made well after the last fault must be delivered, if any route fits it."""
+"""Checks recovery: a request that is made well after the last fault must be delivered, if any route fits it.
+
+A probe is excused only if neither the planner's estimate nor a plain chain gives it a fair chance.
+"""
 
 from collections.abc import Iterator
 from math import pow
@@ -6,10 +9,12 @@ from typing import Final
 
 from swapchain.client_protocol import messages
 from swapchain.explore.history import History
+from swapchain.explore.plain_chain import plain_chance
 from swapchain.explore.random_cases import recovery_ms
 from swapchain.formats.entries import PERMANENT, REASONS
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.circuits.route import MOST_PAIRS, CircuitRoute
+from swapchain.planning.deadlines import graded_for
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner
 from swapchain.planning.timetables.table import Timetable
@@ -39,9 +44,10 @@ def _wrong_outcome(history: History, planner: Planner, site: str, probe: message
     if not answers:
         return "never answered"
     answer = answers[-1 if history.scenario.channel.loss else 0]
+    plain = plain_chance(history.scenario, site, probe) >= _FAIR_CHANCE
     if isinstance(answer, messages.Refused):
         if answer.reason in _FOR_GOOD:
-            return ""
+            return f"refused as {answer.reason}, although a plain chain would serve it" if plain else ""
         fate, by_chance = f"refused as {answer.reason}", len(answers) > 1 and answer is answers[-1]
     else:
         assert isinstance(answer, messages.Status)
@@ -52,7 +58,7 @@ def _wrong_outcome(history: History, planner: Planner, site: str, probe: message
         by_chance = fate == "expired"
     if fate == "refused as overloaded" and _behind_an_unlikely_probe(history, planner, site, probe):
         return ""
-    if fate == "delivered" or (by_chance and _chance(planner, site, probe) < _FAIR_CHANCE):
+    if fate == "delivered" or (by_chance and not plain and _chance(planner, site, probe) < _FAIR_CHANCE):
         return ""
     return fate
 
@@ -75,7 +81,8 @@ def _chance(planner: Planner, site: str, probe: messages.Submit) -> float:
     assert probe.hold_ms is not None and probe.min_fidelity is not None
     network = planner.network
     need = Need(probe.kind == "measure", micros(probe.hold_ms), probe.confirmed, probe.min_fidelity)
-    offer = planner.offer(network.names.index(site), network.names.index(probe.peer), need)
+    src, dst = network.names.index(site), network.names.index(probe.peer)
+    offer = planner.offer(src, dst, graded_for(planner, src, dst, need, micros(probe.deadline_ms)))
     arrives = 1 - network.scenario.channel.loss
     if offer.circuits:
         return min(_circuit_chance(route, micros(probe.deadline_ms), arrives) for route in offer.circuits)

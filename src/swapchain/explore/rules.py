@@ -135,7 +135,7 @@ class Rules:
         network = self._network
         exchange = self._any_round_trip() + 2 * (network.disk + network.commit_gap + network.late_after)
         # The answer may wait behind a request, and a restarted site has no identity until clock error has passed.
-        allowed = _EXCHANGES * exchange + 4 * network.clock_error
+        allowed = _EXCHANGES * exchange + 3 * network.clock_error
         for site, peer in permutations(network.endpoints, 2) if self._lossless else ():
             if not self._router.fastest(site, peer):
                 continue

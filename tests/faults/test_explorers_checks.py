@@ -1,0 +1,44 @@
+"""The explorer's own checks raise no false alarm, and do not take the planner's word."""
+
+import pytest
+from faults.rig import SURE, line, network
+from faults.test_explore import assert_found
+from planted import Bug, Edit
+
+from swapchain.client_protocol.messages import Submit
+from swapchain.explore.plain_chain import plain_chance
+from swapchain.explore.random_cases import draw_case
+from swapchain.explore.trial import judge
+from swapchain.planning.planner import Planner
+
+
+@pytest.mark.parametrize(
+    "seed", [20301493, 20361254, 20435678, 20542795, 20644434, 20647384, 20660327, 20672251]
+)
+def test_a_request_that_was_lost_with_its_sites_disk_kept_the_route_busy_until_then(seed):
+    assert judge(draw_case(seed)).failures == ()
+
+
+@pytest.mark.parametrize("seed", [20546450, 20592217])
+def test_the_clients_own_pauses_do_not_make_a_restore_look_late(seed):
+    assert judge(draw_case(seed)).failures == ()
+
+
+def test_it_finds_a_planner_that_refuses_what_a_plain_chain_would_serve(tmp_path):
+    too_wary = Edit(Planner._cheapest, "if timing.fits]", "if timing.fits and len(timing.hops) != 2]")
+    assert_found(Bug("", "", (too_wary,)), tmp_path, "a plain chain would serve it", ["recovery"])
+
+
+@pytest.mark.parametrize(
+    ("setting", "chance"),
+    [
+        ("hardware.swap_success=0.5", 0.25),
+        ("hardware.link_success=0.5", 0.125),
+        ("hardware.fade_ms=10", 0),
+        ("hardware.link_fidelity=0.7", 0),
+        ("hardware.disk_ms=100", 0),
+    ],
+)
+def test_the_chance_of_a_plain_chain(setting, chance):
+    probe = Submit("b", "k", deadline_ms=60_000, hold_ms=1, min_fidelity=0.5)
+    assert plain_chance(network(line(2, 1), *SURE, setting), "a", probe) == pytest.approx(chance)
