@@ -59,7 +59,7 @@ written for the first, and then whenever they have grown by a quarter. Folders b
 OPEN, REFUSE, ACCEPT, DELIVER, VOID and OUTCOME are what the site's applications were told; both ends are
 told all but refusals. A client that sends its key again repeats SUBMIT and is told again. `client` is a
 closed-loop client's number, OUTSIDE, or `FIRST_ARRIVAL - row` for an open-loop row. The trace's rows come first, and
-then the demand's, for their rates. A pair's position is
+then the demand's, for their rates. A pair's position, modulo POSITIONS, is
 `low + 65536 * high`, and a claimed fidelity is a fraction of FIDELITY_UNIT. The bit in DELIVER is the one
 that the application got: corrected at the follower. CANCEL: an outside client's cancel was answered.
 """
@@ -101,6 +101,7 @@ IN_CIRCUIT: Final = 32  # a flag of LOAD and LEASE
 
 OUTSIDE: Final = -1
 FIRST_ARRIVAL: Final = -2
+POSITIONS: Final = 1 << 32
 FIDELITY_UNIT: Final = 65535
 
 CAUSES: Final = (

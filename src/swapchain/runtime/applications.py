@@ -77,9 +77,8 @@ class SiteApplications(Applications):
     def delivered(self, now: int, job: Job, pair: PackedEntry, position: int) -> None:
         peer = job.peer
         basis, bit = (0, 0) if job.bases is None else result(cast(Delivered, pair.entry()), self._me > peer)
-        self._trace.record(
-            records.DELIVER, pair.chain, job.id, position & 0xFFFF, peer, position >> 16, bit + 2 * basis
-        )
+        high, low = position % records.POSITIONS >> 16, position & 0xFFFF
+        self._trace.record(records.DELIVER, pair.chain, job.id, low, peer, high, bit + 2 * basis)
         if not job.serial and self.listener is not None:
             self.listener.delivered(now, peer, job.request, cast(Delivered, pair.entry()), position)
 

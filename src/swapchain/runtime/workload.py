@@ -13,7 +13,7 @@ from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES, Request
 from swapchain.formats.scenario_model import Ask, Scenario, micros
 from swapchain.protocol.applications import Pair
-from swapchain.protocol.identities import stamp_of
+from swapchain.protocol.identities import LAST_TIME, stamp_of
 from swapchain.protocol.identity_map import IdentityMap
 from swapchain.protocol.interfaces import NEVER, Runtime, Timer
 from swapchain.protocol.nodes.endpoint import Endpoint
@@ -140,7 +140,8 @@ class Workload(Timer):
             self._arrive(now, index)
             return
         state: int = self._client_states[index]
-        if state == _IDLE and (self._stopped or now - self._skew >= client.stop):
+        over = self._stopped or now - self._skew >= client.stop or now + client.timeout >= LAST_TIME
+        if state == _IDLE and over:
             return
         if state == _IDLE:
             if now < endpoint.identities.available_at():

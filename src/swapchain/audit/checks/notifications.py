@@ -176,7 +176,7 @@ class Notifications:
                 ),
                 (
                     "order",
-                    acts.positions != entry["position"],
+                    acts.positions != entry["position"] % r.POSITIONS,
                     lambda i: f"the ledger has it at place {entry['position'][i]}",
                 ),
                 acts.not_before(entry["agreed"]),

@@ -34,7 +34,7 @@ def check_order(
 
     def follows(row: int, last: int) -> bool:
         return bool(incarnations[row] == incarnations[last]) and (
-            positions[row] == positions[last] + 1
+            positions[row] == (positions[last] + 1) % r.POSITIONS
             or _only_lost_between(histories, listeners[row] // 2, positions[last], positions[row])
         )
 
@@ -64,8 +64,9 @@ def check_order(
 
 def _only_lost_between(histories: RequestHistories, ledger: int, last: int, position: int) -> bool:
     """Nobody is told of a pair whose request was lost with both disks."""
-    if histories.ledgers.lost_at[ledger] < 0 or position <= last:
+    ahead = (position - last) % r.POSITIONS
+    if histories.ledgers.lost_at[ledger] < 0 or not 0 < ahead < r.POSITIONS // 2:
         return False
     pairs, ledgers = histories.delivered.entries, histories.delivered.ledger
-    between = (ledgers == ledger) & (last < pairs["position"]) & (pairs["position"] < position)
+    between = (ledgers == ledger) & ((pairs["position"] - last - 1) % r.POSITIONS < ahead - 1)
     return not histories.entered.take(histories.find(ledgers[between], pairs["request"][between])).any()

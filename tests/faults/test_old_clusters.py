@@ -1,0 +1,55 @@
+"""Numbers that a cluster outgrows only after years: identities, and pairs' positions in a trace."""
+
+import numpy as np
+import pytest
+from faults.rig import SURE, A, B, audited, line, network
+from gateway.conftest import make_lab  # noqa: F401
+
+from swapchain.audit.check import audit
+from swapchain.audit.rows import RECORD
+from swapchain.formats import records
+from swapchain.formats.entries import ID_NODES, Delivered, Request
+from swapchain.formats.scenario_model import Ask
+from swapchain.protocol.packed_entry import pack
+from swapchain.protocol.scheduling.job import Job
+from swapchain.runtime.applications import SiteApplications
+from swapchain.runtime.trace_files import BufferedTrace
+from swapchain.runtime.workload import Workload
+
+END = 2**63 // ID_NODES  # microseconds
+
+
+def test_a_site_refuses_a_request_that_would_outlast_its_identities(make_lab):  # noqa: F811
+    lab = make_lab()
+    client = lab.connect("aspen")
+    lab._run_until(END - 60_000_000, None)
+    client.call("submit", peer="fern", key="in time", kind="measure", deadline_ms=10_000)
+    assert client.nth("ended", 1)["outcome"] == "delivered"
+    for now in (END - 30_000_000, END + 1):
+        lab._run_until(now, None)
+        assert client.call("submit", peer="fern", key="late", kind="measure")["reason"] == "too_far"
+
+
+def test_a_site_is_told_of_a_pair_beyond_position_two_to_the_32(tmp_path):
+    trace = BufferedTrace(tmp_path / "trace")
+    site = SiteApplications(A, trace, Workload([], memoryview(b""), 0))
+    request = Request(ID_NODES, "k", 1, False, 1, 0, 0)
+    pair = pack(Delivered(7, request.id, 0, 0, 1.0, (0, 0), (0, 0)))
+    site.delivered(0, Job(B, request, pack(request).data, True, 0), pair, 2**32 + 70_000)
+    trace.rotate()
+    (told,) = np.fromfile(tmp_path / "trace", RECORD)
+    assert int(told["a"]) + 65536 * int(told["c"]) == 70_000
+
+
+@pytest.mark.parametrize(("slip", "broken"), [(0, False), (1, True)])
+def test_the_audit_follows_positions_that_start_again(tmp_path, monkeypatch, slip, broken):
+    run = audited(network(line(1), *SURE, "duration_ms=600", clients=[(Ask(A, B), 4)]), tmp_path)
+    assert run.summary.pairs_delivered > 40
+    monkeypatch.setattr(records, "POSITIONS", 16)
+    for node in (A, B):
+        trace = np.fromfile(run.folder.trace(node), RECORD)
+        told = np.flatnonzero(trace["kind"] == records.DELIVER)
+        trace["a"][told] %= 16
+        trace["a"][told[16]] += slip
+        trace.tofile(run.folder.trace(node))
+    assert bool(audit(run.folder).violations["order"]) == broken
