@@ -27,7 +27,7 @@ from swapchain.gateway.connection import RequestName
 from swapchain.gateway.ledgers import Ledgers
 from swapchain.gateway.request_index import RequestIndex, Topic
 from swapchain.gateway.subscription import Call, Subscription
-from swapchain.protocol.identities import stamp_of
+from swapchain.protocol.identities import LAST_TIME, stamp_of
 from swapchain.protocol.nodes.endpoint import Endpoint
 
 _HOLDS: Final = (5000, 2000, 1000)  # a request that names no hold gets the longest of these that fits
@@ -119,6 +119,10 @@ class RequestHandler:
         assert isinstance(command, Submit)
         if self.stalled or in_trouble():
             raise self.disk_full()
+        if stamp_of(call.identity) + micros(command.deadline_ms) >= LAST_TIME:
+            raise Refusal(
+                "too_far", "the deadline lies past the end of this cluster's clock; start a new cluster"
+            )
         if self._closing:
             raise Refusal("unreachable", _CLOSING, _CLOSING_RETRY_MS)
         if len(self._open.get(app, ())) >= MOST_OPEN:
@@ -134,21 +138,11 @@ class RequestHandler:
             priority=command.priority or load.priority,
         )  # fmt: skip
         if command.hold_ms is None and not measure:
-            request.hold = self._longest_hold(peer, request)
+            request.hold = endpoint.scheduler.best_hold(peer, request, _HOLDS)
         self._open.setdefault(app, set()).add(identity)
         self._unanswered[peer, key] = identity
         endpoint.trace.record(records.SUBMIT, identity, records.OUTSIDE, 0, peer, 0, int(measure))
         endpoint.submit(now, peer, request)
-
-    def _longest_hold(self, peer: int, request: Request) -> int:
-        """A shorter one is better than one that takes purification."""
-        purified = []
-        for hold in _HOLDS:
-            offer = self._endpoint.scheduler.route_set(peer, replace(request, hold=hold)).offer
-            if offer.plans:
-                return hold
-            purified += [hold] * offer.purifies()
-        return max(purified, default=_HOLDS[-1])
 
     def _answer(self, now: int, subscription: Subscription, call: Call, status: Status) -> None:
         connection, command = subscription.connection, call.command
