@@ -95,8 +95,11 @@ def test_the_twelve_skewed_hops_are_too_far_for_a_sequential_circuit(tmp_path):
 
 
 @pytest.mark.parametrize("policy", POLICIES)
-def test_circuits_starve_none_of_300_clients(tmp_path, policy):
-    scenario = packaged("crowd300", "duration_ms=2500", "warmup_ms=500", *circuits(policy))
+@pytest.mark.parametrize(("commit", "duration_ms"), [("leased", 2500), ("auto", 3250)])
+def test_circuits_starve_none_of_300_clients(tmp_path, policy, commit, duration_ms):
+    """Confirms take up to a quarter of the rate, so each client's turn comes that much later."""
+    settings = (f"duration_ms={duration_ms}", "warmup_ms=500", f"protocol.commit={commit}")
+    scenario = packaged("crowd300", *settings, *circuits(policy))
     summary = audited(scenario, tmp_path).summary
     assert (summary.starved_clients, summary.pairs_one_sided) == (0, 0)
 

@@ -64,7 +64,7 @@ def test_the_default_hold_is_shortened_rather_than_purify(make_lab):
     client = make_lab(*settings, scenario="skew12").connect("west")
     planner = Planner(Network(load_scenario("skew12", settings)))
     ends = [planner.network.names.index(site) for site in ("west", "east")]
-    least = planner.offer(*ends, Need(False, 5000, False, 1)).nearest.fidelity + 1e-5
+    least = planner.offer(*ends, Need(False, 5000, True, 1)).nearest.fidelity + 1e-5
     assert planner.offer(*ends, Need(False, 5000, False, least)).purifies()
     assert client.call("submit", peer="east", key="k", min_fidelity=least)["hold_ms"] == 2
 

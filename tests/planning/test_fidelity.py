@@ -7,7 +7,7 @@ import pytest
 from lines import KEEP, MEASURE, ORDERS, line, offer, run
 from msgspec.structs import replace
 
-from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY
+from swapchain.formats.entries import CONFIRMED, LOW_FIDELITY
 from swapchain.formats.scenario_model import Ask, Demand, Fault, Link, Node, Scenario
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
@@ -85,24 +85,25 @@ def test_what_the_nodes_may_store_adds_up_to_the_minimum(order, need):
 
 
 def utility_per_cost(scenario, need):
-    """Of the best plan, by the planner's own measure of cost. A confirm is worth up to 1.6 times as much."""
+    """Of the best plan, by the planner's own measure of cost."""
     planner = Planner(Network(scenario))
     plans = planner.offer(0, len(scenario.links), need).plans
     if not plans:
         return 0.0
     timing = planner.search_for(plans[0].table.nodes, plans[0].requirements).best()
-    return (1.6 if plans[0].table.grade == CONFIRMED else 1.0) / timing.price
+    return 1 / timing.price
 
 
 @pytest.mark.parametrize("order", ["auto", "nested"])
-@pytest.mark.parametrize("need", [KEEP, MEASURE])
+@pytest.mark.parametrize(("need", "commit"), [(KEEP, "leased"), (KEEP, "confirmed"), (MEASURE, "auto")])
 @pytest.mark.parametrize("success", [0.02, 0.1, 0.5, 0.9])
-def test_a_better_memory_never_gives_a_worse_plan(success, need, order):
+def test_a_better_memory_never_gives_a_worse_plan(success, need, commit, order):
     """The search is not exhaustive, and the calendar's unit grows with the fade, hence the tolerance."""
     fades, coherences = (10, 14, 20, 30, 50, 500, 5000), (20, 40, 70, 100, 300, 1000, 1e9)
+    protocol = {"order": order, "commit": commit}
     value = {
         (fade, coherence): utility_per_cost(
-            line([(1, 1)] * 5, success, protocol={"order": order}, fade_ms=fade, coherence_ms=coherence), need
+            line([(1, 1)] * 5, success, protocol=protocol, fade_ms=fade, coherence_ms=coherence), need
         )
         for fade, coherence in product(fades, coherences)
     }
@@ -121,6 +122,6 @@ def test_a_later_fade_does_not_make_the_delivered_pairs_worse(tmp_path):
     assert found[1].mean() > found[0].mean() - 0.02 > 0.6
 
 
-def test_a_confirm_is_given_up_where_it_would_take_the_links_tries():
+def test_a_confirm_is_kept_even_where_it_takes_the_links_tries():
     grades = [offer(line([(1, 1)] * 8, 0.02, coherence_ms=ms)).plans[0].table.grade for ms in (70, 1000)]
-    assert grades == [LEASED, CONFIRMED]
+    assert grades == [CONFIRMED, CONFIRMED]

@@ -92,8 +92,9 @@ def test_a_circuit_gives_way_to_chains(tmp_path):
 
 
 def test_circuits_to_different_peers_share_a_relay_by_priority(tmp_path):
+    """Pairs come by the hundred, so the run must be long enough for the lightest to get some dozens of those."""
     demand = [Demand(Ask(2 * n, 2 * n + 1, pairs=100, priority=2**n), 2) for n in range(3)]
-    scenario = network(["ArB", "CrD", "ErF"], (32, 28), 0.1, demand, 0.5, duration_ms=6000)
+    scenario = network(["ArB", "CrD", "ErF"], (32, 28), 0.1, demand, 0.5, duration_ms=18_000)
     firsts = run(scenario, tmp_path).pairs["ends"][:, 0]
     assert [(firsts == 2 * n).mean() for n in range(3)] == pytest.approx([1 / 7, 2 / 7, 4 / 7], rel=0.15)
 

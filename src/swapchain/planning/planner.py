@@ -133,7 +133,8 @@ class Planner:
             return need
         if self._commit != "leased":
             confirmed = Need(False, need.hold, True, need.min_fidelity, False)
-            if self._commit == "confirmed" or self.offer(src, dst, confirmed, 0).serves():
+            reason = self.offer(src, dst, confirmed, 0).reason
+            if self._commit == "confirmed" or reason not in (TOO_FAR, LOW_FIDELITY):
                 return confirmed
         return Need(False, need.hold, False, need.min_fidelity, True)
 
