@@ -78,10 +78,11 @@ def expected_stays(network: Network, table: Timetable, place: int, links: list[L
     trust = 1 - 1 / sqrt(memories)  # the share of a likely saving that is counted on
     keeps = len(links) == 1 and table.grade != MEASURED
     leaves_early = not keeps and not (table.wait_to_swap and len(links) == 2)
+    # A swap needs both halves at once, even if the second is heralded in the instant of its load.
+    done = max([table.ready[place], *[link.heralded for link in links]])
     stays: list[Stay] = []
     for link in links:
         steps = min(link.rounds, _STEPS)
-        done = max(table.ready[place], link.heralded)
         for step in range(steps):
             since = link.load + link.rounds * step // steps * link.period
             following = link.load + link.rounds * (step + 1) // steps * link.period
