@@ -125,6 +125,8 @@ def _figures(s: Summary) -> Iterator[tuple[str, str]]:
     yield "Pairs", _counts(delivered=s.pairs_delivered, **grades)
     if s.pairs_one_sided:
         yield "One-sided", f"{s.pairs_one_sided:,} opened at one end only, and did not count"
+    if s.uses_without_result:
+        yield "Unheard", f"{s.uses_without_result:,} leased pairs were used whose result missed the other end"
     pair_rate = f"{rate_text(s.pairs_per_sim_s)} pairs per simulated second"
     if s.delivered_per_sim_s is None or s.delivered_per_wall_s is None:
         yield "Rate", "none: the run ended before its warm-up did, so the measuring window never began"

@@ -156,10 +156,7 @@ class PairTimeline:
 
     @property
     def grade(self) -> str | None:
-        """As planned. An end whose confirm is lost may open a `confirmed` pair as `leased`.
-
-        A circuit's pair is planned as the best that it could be.
-        """
+        """As planned. Up to run folder format 5, an end could open a `confirmed` pair as `leased`."""
         return next((GRADES[lease.flags & 3] for lease in self.all(r.LEASE)), None)
 
     @property

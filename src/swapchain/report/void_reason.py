@@ -1,6 +1,6 @@
 """Says in one sentence why a pair is void, from its two ends' records and the fault log.
 
-Traces hold no messages. But an end opens a pair if it has the commit, and for a strict pair the other
+Traces hold no messages. But an end opens a pair if it has the commit, and for a `confirmed` pair the other
 end's confirm; and the sequencer delivers it if it has opened it and has the follower's report. So the
 last record that each end did make shows which message it was waiting for.
 """
