@@ -109,6 +109,21 @@ def machine(tmp_path):
     machine.stop()
 
 
+def test_a_mirror_that_is_slow_to_go_through_its_file_is_waited_for(tmp_path, monkeypatch):
+    def slowly(self, site, most, position=Server._position):
+        sleep(0.6)  # for each of two sites, as with a file of some gigabytes
+        return position(self, site, most)
+
+    monkeypatch.setattr(Server, "_position", slowly)
+    made = []
+    Thread(target=lambda: made.append(Machine(tmp_path)), daemon=True).start()
+    (machine,) = until(lambda: made, "the sites have a mirror")
+    machine.write(A, 10, B)
+    machine.settle()
+    assert machine.restored(1, 2, 3) == [10]
+    machine.stop()
+
+
 def hold(machine, *ranks):
     machine.settle()
     for rank in ranks:

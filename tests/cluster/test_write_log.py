@@ -306,12 +306,23 @@ def test_an_older_file_is_not_continued_by_the_writes_of_a_later_disk(machine, t
     assert len(list(tmp_path.glob("damaged/*/log-[01]"))) == 2
 
 
-def test_no_write_is_done_in_a_log_that_has_been_deleted(machine):
+def test_a_lap_that_is_deleted_while_it_is_written_is_put_back(machine):
     machine.write(A)
     for lap in (0, 1):
         machine.log(lap).unlink()
     machine.write(B)
-    assert machine.audited(B) == [2]
+    assert (machine.audited(A), machine.audited(B)) == ([1], [2])
+    machine.write(A, 9)
+    machine.assert_holds(A, [1, *range(3, 12)])
+
+
+def test_no_write_is_done_once_the_site_s_file_has_been_deleted(machine):
+    machine.hand_over(A)
+    machine.folder.disk(A).unlink()
+    machine.appender.step()
+    with pytest.raises(Damaged):
+        machine.disks[A].done()
+    assert machine.slots.doubts() == {A: UNUSABLE}
 
 
 def test_a_write_may_be_longer_than_a_slot_and_a_lap(machine):

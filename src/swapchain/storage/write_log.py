@@ -9,7 +9,6 @@ A rollback cannot take writes out of the log. It *cuts* them off: `disks/log-cut
 up to which the log's writes no longer count.
 """
 
-import errno
 import fcntl
 import os
 import secrets
@@ -28,6 +27,7 @@ from msgspec import DecodeError, json, msgpack
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import sync, write_durably
+from swapchain.files.held_folder import is_gone
 from swapchain.files.space import extend, with_reserve
 from swapchain.storage.salvage import keep_aside, salvage
 from swapchain.storage.soundness import expect, is_damage
@@ -85,7 +85,8 @@ class LapWriter:
         self._size = 0  # bytes so far
         self._lap = lap
         self._salt = secrets.randbits(32)  # so that no bytes left in the file can pass for a batch
-        self._file = os.open(lap_file(disks, lap), os.O_WRONLY | os.O_CREAT, 0o644)
+        self._path = lap_file(disks, lap)
+        self._file = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o644)
         if not os.fstat(self._file).st_size:  # somebody has deleted the log
             try:
                 sync(disks)
@@ -107,8 +108,14 @@ class LapWriter:
             self._size += written
             rest = rest[written:]
         os.fdatasync(self._file)
-        if not os.fstat(self._file).st_nlink:
-            raise OSError(errno.ENOENT, os.strerror(errno.ENOENT))
+        if is_gone(self._file, self._path):
+            self._put_back()
+
+    def _put_back(self) -> None:
+        """Somebody has deleted or replaced the file, which has the only copy of both sites' latest writes."""
+        write_durably(self._path, Path(f"/proc/self/fd/{self._file}").read_bytes())
+        gone, self._file = self._file, os.open(self._path, os.O_WRONLY)
+        os.close(gone)
 
     def close(self) -> None:
         os.close(self._file)

@@ -29,6 +29,7 @@ from swapchain.storage.store import NumberedWrite, Position, Store
 from swapchain.storage.write_log import LogReader
 
 _TIMEOUT: Final = 1.0  # wall seconds, before the next machine is tried
+_LONGEST_WAIT: Final = 64.0  # for a mirror that has to go through a large file before it can catch up
 _TICK: Final = 0.1  # wall seconds
 _CHUNK: Final = 1 << 18  # bytes
 _MOST_UNDER_WAY: Final = 3  # messages; later batches wait, and go together
@@ -61,6 +62,7 @@ class MirrorClient:
         self._unsent: list[MirroredWrite] | None = None  # None while there is no mirror
         self._wake_reader, self._wake_writer = os.pipe2(os.O_NONBLOCK)
         self._counts: dict[int, int] = {}  # of each site's writes that have been sent
+        self._waits = dict.fromkeys(mirror_servers, _TIMEOUT)  # each doubles while it is too short
         self._rollbacks = 0
         self._stalled_for = 0.0
         Thread(target=self._work, daemon=True).start()
@@ -115,10 +117,15 @@ class MirrorClient:
     def _keep(self, rank: int, connection: RpcConnection) -> None:
         while True:
             with suppress(_RolledBack):
+                connection.timeout = self._waits[rank]
                 try:
                     self._catch_up(connection)
+                except TimeoutError:
+                    self._waits[rank] = min(2 * self._waits[rank], _LONGEST_WAIT)
+                    raise
                 except Exception as error:  # the host mends a damaged file, and then this is tried again
                     raise ConnectionAbortedError if is_damage(error) else error from None
+                connection.timeout = self._waits[rank] = _TIMEOUT
                 connection.ask(Append([], complete=True), int)
                 self._have_recorded(rank)
                 connection.ask(Append([]), int)  # it may have lost its folder meanwhile

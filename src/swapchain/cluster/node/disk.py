@@ -1,6 +1,5 @@
 """An endpoint's real disk. It hands each write to the machine's write log, and the node goes on while that syncs."""
 
-import os
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
@@ -10,6 +9,7 @@ from typing import Final, TypeVar
 from msgspec import msgpack
 from mypy_extensions import i64
 
+from swapchain.cluster.writes.lookout import inode_of
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
 from swapchain.files.space import Probe, try_to_map, when_there_is_room
 from swapchain.formats.entries import Entry, Summary
@@ -42,6 +42,7 @@ class RealDisk(Disk):
         self._index = Index()
         self._unmoved: deque[NumberedWrite] = deque()
         self._last_write = LastWrite(path)
+        self._inode = 0
         self._probe = Probe(path.parent)
         self._noted = True
         self.count, self._time = 0, -1  # of the last write
@@ -66,8 +67,13 @@ class RealDisk(Disk):
         self._time = store.time_of(self.count)
         expect(not logged or store.holds(logged[-1][1:3]), "it lacks the write log's writes")
         expect(store.holds(self._last_write.read()), "it lacks the site's last write")
-        slots.set_inode(self._slot, os.stat(path).st_ino % (1 << 63))
+        self._inode = inode_of(path)
+        slots.set_inode(self._slot, self._inode)
         return store
+
+    def _check_file(self) -> None:
+        """A write that continues a deleted file could never be moved."""
+        expect(inode_of(self._path) == self._inode, "it has been deleted or replaced")
 
     def _reading(self, read: Callable[[], _T]) -> _T:
         try:
@@ -96,6 +102,7 @@ class RealDisk(Disk):
     def done(self) -> bool:
         durable = self._slots.durable(self._slot)
         if durable and not self._noted:
+            self._reading(self._check_file)
             self._noted = True
             self._last_write.note((self.count, self._time))
         return durable

@@ -44,7 +44,7 @@ class Lookout:
         """Hold the log's lock."""
         slot = self._slots.of[site]
         inode, stamps = self._slots.inode(slot), self._stamps(site)
-        if inode and not (stamps[0] and stamps[0][0] % (1 << 63) == inode and self._is_whole(site, stamps)):
+        if inode and not (inode_of(self._files[site][0]) == inode and self._is_whole(site, stamps)):
             self._slots.doubt(slot, CHANGED)
         self._seen[site] = stamps
 
@@ -65,6 +65,11 @@ class Lookout:
 
     def _stamps(self, site: int) -> list[_Stamp]:
         return [_stamp(file) for file in self._files[site]]
+
+
+def inode_of(file: Path) -> int:
+    """As it fits a cell, or 0 if there is no such file."""
+    return stamp[0] % (1 << 63) if (stamp := _stamp(file)) else 0
 
 
 def _stamp(file: Path) -> _Stamp:

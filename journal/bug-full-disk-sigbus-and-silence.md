@@ -1,0 +1,15 @@
+# On a full disk, sites died of SIGBUS and one request got no answer
+
+**Found by** an outside check with real small file systems.
+
+**How it showed.** On a full ext4 with blocks of 1 KB, a restarted site died again and again. On a disk that fills without warning, the first request got no answer until there was room.
+
+**Cause.** SQLite allocates one block for each page of the file that it maps, which leaves holes if blocks are smaller. A site refused requests only after some write had failed.
+
+**Fix.** On such a file system a site waits for room before it opens its file. A site overwrites one byte in `disks/` before it takes a request.
+
+**What is left.** A request whose own write or sync fails after that try still waits. It cannot be refused, since a failed write may have arrived, and
+the request would then be accepted after its refusal. A full btrfs was not tried.
+
+**Tests.** `test_the_first_request_to_meet_a_failing_disk_is_refused` in `tests/cluster/test_io_errors.py`, whose case of a failing sync is expected to fail,
+and `test_a_site_waits_for_room_before_sqlite_maps_small_blocks` in `tests/cluster/test_small_blocks.py`.
