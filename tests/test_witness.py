@@ -200,13 +200,6 @@ def crossed(forged):
     return opened("a1", 100), opened("b2", 100), *([*refusal, send] if forged else [send, *refusal]), answer
 
 
-def led(ago_ms, used_ms):
-    """`b` is refused so long after the close, and then `a` uses the pair."""
-    delays = ("a0", "note", "", {"about": "delays", "ms": {"a b": 5, "b a": 9}})
-    refusal = use("b2", reason="lease_over", message=f"the lease ended {ago_ms} ms ago")
-    return delays, opened("a1", 100), opened("b2", 100), *refusal, *use("a1", at_ms=used_ms)
-
-
 def submitted(deadline_ms):
     accepted = {"incoming": False, "deadline_ms": deadline_ms}
     return another("a1", 100), ("a1", "sent", "submit", {"ref": 2}), ("a1", "got", "accepted", accepted)
@@ -217,8 +210,6 @@ CANCEL = ("a1", "sent", "cancel", {"ref": 3}), ("a1", "got", "status", {"ref": 3
 EXPIRED = ("a1", "got", "ended", {"outcome": "expired"})
 # A story, with a value that keeps the promise and one that breaks it.
 TIMELINES = [
-    ("lease_over", "other end was refused", lambda ms: led(ms, 109), 4.999, 5.0),
-    ("lease_over", "other end was refused", lambda ms: led(1, ms), 110, 110.1),
     ("lease_over", "other end was refused", crossed, False, True),
     (
         "too_late",
@@ -286,12 +277,10 @@ def test_a_doctored_story_fails(story, check, facts, change):
     assert [judge(numbered(lines))[check].status for lines in records] == ["UNTESTED", "held", "BROKEN"]
 
 
-@pytest.mark.parametrize(
-    ("forwarded", "refuser", "breaches"), [(True, "a2", 0), (False, "a2", 1), (True, "a1", 1)]
-)
-def test_only_a_submit_through_another_machine_may_overtake_a_refusal(forwarded, refuser, breaches):
+@pytest.mark.parametrize("refuser", ["a1", "a2"])
+def test_no_submit_may_overtake_a_later_refusal(refuser):
     lines = timeline(
-        ("a1", "sent", "hello", {"forwarded": forwarded}),
+        ("a1", "sent", "hello", {}),
         ("a1", "sent", "submit", {"ref": 1}),
         (refuser, "sent", "submit", {"ref": 2}),
         (refuser, "got", "refused", REFUSED | {"ref": 2}),
@@ -299,7 +288,7 @@ def test_only_a_submit_through_another_machine_may_overtake_a_refusal(forwarded,
         ("a2", "got", "accepted", {}),
     )
     EVERY_CHECK["asked_for"](record.History(lines), verdict := Verdict())
-    assert len(verdict.breaches) == breaches
+    assert len(verdict.breaches) == 1
 
 
 @pytest.mark.parametrize(("before", "breaches"), [("a.opened", 0), ("recall", 1)])

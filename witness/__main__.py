@@ -36,7 +36,6 @@ def _arguments() -> argparse.Namespace:
     add("--cuts", action=argparse.BooleanOptionalAction, help=cuts)
     add("--take-over-after", metavar="SECONDS", help="as for `up`; never keeps each node on its machine")
     add("--drop-traces", action="store_true", help="as for `up`, so that the audit goes in rounds")
-    add("--forwarded", action="store_true", help="some clients connect through other machines")
     add("--variant", action="append", default=[], choices=VARIANTS, help="of the network; may be repeated")
     add("--speed", default="0.25", help="simulated seconds per wall second, or auto (0.25)")
     add("--loss", type=float, help="the share of messages that are lost (drawn: 0, 0.003 or 0.02)")
@@ -86,7 +85,6 @@ def _settings(arguments: argparse.Namespace) -> Settings:
         earlier=arguments.upgrade_from,
         take_over_after=arguments.take_over_after,
         variants=(*arguments.variant, *["noise"] * ("purified" in stories)),
-        forwarded=arguments.forwarded,
         drop_traces=arguments.drop_traces,
     )
 

@@ -75,8 +75,7 @@ class Cluster:
         """Half of the time, by way of any machine that puts its clients through to that site."""
         if self.hosts and random.random() < 0.5:
             with suppress(FileNotFoundError):
-                address, near = self.address_on(random.choice(list(self.hosts)), ADDRESS_FOLDERS[1], site)
-                return address | {"forwarded": True}, near
+                return self.address_on(random.choice(list(self.hosts)), ADDRESS_FOLDERS[1], site)
         return self.address(site)
 
     def address_on(self, rank: int, folder: str, site: str) -> tuple[Message, socket.socket]:

@@ -1,8 +1,6 @@
 """The scenario: a lopsided grid, with sites placed so that every kind of pair and refusal occurs."""
 
-import csv
 import itertools
-import math
 import random
 from collections.abc import Collection
 from pathlib import Path
@@ -90,20 +88,6 @@ scheduler = "{scheduler}"
 commit = "{rng.choice(["auto", "auto", "leased"])}"
 order = "{rng.choice(["auto", "auto", "parallel", "nested", "sequential"])}"
 """)
-
-
-def route_delays(folder: Path) -> dict[str, float]:
-    """The least delay from each site to each of its peers in this scenario, by "FROM TO"."""
-    least: dict[tuple[str, str], float] = {}
-    for link in csv.DictReader((folder / "links.csv").read_text().splitlines()):
-        least[link["a"], link["b"]] = float(link["delay_ab_ms"])
-        least[link["b"], link["a"]] = float(link["delay_ba_ms"])
-    nodes = csv.DictReader((folder / "nodes.csv").read_text().splitlines())
-    roles = {node["name"]: node["role"] for node in nodes}
-    for via, a, b in itertools.product([name for name in roles if roles[name] != "endpoint"], roles, roles):
-        through = least.get((a, via), math.inf) + least.get((via, b), math.inf)
-        least[a, b] = min(least.get((a, b), math.inf), through)
-    return {f"{site} {peer}": least[site, peer] for site in ALL_SITES for peer in peers_of(site)}
 
 
 def _delays(node: str, rng: random.Random) -> str:

@@ -120,7 +120,7 @@ class Program:
         self.joined, reader, writer = await self.dial()
         self.writer, self.connection = writer, next(self.recorder.serials)
         hello = {"type": "hello", "app": self.app, "after": dict(self.cursors)}
-        self._note("sent", hello | {"forwarded": "forwarded" in self.joined})
+        self._note("sent", hello)
         writer.write(json.dumps(hello | {"token": self.joined["token"]}).encode() + b"\n")
         commands, self.unanswered = self.unanswered.values(), {}
         for command in commands:

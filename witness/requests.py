@@ -50,21 +50,12 @@ def answered(history: History, verdict: Verdict) -> None:
 def asked_for(history: History, verdict: Verdict) -> None:
     """An application hears only of requests that it made, on its terms, and that were not refused."""
     submits = _submits(history)
-    dropped = {line.connection for line in history.lines if line.what == "closed"}
-    forwarded = {number for number in dropped if history.connections[number][0].message.get("forwarded")}
     for line in history.got("accepted", "status"):
         tries = [each for each in submits[line.key] if _asks_for(each.command, line)]
         verdict.expect(tries, "nobody in this application asked for this", line)
         # A try that is sent again after a refusal may be accepted, but an earlier one may not come back.
         refused = max((each.command.number for each in tries if each.refusal), default=-1)
-        # The exception is one that was still on its way from another machine when its connection was dropped.
-        refusing = {each.command.connection for each in tries if each.refusal}
-        under_way = [
-            e for e in tries if e.command.connection in forwarded and e.command.connection not in refusing
-        ]
-        standing = under_way + [
-            e for e in tries if not e.refusal and (e.answers or e.command.number > refused)
-        ]
+        standing = [e for e in tries if not e.refusal and (e.answers or e.command.number > refused)]
         verdict.expect(standing or not tries, "a refused request was accepted", line)
     for line in history.got(*EVENTS):
         request = history.requests.get(line.message["request"])

@@ -12,7 +12,7 @@ from witness import episodes, record, stories
 from witness.cluster import TIMEOUT_S, Cluster, RunFailed
 from witness.faults import FaultDriver
 from witness.machines import MachineDriver
-from witness.network import ALL_SITES, ISLAND_SITES, route_delays, write_scenario
+from witness.network import ALL_SITES, ISLAND_SITES, write_scenario
 from witness.processes import adopt_orphans
 from witness.program import Program, Recorder
 from witness.record import Message
@@ -36,7 +36,6 @@ class Settings:
     take_over_after: str | None = None
     variants: tuple[str, ...] = ()  # of the network
     drop_traces: bool = False
-    forwarded: bool = False  # whether one application also connects through other machines
 
 
 async def observe(folder: Path, settings: Settings) -> Message:
@@ -51,8 +50,7 @@ async def observe(folder: Path, settings: Settings) -> Message:
     cluster.mode += ["--take-over-after", settings.take_over_after] if settings.take_over_after else []
     cluster.options += ["--drop-traces"] * settings.drop_traces
     recorder = Recorder()
-    recorder.note("delays", ms=route_delays(folder / "scenario"))
-    finders = {"red": cluster.address, "blue": cluster.any_address if settings.forwarded else cluster.address}
+    finders = {"red": cluster.address, "blue": cluster.any_address}  # by application
     at = {site: [Program(site, *app, recorder, seed) for app in finders.items()] for site in ALL_SITES}
     for one, other in at.values():
         one.neighbour, other.neighbour = other, one

@@ -4,7 +4,6 @@ Only openings and uses carry a time, or *stamp*. A stamp that a program got befo
 command's time from below. One that it got after some other line bounds that line's time from above.
 """
 
-import re
 from bisect import bisect
 from collections import defaultdict
 from collections.abc import Iterator
@@ -83,29 +82,17 @@ def too_late(history: History, verdict: Verdict) -> None:
 
 
 def lease_over(history: History, verdict: Verdict) -> None:
-    """No use succeeds that was sent after the other end was refused, if that was a route's delay past the lease."""
-    delays: dict[str, float] = next((line.message["ms"] for line in history.notes("delays")), {})
+    """No use succeeds that was sent after the other end had been refused as `lease_over`."""
     over: dict[tuple[str, str], Line] = {}
     for use in history.sent("measure", "teleport"):
         if use.refusal == "lease_over":
             over.setdefault((use.command.site, use.command.message["pair"]), use.answers[0])
     for use, opened in _answered_uses(history):
         refusal = over.get((opened.message["peer"], opened.message["pair"]))
-        if not refusal or refusal.number > use.command.number:
-            verdict.counts["sent before any such refusal"] += 1
-        elif not use.refusal and _out_of_reach(delays, opened, refusal, use.answers[0]):
-            verdict.counts["in time, and within the route's delay of one"] += 1
-        else:
-            verdict.counts["sent after one"] += 1
-            evidence = opened, refusal, use.command, use.answers[0]
-            verdict.expect(use.refusal, "used after the other end was refused", *evidence)
-
-
-def _out_of_reach(delays: dict[str, float], opened: Line, refusal: Line, used: Line) -> bool:
-    """A site's time may lead its peer's by the delay from that peer, so both stamps can be true."""
-    ago = re.search(r"ended ([\d.]+) ms ago", refusal.message.get("message", ""))
-    soon = ago is not None and float(ago[1]) < delays.get(f"{used.site} {refusal.site}", 0)
-    return soon and _at(used) <= opened.message["closes_ms"]
+        late = refusal and refusal.number < use.command.number
+        verdict.counts["sent after such a refusal" if late else "sent before any"] += 1
+        evidence = opened, refusal, use.command, use.answers[0]
+        verdict.expect(use.refusal or not late, "used after the other end was refused", *evidence)
 
 
 def cancels(history: History, verdict: Verdict) -> None:
