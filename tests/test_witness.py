@@ -112,7 +112,7 @@ REFUSED = {"type": "refused", "reason": "overloaded", "retry_ms": 5}
 FORGERIES = [
     ("agreement", "never opened here", "b.opened", None),
     ("agreement", "different leases", "b.opened", {"correction": "Z"}),
-    ("agreement", "lower of the two grades", "b.opened", {"grade": "leased"}),
+    ("agreement", "different leases", "b.opened", {"grade": "leased"}),
     ("entangled", "disagree", "b.measured", {"bit": 1}),
     ("entangled", "disagree", "B.delivered1", {"bit": 0}),
     ("uses", "used twice", "a.used", {"type": "measured", "bit": 1, "at_ms": 106}),

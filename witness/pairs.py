@@ -30,17 +30,14 @@ def agreement(history: History, verdict: Verdict) -> None:
         here = line.message
         listening_ms.setdefault(line.connection, here["at_ms"])
         if (other := openings.get((here["peer"], here["pair"]))) and line.number < other.number:
-            alike = here["grade"] == other.message["grade"]
-            verdict.counts[f"{here['grade']} at both sites" if alike else "confirmed at one site"] += 1
-            same = all(here[name] == other.message[name] for name in ("correction", "closes_ms"))
+            verdict.counts[f"{here['grade']} at both sites"] += 1
+            same = all(here[name] == other.message[name] for name in ("grade", "correction", "closes_ms"))
             verdict.expect(same, "the sites hold different leases", line, other)
     for line in history.got("delivered"):
         there = openings.get((line.message["peer"], line.message["pair"]))
         if there and (own := openings.get((line.site, line.message["pair"]))):
-            lower = "leased" if "leased" in (own.message["grade"], there.message["grade"]) else "confirmed"
-            verdict.expect(
-                line.message["grade"] == lower, "not the lower of the two grades", line, own, there
-            )
+            same = line.message["grade"] == own.message["grade"]
+            verdict.expect(same, "not the grade with which the pair opened", line, own, there)
         # `opened` is not sent again, so demand it only of a connection that was live before the pair was made.
         if there and listening_ms.get(line.connection, math.inf) < there.message["at_ms"] - FADE_MS:
             verdict.counts["delivered to a listener"] += 1
