@@ -1,4 +1,6 @@
-"""Makes the archives of one format. Run it with the Python of an installed swapchain: 2da377c for 1, and 08233b4 for 4.
+"""Makes the archives of one format. Run it with the Python of an installed release.
+
+Those are 2da377c for format 1, 08233b4 for 4 and a64d9e7 for 5. With the argument `faulted` it makes only that archive.
 
 Each archive holds one folder as that version left it. Beside it, NAME.json has that version's own audit of the
 folder, and what its outside client was told.
@@ -25,6 +27,7 @@ FAULTS = """fault=[{at_ms = 150, do = "kill", nodes = ["r2"], when = "after_swap
     {at_ms = 280, do = "wipe", nodes = ["west"], for_ms = 10},
     {at_ms = 350, do = "cut", links = [["r3", "east"]], one_way = true, for_ms = 20},
     {at_ms = 480, do = "rollback", nodes = ["east"], to_ms = 200, for_ms = 10}]"""
+SECOND_ROUND = "audit/1/ends-packed" if FORMAT < 5 else "audit/[1-9]/ends-waiting"
 SWEEP = ["scenario", "--vary", "hardware.fade_ms=30,50", "--out", "sweep", "--seeds"]
 
 
@@ -62,8 +65,8 @@ def kill_host(folder):
     time.sleep(1)
 
 
-def wait_for(path):
-    while not Path(path).exists():
+def wait_for(pattern):
+    while not any(Path().glob(pattern)):
         time.sleep(1)
     time.sleep(1)
 
@@ -94,20 +97,47 @@ def two_hosts(name, *options):
         list(pool.map(lambda rank: swapchain(*command, rank), "01"))
 
 
+def mirrored():
+    """Since format 5, only a cluster that is up has mirrors."""
+    with ThreadPoolExecutor() as pool:
+        pool.submit(two_hosts, "hosts", *["--up"] * (FORMAT >= 5))
+        if FORMAT >= 5:
+            wait_for("hosts/host-1/gateways/*")
+            time.sleep(8)
+            swapchain("down", "hosts/host-0")
+    store("hosts")
+
+
 def shared_checkpoint():
     """Two hosts that audit as they go, with their folders copied into one."""
     with ThreadPoolExecutor() as pool:
         pool.submit(two_hosts, "parts", "--up", "--drop-traces", "--speed", "0.4")
-        wait_for("parts/host-0/audit/1/ends-packed")
+        wait_for(f"parts/host-0/{SECOND_ROUND}")
         swapchain("down", "parts/host-0")
     for rank in range(2):
         shutil.copytree(f"parts/host-{rank}", "shared", dirs_exist_ok=True)
     store("shared")
 
 
+def faulted():
+    """Killed after live faults that have changed both sites' disks, and during one more."""
+    swapchain("up", "scenario", "--out", "faulted")
+    told = ask_from_outside("faulted")
+    time.sleep(8)
+    for fault in (["wipe", "west"], ["rollback", "east", "--to-ms", "200"]):
+        swapchain("fault", "faulted", *fault, "--for-ms", "10")
+        time.sleep(4)
+    swapchain("fault", "faulted", "slow", "r3", "east", "--by-ms", "0.1", "--for-ms", "3000")
+    kill_host("faulted")
+    store("faulted", told)
+
+
 def main():
     STORED.mkdir(exist_ok=True)
     shutil.copytree(HERE / "scenario", "scenario")
+    faulted()
+    if sys.argv[1:] == ["faulted"]:
+        return
     swapchain("sim", "scenario", "--set", FAULTS, "--out", "sim")
     store("sim")
     swapchain("sweep", *SWEEP, "2")
@@ -122,11 +152,10 @@ def main():
     swapchain("up", "scenario", "--out", "checkpoint", "--drop-traces", "--speed", "0.4")
     wait_for("checkpoint/audit/0")
     told = ask_from_outside("checkpoint")
-    wait_for("checkpoint/audit/1/ends-packed")
+    wait_for(f"checkpoint/{SECOND_ROUND}")
     swapchain("down", "checkpoint")
     store("checkpoint", told)
-    two_hosts("hosts")
-    store("hosts")
+    mirrored()
     if FORMAT > 1:
         shared_checkpoint()
 

@@ -11,8 +11,9 @@ from cluster.rig import HANG_TIMEOUT, Rig
 from swapchain.client import Delivered, Ended, connect
 
 HERE = Path(__file__).parent
-RUNS = [(stored, name) for stored in ("format1", "format4") for name in ("sim", "up", "killed", "checkpoint")]
-RUNS += [("format4", "shared")]
+FORMATS = ["format1", "format4", "format5"]
+RUNS = [(stored, name) for stored in FORMATS for name in ("sim", "up", "killed", "faulted", "checkpoint")]
+RUNS += [("format4", "shared"), ("format5", "shared")]
 # The rest of a summary tells of the audit itself, or is new.
 SAME = [
     *("submitted", "refused", "accepted", "delivered", "expired", "failed", "unsettled", "reasons"),
@@ -29,7 +30,7 @@ def rig(tmp_path):
     rig.dismantle()
 
 
-@pytest.fixture(params=["format1", "format4"])
+@pytest.fixture(params=FORMATS)
 def stored(request):
     return HERE / request.param
 
@@ -53,7 +54,7 @@ def keys_of(old, new):
 
 def exit_status(name):
     """A killed host's traces are unsealed, so something stays unchecked."""
-    return int(name == "killed")
+    return int(name in ("killed", "faulted"))
 
 
 @pytest.mark.parametrize(("stored", "name"), RUNS, indirect=["stored"])
@@ -105,7 +106,7 @@ def history(site, request):
     return [[e.pair, e.position, e.basis, e.bit] for e in events if isinstance(e, Delivered)]
 
 
-@pytest.mark.parametrize("name", ["up", "killed", "checkpoint"])
+@pytest.mark.parametrize("name", ["up", "killed", "faulted", "checkpoint"])
 def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
     folder, before = unpack(rig, stored, name), expected(stored, name)
     rig.do("up", "--out", folder)
@@ -126,7 +127,7 @@ def test_up_resumes_and_a_repeated_key_gets_its_old_answer(rig, stored, name):
 def test_a_sweep_goes_on_from_its_finished_runs(rig, stored):
     folder, scenario = unpack(rig, stored, "sweep"), HERE / "scenario"
     log, rows = (folder / "runs.jsonl").read_text().splitlines(), figures(folder)
-    as_then = ("--set", "protocol.scheduler=calendar")  # the default of these releases
+    as_then = ("--set", "protocol.scheduler=calendar") * (stored.name != "format5")  # the default until then
     rig.do("sweep", scenario, *as_then, "--vary", "hardware.fade_ms=30,50", "--seeds", 3, "--out", folder)
     now = (folder / "runs.jsonl").read_text().splitlines()
     assert (now[:4], len(now)) == (log, 6)
