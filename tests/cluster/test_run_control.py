@@ -16,13 +16,13 @@ class Host:
     def __init__(self, states, handover=None):
         context, injector, membership = Mock(spares=set()), Mock(), Mock(state=HostState("running"))
         context.planner.network, context.config.options = Network(load_scenario("demo")), RunOptions()
-        context.config.handover = handover
+        context.config.handover, context.config.generation = handover, None
         states[len(states)] = membership.state
         membership.present.return_value = states
         injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER
         context.right_to_serve.not_before.return_value = 0
         self._time = Mock(still_for=0.0, reached=lambda: 0, unused=lambda: 1, has_passed=lambda _: False)
-        self._bridge = Mock(skip_to=lambda: 0)
+        self._bridge = Mock(skip_to=lambda: 0, spoils_the_run=lambda: False)
         self._controller = RunController(
             context, Mock(), injector, self._time, membership, self._bridge, Mock(), Mock()
         )

@@ -6,7 +6,9 @@ SLOT: Final = 8  # 64-bit cells; a whole cache line, so that nodes do not slow e
 
 COMMANDS: Final = 0  # written by the host: how many commands it has sent to this incarnation
 ASK_SETTLED: Final = 1  # written by the host: 0, or what SETTLED is to be about
-SETTLED: Final = 2  # that, if there was nothing left to do at the end of its last turn, and otherwise 0
+SETTLED: Final = (
+    2  # that, if there was nothing left to do at the end of its last turn, and otherwise its negative
+)
 MESSAGES: Final = 3
 LATE: Final = 4
 DELIVERED: Final = 5

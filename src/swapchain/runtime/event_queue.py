@@ -42,8 +42,21 @@ class EventQueue:
 
     def add(self, due: i64, sender: i64, event: Event | None) -> i64:
         """Returns the event's slot, by which it can be cancelled until it is taken."""
-        self._serial = self._serial + 1 & _SERIALS
+        if self._serial == _SERIALS:
+            self._renumber()
+        self._serial += 1
         return self.add_tagged(due, sender, event, self._serial)
+
+    def _renumber(self) -> None:
+        """The timers keep their order, and later ones come after them. A cancelled one needs no number of its own."""
+        heap, self._serial = self._heap, 0
+        tickets = {
+            int(heap[at]): int(at) for at in range(1, self._size, 2) if heap[at] >> _SENDER_SHIFT == OWN + 1
+        }
+        for ticket in sorted(tickets):
+            slot: i64 = ticket & _SLOTS
+            self._serial += i64(self._events[slot] is not None)
+            heap[tickets[ticket]] = self._serial << _SERIAL_SHIFT | slot
 
     def add_tagged(self, due: i64, sender: i64, event: Event | None, tag: i64) -> i64:
         at = self._size

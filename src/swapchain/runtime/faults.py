@@ -83,9 +83,10 @@ class FaultSchedule:
         if fault.for_ms is not None:
             self.add(time + micros(fault.for_ms), number, True, nodes)
 
-    def forget(self, numbers: set[int]) -> None:
+    def forget(self, numbers: set[int], now: int) -> None:
+        """These faults are healed."""
         self._heap = sorted(entry for entry in self._heap if entry[1] not in numbers)
-        self.last_undo = max([time for time, _, undo, _ in self._heap if undo], default=-1)
+        self.last_undo = max([now, *(time for time, _, undo, _ in self._heap if undo)])
 
     def healing(self) -> bool:
         return any(undo for _, _, undo, _ in self._heap)
@@ -94,28 +95,21 @@ class FaultSchedule:
 class Drain:
     """When a run whose clients have stopped asking may end: all is healed and settled, or never will be."""
 
-    def __init__(self, network: Network, last_change: int) -> None:
+    def __init__(self, network: Network, start: int) -> None:
         self._allowance = drain_allowance(network)
-        self._last_change = self._noted = last_change
-        self._step = network.base_timeout
+        self.last_change = start  # or when a fault last ended
         self.counts = DrainCounts()
 
-    def note(self, now: int, messages: int, answered: bool) -> None:
-        """At each later multiple of the base timeout from its start, but for those that nothing came before."""
-        if now > self._noted:
-            time, self._noted, counts = min(now, self._noted + self._step), now, self.counts
-            if not counts.messages or counts.messages[-1][1] != messages:
-                counts.messages.append((time, messages))
-            if answered and counts.answered is None:
-                counts.answered = time
+    def changed(self, time: int) -> None:
+        self.last_change = max(self.last_change, time)
 
-    def over(self, now: int, healing: bool, settled: bool) -> bool:
-        if healing:
-            self._last_change = now
-        return not healing and (settled or now > self.deadline())
+    def note_answered(self, now: int, messages: int) -> None:
+        """The built-in clients have their answers, and no fault is still to end. Only the first time counts."""
+        if self.counts.answered is None:
+            self.counts = DrainCounts(now, [(now, messages)])
 
     def deadline(self) -> int:
-        return self._last_change + self._allowance
+        return self.last_change + self._allowance
 
 
 def arm(runtime: NodeRuntime, faults: dict[int, Fault]) -> None:

@@ -232,6 +232,11 @@ class NodeRuntime(Runtime):
         self.cancel(timer)
         timer.due, timer.slot = at, self._events.add(at - self.skew, OWN, timer)
 
+    def set_first_timer(self, timer: Timer, at: i64) -> None:
+        """It comes before every other event of that time."""
+        self.cancel(timer)
+        timer.due, timer.slot = at, self._events.add_tagged(at - self.skew, OWN, timer, 0)
+
     def cancel(self, timer: Timer) -> None:
         if timer.due != NEVER:
             timer.due = NEVER

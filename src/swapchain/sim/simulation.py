@@ -175,13 +175,13 @@ class Simulation:
         self._run_until(asking_ends(self._scenario), progress)
         drain = self._draining = self._draining or Drain(self._network, self._now)
         while True:
-            settled = all(runtime.settled() for runtime in self._scheduler.runtimes if runtime is not None)
             healing, runtimes = self._schedule.healing(), enumerate(self._scheduler.runtimes)
             alive = {node: runtime for node, runtime in runtimes if runtime is not None}
-            sites = [r.site for node, r in alive.items() if r.site and not self._scheduler.paused[node]]
-            messages = self._facts.messages + sum(runtime.messages for runtime in alive.values())
-            drain.note(self._now, messages, not healing and all(site.settled() for site in sites))
-            if drain.over(self._now, healing, settled):
+            present = [runtime for node, runtime in alive.items() if not self._scheduler.paused[node]]
+            drain.changed(min(self._schedule.last_undo, self._now))
+            if not healing and all(runtime.site.settled() for runtime in present if runtime.site):
+                drain.note_answered(self._now, self._facts.messages + sum(r.messages for r in alive.values()))
+            if not healing and (self._now > drain.deadline() or all(r.settled() for r in present)):
                 self._draining, self._facts.drain = None, drain.counts
                 return
             self._run_until(

@@ -47,6 +47,7 @@ class Timekeeper:
         self.margin = 0  # the mark is at least so far ahead of the limit
         self.earlier_speed = 0.0  # of a resumed run, if its window was over by its checkpoint
         self.held_before = NEVER  # for a checkpoint
+        self.may_end_at = NEVER  # the faults of this time wait until it is known that the run goes on
         self.still_for = 0.0  # wall seconds that the host has spent watching the nodes get no further
         self._looked_at = monotonic()
         self._bounds = bounds
@@ -91,7 +92,7 @@ class Timekeeper:
 
     def is_held(self) -> bool:
         """Whether the host must leave the nodes as they are, just before `now`."""
-        return self.now() >= self.held_before
+        return self.now() >= self.held_before or self.now() == self.may_end_at
 
     def speed(self) -> float:
         """Simulated seconds per wall second, lately."""
@@ -111,7 +112,7 @@ class Timekeeper:
 
     def step(self, stop: int, speed: float | None) -> float:
         """Let the nodes go on, to just before `stop` at most. Returns the wall seconds until the next step."""
-        bounds, wall, stop = self._bounds, monotonic(), min(stop, self.held_before)
+        bounds, wall, stop = self._bounds, monotonic(), min(stop, self.held_before, self.may_end_at)
         complete, reached = bounds.complete(), self.reached()
         self._note_progress(wall, reached)
         bounds.set_speed(self.speed())

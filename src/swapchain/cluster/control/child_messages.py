@@ -1,5 +1,6 @@
 """What a host and its child processes say to each other, over a socket pair."""
 
+import socket
 from multiprocessing.connection import Connection
 
 from msgspec import Struct, msgpack
@@ -22,6 +23,12 @@ class Faults(Struct, tag=True):
     """By number, all the faults that the node must carry out itself: see `local_faults`."""
 
     faults: dict[int, Fault]
+
+
+class Backlog(Struct, tag=True):
+    """What came to the node's inbox while it was dead or stopped."""
+
+    batches: list[bytes]
 
 
 class StopAsking(Struct, tag=True):
@@ -115,6 +122,7 @@ class Crashed(Struct, tag=True):
 Command = (
     StartNode
     | Faults
+    | Backlog
     | StopAsking
     | Save
     | LoadAudit
@@ -135,9 +143,29 @@ _decode = msgpack.Decoder(Command | Report).decode
 class ChildPipe:
     def __init__(self, file: int) -> None:
         self._connection = Connection(file)
+        self._posted = bytearray()
 
     def send(self, message: Command | Report) -> None:
         self._connection.send_bytes(msgpack.encode(message))
+
+    def post(self, message: Command) -> None:
+        """In place of `send`, which waits for room. It leaves with the next calls of `pump`."""
+        body = msgpack.encode(message)
+        self._posted += len(body).to_bytes(4, "big") + body  # as a `Connection` frames it
+
+    def pump(self) -> bool:
+        """Returns whether some of what was posted still waits for room."""
+        sock = socket.socket(fileno=self.fileno())
+        try:
+            while self._posted:
+                del self._posted[: sock.send(self._posted, socket.MSG_DONTWAIT)]
+        except BlockingIOError:
+            pass
+        except ConnectionError:  # the other process has ended, as `receive` will show
+            self._posted.clear()
+        finally:
+            sock.detach()
+        return bool(self._posted)
 
     def receive(self) -> Command | Report | None:
         """Waits for the next message. None: the other process has ended."""

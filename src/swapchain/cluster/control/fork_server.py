@@ -155,6 +155,12 @@ class ForkServer:
             self._keep_standby()
             return pids & self._unreaped
 
+    def continue_all(self) -> None:
+        """In case somebody has stopped a child, or a child's own. They are all in the servers' process groups."""
+        for pid in self.pids():
+            with suppress(ProcessLookupError):
+                os.killpg(os.getpgid(pid), signal.SIGCONT)
+
     def close(self) -> None:
         """Kill all that is left."""
         with self._lock:

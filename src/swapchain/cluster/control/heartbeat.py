@@ -34,16 +34,24 @@ _FRESH: Final = 2.0  # wall seconds; a heartbeat must echo one of ours that is n
 FRESH: Final = int(_FRESH * 1e9)
 
 
+class Stand(Struct, array_like=True, frozen=True):
+    """How far a host has got with the drain: see `host.ending`."""
+
+    at: int = 0  # the run ends no earlier
+    arrived: bool = False  # its nodes wait just before that time, and it sees no reason to go on
+    settled: bool = False  # its clients are, or once they are `answered` its nodes
+    answered: int | None = None  # see `DrainCounts`
+    last_change: int = 0  # see `Drain`
+
+
 class HostState(Struct, array_like=True):
     """What a host reports about itself in each heartbeat."""
 
     phase: Phase = "gathering"
     closing: bool = False  # `down` has been asked for
     interrupted: bool = False
-    settled_since: int = NEVER
-    reported: int = 0
-    healing: bool = False
-    done: bool = False  # as far as this host is concerned, the drain may end
+    leaving: bool = False  # it has been told to stop by a signal
+    stand: Stand = Stand()
     faults: bytes = b""  # the digest of the live faults that it knows
     written: int | None = None  # see `WriteLogService.written`; None until its disks are known to be current
     usual_speed: float = 0.0  # before any real fault; 0 until it is known

@@ -31,6 +31,7 @@ class BridgeService:
         self._bounds, self._state = context.bounds, context.bridge_state
         self._process = Supervisor(fork_server, CarryLinks(), "the bridge", context.bridge_inboxes())
         self._stall_timeout = context.config.options.stall_timeout
+        self._goes_back = context.config.generation is not None
         self.errors = self._process.errors
         self._links: dict[int, set[tuple[int, int]]] = {}  # by the other machine's rank
         for span in self._bounds.leaving:
@@ -67,6 +68,14 @@ class BridgeService:
 
     def silent(self) -> list[int]:
         return [rank for rank in self._links if self._state.cells[self._state.row(rank) + SILENT]]
+
+    def broken(self) -> list[int]:
+        """The machines to or from which a message may ever have been lost."""
+        return [rank for rank in self._links if self._state.cells[self._state.row(rank) + BREAKS]]
+
+    def spoils_the_run(self) -> bool:
+        """Whether the run must go back to its checkpoint. Nothing since then may be saved or called its end."""
+        return self._goes_back and bool(self.broken() or self.silent())
 
     def patience(self, rank: int) -> float:
         """The wall seconds for which this machine will certainly not go on without that one."""

@@ -196,10 +196,11 @@ class Checkpointer:
     def _await(self, condition: Callable[[], bool]) -> None:
         deadline, state = monotonic() + _PATIENCE, self._state
         while True:
-            unusual = self._injector.real.in_force() or self._bridge.silent()
+            met = condition()  # first, since it may be met by way of a new connection
+            unusual = self._injector.real.in_force() or self._bridge.silent() or self._bridge.spoils_the_run()
             if unusual or state.phase != "running" or state.interrupted or monotonic() > deadline:
                 raise _Declined
-            if condition():
+            if met:
                 return
             sleep(_POLL_EVERY)
 

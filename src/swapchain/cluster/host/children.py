@@ -21,6 +21,7 @@ from swapchain.cluster.control.child_messages import (
     StartNode,
 )
 from swapchain.cluster.control.tunnel import forward_from_host
+from swapchain.cluster.host.output import redirect_output
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.client import MirrorClient
 from swapchain.cluster.mirror.server import MirrorServer
@@ -30,6 +31,7 @@ from swapchain.cluster.writes.mover import move_laps
 
 
 def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None:
+    redirect_output(context)
     command = pipe.receive()
     if isinstance(command, StartNode):
         return run_node(context, command, pipe, inboxes)

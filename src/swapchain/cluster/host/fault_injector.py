@@ -210,7 +210,7 @@ class FaultInjector:
             return
         self.healed = time
         over = {number for number, fault in self.faults.items() if micros(fault.at_ms) <= time}
-        self.schedule.forget(over)
+        self.schedule.forget(over, time)
         runners = {node for node, local_faults in self._local_faults.items() if over & local_faults.keys()}
         for node in runners:
             self._local_faults[node] = {

@@ -30,6 +30,7 @@ from swapchain.cluster.host.control_server import ControlServer
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.grants import Grants
 from swapchain.cluster.host.join import Joining, RunIsOver, forget_the_end, identity, recover_folder
+from swapchain.cluster.host.leaving import Leaving
 from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.pulse import Pulse
@@ -133,6 +134,7 @@ class Host:
             context, self._lock, self._membership.state, time, self._processes, self._injector, self._bridge,
             self._troubles,
         )  # fmt: skip
+        self._leaving = Leaving(context, self._membership, self._checkpointer.interrupt)
         self._control_server = ControlServer(
             context,
             self._lock,
@@ -154,20 +156,25 @@ class Host:
 
     def interrupt(self) -> None:
         """Stop without draining. For any thread, and for signal handlers."""
-        self._checkpointer.interrupt()
+        self._leaving.interrupt()
 
     def keep(self, time: int) -> None:
         """The checkpoint of this time has been copied to other machines."""
         self._checkpointer.kept = time
 
     def run(self) -> None:
-        for number in (signal.SIGINT, signal.SIGTERM):
-            signal.signal(number, lambda *_: self.interrupt())
+        signal.signal(signal.SIGINT, lambda *_: self._leaving.interrupt())
+        signal.signal(signal.SIGTERM, lambda *_: self._leaving.terminate())
         if not self._config.generation:  # whose keeper watches the folder
             stop_without_folder(self._config, self._announce)
         try:
             self._open()
             end = self._take_part()
+            if self._leaving.alone:
+                raise RunFailed(
+                    "this machine was told to stop, and the others go on; the same command joins them again"
+                )
+            Thread(target=self._continue_the_audit, daemon=True).start()
             try:
                 end()
             except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
@@ -334,10 +341,18 @@ class Host:
         seconds = 0.0
         while not self._membership.state.interrupted and not self._controller.over:
             self._poll(seconds)
+            self._leaving.check()
             self._checkpointer.check()
             with self._lock:
                 seconds = self._controller.step()
                 self._audit_coordinator.advance_live_audit(self._time.reached())
+
+    def _continue_the_audit(self) -> None:
+        """Once the main loop is over, nothing else would continue a process that somebody has stopped."""
+        while True:
+            sleep(1)
+            if not self._processes.alive:
+                self._fork_server.continue_all()
 
     def _sample_memory(self) -> None:
         while True:
@@ -396,8 +411,8 @@ class Host:
         generation = self._config.generation
         facts.recoveries = generation.recoveries if generation else self._checkpointer.files.resumes()
         facts.load_stopped = self._controller.load_stopped
-        if (drain := self._controller.drain) and not self._config.options.stay_up:
-            facts.drain = drain.counts
+        if (ending := self._controller.ending) and not self._config.options.stay_up:
+            facts.drain = ending.drain.counts
         facts.messages, facts.late_messages = (
             processes.total(counter_layout.MESSAGES),
             processes.total(counter_layout.LATE),

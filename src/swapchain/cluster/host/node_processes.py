@@ -10,7 +10,6 @@ import signal
 from collections import Counter
 from collections.abc import Container, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -18,6 +17,7 @@ from swapchain.cluster import counter_layout
 from swapchain.cluster.clock import _dispatch
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.control.child_messages import (
+    Backlog,
     Command,
     Crashed,
     Dying,
@@ -30,6 +30,7 @@ from swapchain.cluster.control.child_messages import (
     StopAsking,
 )
 from swapchain.cluster.control.fork_server import Child, ForkServer
+from swapchain.cluster.host.backlogs import Backlogs
 from swapchain.cluster.host_context import HostContext
 from swapchain.formats.scenario_model import Fault
 
@@ -59,7 +60,8 @@ class NodeProcesses:
         self._bounds = context.bounds
         self._held: set[int] = set()  # stopped by `pause`
         self._died: dict[int, int] = {}  # when, for those that have said so
-        self._unsent: dict[int, list[Command]] = {}  # a stopped node would let its pipe fill up
+        self._unsent: dict[int, dict[type, Command]] = {}  # to a stopped node: the last command of each kind
+        self._backlogs = Backlogs(context)
         self._selector = selectors.DefaultSelector()
         self._selector.register(fork_server, selectors.EVENT_READ)
         self._selector.register(self._bounds.alert, selectors.EVENT_READ)
@@ -92,7 +94,7 @@ class NodeProcesses:
 
     def tell(self, node: int, command: Command) -> None:
         if node not in self.present:
-            self._unsent.setdefault(node, []).append(command)
+            self._unsent.setdefault(node, {})[type(command)] = command
         else:
             self._send(node, command)
 
@@ -100,6 +102,7 @@ class NodeProcesses:
         """Returns `saved`. A paused node runs for as long as that takes, but stays absent, and so handles no event."""
         self._saving, self.saved = time, dict.fromkeys(self.alive)
         for node in self.alive:
+            self._send_backlog(node)
             self._send(node, Save(time))
             if node in self._held:
                 self._signal(node, signal.SIGCONT)
@@ -110,10 +113,19 @@ class NodeProcesses:
         self._past.update(counts)
 
     def _send(self, node: int, command: Command) -> None:
+        """It never waits, since the node may be stopped, or asleep until it is woken."""
         self._context.slot(node)[counter_layout.COMMANDS] += 1
-        with suppress(ConnectionError):  # it has just died, as `listen` will find
-            self.alive[node].pipe.send(command)
+        self.alive[node].pipe.post(command)
+        self._pump(node)
         self._bounds.wake(self._context.places[node])
+
+    def _pump(self, node: int) -> None:
+        pipe = self.alive[node].pipe
+        self._selector.modify(pipe, selectors.EVENT_READ | selectors.EVENT_WRITE * pipe.pump(), node)
+
+    def _send_backlog(self, node: int) -> None:
+        if batches := self._backlogs.take(node):
+            self._send(node, Backlog(batches))
 
     def kill(self, nodes: list[int]) -> list[int]:
         """They are dead when this returns their exit codes."""
@@ -157,15 +169,13 @@ class NodeProcesses:
     def drain(self, stop_asking: bool) -> None:
         """From now on, `unsettled` is kept up to date. At first it has only the sites whose clients are."""
         self._asking = not stop_asking
-        self._ask(counter_layout.OF_CLIENTS)
         for site in self._context.clients.keys() & self.alive if stop_asking else ():
             self.tell(site, StopAsking())
+        self._ask(counter_layout.OF_CLIENTS)
 
-    def ask_all_if_due(self) -> bool:
-        """If the clients have just settled: from its next turn on, each node answers for all that it holds."""
-        if due := self._ask_settled == counter_layout.OF_CLIENTS and not self.unsettled():
-            self._ask(counter_layout.OF_NODE)
-        return due
+    def ask_all(self) -> None:
+        """From its next turn on, each node answers for all that it holds."""
+        self._ask(counter_layout.OF_NODE)
 
     def _ask(self, about: int) -> None:
         self._ask_settled = about
@@ -185,7 +195,11 @@ class NodeProcesses:
     def listen(self) -> list[tuple[int, Dying | Crash]]:
         """Take the nodes' reports, notice stops and continues, and return the deaths that `kill` did not cause."""
         deaths: list[tuple[int, Dying | Crash]] = []
-        for key, _ in self._selector.select(0):
+        saving = {
+            node for node in self._held if not self.saved.get(node, True)
+        }  # they read their own inboxes
+        self._backlogs.collect(self.present | saving, self.alive)
+        for key, ready in self._selector.select(0):
             if key.fd == self._bounds.alert:
                 os.eventfd_read(key.fd)
                 continue
@@ -193,6 +207,10 @@ class NodeProcesses:
                 self._notice_signals()
                 continue
             node: int = key.data
+            if ready & selectors.EVENT_WRITE:
+                self._pump(node)
+            if not ready & selectors.EVENT_READ:
+                continue
             report = self.alive[node].pipe.receive()
             if isinstance(report, Ready):
                 self.booting.discard(node)
@@ -226,6 +244,11 @@ class NodeProcesses:
         settled, places = self.column(counter_layout.SETTLED), self._context.places
         return sorted(n for n in self._asked() & self.present if settled[places[n]] != self._ask_settled)
 
+    def answers_due(self) -> bool:
+        """Whether some of the `unsettled` have yet to say so."""
+        settled, places = self.column(counter_layout.SETTLED), self._context.places
+        return any(abs(settled[places[n]]) != self._ask_settled for n in self._asked() & self.present)
+
     def awake(self) -> list[int]:
         nodes = list(self._context.places)
         return [nodes[place] for place in self._bounds.awake()]
@@ -252,8 +275,9 @@ class NodeProcesses:
     def _became_present(self, node: int, time: int) -> None:
         """It has been started or continued. After an outside SIGCONT it has already run for a moment."""
         self.present.add(node)
-        for command in self._unsent.pop(node, ()):
-            self.tell(node, command)
+        for command in self._unsent.pop(node, {}).values():
+            self._send(node, command)
+        self._send_backlog(node)
         self._bounds.join(self._context.places[node], time)
 
     def _became_absent(self, nodes: list[int]) -> None:

@@ -6,8 +6,9 @@ from typing import Final
 
 from swapchain.cluster import counter_layout
 from swapchain.cluster.clock.timekeeper import Timekeeper, rate_over
-from swapchain.cluster.control.heartbeat import HostState, Membership
+from swapchain.cluster.control.heartbeat import HostState, Membership, Stand
 from swapchain.cluster.host.bridge_service import BridgeService
+from swapchain.cluster.host.ending import Ending
 from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.grants import Grants
 from swapchain.cluster.host.majority import Majority
@@ -15,12 +16,13 @@ from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host_context import HostContext
 from swapchain.files.space import log
 from swapchain.protocol.interfaces import NEVER
-from swapchain.runtime.faults import Drain, asking_ends
+from swapchain.runtime.faults import asking_ends
 
 # All in wall seconds.
 _RATE_OVER: Final = 1.0  # as the speed is, so that the two can be divided
 _RATE_EVERY: Final = 0.1
 _NOTICEABLE: Final = 1.0  # time has stood still for long enough to say why
+_LOOK_AGAIN: Final = 0.002  # for the nodes' or the other hosts' word on the drain
 _NO_MAJORITY: Final = 5.0
 _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is to stay up
 
@@ -52,10 +54,8 @@ class RunController:
         self._bridge = bridge
         self._majority = majority
         self._grants = grants
-        self.drain: Drain | None = None
-        # When to start the drain and, after that, when to look next whether it is over.
-        self._next_check = NEVER if self._options.stay_up else asking_ends(network.scenario)
-        self._ranks_present: set[int] = set()
+        self.ending: Ending | None = None
+        time.may_end_at = NEVER if self._options.stay_up else asking_ends(network.scenario)
         self._skipped_to = 0
         self._deliveries: deque[tuple[float, int]] = deque()
 
@@ -91,31 +91,38 @@ class RunController:
         own.left_behind = len(self._bridge.silent())
         own.closing |= any(state.closing for state in present.values())
         if own.closing and own.phase == "running" and self.load_stopped is None:
-            self._next_check = self.load_stopped = min(self._next_check, time.unused())
-            time.close_window(self._next_check)
+            time.may_end_at = self.load_stopped = min(time.may_end_at, time.unused())
+            own.stand = Stand(time.may_end_at)  # the others must let it get there
+            time.close_window(time.may_end_at)
         if ended := [state for state in present.values() if state.phase == "auditing"]:
             own.interrupted |= ended[0].interrupted or own.phase != "draining"
             self.over = True
+        elif self._bridge.spoils_the_run():
+            return _LOOK_AGAIN  # until the keepers go back to the checkpoint
         elif self._stuck():
             log(f"giving up after {time.still_for:.0f} s of waiting for {self.waiting_for()}")
             own.interrupted = self.over = True
-        elif time.has_passed(self._next_check):
-            self._check_drain()
+        elif self.ending is not None or time.has_passed(time.may_end_at):
+            self._drain(present)
         if self._bridge.skip_to() > max(self._skipped_to, time.unused()):
             self._skipped_to = self._bridge.skip_to()
             self._injector.skip_to(self._skipped_to)
         self._injector.real.note_outages(self._bridge.take_outages())
-        if self.drain is not None:
+        if self.ending is not None:
             self._injector.real.end_long_stops()
         self._count_deliveries()
         if self._context.mirrored:
             speed = min(own.usual_speed or _GUESSED_SPEED, self._options.speed or self._options.fastest)
             time.margin = int(self._options.reserved_ahead * speed * 1e6)
-        stop = min(self._injector.schedule.next_time(), self._next_check)
-        return 0.0 if self.over else time.step(stop, self._speed())
+        seconds = 0.0 if self.over else time.step(self._injector.schedule.next_time(), self._speed())
+        return min(seconds, _LOOK_AGAIN) if self.ending is not None else seconds
 
     def _present(self) -> dict[int, HostState]:
-        return {r: state for r, state in self._membership.present().items() if r not in self._context.spares}
+        """A generation goes on with all its hosts or not at all, so there a late heartbeat is waited for."""
+        context, present = self._context, self._membership.present()
+        if context.config.generation:
+            present |= {r: p.heartbeat.state for r, p in self._membership.peers.items() if p.heartbeat}
+        return {rank: state for rank, state in present.items() if rank not in context.spares}
 
     def _stuck(self) -> bool:
         """`down` does not wait long for a majority."""
@@ -140,43 +147,26 @@ class RunController:
             own.usual_speed = max(state.usual_speed for state in self._membership.present().values())
         if self._behind():
             return None
-        if self._bridge.silent() or (real.healing() if self.drain is not None else real.in_force()):
+        if self._bridge.silent() or (real.healing() if self.ending is not None else real.in_force()):
             return self._options.speed or own.usual_speed or _GUESSED_SPEED
         if speed := self._time.steady_speed():
             own.usual_speed = min(speed, self._options.fastest)
-        if self.drain is not None:  # which goes as fast as it can, whatever the user's speed
+        if self.ending is not None:  # which goes as fast as it can, whatever the user's speed
             return None
         return self._options.speed or (self._options.fastest if self._options.stay_up else None)
 
-    def _check_drain(self) -> None:
-        """No node here is at work, so what they say of themselves is true of one and the same time."""
-        own, now, base_timeout = self._membership.state, self._time.reached(), self._network.base_timeout
-        faulty = self._injector.schedule.last_undo >= now
-        widened = not faulty and self._processes.ask_all_if_due()
-        if self.drain is None:
-            own.phase, self.drain = "draining", Drain(self._network, now)
+    def _drain(self, present: dict[int, HostState]) -> None:
+        context, own = self._context, self._membership.state
+        if self.ending is None:
+            own.phase, self.ending = "draining", Ending(context, self._processes, self._injector, self._time)
             self._processes.drain(stop_asking=own.closing)
-        elif not widened:
-            own.settled_since = (
-                NEVER if faulty or self._processes.unsettled() else min(own.settled_since, now)
-            )
-        self.drain.note(now, self._processes.total(counter_layout.MESSAGES), widened)
-        own.reported, own.healing = now, self._injector.healing()
-        present = self._present()
-        arrived, self._ranks_present = present.keys() - self._ranks_present, set(present)
-        states = present.values()
-        # Time in which some machine was starting does not count against the allowance.
-        unready = bool(arrived) or any(s.healing or s.phase != "draining" for s in states)
-        # A message that was on its way when all were settled has arrived by now, and unsettled nobody.
-        settled = min(s.reported for s in states) > max(s.settled_since for s in states)
-        settled = settled and len(present) == len(self._context.ranks)
-        own.done = self.drain.over(now, unready, settled)
-        # Machines that share no link are at different times, so each uses up its own allowance.
-        self.over = own.done and (settled or all(s.done for s in states))
-        upcoming = min(self._context.bounds.earliest(), self._injector.schedule.next_time())
-        idle = (own.settled_since == NEVER and not widened) or own.healing
-        steps = (min(upcoming, self.drain.deadline()) - now) // base_timeout if idle else 1
-        self._next_check = now + max(steps, 1) * base_timeout
+        self.over = self.ending.is_over(
+            {r: state for r, state in present.items() if r != context.config.rank}
+        )
+        self._time.may_end_at = self.ending.stand.at
+        if own.stand != self.ending.stand:
+            own.stand = self.ending.stand
+            self._membership.send_now()
 
     def _count_deliveries(self) -> None:
         deliveries, wall = self._deliveries, monotonic()

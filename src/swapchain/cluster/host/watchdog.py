@@ -1,4 +1,4 @@
-"""Tells a keeper that its generation has lost a host, even if the keepers still hear each other."""
+"""Tells a keeper that its generation has lost a host or a message, even if the keepers still hear each other."""
 
 from collections.abc import Callable
 from threading import Thread
@@ -10,17 +10,26 @@ from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.host.bridge_service import BridgeService
 
 _LOST_AFTER: Final = 10.0  # wall seconds: longer than keepers wait, and shorter than a bridge does
+_STILL_THERE: Final = (
+    1.0  # wall seconds for which a host is heard after a break, if only its connection was lost
+)
 
 
 def watch_for_losses(
     config: HostConfig, membership: Membership, bridge: BridgeService, announce: Callable[[HostEvent], None]
 ) -> None:
-    def watch() -> None:
-        lost: set[int] = set()
-        while not lost:
-            sleep(0.1)
+    def find_loss() -> str:
+        broken: list[int] = []
+        while True:
+            sleep(2 * _STILL_THERE if broken else 0.1)
             met = {rank for rank, peer in membership.peers.items() if peer.heartbeat}
-            lost = met.difference(membership.heard_within(_LOST_AFTER)).union(bridge.silent())
-        announce(Failed(f"the host of {config.name(sorted(lost))}, has fallen silent", False, lost=True))
+            if lost := met.difference(membership.heard_within(_LOST_AFTER)).union(bridge.silent()):
+                return f"the host of {config.name(sorted(lost))}, has fallen silent"
+            if there := sorted(membership.heard_within(_STILL_THERE).keys() & broken):
+                return f"the connection to {config.name(there)}, was broken"
+            broken = bridge.broken() if membership.state.phase != "auditing" else []
+
+    def watch() -> None:
+        announce(Failed(find_loss(), False, lost=True))
 
     Thread(target=watch, daemon=True).start()

@@ -32,9 +32,10 @@ def make_inbox() -> int:
 
 
 def try_send(bounds: Bounds, place: i64, inbox: int, batch: bytes) -> bool:
-    """False if the inbox is full, and the caller must try again. What an absent node has no room for is lost."""
-    if _send(inbox, batch) or (place != bounds.bridge and bounds.present_from(place) == NEVER):
+    """False if the inbox is full, and the caller must try again. The host empties an absent node's."""
+    if _send(inbox, batch):
         return True
-    bounds.wake(place)
+    if place == bounds.bridge or bounds.present_from(place) != NEVER:
+        bounds.wake(place)
     sleep(0.0002)
     return False

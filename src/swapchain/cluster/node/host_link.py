@@ -6,17 +6,25 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.cluster import counter_layout
-from swapchain.cluster.control.child_messages import ChildPipe, Faults, Refusals, Save, Saved, StopAsking
+from swapchain.cluster.control.child_messages import (
+    Backlog,
+    ChildPipe,
+    Faults,
+    Refusals,
+    Save,
+    Saved,
+    StopAsking,
+)
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.outside_clients import OutsideClients
-from swapchain.runtime.node_runtime import NodeRuntime
+from swapchain.cluster.node.runtime import SocketRuntime
 
 
 class HostLink:
     """The node's counters are those from `slot` on."""
 
     def __init__(
-        self, runtime: NodeRuntime, faults: LocalFaults, pipe: ChildPipe, counters: vec[i64], slot: int,
+        self, runtime: SocketRuntime, faults: LocalFaults, pipe: ChildPipe, counters: vec[i64], slot: int,
         save: Callable[[int], Saved],
     ) -> None:  # fmt: skip
         self.local_faults = faults
@@ -38,6 +46,8 @@ class HostLink:
             self._handled += 1
             if isinstance(command, Faults):
                 self.local_faults.plan(command.faults)
+            elif isinstance(command, Backlog):
+                self._runtime.take_batches(command.batches)
             elif isinstance(command, Save):
                 self._pipe.send(self._save(command.time))
             elif isinstance(command, StopAsking) and self._runtime.site is not None:
@@ -63,4 +73,4 @@ class HostLink:
         if asked := counters[slot + counter_layout.ASK_SETTLED]:
             of_clients = asked == counter_layout.OF_CLIENTS
             settled = (site is None or site.settled()) and (of_clients or runtime.settled())
-            counters[slot + counter_layout.SETTLED] = asked if settled else 0
+            counters[slot + counter_layout.SETTLED] = asked if settled else -asked

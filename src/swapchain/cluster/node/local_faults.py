@@ -41,4 +41,4 @@ class LocalFaults(Timer):
             runtime.set_link(neighbour, drop_outgoing, drop_incoming, slowed)
         runtime.cancel(self)
         if upcoming < NEVER:
-            runtime.set_timer(self, upcoming + runtime.skew)
+            runtime.set_first_timer(self, upcoming + runtime.skew)

@@ -141,11 +141,11 @@ class OutsideClients(Timer):
         return self._right.allows(self._runtime.now, [])
 
     def cancel_soon(self) -> None:
+        """New requests are refused at once, so none is taken after the site has said that it is settled."""
         runtime = self._runtime
-        grace = _GRACE * self._endpoint.network.base_timeout
-        runtime.set_timer(
-            _Cancel(runtime, self._endpoint, self._gateway), int(runtime.bounds.highest()) + grace
-        )
+        now = int(runtime.bounds.highest()) + runtime.skew
+        grace_ends = now + _GRACE * self._endpoint.network.base_timeout
+        runtime.set_timer(_Cancel(runtime, self._endpoint, self._gateway, grace_ends), now)
 
     def _may_serve(self, now: int, peers: list[int]) -> bool:
         """The gateway carries out only commands that it had read before this was asked."""
@@ -210,10 +210,11 @@ class _Refusal(Timer):
 
 
 class _Cancel(Timer):
-    """Cancels outside clients' requests, and then those that were on their way. New ones are refused."""
+    """Refuses new requests. From `since` on it cancels outside clients' open ones, and those that were on their way."""
 
-    def __init__(self, runtime: SocketRuntime, endpoint: Endpoint, gateway: ClientServer) -> None:
+    def __init__(self, runtime: SocketRuntime, endpoint: Endpoint, gateway: ClientServer, since: int) -> None:
         super().__init__()
+        self._since = since
         self._gateway = gateway
         self._runtime = runtime
         self._endpoint = endpoint
@@ -221,6 +222,9 @@ class _Cancel(Timer):
 
     def on_timer(self, now: int) -> None:
         self._gateway.refuse_new_requests(now)
+        if now < self._since:
+            self._runtime.set_timer(self, self._since)
+            return
         for peer_state in self._endpoint.peer_states.values():
             for job in peer_state.jobs.values() if peer_state.ready else []:
                 if not job.serial and job.id not in self._cancelled:

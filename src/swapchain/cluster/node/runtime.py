@@ -82,8 +82,10 @@ class SocketRuntime(NodeRuntime):
             neighbour.first_due = NEVER
 
     def receive_all(self) -> None:
+        self.take_batches(_receive(self._inbox))
+
+    def take_batches(self, batches: list[bytes]) -> None:
         reader = self._reader
-        batches: list[bytes] = _receive(self._inbox)
         for batch in batches:
             neighbour = self._neighbours[reader.start(batch)]
             while (message := reader.next()) is not None:

@@ -1,0 +1,92 @@
+"""The drain, and the time at which it ends. That is the time at which `sim` ends, however quick each machine is.
+
+Every host stops its nodes just before one time, its *stand*, and looks at them. If it sees there that the run is not
+over, it moves its stand on by whole base timeouts, and the others follow. Otherwise it waits for what they see.
+The hosts first find the time at which all built-in clients have their answers, and then that at which all is settled.
+"""
+
+from typing import Final
+
+from msgspec.structs import replace
+
+from swapchain.cluster import counter_layout
+from swapchain.cluster.clock.timekeeper import Timekeeper
+from swapchain.cluster.control.heartbeat import HostState, Stand
+from swapchain.cluster.host.fault_injector import FaultInjector
+from swapchain.cluster.host.node_processes import NodeProcesses
+from swapchain.cluster.host_context import HostContext
+from swapchain.runtime.faults import Drain
+
+_MOST_STEPS: Final = 64  # at once towards a fault's end, which a heal may yet bring forward
+
+
+class Ending:
+    """Make it once the nodes have reached the time at which the clients stop asking."""
+
+    def __init__(
+        self, context: HostContext, processes: NodeProcesses, injector: FaultInjector, time: Timekeeper
+    ) -> None:
+        self.stand = Stand(time.unused())
+        self.drain = Drain(context.planner.network, time.unused())
+        self._context = context
+        self._processes = processes
+        self._injector = injector
+        self._time = time
+        self._present = set(context.ranks) - {context.config.rank}
+
+    def is_over(self, others: dict[int, HostState]) -> bool:
+        """Updates the `stand`. `others` are the hosts with nodes that are present, by rank."""
+        stands = [state.stand for state in others.values()]
+        for stand in stands:
+            self.drain.changed(stand.last_change)
+            if stand.answered is not None:
+                self._note_answered(stand.answered)
+        now = max([self.stand.at, *(stand.at for stand in stands)])
+        self._stand_at(now)
+        if not self._time.has_passed(now) or self._processes.answers_due():
+            return False
+
+        settled, healing = not self._processes.unsettled(), self._note_changes(now, others)
+        if healing or not (settled or now > self.drain.deadline()):
+            self._stand_at(self._next_look(now))
+            return False
+        self.stand = replace(self.stand, arrived=True, settled=settled, last_change=self.drain.last_change)
+        if any(
+            (s.at, s.arrived, s.answered is None) != (now, True, self.stand.answered is None) for s in stands
+        ):
+            return False
+        if not (settled and all(stand.settled for stand in stands)):
+            return now > self.drain.deadline()
+        if self.stand.answered is None:
+            self._note_answered(now)
+            return False
+        if len(others) + 1 == len(self._context.ranks) or now > self.drain.deadline():
+            return True
+        self._stand_at(self._next_look(now))  # a machine that is away may yet come back
+        return False
+
+    def _stand_at(self, time: int) -> None:
+        self.stand = Stand(time, answered=self.drain.counts.answered, last_change=self.drain.last_change)
+
+    def _note_answered(self, time: int) -> None:
+        if self.drain.counts.answered is None:
+            self.drain.note_answered(time, self._processes.total(counter_layout.MESSAGES))
+            self._processes.ask_all()
+            self._stand_at(self.stand.at)
+
+    def _note_changes(self, now: int, others: dict[int, HostState]) -> bool:
+        """Returns whether a fault is still to end, or a machine to join."""
+        injector, back, self._present = self._injector, others.keys() - self._present, set(others)
+        joining = self._context.mirrored and any(
+            s.phase in ("gathering", "starting") for s in others.values()
+        )
+        healing = joining or injector.healing()
+        self.drain.changed(now if healing or back else min(injector.schedule.last_undo, now))
+        return healing
+
+    def _next_look(self, now: int) -> int:
+        """It skips the times at which nothing can have changed here, or at which a fault is still to end."""
+        schedule, step = self._injector.schedule, self._context.planner.network.base_timeout
+        idle_until = min(self._context.bounds.earliest(), schedule.next_time(), self.drain.deadline())
+        until = max(idle_until, min(schedule.last_undo, now + _MOST_STEPS * step))
+        return now + max((until - now) // step, 1) * step

@@ -1,0 +1,31 @@
+"""Where a child of the host prints. A researcher's policy may print, and that must never fail."""
+
+import io
+import os
+import sys
+from contextlib import suppress
+from typing import Any
+
+from swapchain.cluster.host_command import HOST_ARGUMENTS
+from swapchain.cluster.host_context import HostContext
+
+
+class _Forgiving(io.FileIO):
+    """It drops what a closed terminal or a full disk does not take."""
+
+    def write(self, data: Any) -> int:
+        with suppress(OSError):
+            return super().write(data)
+        return len(data)
+
+
+def redirect_output(context: HostContext) -> None:
+    """To `host.log` if a launcher started the host, since nobody may be reading its pipe."""
+    if context.config.command == HOST_ARGUMENTS:
+        with suppress(OSError), (context.folder.path / "host.log").open("ab") as log:
+            os.dup2(log.fileno(), 1)
+            os.dup2(log.fileno(), 2)
+    sys.stdout, sys.stderr = (
+        io.TextIOWrapper(_Forgiving(file, "w", closefd=False), errors="backslashreplace", line_buffering=True)
+        for file in (1, 2)
+    )

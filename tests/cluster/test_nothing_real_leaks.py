@@ -1,0 +1,85 @@
+"""The machines' speeds, buffers and connections change no result."""
+
+import os
+import signal
+
+from cluster.rig import until
+from cluster.test_bridge import bridge_of
+from cluster.test_machines import Fleet
+from cluster.test_recovery import Run, sim  # noqa: F401
+
+from swapchain.formats.folder import RunFolder
+from swapchain.protocol.interfaces import NEVER
+from swapchain.protocol.messages import Ping
+from swapchain.protocol.transport.link_repair import TAG_BITS
+from swapchain.runtime.event_queue import OWN, EventQueue
+
+SMALL_INBOXES = """
+import socket
+
+def setsockopt(self, level, option, value, usual=socket.socket.setsockopt):
+    usual(self, level, option, 1 << 13 if (level, option) == (socket.SOL_SOCKET, socket.SO_SNDBUF) else value)
+
+socket.socket.setsockopt = setsockopt
+"""
+
+
+def whole_traces(*folders):
+    """With the seals, which say when the engine stopped."""
+    return {trace.name: trace.read_bytes() for folder in folders for trace in folder.glob("traces/*.trace")}
+
+
+def differing(ours, theirs):
+    return sorted(name for name in ours.keys() | theirs.keys() if ours.get(name) != theirs.get(name))
+
+
+def test_three_hosts_end_when_sim_does_and_fire_no_later_fault(rig):
+    rig.do("sim", "--set", "duration_ms=600", "--set", "fault=[]", "--out", "sim")
+    end = RunFolder(rig.path / "sim").facts().end
+    wipe = f'fault=[{{at_ms={end / 1000}, do="wipe", nodes=["aspen", "beech"]}}]'
+    fleet = Fleet(rig)
+    for host in [fleet.start(rank, "--set", "duration_ms=600", "--set", wipe) for rank in range(3)]:
+        rig.finish(host)
+    folders = [fleet.folder(rank) for rank in range(3)]
+    assert [RunFolder(folder).facts().end for folder in folders] == [end] * 3
+    assert rig.summary(folders[0])["faults_fired"] == 0
+    assert differing(whole_traces(*folders), whole_traces(rig.path / "sim")) == []
+
+
+def test_a_killed_bridge_takes_the_run_back_to_its_checkpoint(rig, sim):  # noqa: F811
+    run = Run(rig, 3)
+    run.begin()
+    run.passes(1, 300)
+    os.kill(until(lambda: bridge_of(rig, run, 1), "a bridge runs"), signal.SIGKILL)
+    assert run.finishes_as(sim, 0, 1, 2)["recoveries"] >= 1
+
+
+def test_a_paused_node_gets_more_messages_than_its_inbox_holds(rig):
+    """Also if the run is resumed in the middle of the pause."""
+    pause = 'fault=[{at_ms=200, do="pause", nodes=["beech"], for_ms=5000}]'
+    (rig.path / "demand.csv").write_text("src,dst,clients,stop_ms\naspen,beech,3,400\nclover,beech,2,400\n")
+    scenario = "--set", "duration_ms=5500", "--set", pause, "--set", f"load.demand={rig.path}/demand.csv"
+    rig.do("sim", *scenario, "--out", "sim")
+    rig.run_first(SMALL_INBOXES)
+    rig.hold_at(3000)
+    run = rig.start("run", *scenario, "--out", rig.out)
+    rig.wait_for(lambda status: status["time_ms"] >= 3000, "the pause is half over")
+    run.send_signal(signal.SIGINT)
+    rig.finish(run, None)
+    rig.release()
+    rig.do("run", "--resume", rig.out)
+    assert differing(whole_traces(rig.out), whole_traces(rig.path / "sim")) == []
+    assert rig.summary()["messages_per_request"] == rig.summary(rig.path / "sim")["messages_per_request"]
+
+
+def test_timers_keep_their_order_when_their_serial_numbers_run_out():
+    events, taken = EventQueue(), []
+    for _ in range((1 << TAG_BITS) - 5):
+        events.add(0, OWN, None)
+        events.take()
+    for number in range(10):
+        events.add(7 + number % 2, OWN, Ping(number, False))
+        events.cancel(events.add(7, OWN, Ping(-1, False)))
+    while events.next_due != NEVER:
+        taken.append(events.take())
+    assert [event.sent for event in taken if event] == [0, 2, 4, 6, 8, 1, 3, 5, 7, 9]
