@@ -11,6 +11,8 @@ const after = {}; // for each peer, the cursor of the last verdict
 const delivered = [];
 const bits = new Map(); // by pair
 const asked = []; // the pair of each measurement, by ref
+let unanswered = 0; // measurements, whose answers may come after the request's end
+let ended = false;
 let run; // in which the cursors count
 let dials = 0;
 if (!existsSync(`${folder}/run.json`)) throw new Error(`${folder} is not a run folder`);
@@ -34,9 +36,13 @@ function dial() {
       if (!trusted) return socket.destroy();
       const message = JSON.parse(line);
       hear(message, send);
+      if (finishIfDone()) return socket.removeAllListeners("close").destroy();
     }
   });
-  socket.on("error", () => {}).on("close", () => setTimeout(dial, 50));
+  socket.on("error", () => {}).on("close", () => {
+    unanswered = 0; // those results are lost
+    finishIfDone() || setTimeout(dial, 50);
+  });
   send({ type: "hello", token, app, after });
 }
 
@@ -49,22 +55,30 @@ function hear(message, send) {
       break;
     case "opened":
       send({ type: "measure", ref: asked.push(message.pair) - 1, pair: message.pair, basis: "Z" });
+      unanswered++;
       break;
     case "measured":
       bits.set(asked[message.ref], message.bit);
+      unanswered--;
       break;
     case "delivered":
       delivered.push(message);
       break;
-    case "ended": {
-      const rows = delivered.map(({ pair, position, bit }) => ({ pair, position, bit: bit ?? bits.get(pair) }));
-      process.stdout.write(JSON.stringify(rows) + "\n", () => process.exit());
+    case "ended":
+      ended = true;
       break;
-    }
     case "refused":
       console.error(`${message.reason}: ${message.message}`);
       if (message.ref === null) process.exit(1);
+      unanswered--;
   }
+}
+
+function finishIfDone() {
+  if (!ended || unanswered) return false;
+  const rows = delivered.map(({ pair, position, bit }) => ({ pair, position, bit: bit ?? bits.get(pair) }));
+  process.stdout.write(JSON.stringify(rows) + "\n", () => process.exit());
+  return true;
 }
 
 dial();
