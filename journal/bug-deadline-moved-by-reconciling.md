@@ -9,4 +9,4 @@ for a submit that waited behind another with its key.
 
 **Cost.** None.
 
-**Test.** `tests/gateway/test_history.py`.
+**Test.** `tests/gateway/test_history.py`, and `tests/gateway/test_connection_order.py` for the copies, which a tester of the core found.

@@ -3,7 +3,9 @@
 import socket
 
 import pytest
-from gateway.test_overload import queue_up
+from gateway.test_overload import LARGE, cancel_all, queue_up
+
+from swapchain.protocol.identities import stamp_of
 
 SUBMIT = {"peer": "fern", "key": "k", "kind": "measure", "pairs": 1000}
 
@@ -67,3 +69,25 @@ def test_a_refused_hello_has_its_ref_and_the_proof_only_for_the_token(lab, wrong
     owner, stranger = lab.connect("aspen", **wrong), lab.connect("aspen", token="guess", **wrong)
     assert owner.answer(1)["type"] == stranger.answer(1)["type"] == "refused"
     assert owner.answer(1)["proof"] == owner.address.proof and "proof" not in stranger.answer(1)
+
+
+def test_a_full_connection_is_not_refused_a_key_that_is_on_its_way(lab, monkeypatch):
+    queue_up(lab)
+    monkeypatch.setattr("swapchain.gateway.requests.MOST_WAITING", 0)
+    full = lab.connect("aspen")
+    first, second = (full.send("submit", key="8", **LARGE) for _ in range(2))
+    lab.exchange()
+    assert full.answer(first) is None and full.answer(second)["reason"] == "too_many_requests"
+
+
+def test_each_copy_of_a_submit_has_its_deadline_from_when_it_was_read(lab):
+    client, _ = queue_up(lab)
+    copies = [
+        client.send("submit", key="twice", **LARGE | {"pairs": 500, "deadline_ms": 3000}) for _ in range(2)
+    ]
+    lab.exchange()
+    read_ms = lab.now_ms
+    assert lab.until(lambda: client.answer(copies[0]))["reason"] == "overloaded" and lab.now_ms > read_ms + 50
+    cancel_all(lab, client)
+    answer = lab.until(lambda: client.answer(copies[1]))
+    assert answer["type"] == "refused" or stamp_of(int(answer["request"])) / 1000 < read_ms + 1

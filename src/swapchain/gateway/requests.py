@@ -77,7 +77,9 @@ class RequestHandler:
         elif isinstance(command, Submit | Cancel) and connection.close_if_given_up(name):
             return
         elif not incoming and (peer, key) in self._waiting:
-            self._wait(peer, key, subscription, call)
+            # Its first command always waits. A refusal could be its last word on a request that is then accepted.
+            first = all(other is not subscription for other, _ in self._waiting[peer, key])
+            self._wait(peer, key, subscription, call, limited=not first)
             if isinstance(command, Cancel):
                 self._endpoint.cancel_waiting(now, peer, self._unanswered[peer, key])
         elif isinstance(command, Submit):
@@ -162,12 +164,14 @@ class RequestHandler:
         subscription.expect(status)
         connection.send(replace(status, ref=command.ref))
 
-    def _wait(self, peer: int, key: str, subscription: Subscription, call: Call) -> None:
-        self._count_waiting(subscription)
+    def _wait(
+        self, peer: int, key: str, subscription: Subscription, call: Call, limited: bool = True
+    ) -> None:
+        self._count_waiting(subscription, limited)
         self._waiting.setdefault((peer, key), []).append((subscription, call))
 
-    def _count_waiting(self, subscription: Subscription) -> None:
-        if subscription.waiting >= MOST_WAITING:
+    def _count_waiting(self, subscription: Subscription, limited: bool = True) -> None:
+        if limited and subscription.waiting >= MOST_WAITING:
             message = f"a connection may have {MOST_WAITING} commands that wait for an answer"
             raise Refusal("too_many_requests", message, self._endpoint.network.base_timeout / 1000)
         subscription.waiting += 1
