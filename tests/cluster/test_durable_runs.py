@@ -1,16 +1,20 @@
 """What a run must have on its disk before it lets go of its checkpoints, and what it goes on from."""
 
+import json
 import shutil
 import signal
 import time
 from contextlib import suppress
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from cluster.folders import SHORT, do_hosts, machines
-from cluster.rig import EAGER_ROUNDS, assert_clean, some_are_dropped, until
+import typer
+from cluster.folders import SHORT, do_hosts, machines, start_hosts
+from cluster.rig import EAGER_ROUNDS, FOREVER, assert_clean, some_are_dropped, until
 from cluster.test_recovery import FIGURES, SCENARIO, Run, sim  # noqa: F401
 
+from swapchain.cli.run import conclude
 from swapchain.cluster.config import HostConfig, Machine, RunOptions
 from swapchain.cluster.recovery.messages import Report
 from swapchain.cluster.recovery.proposer import Proposer
@@ -121,3 +125,35 @@ def test_a_damaged_copy_of_a_checkpoint_gives_way_to_a_good_one(rig, sim):  # no
     assert damaged
     run.begin(options=("--resume",))
     run.finishes_as(sim, 0, 1)
+
+
+def test_an_error_as_a_run_closes_costs_no_checkpoint(rig):
+    rig.do("sim", *SHORT, "--out", "sim")
+    rig.hold_at(200)
+    run = rig.start("run", *SHORT, "--checkpoint-s", "0.3", "--out", rig.out)
+    until((rig.out / "checkpoints" / "kept").exists, "a checkpoint counts")
+    (obstacle := rig.out / "host.json.new").mkdir()
+    rig.release()
+    assert "--resume" in rig.finish(run, 3)
+    obstacle.rmdir()
+    assert "Going on from the checkpoint" in rig.do("run", "--resume", rig.out)
+    assert rig.summary()["wait_ms"] == rig.summary(rig.path / "sim")["wait_ms"]
+
+
+def test_the_folders_of_a_crashed_cluster_are_audited_side_by_side(rig):
+    machines(rig, 2)
+    start_hosts(rig, 2, "--up", *FOREVER)
+    rig.deliver(50, rig.out / "host-0")
+    rig.kill_all()
+    said = rig.do("check", rig.out, status=1)
+    assert "no violation found" in said and "disk" not in said
+
+
+@pytest.mark.parametrize(("violations", "status"), [(0, 0), (1, 1)])
+def test_down_takes_the_summary_of_an_older_cluster(tmp_path, violations, status):
+    summary = json.loads((Path(__file__).parents[1] / "released/format4/up.json").read_text())["summary"]
+    summary["violations"]["use"] = violations
+    with pytest.raises(typer.Exit) as leaving:
+        conclude(tmp_path, json.dumps(summary).encode(), None)
+    assert leaving.value.exit_code == status
+    assert json.loads((tmp_path / "summary.json").read_text()) == summary

@@ -144,6 +144,8 @@ def up(
             raise BadInput(f"{path}: is in use by a run that is still going")
         ranks, config.options = ranks - answering.keys(), before.options  # those join the others
         if not ranks:
+            if before.rank is None:
+                start_tunnel(path)  # unless it is there still
             raise BadInput(f"{path}: its cluster is up already")
     launcher = Launcher(config, ssh, started)
     launcher.start(sorted(ranks))
@@ -270,7 +272,10 @@ def conclude(
 
     with suppress(ValidationError):
         raise RunFailed(json.decode(text, type=Failed).message)
-    folder, summary, unsaved = RunFolder(path), json.decode(text, type=Summary), None
+    try:
+        folder, summary, unsaved = RunFolder(path), json.decode(text, type=Summary), None
+    except ValidationError:
+        _conclude_for_older_hosts(path, text)
     try:
         began = monotonic() - summary.wall_s if started is None else started
         write_summary(folder, summary, None if earlier else began)
@@ -287,6 +292,21 @@ def conclude(
     if unsaved is not None:
         raise unsaved
     raise typer.Exit(summary.exit_status)
+
+
+def _conclude_for_older_hosts(path: Path, text: bytes) -> NoReturn:
+    """Their summary lacks figures that today's is shown with."""
+    from msgspec import json
+
+    from swapchain.files.durable import write_durably
+
+    write_durably(path / "summary.json", text)
+    summary = json.decode(text)
+    held = not any(summary["violations"].values()) and not summary["unchecked"]
+    verdict = "all five promises held" if held else "a promise was broken, or could not be checked"
+    typer.echo(f"The cluster, which an earlier swapchain started, is down: {verdict}.")
+    typer.echo(f"Every figure is in {path / 'summary.json'}")
+    raise typer.Exit(3 if summary.get("node_errors") or summary.get("policy_errors") else int(not held))
 
 
 def _scenario_to_resume(*paths: Path) -> "Scenario":
