@@ -2,7 +2,7 @@
 
 import json
 import shutil
-import signal
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -80,10 +80,8 @@ def test_a_machine_with_an_old_copy_of_its_folder_is_resumed_with_the_others(rig
     rig.hold_at(600)
     run.begin()
     run.passes(2, 400)
-    rig.signal_all(signal.SIGSTOP)
-    shutil.copytree(rig.out, rig.path / "old")
+    subprocess.run(["cp", "-a", rig.out, rig.path / "old"], capture_output=True)  # some files go meanwhile
     rig.hold_at(1000)
-    rig.signal_all(signal.SIGCONT)
     run.passes(2, 900)
     rig.kill_all()
     for rank in (1, 2):  # the first still has every part of the checkpoint

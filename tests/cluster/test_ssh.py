@@ -51,6 +51,12 @@ def test_one_command_runs_on_all_machines(rig, ssh):
     rig.expect_no_processes()
 
 
+def test_the_users_config_may_have_a_remote_command(rig, ssh):
+    with (rig.path / "ssh_config").open("a") as config:
+        config.write("RemoteCommand false\n")
+    rig.do("run", *ssh, "--set", "duration_ms=800", "--set", "fault=[]")
+
+
 def test_the_hosts_finish_without_their_launcher(rig, ssh):
     launcher = rig.start("run", *ssh, "--speed", "0.1", "--set", "duration_ms=800", "--set", "fault=[]")
     rig.first_delivery()

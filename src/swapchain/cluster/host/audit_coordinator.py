@@ -155,9 +155,12 @@ class AuditCoordinator:
     def give_up(self, error: Exception) -> None:
         """In place of a summary, whoever waits for it is told why there is none."""
         self._clear_scratch()
+        path, remedy = self._folder.path, "`swapchain check {}` audits them"
+        if not (self._context.config.options.stay_up or (path / "engine.json").exists()):
+            remedy = "`--resume` finishes the run"
         message = with_names(
             f"{describe(error)}\nThe nodes have stopped, and their traces and ledgers are kept. "
-            f"Once that is put right, `swapchain check {self._folder.path}` audits them."
+            f"Once that is put right, {remedy.format(path)}."
         )
         log(message)
         self._summary = json.encode(Failed(message, bad_input=False))

@@ -14,7 +14,7 @@ from typing import Final
 
 from msgspec import Raw
 
-from swapchain.checkpoints.folder import Checkpoints
+from swapchain.checkpoints.folder import Checkpoints, is_finished
 from swapchain.cluster import counter_layout
 from swapchain.cluster.admission import occupy, stop_without_folder
 from swapchain.cluster.clock.timekeeper import Timekeeper
@@ -180,7 +180,7 @@ class Host:
             except (OSError, sqlite3.Error) as error:  # such as a full disk whose reserve is used up
                 self._audit_coordinator.give_up(error)
             summary = self._audit_coordinator.summary()
-            if not self._facts.interrupted:
+            if is_finished(self._context.folder):  # which an error in closing may have prevented
                 self._checkpointer.files.remove()
             self._control_server.wait_for_clients()
             self._announce(Finished(Raw(summary)))
