@@ -56,3 +56,8 @@ def test_a_deadline_that_leaves_no_time_for_a_confirm_gets_a_leased_pair(tmp_pat
     clients = [(Ask(*ends, deadline_ms=deadline_ms), 1)]
     summary = audited(network(line(1, 5), *SURE, "duration_ms=200", clients=clients), tmp_path).summary
     assert not summary.refused and getattr(summary, f"pairs_{grade}") == summary.pairs_delivered > 0
+
+
+def test_sites_with_no_route_are_refused_for_that(tmp_path):
+    summary = audited(network(["a r1 1", "b r2 1"], requests=[(Ask(A, B), 0)]), tmp_path).summary
+    assert summary.reasons == {"no_route": 1}

@@ -48,7 +48,7 @@ def graded_for(planner: Planner, src: int, dst: int, need: Need, allowed: int) -
     if need.confirmed or not graded.confirmed or network.scenario.protocol.commit == "confirmed":
         return graded
     offer = planner.offer(src, dst, graded)
-    if allowed < offer.ample and too_soon(network, offer, offer.plans, allowed):
+    if allowed < offer.ample and offer.serves() and too_soon(network, offer, offer.plans, allowed):
         return Need(False, need.hold, False, need.min_fidelity, True)
     offer.ample = min(offer.ample, float(allowed))
     return graded
