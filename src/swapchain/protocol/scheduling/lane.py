@@ -12,6 +12,7 @@ from swapchain.protocol.scheduling.turns import TurnClock
 _IN_CALENDARS: Final = 1 / 16  # of a lane's claim: so many of its chains may wait in other nodes' calendars
 _UNDER_OVERLOAD: Final = 3 / 16  # longer calendars give more pairs, and longer waits
 _ALWAYS_IN_CALENDARS: Final = 2.0  # chains, so that the least claim too can fill a route
+_MOST_UNITS: Final = 2.0  # that a lane's mean priority counts for
 
 
 class Bookings:
@@ -107,7 +108,9 @@ class Lane(Bookings):
         kept_out = min(self.kept_out, self.weight) if mixed else self.kept_out
         claim = self.claim * self.clients_for_each_request(now) + kept_out * window
         share = _UNDER_OVERLOAD if self.kept_out and not mixed else _IN_CALENDARS
-        chains = max(share * claim, _ALWAYS_IN_CALENDARS * own) / (self.unit if mixed else own)
+        # The usual priority lags far behind a heavy request's. Measured by it alone, the lane would never be held back.
+        unit = max(self.unit, own / _MOST_UNITS) if mixed else own
+        chains = max(share * claim, _ALWAYS_IN_CALENDARS * own) / unit
         return self._booked + int(crowding / chains)
 
     def _returning(self, now: int) -> float:
