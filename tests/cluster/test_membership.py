@@ -141,7 +141,7 @@ class Site:
             is_majority=bool,
             state=HostState(),
         )
-        self.grants = Grants(0, self.right, members, lambda rank: 1.0, lambda: 70, lambda: 60)
+        self.grants = Grants(0, self.right, members, lambda rank: 1.0)
         self.now = uptime() - 60 * SECOND
 
     def wait(self, seconds, hearing, acted=0, unused=0, phase="running"):

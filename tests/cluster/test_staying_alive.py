@@ -7,6 +7,7 @@ from cluster.rig import FOREVER, HANG_TIMEOUT, assert_clean, until
 from cluster.test_machines import Fleet
 from cluster.test_own_code import OWN, write_policy
 from cluster.test_recovery import Run, sim  # noqa: F401
+from cluster.test_takeover import bring_up
 
 from swapchain.client import Refusal, connect
 from swapchain.cluster.control.client import ControlClient
@@ -35,6 +36,39 @@ def run_command(*arguments, run=final.run_command):
     return run(*arguments)
 
 final.run_command = run_command
+"""
+HANGS_ON_ITS_DISK = """
+import os, time
+from swapchain.cluster.host.fault_log import FaultLog
+
+def flush(self, *arguments, flush=FaultLog.flush):
+    while os.path.exists("hung") and os.environ["SLURM_PROCID"] == "1":
+        open("blocked", "w").close()
+        time.sleep(0.1)
+    return flush(self, *arguments)
+
+FaultLog.flush = flush
+"""
+# The hosts start again only once a command has found that none of them answers.
+RESTARTS_LATE = """
+import os, time
+from swapchain.cluster import handover
+from swapchain.cluster.control import client
+
+def fetch_statuses(self, *arguments, fetch=client.ControlClient.fetch_statuses):
+    if not (statuses := fetch(self, *arguments)) and "DOWN" in os.environ:
+        open("missed", "w").close()
+    return statuses
+
+def handed_over(usual=handover.handed_over):
+    if config := usual():
+        open(f"restarting-{config.rank}", "w").close()
+        while not os.path.exists("missed"):
+            time.sleep(0.01)
+    return config
+
+client.ControlClient.fetch_statuses, client._RESTART_WITHIN = fetch_statuses, 240
+handover.handed_over = handed_over
 """
 
 
@@ -120,3 +154,30 @@ def test_a_stopped_audit_is_continued(rig):
     rig.run_first(STOPS_ITSELF_IN_THE_AUDIT)
     rig.do("run", "--set", "duration_ms=400", "--set", "fault=[]", "--out", rig.out)
     assert_clean(rig.summary())
+
+
+def test_the_others_go_on_without_a_host_whose_disk_hangs(rig):
+    rig.run_first(HANGS_ON_ITS_DISK)
+    fleet = Fleet(rig)
+    fleet.up()
+    (rig.path / "hung").touch()
+    until((rig.path / "blocked").exists, "the host is stuck")
+    log = RunFolder(fleet.folder(0))
+    until(lambda: any(event.do == "cut" for event in log.faults()), "the others go on without it")
+    assert "stuck" in rig.do("status", fleet.folder(1))
+    (rig.path / "hung").unlink()
+    rig.wait_for(lambda status: len(status["nodes"]) == status["nodes_in_all"], "it is back", fleet.folder(0))
+    rig.deliver(20, fleet.folder(0))
+    rig.do("down", fleet.folder(0))
+    assert_clean(rig.summary(fleet.folder(0)))
+
+
+def test_down_waits_for_hosts_that_start_again_after_a_takeover(rig):
+    rig.run_first(RESTARTS_LATE)
+    fleet, *_ = bring_up(rig, 3)
+    until(lambda: rig.deliver(50, fleet.folder(0)), "every machine has a mirror")
+    rig.kill_all(SLURM_PROCID="2")
+    until(lambda: len(list(rig.path.glob("restarting-*"))) == 2, "both survivors start again")
+    rig.finish(rig.start("down", fleet.folder(0), DOWN="1"), None)
+    summary = rig.summary(fleet.folder(0))
+    assert not summary["interrupted"] and not summary["unsettled"] and not any(summary["violations"].values())

@@ -138,9 +138,7 @@ def test_a_lease_lasts_while_the_machines_that_give_none_are_no_majority(tmp_pat
 
 def test_a_site_answers_nothing_once_the_lease_has_run_out(tmp_path, wall):
     right, until = RightToServe(0, [0], 3), wall.now + 1
-    grants = Grants(
-        0, right, Host(tmp_path, 0).members, lambda rank: 0.0, lambda: 0, lambda: 0, lambda: until, {1, 2}
-    )
+    grants = Grants(0, right, Host(tmp_path, 0).members, lambda rank: 0.0, lambda: until, {1, 2})
     grants.look(wall.now)
     assert right.allows(0, [])
     wall.now += 1

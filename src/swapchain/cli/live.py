@@ -71,10 +71,9 @@ def fault(
         table["nodes"] = names
     scenario = RunFolder(folder).scenario()
     now = max(status.now for status in remote.answering().values())
+    latest = max(MAX_MS, now / 1000)  # a cluster's clock outlives a scenario's limit
     reader = FaultReader(scenario.nodes, scenario.links)
-    reader.rules["at_ms"] = reader.rules["to_ms"] = Number(
-        0, max(MAX_MS, now / 1000)
-    )  # a clock outlives the limit
+    reader.rules["at_ms"] = reader.rules["to_ms"] = Number(0, latest)
     read = reader.read("fault", {"do": do, "at_ms": now / 1000} | table)
     typer.echo(f"Fault {remote.inject(read)}: {do} {' '.join(names)}")
 
@@ -89,14 +88,13 @@ def down(
 
     from swapchain.cli.progress import ProgressLine
     from swapchain.cli.run import conclude
-    from swapchain.cluster.control.api import Close
     from swapchain.cluster.control.client import ControlClient
 
     remote, summary = ControlClient(folder), Future[bytes]()
 
     def close() -> None:
         try:
-            summary.set_result(remote.ask_any(Close(at_once), bytes, None))
+            summary.set_result(remote.close(at_once))
         except RunFailed as error:
             summary.set_exception(error)
 

@@ -42,6 +42,7 @@ class HostStatus(Struct):
     disk_error: str = ""  # why else the write log cannot be written
     takeovers: int = 0
     healed: int = -1  # the time of the last heal that it has carried out
+    stuck: bool = False  # then it gives no details
 
 
 class FaultSet(Struct, tag=True):

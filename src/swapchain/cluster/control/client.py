@@ -8,7 +8,7 @@ from threading import Thread
 from time import monotonic, sleep
 from typing import Any, Final
 
-from swapchain.cluster.control.api import Declined, GetStatus, Heal, HostStatus, Inject
+from swapchain.cluster.control.api import Close, Declined, GetStatus, Heal, HostStatus, Inject
 from swapchain.cluster.net.rpc import RpcConnection, WrongKey, ask
 from swapchain.cluster.run_dir import read_cluster_info, read_key
 from swapchain.errors import BadInput, RunFailed
@@ -18,6 +18,7 @@ from swapchain.runtime.faults import on_links
 _TIMEOUT: Final = 5.0  # wall seconds
 _TAKES_HOLD: Final = 10.0
 _COMMAND_TIMEOUT: Final = 60.0
+_RESTART_WITHIN: Final = 15.0  # the hosts' ports are closed while they start again after a takeover
 
 
 class ControlClient:
@@ -28,6 +29,7 @@ class ControlClient:
             raise BadInput(f"{path}: is a copy of the folder of a cluster, and none is up in it")
         self.key = read_key(path / "key")
         self._wrong_key = False
+        self._answered_at = 0.0
         self._cached: list[HostStatus] = []
         # Kept for `cached_status`, since a handshake costs milliseconds of CPU time.
         self._connections: dict[int, RpcConnection] = {}
@@ -62,6 +64,21 @@ class ControlClient:
             "the heal", lambda s: bool(s.pids) and s.phase in ("running", "draining") and s.healed < time
         )
 
+    def close(self, at_once: bool) -> bytes:
+        """The summary's JSON. Hosts that start again after a takeover have forgotten the request, and get it again."""
+        restarts = len(self.info.machines) > 2 and self.info.options.take_over_after is not None
+        deadline = monotonic() + _RESTART_WITHIN
+        while True:
+            began = monotonic()
+            try:
+                summary: bytes = self.ask_any(Close(at_once), bytes, None)
+                return summary
+            except RunFailed:
+                deadline += monotonic() - began if self._answered_at > began else 0.0
+                if not restarts or self._wrong_key or monotonic() > deadline or self._is_down():
+                    raise
+            sleep(0.1)
+
     def _command(self, request: Inject | Heal) -> Any:
         """The hosts pass it on among themselves, so it goes to no other once one may have it."""
         for rank in self._preferred():
@@ -93,7 +110,7 @@ class ControlClient:
 
     def _preferred(self) -> list[int]:
         statuses = self.answering()
-        return sorted(statuses, key=lambda rank: not statuses[rank].nodes)
+        return sorted(statuses, key=lambda rank: (statuses[rank].stuck, not statuses[rank].nodes))
 
     def _nobody_could(self) -> RunFailed:
         return RunFailed(
@@ -102,6 +119,7 @@ class ControlClient:
 
     def answering(self, in_detail: bool = False) -> dict[int, HostStatus]:
         if statuses := self.fetch_statuses(in_detail):
+            self._answered_at = monotonic()
             return statuses
         raise RunFailed(f"{self.path}: {self._why_silent()}")
 
@@ -161,8 +179,11 @@ class ControlClient:
             self._refresher.join(0.05)
         return self._cached
 
+    def _is_down(self) -> bool:
+        return (self.path / "summary.json").exists()
+
     def _why_silent(self) -> str:
-        if (self.path / "summary.json").exists():
+        if self._is_down():
             return "the cluster is down, and its audit is in summary.json"
         if self._wrong_key:
             return f"the host that answers has another key than {self.path / 'key'}, so it is of another run"

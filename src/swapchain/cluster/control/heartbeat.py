@@ -131,6 +131,8 @@ class Membership:
         ranks = generation.ranks if generation else range(len(addresses))
         self.peers = {other: Member(addresses[other]) for other in ranks if other != rank}
         self.awaited = ""  # in words, whom this host needs in order to join
+        self.working = Event()  # while it is not set, the host is as silent as a stopped one
+        self.working.set()
         self.news = Event()  # of some reservation
         self.patience: Callable[[int], float] = lambda rank: 0.0  # see `Grants.grant_to`
         self._offset = secrets.randbits(61)  # so that no stamp of an earlier incarnation looks recent
@@ -152,6 +154,8 @@ class Membership:
         self._urgent.set()
 
     def send_to(self, rank: int, answering: int | None = None) -> None:
+        if not self.working.is_set():
+            return
         peer, time, state, sent = self.peers[rank], self._time, self.state, self._stamp()
         echo, since = peer.stamp if answering is None else (answering, sent)
         grant = int(self.patience(rank) * 1e9)
@@ -235,6 +239,7 @@ class Membership:
     def _send_heartbeats(self) -> None:
         period = min(max(_EVERY, len(self.peers) / _MOST_HEARTBEATS), _FRESH / 4)
         while True:
+            self.working.wait()
             began = monotonic()
             self._urgent.clear()
             for rank in self.peers:

@@ -2,7 +2,7 @@
 
 import socket
 from contextlib import closing, suppress
-from threading import Thread
+from threading import Event, Thread
 from time import sleep
 from typing import Final
 
@@ -39,11 +39,11 @@ class BridgeService:
             self._links.setdefault(context.placement[span.far], set()).update(both_ways)
         self._breaks = dict.fromkeys(self._links, 0)
 
-    def start(self) -> None:
-        """Once this machine's nodes are up."""
+    def start(self, working: Event) -> None:
+        """Once this machine's nodes are up. The bridge is silent while the host is not `working`."""
         if self._links:
             self._process.start()
-            Thread(target=self._tick, daemon=True).start()
+            Thread(target=self._tick, args=(working,), daemon=True).start()
 
     def divert(self, connection: socket.socket) -> bool:
         """If this call to the host's port comes from another bridge, pass it on and return True."""
@@ -92,10 +92,10 @@ class BridgeService:
                 ranks.append(rank)
         return {link for rank in ranks for link in self._links[rank]}
 
-    def _tick(self) -> None:
+    def _tick(self, working: Event) -> None:
         """The bridge's heartbeats and timeouts go by these ticks, so a host that is stopped falls silent."""
         cells, head = self._state.cells, self._state.head
-        while True:
+        while working.wait():
             if cells[head + TICKS_SEEN] != cells[head + TICKS]:
                 self._process.resume()
             cells[head + TICKS] += 1

@@ -48,6 +48,7 @@ from swapchain.files.space import announced_full
 
 _NOTICE: Final = 0.15  # wall seconds, for other machines to hear of a live fault before it fires
 _EXCHANGE_WITHIN: Final = 2.0  # wall seconds
+_RESTART_WITHIN: Final = 30.0  # wall seconds for which `down` waits for a majority after a takeover
 
 
 class ControlServer:
@@ -141,7 +142,9 @@ class ControlServer:
         status.waiting_for = self._controller.waiting_for()
         status.disk_full = announced_full()
         status.disk_error = failure_of(self._context.folder, self._context.slots)
-        if in_detail:
+        if not self._membership.working.is_set():  # the main loop has the lock
+            status.stuck, status.waiting_for = True, "a host that is stuck, as on a disk that hangs"
+        elif in_detail:
             with self._lock:
                 status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}
                 status.paused, status.faults = sorted(processes.paused), self._injector.in_force()
@@ -153,6 +156,11 @@ class ControlServer:
     def _close(self, request: Close) -> bytes:
         state = self._membership.state
         state.closing = True
+        if self._context.config.handover and not request.at_once:  # it drains once it has started again
+            deadline = monotonic() + _RESTART_WITHIN
+            while state.phase in ("gathering", "starting") and not state.interrupted:
+                sleep(0.05)
+                state.interrupted |= monotonic() > deadline and bool(self._controller.waiting_for())
         state.interrupted |= (request.at_once and state.phase != "auditing") or state.phase == "gathering"
         return self._audit_coordinator.await_summary()
 

@@ -5,6 +5,7 @@ again. Among several machines a folder may have been deleted or replaced by an o
 trusted for faults that began before this host did: see `_without_lasting_harm`.
 """
 
+from collections import defaultdict
 from functools import partial
 from time import monotonic
 
@@ -178,9 +179,12 @@ class FaultInjector:
                     lasting[event.fault, node] = event.time
                     if event.undone:
                         del lasting[event.fault, node]
+        together: dict[tuple[int, int], tuple[int, ...]] = defaultdict(tuple)  # so that one event ends them
         for (number, node), time in lasting.items():
-            self._hold(time, number, False, (node,))
-            self.schedule.fired(time, number, self.faults[number], (node,))
+            together[time, number] += (node,)
+        for (time, number), nodes in together.items():
+            self._hold(time, number, False, nodes)
+            self.schedule.fired(time, number, self.faults[number], nodes)
 
     def _plan(self, number: int) -> set[int]:
         """Schedule what is still to come of a fault. Returns the nodes that must carry it out themselves."""

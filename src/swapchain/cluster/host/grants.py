@@ -27,8 +27,6 @@ class Grants:
         right: RightToServe,
         membership: Membership,
         patience: Callable[[int], float],
-        now: Callable[[], int],
-        reached: Callable[[], int],
         leased_until: Callable[[], int] = lambda: uptime() + FRESH,
         spares: Set[int] = frozenset(),
     ) -> None:

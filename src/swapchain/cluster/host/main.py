@@ -8,7 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from threading import RLock, Thread
+from threading import Event, RLock, Thread
 from time import monotonic, sleep
 from typing import Final
 
@@ -38,6 +38,7 @@ from swapchain.cluster.host.resume import go_back
 from swapchain.cluster.host.run_control import RunController
 from swapchain.cluster.host.set_aside import set_aside
 from swapchain.cluster.host.space_monitor import SpaceMonitor
+from swapchain.cluster.host.stuck import StuckWatch
 from swapchain.cluster.host.supervisor import Supervisor
 from swapchain.cluster.host.takeover import TakeoverService
 from swapchain.cluster.host.trace_sync import keep_syncing
@@ -120,8 +121,8 @@ class Host:
             lambda: self._joining.current, self._started,
         )  # fmt: skip
         self._grants = Grants(
-            config.rank, context.right_to_serve, self._membership, self._bridge.patience, time.unused,
-            time.reached, self._takeover.leased_until, context.spares,
+            config.rank, context.right_to_serve, self._membership, self._bridge.patience,
+            self._takeover.leased_until, context.spares,
         )  # fmt: skip
         self._membership.patience = self._grants.grant_to
         self._controller = RunController(
@@ -314,7 +315,7 @@ class Host:
             if all(state.held_up for state in starting_too):
                 break
             self._poll(0.002)
-        self._bridge.start()
+        self._bridge.start(membership.working)
         if self._shared:
             self._grants.start()
         membership.state.phase = "running"
@@ -339,13 +340,16 @@ class Host:
         traces = [self._context.folder.trace(node) for node in self._context.places]
         Thread(target=keep_syncing, args=(traces,), daemon=True).start()
         seconds = 0.0
-        while not self._membership.state.interrupted and not self._controller.over:
-            self._poll(seconds)
-            self._leaving.check()
-            self._checkpointer.check()
-            with self._lock:
-                seconds = self._controller.step()
-                self._audit_coordinator.advance_live_audit(self._time.reached())
+        # A run that has no outside clients loses only wall time by waiting.
+        with StuckWatch(self._membership.working if self._config.options.stay_up else Event()) as watch:
+            while not self._membership.state.interrupted and not self._controller.over:
+                watch.turned()
+                self._poll(seconds)
+                self._leaving.check()
+                self._checkpointer.check()
+                with self._lock:
+                    seconds = self._controller.step()
+                    self._audit_coordinator.advance_live_audit(self._time.reached())
 
     def _continue_the_audit(self) -> None:
         """Once the main loop is over, nothing else would continue a process that somebody has stopped."""
