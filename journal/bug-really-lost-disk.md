@@ -18,3 +18,5 @@ the site, mends the file, cuts off the log, records a `rollback` and restarts th
 `tests/cluster/test_real_disks.py`, and five in `tests/cluster/test_write_log.py`.
 
 **What failed first.** A test of the log copied a site's file without SQLite's own log, and so tested an empty backup.
+A file from a history that a restore had given up still won against the current one, since its restarts were later. A starting host now puts aside a file that
+lacks its site's last write and contradicts an intact peer's. It sees only the peers on its own machine.

@@ -134,8 +134,8 @@ def test_the_traces_of_a_copy_of_a_live_folder_are_not_taken_for_whole(lab):
     backup = back_up(lab)
     lab.ask()
     lab.kill_all()
-    shutil.copy2(lab.out / "traces" / "0.trace", backup / "traces")  # as if the copy had got to it later
-    shutil.copy2(lab.out / "traces" / "0.written", backup / "traces")
+    for file in lab.out.glob("traces/0.*"):  # as if the copy had got to these later
+        shutil.copy2(file, backup / "traces")
     shutil.rmtree(lab.out)
     backup.rename(lab.out)
     lab.up()
@@ -149,3 +149,20 @@ def test_a_trace_that_is_missing_at_the_start_is_a_gap(lab, stop):
     (lab.out / "traces" / "2.trace").unlink()
     lab.up()
     assert any(line.startswith("r's memories") for line in lab.assert_keeps_all())
+
+
+def test_a_file_of_a_history_that_was_given_up_does_not_pass_for_the_newer(lab):
+    lab.down()
+    backup, kept = back_up(lab), dict(lab.told)
+    lab.up()
+    go_far_ahead(lab)
+    lab.down()
+    given_up = lab.out.rename(lab.path / "given-up")
+    shutil.copytree(backup, lab.out)
+    lab.told = kept
+    lab.up()
+    lab.ask()
+    lab.down()
+    lab.put_back("b", given_up)
+    lab.up()
+    lab.assert_keeps_all()

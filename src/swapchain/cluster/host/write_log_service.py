@@ -19,6 +19,7 @@ from swapchain.files.held_folder import with_names
 from swapchain.files.space import NO_ROOM, announced_full, io_error, log, succeeds
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
+from swapchain.storage.forks import has_forked
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.salvage import keep_aside, replace
 from swapchain.storage.soundness import is_damage
@@ -59,7 +60,13 @@ class WriteLogService:
 
     def lost_meanwhile(self) -> list[int]:
         """After `recover`, and after the mirrors have been asked: the sites whose disks hold less than they did."""
-        return [site for site in self._slots.of if self._lacks(site, site in self._damaged)]
+        lost = [site for site in self._slots.of if self._lacks(site, site in self._damaged)]
+        intact = {site: self._folder.disk(site) for site in self._slots.of.keys() - lost}
+        for site in lost:
+            if has_forked(site, disk := self._folder.disk(site), intact):
+                replace(disk, "is from another copy of the run, which has gone another way")
+                self.last_times[site] = -1
+        return lost
 
     def accept(self, site: int) -> None:
         """The site is dead, and goes on from what its file holds now."""
