@@ -155,7 +155,7 @@ class Probe:
         return 0
 
 
-def when_there_is_room(write: Callable[[], _T], meanwhile: Callable[[], None] = lambda: None) -> _T:
+def when_it_works(write: Callable[[], _T], meanwhile: Callable[[], None] = lambda: None) -> _T:
     """For a node: try the write until it succeeds."""
     while True:
         try:

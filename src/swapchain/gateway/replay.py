@@ -7,7 +7,7 @@ like a live event, so that it is in the trace before any client can hear it.
 import os
 from pathlib import Path
 
-from swapchain.files.space import extend, when_there_is_room
+from swapchain.files.space import extend, when_it_works
 from swapchain.formats.entries import DELIVERED, Delivered, Ended, Request, Summary, Void
 from swapchain.gateway.events import EventPublisher
 from swapchain.gateway.request_index import Mark
@@ -30,7 +30,7 @@ class ReplayPositions:
         return int.from_bytes(os.pread(self._file, 8, 8 * peer))
 
     def set(self, peer: int, chain: int) -> None:
-        when_there_is_room(lambda: os.pwrite(self._file, chain.to_bytes(8), 8 * peer))
+        when_it_works(lambda: os.pwrite(self._file, chain.to_bytes(8), 8 * peer))
 
     def close(self) -> None:
         os.close(self._file)

@@ -29,7 +29,7 @@ from swapchain.client_protocol.messages import (
     Teleport,
     Welcome,
 )
-from swapchain.files.space import when_there_is_room
+from swapchain.files.space import when_it_works
 from swapchain.formats.entries import REASONS, Delivered, Request, Summary
 from swapchain.formats.folder import RunFolder
 from swapchain.gateway.connection import Connection
@@ -82,16 +82,14 @@ class Gateway:
         self._run = RunFolder(folder).run_id()
         history, owner = trace.with_suffix(".history"), f"{self._run}/{self._me}"
         self._publisher = EventPublisher(
-            when_there_is_room(lambda: RequestIndex(history, bool(endpoint.boot), owner))
+            when_it_works(lambda: RequestIndex(history, bool(endpoint.boot), owner))
         )
-        self._positions = when_there_is_room(
-            lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names))
-        )
+        self._positions = when_it_works(lambda: ReplayPositions(trace.with_suffix(".told"), len(self._names)))
         self._ledgers = Ledgers(endpoint)
         self._handler = RequestHandler(endpoint, self._publisher.index, self._ledgers)
         self._pairs = OpenPairs(endpoint)
         self._connections: list[Connection] = []  # oldest first
-        self._server, self._address = listening or when_there_is_room(
+        self._server, self._address = listening or when_it_works(
             lambda: listen(folder, self._names[self._me])
         )
         self._server.setblocking(False)

@@ -10,7 +10,7 @@ from librt.vecs import vec
 from mypy_extensions import i64
 
 from swapchain.files.holes import shed
-from swapchain.files.space import allocate, extend, succeeds, when_there_is_room, with_reserve
+from swapchain.files.space import allocate, extend, succeeds, when_it_works, with_reserve
 from swapchain.formats.records import RECORD, SEAL, SIZE
 from swapchain.hardware.trace import Trace
 from swapchain.storage.mapped_cells import MappedCells
@@ -62,7 +62,7 @@ class MappedTrace(Trace):
         return self._offset + 8 * (int(self.used) - self._window.first)
 
     def _open(self) -> int:
-        return when_there_is_room(partial(os.open, self._path, os.O_RDWR | os.O_CREAT, 0o644))
+        return when_it_works(partial(os.open, self._path, os.O_RDWR | os.O_CREAT, 0o644))
 
     def rotate(self) -> None:
         self._map_next()
@@ -78,7 +78,7 @@ class MappedTrace(Trace):
             allocate(self._file, self._offset + _SPARE)
         # With its blocks allocated, a full disk shows here and never as a SIGBUS at a later record.
         # One record more leaves room for the seal.
-        when_there_is_room(partial(extend, self._file, self._offset + _WINDOW + SIZE), self.while_waiting)
+        when_it_works(partial(extend, self._file, self._offset + _WINDOW + SIZE), self.while_waiting)
         self._window.map(self._file, self._offset)
         self.used, self.end = self._window.first, self._window.first + _WINDOW // 8
 

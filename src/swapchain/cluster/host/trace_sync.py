@@ -7,7 +7,7 @@ from time import monotonic, sleep
 from typing import Final, NoReturn
 
 from swapchain.files.durable import sync
-from swapchain.files.space import when_there_is_room
+from swapchain.files.space import when_it_works
 
 _EVERY: Final = 5.0  # wall seconds
 
@@ -20,5 +20,5 @@ def keep_syncing(traces: list[Path]) -> NoReturn:
         for count, path in enumerate(paths):
             sleep(max(start + _EVERY * count / len(paths) - monotonic(), 0))
             with suppress(OSError):  # such as a missing trace, which shows as unchecked
-                when_there_is_room(partial(sync, path))
+                when_it_works(partial(sync, path))
         sleep(max(start + _EVERY - monotonic(), 0))

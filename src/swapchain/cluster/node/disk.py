@@ -11,7 +11,7 @@ from mypy_extensions import i64
 
 from swapchain.cluster.writes.lookout import inode_of
 from swapchain.cluster.writes.slots import UNUSABLE, Slots
-from swapchain.files.space import Probe, try_to_map, when_there_is_room
+from swapchain.files.space import Probe, try_to_map, when_it_works
 from swapchain.formats.entries import Entry, Summary
 from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
@@ -77,7 +77,7 @@ class RealDisk(Disk):
 
     def _reading(self, read: Callable[[], _T]) -> _T:
         try:
-            return when_there_is_room(read)
+            return when_it_works(read)
         except Exception as error:
             if is_damage(error) or not self._path.exists():
                 self._slots.doubt(self._slot, UNUSABLE)

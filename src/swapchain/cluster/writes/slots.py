@@ -15,7 +15,7 @@ from mypy_extensions import i64
 
 from swapchain.cluster import _native
 from swapchain.cluster.clock.shared import SEMAPHORE, SharedCells, memory_file
-from swapchain.files.space import when_there_is_room
+from swapchain.files.space import when_it_works
 
 _fence: Final = _native.fence
 _post: Final = _native.post
@@ -229,4 +229,4 @@ def _fill(file: int, write: bytes) -> None:
         while written < len(write):
             written += os.pwrite(file, write[written:], written)
 
-    when_there_is_room(fill)
+    when_it_works(fill)
