@@ -4,6 +4,7 @@ import json
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from textwrap import indent
 
 import pytest
@@ -136,6 +137,32 @@ def test_a_call_that_sleeps_or_is_in_another_thread_is_stopped():
         within(0.1, lambda: time.sleep(1e6))
     with ThreadPoolExecutor() as pool:
         assert isinstance(pool.submit(within, 0.1, spin).exception(), Overran)
+
+
+def test_a_loop_that_swallows_every_exception_is_stopped():
+    def retry():
+        for _ in range(3):
+            try:
+                for _ in range(3):
+                    with suppress(BaseException):
+                        time.sleep(5)
+                    reached.append("the next try")
+            except:  # noqa: E722
+                pass
+
+    reached, tracer = [], sys.gettrace()
+    with pytest.raises(Overran):
+        within(0.1, retry)
+    assert not reached and sys.gettrace() is tracer and within(5, lambda: 1) == 1
+
+
+def test_a_clear_may_name_any_number_of_relays(with_policy):
+    assert swapchain.simulate(with_policy("return [Clear(LEFT, 10**20)]")).held
+
+
+def test_an_error_whose_text_is_not_unicode_is_reported(with_policy, tmp_path):
+    summary = failure(with_policy("raise ValueError(os.fsdecode(b'caf\\xe9'))"), tmp_path / "out")
+    assert "caf\\udce9" in summary["first_policy_error"]
 
 
 def test_an_order_that_fails_on_a_long_route_fails_the_run(write, tmp_path):

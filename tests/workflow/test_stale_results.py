@@ -2,7 +2,9 @@
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Barrier
 
 import networkx as nx
 import numpy as np
@@ -11,6 +13,7 @@ import pytest
 
 import swapchain
 from swapchain.plugins.names import FunctionName
+from swapchain.scenario.objects import file_of
 
 KEYS = ["protocol.policy=mine:policy", "duration_ms=300", "warmup_ms=100", "hardware.link_success=0.3"]
 POLICY = """
@@ -162,3 +165,31 @@ def test_a_sites_name_is_never_a_number():
     star = swapchain.from_networkx(nx.star_graph(["hub", *names]), sites="all", km=1)
     table = swapchain.run_sweep(star, {"dst": names}, ["src=hub", "clients=2", *KEYS[1:3]], seeds=1, jobs=1)
     assert table["dst"].to_list() == names
+
+
+def test_threads_that_pass_the_same_frame_never_read_half_a_copy():
+    threads = 8
+    together = Barrier(threads)
+
+    def arrivals(rows):
+        frame = pl.DataFrame({"at_ms": range(rows), "src": "a", "dst": "b"})
+        together.wait()
+        return len(Path(file_of(frame)).read_text().splitlines()) - 1
+
+    with ThreadPoolExecutor(threads) as pool:
+        for rows in range(1, 200):
+            assert list(pool.map(arrivals, [rows] * threads)) == [rows] * threads
+
+
+def test_a_notebook_runs_its_helpers_as_they_are_now():
+    cell = f"print(swapchain.simulate('line8', {dict(k.split('=') for k in KEYS)} | {{'protocol.policy': policy}}).pairs.height)\n"
+    cached = "import functools\n@functools.cache\ndef limit(n=1): return limit(0) if n else {}\n"
+    reloaded = (
+        "open('tuning.py', 'w').write('def limit(): return {}')\n"
+        "import importlib, tuning; importlib.reload(tuning); from tuning import limit\n"
+    )
+    for helper in (cached, reloaded):
+        cells = [helper.format(longest) + cell for longest in (LONG, SHORT)]
+        function = POLICY.format(top="", inner="longest = limit()")
+        first, second = python(function + "".join(cells)).split()
+        assert first != second == python(function + cells[1]).strip()

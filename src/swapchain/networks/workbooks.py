@@ -126,7 +126,7 @@ def _ods_rows(events: _Events) -> Iterator[Row]:
 
 
 def _ods_text(events: _Events, cell: str) -> str:
-    """What the cell shows, without its comments."""
+    """What the cell shows, without its comments. It is empty only if the cell has no paragraph."""
     text, in_comment = "", False
     for kind, name, _ in events:
         if kind == "text":
@@ -137,13 +137,13 @@ def _ods_text(events: _Events, cell: str) -> str:
             break
         elif name in ("text:p", "text:s", "text:tab", "text:line-break"):
             text += " "
-    return text.strip()
+    return text
 
 
-def _ods_value(attributes: dict[str, str], text: str) -> Any:
-    kind = attributes.get("office:value-type")
+def _ods_value(attributes: dict[str, str], shown: str) -> Any:
+    kind, text = attributes.get("office:value-type"), shown.strip()
     if kind in ("float", "currency", "percentage") and not re.match(r"#\w|Err:", text):
         return (Percent if kind == "percentage" else float)(attributes["office:value"])
-    if kind is None and not text and "table:formula" in attributes:
+    if kind is None and not shown and "table:formula" in attributes:
         return UNCALCULATED
     return text or attributes.get("office:string-value", "")

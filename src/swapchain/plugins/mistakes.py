@@ -14,7 +14,7 @@ class Mistakes:
 
     def note(self, describe: Callable[[], str]) -> None:
         self.count += 1
-        self.first = self.first or describe()
+        self.first = self.first or describe().encode(errors="backslashreplace").decode()
         self.on_mistake()
 
     def give_up(self) -> None:

@@ -7,9 +7,11 @@ import sys
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
+from inspect import currentframe
 from threading import Lock, Thread, get_ident
 from time import clock_gettime, pthread_getcpuclockid, sleep
 from traceback import walk_stack
+from types import FrameType
 from typing import Final, TypeVar
 
 _T = TypeVar("_T")
@@ -21,6 +23,21 @@ _raise_in: Final = ctypes.pythonapi.PyThreadState_SetAsyncExc
 
 class Overran(BaseException):
     """No `Exception`, so that the function's own handlers let it through."""
+
+    def __del__(self) -> None:
+        """If a bare `except` has swallowed it, another is raised at the next line, which lies outside that `try`."""
+        inner: list[FrameType] = []
+        for frame, _ in walk_stack(currentframe()):
+            if frame.f_code is _Watchdog.call.__code__:
+                for each in inner if frame.f_locals["call"].left < 0 else ():
+                    each.f_trace = _raise_again
+                    sys.settrace(lambda *_: None)
+                return
+            inner += [frame] * (frame.f_globals is not globals())
+
+
+def _raise_again(*_: object) -> None:
+    raise Overran
 
 
 def within(cpu_s: float, function: Callable[[], _T]) -> _T:
@@ -44,6 +61,7 @@ class _Watchdog:
 
     def call(self, cpu_s: float, function: Callable[[], _T]) -> _T:
         thread, call = get_ident(), _Call(cpu_s)
+        tracer = sys.gettrace()
         try:
             self._calls[thread] = call
             result = function()
@@ -51,6 +69,7 @@ class _Watchdog:
             with self._lock:
                 if self._calls.pop(thread, None) is None:  # the exception may still be on its way
                     _raise_in(ctypes.c_ulong(thread), None)
+                    sys.settrace(tracer)
         if call.left < 0:
             raise Overran
         return result

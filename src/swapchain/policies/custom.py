@@ -13,6 +13,7 @@ from swapchain.policies.actions import Action, Clear, Discard, Pause, Purify, Sw
 from swapchain.policies.view import LEFT, RIGHT, Segment, View
 
 _MOST_ACTIONS: Final = 10_000  # of one call
+_MOST_RELAYS: Final = 1 << 16  # more than any route has
 _LONGEST_WAIT: Final = float(1 << 50)
 
 _Call = tuple[Any, ...]  # an action's class, and its arguments
@@ -88,7 +89,7 @@ class _WhatNext(Question[list[_Call]]):
         if isinstance(action, Clear):
             if not isinstance(action.relays, Integral) or action.relays < 0:
                 raise WrongAnswer(f"a Clear of {action.relays!r:.80} relays")
-            return Clear, _side(action.side, "Clear"), int(action.relays)
+            return Clear, _side(action.side, "Clear"), min(int(action.relays), _MOST_RELAYS)
         if isinstance(action, Wait):
             if not isinstance(action.time, Real) or not action.time >= 0:
                 raise WrongAnswer(f"a Wait of {action.time!r:.80} microseconds")

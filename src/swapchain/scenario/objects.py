@@ -1,16 +1,22 @@
 """Functions and data frames as the values of keys. Each gets a name that other processes on this machine can load."""
 
 import sys
+from collections import ChainMap
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from hashlib import sha256
 from importlib import invalidate_caches
+from io import BytesIO
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
+from threading import Lock
+from typing import Any, Final
 
 from swapchain.errors import BadInput
+from swapchain.files.durable import write_durably
 from swapchain.plugins.names import FunctionName
+
+_KEEPING: Final = Lock()
 
 
 def is_frame(value: object) -> bool:
@@ -37,12 +43,10 @@ def name_of(function: Any) -> str:
         with suppress(ValueError):  # a parameter cannot be written out
             return str(FunctionName.parse(name))
     module, own = getattr(function, "__module__", ""), getattr(function, "__name__", "")
-    if module != "__main__" and getattr(sys.modules.get(module), own, None) is function:
+    if _is_importable(function):
         return f"{module}:{own}"
-    import cloudpickle
-
     try:
-        copy = cloudpickle.dumps(function)
+        copy = _copy_of(function)
     except Exception as error:
         raise BadInput(f"{own or function} cannot be copied to the nodes: {error}") from error
     own = own if own.isidentifier() else "function"
@@ -50,14 +54,44 @@ def name_of(function: Any) -> str:
     if str(file.parent) not in sys.path:
         sys.path.append(str(file.parent))
     invalidate_caches()
+    sys.modules.pop(file.stem, None)  # what it refers to by name may have been loaded anew since
     return f"{file.stem}:{own}"
+
+
+def _is_importable(function: Any) -> bool:
+    module, own = getattr(function, "__module__", ""), getattr(function, "__name__", "")
+    return module != "__main__" and getattr(sys.modules.get(module), own, None) is function
+
+
+def _cached(function: Any, parameters: dict[str, Any]) -> Any:
+    return lru_cache(**parameters)(function)
+
+
+def _copy_of(function: Any) -> bytes:
+    """A notebook's cached helpers are copied too. Left to itself, cloudpickle would only name them."""
+    import cloudpickle
+
+    def reduce_cached(helper: Any) -> Any:
+        return (
+            helper.__name__
+            if _is_importable(helper)
+            else (_cached, (helper.__wrapped__, helper.cache_parameters()))
+        )
+
+    class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+        dispatch_table = ChainMap({type(_folder): reduce_cached}, cloudpickle.Pickler.dispatch_table)
+
+    pickler = Pickler(copy := BytesIO())
+    pickler.dump(function)
+    return copy.getvalue()
 
 
 def _kept(pattern: str, content: bytes) -> Path:
     """A file that is named by its content, and lasts as long as this process."""
-    file = Path(_folder().name) / pattern.format(sha256(content).hexdigest()[:12])
-    if not file.exists():
-        file.write_bytes(content)
+    with _KEEPING:
+        file = Path(_folder().name) / pattern.format(sha256(content).hexdigest()[:12])
+        if not file.exists():
+            write_durably(file, content)
     return file
 
 

@@ -36,6 +36,9 @@ S = TypeVar("S", bound=Struct)
 
 _MOST_TICKS: Final = 100  # of the slowest link, until all links have a tick at once
 
+# In `Scenario.pinned`, if `duration_ms` spells out its default.
+PINNED_DURATION: tuple[str, tuple[int, ...]] = ("duration_ms", ())
+
 
 def resolve(source: Source) -> Scenario:
     hardware, load = _section(source, "hardware", Hardware), _section(source, "load", Load)
@@ -60,6 +63,8 @@ def resolve(source: Source) -> Scenario:
     )
     if "duration_ms" not in source.keys:
         scenario = with_default_duration(scenario)
+    elif scenario == with_default_duration(scenario):
+        scenario = replace(scenario, pinned=(*scenario.pinned, PINNED_DURATION))
     _check_less(source, "warmup_ms", scenario.warmup_ms, "duration_ms", scenario.duration_ms)
     return scenario
 

@@ -12,7 +12,7 @@ from swapchain.errors import BadInput
 from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.scenario.faults import fault_table
 from swapchain.scenario.optics import COLUMNS, cells_of
-from swapchain.scenario.resolve import resolve, with_default_duration
+from swapchain.scenario.resolve import PINNED_DURATION, resolve, with_default_duration
 from swapchain.scenario.schema import ASK, LAYOUTS, NODE_KEYS, TOP, flatten
 from swapchain.scenario.source import Source
 from swapchain.scenario.tables import Table
@@ -50,7 +50,7 @@ def check_is_new(folder: Path) -> None:
 
 def _document(scenario: Scenario) -> dict[str, Any]:
     document: dict[str, Any] = {key: _short(getattr(scenario, key)) for key in TOP} | {"network": {}}
-    if scenario == with_default_duration(scenario):
+    if scenario == with_default_duration(scenario) and PINNED_DURATION not in scenario.pinned:
         del document["duration_ms"]  # so that it follows another trace
     for section in ("hardware", "channel", "protocol", "load"):
         values = asdict(getattr(scenario, section))

@@ -14,6 +14,7 @@ from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.plugin import present_code
 from swapchain.scenario.objects import is_frame
+from swapchain.scenario.resolve import PINNED_DURATION
 from swapchain.scenario.rules import Number
 from swapchain.scenario.schema import SEED
 from swapchain.scenario.settings import as_word
@@ -99,7 +100,7 @@ class Grid:
             return
         for seed in loaded.seeds:
             scenario = self.sources.load(self.setting(words), seed)
-            yield _Setting(replace(scenario, seed=0), loaded.own_code, [seed])
+            yield _Setting(_seedless(scenario), loaded.own_code, [seed])
 
     def _sample(self) -> Iterator[Words]:
         """Along each key, its first and last values and some between, with the other keys at their first."""
@@ -114,10 +115,17 @@ class Grid:
         if self.axes.keys() & ENDS:
             # A generated continent's sites lie elsewhere with each seed.
             self.distances[words] = None if self.sources.shape == "continental" else route_km(scenario)
-        seedless, code, seeds = replace(scenario, seed=0), present_code(scenario), self._seeds
+        seedless, code, seeds = _seedless(scenario), present_code(scenario), self._seeds
         if isinstance(seeds, range):
             seeds = range(scenario.seed, scenario.seed + len(seeds))
         return _Setting(seedless, code, seeds)
+
+
+def _seedless(scenario: Scenario) -> Scenario:
+    """Whether its duration was written out makes no difference to a run."""
+    return replace(
+        scenario, seed=0, pinned=tuple(each for each in scenario.pinned if each != PINNED_DURATION)
+    )
 
 
 def run_key(digest: str, seed: int) -> str:
