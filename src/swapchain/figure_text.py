@@ -18,7 +18,7 @@ def rate_text(value: float | None, digits: int = 0) -> str:
 
 
 def ms_text(value: float | None, at_least: bool | None = False) -> str:
-    """`at_least` is for a wait that a deadline cut short."""
+    """`at_least` is for a wait that a deadline, a failure or the run's end cut short."""
     return "-" if value is None else f"{'at least ' if at_least else ''}{value:,.{places(value, 2)}f} ms"
 
 

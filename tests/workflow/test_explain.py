@@ -7,7 +7,6 @@ import polars as pl
 import pytest
 
 import swapchain
-from swapchain.audit.context import RunContext
 from swapchain.audit.rows import RECORD
 from swapchain.audit.traces import chain_records, read_chunks
 from swapchain.errors import BadInput
@@ -148,7 +147,7 @@ def test_a_circuits_one_sided_pair_shows_the_lease_that_went_missing():
         assert len(strokes["window open"]) == 1 and len(strokes["not seen to arrive"]) == pair["hops"]
         assert "never saw the pair" in " ".join(pair_text.explanation(timeline))
     voids = run.pairs.filter(status="void").head(20)
-    reasons = void_reasons(RunContext(run.folder), voids)
+    reasons = void_reasons(run.evidence, voids)
     assert all("the commit did not reach" in reason for reason in reasons), reasons
     assert reasons[0] == pair_text.explanation(PairTimeline.read(run.folder, voids["pair"][0], "void"))[0]
     assert "<svg" in run.report().read_text()
@@ -195,7 +194,7 @@ def test_a_void_pairs_sentence_names_the_message_that_the_fault_stopped(commit, 
     settings = {"duration_ms": 2500, "protocol.commit": commit, "fault": faults}
     run = swapchain.simulate(swapchain.from_networkx(shapes.chain(4, km=400)), settings)
     voids = run.pairs.filter(status="void")
-    reasons = void_reasons(RunContext(run.folder), voids)
+    reasons = void_reasons(run.evidence, voids)
     said = {re.sub(r"[\d,.]+ ms", "T", reason) for reason in reasons}
     assert said >= set(sentences)
     if fault["do"] == "cut":

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 
 import swapchain
 from swapchain.audit import live
-from swapchain.audit.context import RunContext
 from swapchain.audit.rows import RECORD
 from swapchain.formats import records
 from swapchain.networks import shapes
@@ -167,8 +166,8 @@ def test_the_busiest_relays_and_sites_are_ranked_apart_and_named_on_the_map(run,
 def test_what_the_fault_cost(run, report, view):
     """Whom it hit is found here by following each pair's route, where the report reads the targets' traces."""
     ((_, targets, _, _, hit, _, longest, _, _),) = cells(view(report), "#faults")
-    event, context = run.folder.faults()[0], RunContext(run.folder)
-    assert targets.split(", ") == [context.names[node] for node in event.nodes]
+    event, context = run.folder.faults()[0], run.evidence
+    assert targets.split(", ") == [context.names[node] for node in sorted(event.nodes)]
     start, between, took = event.time / 1000, defaultdict(list), []
     for pair in run.pairs.filter(status="delivered").to_dicts():
         between[pair["a"], pair["b"]].append((min(pair["loaded_a_ms"], pair["loaded_b_ms"]), pair))

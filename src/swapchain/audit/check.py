@@ -43,6 +43,7 @@ class LastRound:
     busy: list[int]
     earlier_rounds: int
     routes: RouteCounts
+    end: int
 
 
 def audit(folder: RunFolder, workers: int | None = None) -> Summary:
@@ -108,6 +109,7 @@ def last_round(
         [state.busy for state in trace_states],
         earlier.rounds,
         totals.routes,
+        context.end(trace_states),
     )
 
 

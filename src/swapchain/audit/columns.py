@@ -29,11 +29,21 @@ _STEPS: Final[dict[Table, list[dict[str, pl.Expr]]]] = {
     "requests": [dict.fromkeys(("submitted", "accepted", "ended"), pl.col("id") // ID_NODES)],
     "pairs": [
         {"loaded_a": _PLANNED, "request": pl.col("chain")},
-        dict.fromkeys(("loaded_b", "opened_a", "opened_b", "expiry", "delivered"), _LOADED),
+        dict.fromkeys(("loaded_b", "opened_a", "opened_b", "expiry", "delivered", "voided"), _LOADED),
     ],
     "crossings": [],
 }
-_MAY_LACK: Final = ("submitted", "accepted", "ended", "loaded", "opened", "expiry", "delivered", "position")
+_MAY_LACK: Final = (
+    "submitted",
+    "accepted",
+    "ended",
+    "loaded",
+    "opened",
+    "expiry",
+    "delivered",
+    "voided",
+    "position",
+)
 
 
 def part_file(folder: Path, table: Table, name: str) -> Path:
@@ -51,11 +61,8 @@ def write_part(folder: Path, name: str, *tables: list[bytes]) -> list[Path]:
     """The tables are in the order of `KINDS`."""
     folder.mkdir(exist_ok=True)
     for (table, kind), parts in zip(KINDS.items(), tables, strict=True):
-        columns = _columns(np.frombuffer(b"".join(parts), kind))
-        frame = pl.LazyFrame(
-            {key: np.ascontiguousarray(values) for key, values in columns.items() if key != "wait"}
-        )
-        frame = frame.with_columns(
+        columns = _stored(np.frombuffer(b"".join(parts), kind))
+        frame = pl.LazyFrame(columns).with_columns(
             pl.when(pl.col(key) != NONE).then(key) for key in columns if key.startswith(_MAY_LACK)
         )
         for step in reversed(_STEPS[table]):
@@ -71,7 +78,11 @@ def write_part(folder: Path, name: str, *tables: list[bytes]) -> list[Path]:
 
 
 def scan(files: Sequence[Path], table: Table) -> pl.LazyFrame:
-    frame = pl.scan_parquet(list(files), glob=False, hive_partitioning=False)
+    """The rounds of earlier releases have no `voided`."""
+    schema = pl.DataFrame(_stored(np.zeros(0, KINDS[table]))).schema
+    frame = pl.scan_parquet(
+        list(files), glob=False, hive_partitioning=False, schema=schema, missing_columns="insert"
+    )
     for step in _STEPS[table]:
         frame = frame.with_columns(pl.col(key) + base for key, base in step.items())
     return frame.with_columns(wait=pl.col("ended") - pl.col("submitted")) if table == "requests" else frame
@@ -83,6 +94,10 @@ def read_rows(file: Path, table: Table) -> Rows:
     for key, values in _columns(rows).items():
         values[:] = frame[key].to_numpy()
     return rows
+
+
+def _stored(rows: Rows) -> dict[str, Rows]:
+    return {key: np.ascontiguousarray(values) for key, values in _columns(rows).items() if key != "wait"}
 
 
 def _columns(rows: Rows) -> dict[str, Rows]:

@@ -84,6 +84,10 @@ class RunContext:
         """Each node's side of its link to its peer, or -1 if they are not neighbours."""
         return self._sides.take(self._side_index.find(nodes.astype(np.int64) * ID_NODES + peers))
 
+    def end(self, trace_states: list[TraceState]) -> int:
+        """When the run stopped or, if it was cut off, the last time that a trace tells of."""
+        return self.facts.end if self.facts else max(trace_state.last_time for trace_state in trace_states)
+
     def window(self, trace_states: list[TraceState]) -> tuple[int, int]:
         """The measurement window: from the end of the warm-up until the built-in clients, or else the run, stop.
 
@@ -91,7 +95,7 @@ class RunContext:
         """
         scenario, facts = self.scenario, self.facts
         start, stop = micros(scenario.warmup_ms), micros(scenario.duration_ms)
-        end = facts.end if facts else max(trace_state.last_time for trace_state in trace_states)
+        end = self.end(trace_states)
         if scenario.measures_drain or not (scenario.demand or scenario.arrivals):
             stop = end
         elif not self.drained or self.header.engine == "run":

@@ -153,6 +153,7 @@ PAIR: Final = np.dtype(
         ("opened", "<i8", 2),
         ("expiry", "<i8"),
         ("delivered", "<i8"),  # when its entry was on both disks
+        ("voided", "<i8"),  # when its verdict `void` was
         ("fidelity", "<f8"),  # true, once both halves were used; NaN if a trace is missing
         ("bias_x", "<f4"),  # its error rate in X, less the 2 (1 - F) / 3 of a Werner pair
         ("bias_z", "<f4"),

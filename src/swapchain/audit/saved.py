@@ -35,6 +35,7 @@ class Saved(Struct):
     earlier_rounds: int
     sizes: list[int]  # of that part's files
     routes: list[RouteUse]
+    end: int
 
 
 def conclude(folder: RunFolder) -> Summary:
@@ -58,7 +59,9 @@ def save(path: Path, last: LastRound, evidence: str) -> Saved:
 
     files = write_part((path / FILE).parent, "last", last.requests, last.pairs, last.crossings)
     sizes = [file.stat().st_size for file in files]
-    saved = Saved(evidence, last.summary, last.busy, last.earlier_rounds, sizes, list(last.routes.uses()))
+    saved = Saved(
+        evidence, last.summary, last.busy, last.earlier_rounds, sizes, list(last.routes.uses()), last.end
+    )
     (path / FILE).write_bytes(msgspec.json.encode(saved))
     return saved
 

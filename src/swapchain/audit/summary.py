@@ -15,7 +15,7 @@ from swapchain.audit.context import RunContext
 from swapchain.audit.findings import HEADINGS, Findings, Heading, ms
 from swapchain.audit.key_rate import secret_bits
 from swapchain.audit.pipeline.partial_result import PartialResult
-from swapchain.audit.pipeline.waits import condensed, percentile
+from swapchain.audit.pipeline.waits import EXPIRED, condensed, percentile
 from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
 from swapchain.errors import RunFailed
@@ -24,6 +24,10 @@ from swapchain.formats.folder import DrainCounts, EngineFacts, RunFolder, Setbac
 from swapchain.formats.scenario_model import micros
 from swapchain.plugins.mistakes import describe_mistakes
 
+GAPS_NOTE: Final = (
+    "Some traces have gaps, so the figures are incomplete. Refusals, one-sided pairs and void pairs are lower bounds. "
+    "Waits, fidelities and lengths of routes leave out what only those traces held, and rates are approximate."
+)
 _TRUSTED_LATE_SHARE: Final = 0.01
 _COUNTS: Final = (
     *("submitted", "refused", "accepted", "delivered", "expired", "failed", "unsettled"),
@@ -40,7 +44,7 @@ class Waits(Struct):
 
 
 class AtLeast(Struct):
-    """Which of the `Waits` would be longer, had no request expired."""
+    """Which of the `Waits` would be longer, had every request waited until it had its pairs."""
 
     p50: bool
     p99: bool
@@ -48,17 +52,18 @@ class AtLeast(Struct):
     mean: bool
 
 
-class Share(Struct):
+class Share(Struct, kw_only=True):
     delivered: int
     pairs: int
     wait_mean_ms: float | None
+    wait_mean_at_least: bool = False
     wait_p99_ms: float | None
     wait_p99_at_least: bool
     expired_share: float | None
     fidelity: float | None
 
 
-class HopShare(Share):
+class HopShare(Share, kw_only=True):
     keep_delivered: int
 
 
@@ -118,6 +123,8 @@ class Summary(Struct, kw_only=True):
     violations: dict[Heading, int]
     findings: dict[Heading, list[str]]
     unchecked: list[str]
+    # By node, the spans in ms that its trace lacks. None stands for the run's start or end.
+    trace_gaps: dict[str, list[tuple[float | None, float | None]]] = {}
 
     @property
     def held(self) -> bool:
@@ -197,7 +204,7 @@ def summarise(
         delivered_per_wall_s=rate * facts.speed if start < stop else None,
         pairs_per_sim_s=pair_rate if start < stop else None,
         secret_bits_per_sim_s=secret_bits(totals.errors, context.noise.readout) / seconds
-        if start < stop
+        if start < stop and _all_fidelities_known(totals)
         else None,
         wait_ms=wait_ms,
         wait_at_least=wait_at_least,
@@ -228,7 +235,26 @@ def summarise(
         unchecked=_unfinished(context, counts["unsettled"])
         + ([] if context.live else _gaps(context, trace_states))
         + [f"{what} ({n})" for what, n in sorted(findings.unchecked.items())],
+        trace_gaps={
+            context.name(state.node): [
+                (_ms_or_none(since), _ms_or_none(until)) for since, until in state.gaps
+            ]
+            for state in trace_states
+            if state.gaps and not context.live
+        },
     )
+
+
+def _ms_or_none(time: int) -> float | None:
+    return time / 1000 if abs(time) < NEVER else None
+
+
+def _all_fidelities_known(totals: PartialResult) -> bool:
+    """Of the pairs that were delivered in the window."""
+    pairs, known = (
+        sum(n for key, n in totals.sums.items() if key.startswith(what)) for what in ("pairs/", "known/")
+    )
+    return known == pairs
 
 
 def _percentile(values: Rows, percent: int) -> float:
@@ -248,16 +274,16 @@ def _waits(totals: PartialResult) -> Rows:
 
 
 def _wait_figures(waits: Rows) -> tuple[Waits, AtLeast, float | None]:
-    """With the share that expired. Such a request would have waited longer, so no figure from its wait up is known."""
+    """With the share that expired. A request that was not served might have waited longer, and so may all above it."""
     if not len(waits):
         return Waits(None, None, None, None), AtLeast(False, False, False, False), None
     p50, p99, longest = percentile(waits, 50), percentile(waits, 99), int(waits["longest"].max())
-    expired, count = pick(waits, waits["expired"]), int(waits["count"].sum())
-    known_below = min(int(expired["wait"][0]), longest) if len(expired) else NEVER
+    short, count = pick(waits, waits["cut_short"] > 0), int(waits["count"].sum())
+    known_below = min(int(short["wait"][0]), longest) if len(short) else NEVER
     return (
         Waits(p50 / 1000, p99 / 1000, longest / 1000, round(int(waits["total"].sum()) / count / 1000, 3)),
-        AtLeast(p50 >= known_below, p99 >= known_below, len(expired) > 0, len(expired) > 0),
-        int(expired["count"].sum()) / count,
+        AtLeast(p50 >= known_below, p99 >= known_below, len(short) > 0, len(short) > 0),
+        int(short["count"][short["cut_short"] == EXPIRED].sum()) / count,
     )
 
 
@@ -276,6 +302,7 @@ def _shares(totals: PartialResult, waits: Rows) -> tuple[dict[str, HopShare], di
             "delivered": int(sums["delivered", group]),
             "pairs": int(sums["pairs", group]),
             "wait_mean_ms": wait_ms.mean,
+            "wait_mean_at_least": at_least.mean,
             "wait_p99_ms": wait_ms.p99,
             "wait_p99_at_least": at_least.p99,
             "expired_share": expired_share,

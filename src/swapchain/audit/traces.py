@@ -120,8 +120,8 @@ def gather(folder: RunFolder, chain: int, nodes: range, everywhere: bool = False
         found[node] = rows = read_chain(folder.trace(node), chain)
         onward = rows["b"][(rows["kind"] == r.LOAD) | (rows["kind"] == r.PAIR)].tolist()
         ahead = ahead.union(onward).intersection(nodes).difference(found)
-    # The trail may end at a node that took no part, and go on beyond it.
-    if everywhere or not all(map(len, found.values())):
+    # The trail may end at a node that loaded no half, and go on beyond it.
+    if everywhere or not all(np.isin(rows["kind"], (r.LOAD, r.PAIR)).any() for rows in found.values()):
         found |= {node: read_chain(folder.trace(node), chain) for node in nodes if node not in found}
     parts = [as_acts(pick(rows, rows["id"] == chain), node) for node, rows in found.items()]
     segment: dict[int, Rows] = {}

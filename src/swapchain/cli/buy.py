@@ -32,8 +32,7 @@ def buy(
     overrides: SetOption = None,
 ) -> None:
     """Find the fewest added memories that serve the load at a stated wait, and check them by a run."""
-    from rich.console import Console
-
+    from swapchain.cli.console import plain_console
     from swapchain.cli.plan_text import columns
     from swapchain.purchase import result
     from swapchain.purchase.trials import Trial
@@ -48,7 +47,7 @@ def buy(
     found = result.buy(
         source, overrides or (), wait_ms=wait_ms, percentile=percentile, effort=effort, out=out, on_trial=show
     )
-    console, count = Console(highlight=False, markup=False, soft_wrap=True), len(found.nodes)
+    console, count = plain_console(soft_wrap=True), len(found.nodes)
     if found.added:
         memories = f"{found.added:,} memor{'ies' if found.added > 1 else 'y'}"
         console.print(f"Buy {memories}, for {count:,} node{'s' * (count > 1)}\n", style="bold")

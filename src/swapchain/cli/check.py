@@ -9,11 +9,10 @@ from swapchain.cli.options import RunFolderArgument
 
 def check(folder: RunFolderArgument) -> None:
     """Audit a run folder from its files alone."""
-    from rich.console import Console
-
     from swapchain.audit.check import audit
     from swapchain.audit.context import in_use
     from swapchain.audit.summary import write_summary
+    from swapchain.cli.console import plain_console
     from swapchain.cli.summary import finish, show
     from swapchain.cluster.run_dir import is_used, read_cluster_info
     from swapchain.formats.folder import RunFolder
@@ -29,7 +28,7 @@ def check(folder: RunFolderArgument) -> None:
     if run.path == folder and not live and not of_one_host:
         raise typer.Exit(finish(run, started=None))
     summary = audit(run)
-    show(summary, Console(highlight=False, markup=False))
+    show(summary, plain_console())
     whole = all(run.trace(node).exists() for node in range(len(run.scenario().nodes)))
     if of_launcher and whole and not live and os.access(folder, os.W_OK):
         write_summary(RunFolder(folder), summary)

@@ -25,8 +25,7 @@ def plan(
     ] = None,
 ) -> None:
     """Show the route and plan from site A to site B or, without them, what the network could deliver."""
-    from rich.console import Console
-
+    from swapchain.cli.console import plain_console
     from swapchain.formats.scenario_model import micros
     from swapchain.planning.network import Network
     from swapchain.planning.planner import Need, Planner
@@ -38,7 +37,7 @@ def plan(
     if a is None and (kind or min_fidelity is not None):
         raise BadInput("--kind and --min-fidelity describe one request, so they need the sites A and B")
     scenario = load_scenario(source, overrides or ())
-    planner, console = Planner(Network(scenario)), Console(highlight=False, markup=False)
+    planner, console = Planner(Network(scenario)), plain_console()
     if a is None or b is None:
         from swapchain.cli.plan_network import show_network
 

@@ -6,8 +6,9 @@ from pathlib import Path
 from time import monotonic
 from typing import TYPE_CHECKING, Final, Self
 
-from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
+
+from swapchain.cli.console import plain_console
 
 if TYPE_CHECKING:
     from swapchain.cluster.control.api import HostStatus
@@ -30,7 +31,7 @@ class ProgressLine:
         """With the run's `folder`, it also tells when traces begin to be dropped."""
         self._duration_ms, self._folder, self._began = duration_ms, folder, monotonic()
         self._shown: deque[tuple[float, int]] = deque()  # wall and simulated times
-        self._console = Console(stderr=True, highlight=False, markup=False)
+        self._console = plain_console(stderr=True)
         columns = (TimeElapsedColumn(), BarColumn(16), TextColumn("{task.description}", markup=False))
         self._bar = Progress(
             *columns, console=self._console, transient=True, auto_refresh=False,

@@ -263,9 +263,9 @@ def conclude(
     One of an `earlier` run keeps its wall times.
     """
     from msgspec import ValidationError, json
-    from rich.console import Console
 
     from swapchain.audit.summary import Summary, write_summary
+    from swapchain.cli.console import plain_console
     from swapchain.cli.summary import show
     from swapchain.cluster.config import Failed
     from swapchain.formats.folder import RunFolder
@@ -282,7 +282,7 @@ def conclude(
     except OSError as error:  # each host has saved it in its own folder, from its reserve
         unsaved = None if (path / "summary.json").exists() else error
     if not quietly:
-        console = Console(highlight=False, markup=False)
+        console = plain_console()
         show(summary, console)
         if summary.interrupted and (facts := folder.facts()) and facts.disk_full:
             message = f"The disk is full, so they could not end. Make room, and `swapchain up --out {path}` ends them."

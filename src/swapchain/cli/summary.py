@@ -13,8 +13,9 @@ from rich.text import Text
 from swapchain.audit.check import audit
 from swapchain.audit.findings import Heading
 from swapchain.audit.saved import conclude
-from swapchain.audit.summary import Summary, write_summary
+from swapchain.audit.summary import GAPS_NOTE, Summary, write_summary
 from swapchain.checkpoints.folder import Checkpoints, is_finished
+from swapchain.cli.console import plain_console
 from swapchain.compiled import HOW_TO_COMPILE
 from swapchain.figure_text import ms_text, number_text, rate_text, share_text
 from swapchain.formats.folder import RunFolder
@@ -41,7 +42,7 @@ def finish(folder: RunFolder, started: float | None) -> int:
     saved = started is not None or os.access(folder.path, os.W_OK)
     if saved:
         write_summary(folder, summary, started)
-    console = Console(highlight=False, markup=False)
+    console = plain_console()
     show(summary, console)
     if saved:
         console.print(f"Every figure is in {folder.path / 'summary.json'}", style="dim", soft_wrap=True)
@@ -76,6 +77,8 @@ def show(summary: Summary, console: Console) -> None:
             style="yellow",
             soft_wrap=True,
         )
+    if summary.trace_gaps:
+        console.print(GAPS_NOTE, style="yellow", soft_wrap=True)
     if summary.interrupted:
         text = "The run is not over, or was stopped before it had drained; open requests count as unsettled."
         console.print(text, soft_wrap=True)
@@ -177,12 +180,12 @@ def _lengths(summary: Summary) -> Table:
     table = Table(box=None, pad_edge=False)
     titles = ["Hops", "Delivered in window", "Of them keep", "Pairs", "Mean wait", "p99 wait", "Fidelity"]
     for title in titles + ["Expired"] * bool(summary.expired_share):
-        table.add_column(title, justify="right")
+        table.add_column(title, justify="right", overflow="fold")
     for hops, share in summary.by_hops.items():
         table.add_row(
             hops,
             *map(number_text, (share.delivered, share.keep_delivered, share.pairs)),
-            ms_text(share.wait_mean_ms, bool(share.expired_share)),
+            ms_text(share.wait_mean_ms, share.wait_mean_at_least),
             ms_text(share.wait_p99_ms, share.wait_p99_at_least),
             number_text(share.fidelity, 3),
             *[share_text(share.expired_share or 0)] * bool(summary.expired_share),

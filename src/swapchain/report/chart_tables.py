@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 import polars as pl
 
-from swapchain.formats.entries import EXPIRED, MEASURED
+from swapchain.formats.entries import DELIVERED, MEASURED
 from swapchain.report.frames import OUTCOME_NAMES, label
 from swapchain.report.results import RunResults
 from swapchain.report.tallies import collected, counted_percentile, tally_requests, wait_figures, within
@@ -97,5 +97,5 @@ def waits_table(run: RunResults) -> pl.DataFrame:
     counts, percents = tally["count"].cum_sum().to_numpy(), np.arange(1, 101 if tally.height else 1)
     places = counts.searchsorted((int(tally["count"].sum()) * percents + 99) // 100)
     table = pl.DataFrame({"percent": percents, "wait_ms": tally["wait_ms"].gather(places)})
-    known_below = tally.filter(outcome=EXPIRED)["wait_ms"].min()
+    known_below = tally.filter(pl.col("outcome") != DELIVERED)["wait_ms"].min()
     return table.with_columns(at_least=pl.col("wait_ms") >= (np.inf if known_below is None else known_below))

@@ -22,7 +22,7 @@ from swapchain.report.panels import WIDE, arrange, new_panels
 PANEL_HEIGHT: Final = 105.0  # points
 RATE_TITLE: Final = "delivered per\nsimulated second"
 MIDDLE: Final = (pl.col("from_ms") + pl.col("to_ms")) / 2  # of a bin
-AT_LEAST: Final = "at least: requests expired"
+AT_LEAST: Final = "at least: some were not served"
 _MOST_LINES: Final = 50  # at the faults' starts; more would hide the chart
 _OUTCOME_COLOURS: Final = dict(zip(OUTCOMES, (BLUE, ORANGE, PURPLE, INK), strict=True))
 _KIND_STYLES: Final = dict(zip(KINDS, ((BLUE, "o", -0.12), (ORANGE, "s", 0.12)), strict=True))

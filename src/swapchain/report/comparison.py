@@ -21,6 +21,7 @@ from swapchain.report.netmap import busiest
 from swapchain.report.page_writer import PageWriter, drawing
 from swapchain.report.panels import Key, arrange, new_panels
 from swapchain.report.results import RunResults
+from swapchain.report.worst_served import asked_in_window
 
 _COLOURS: Final = (BLUE, ORANGE, GREEN, RED, PURPLE, SKY, INK)
 _DASHES: Final = ("-", "--", ":", "-.")
@@ -76,6 +77,7 @@ def compare(
         differences=differing,
         charts=drawn,
         busiest=busiest,
+        asked_in_window=asked_in_window,
         figures=page.csv("figures", of_each(_figures)),
     )
 
@@ -106,7 +108,16 @@ def _labels(differing: dict[str, list[str]], folders: Sequence[str]) -> list[str
 
 def _figures(run: RunResults) -> pl.DataFrame:
     summary = run.summary
-    counts = ("submitted", "delivered", "refused", "expired", "failed", "starved_clients", "pairs_one_sided")
+    counts = (
+        "submitted",
+        "delivered",
+        "refused",
+        "expired",
+        "failed",
+        "unsettled",
+        "starved_clients",
+        "pairs_one_sided",
+    )
     rates = {
         "delivered_per_sim_s": summary.delivered_per_sim_s,
         "pairs_per_sim_s": summary.pairs_per_sim_s,
@@ -118,7 +129,7 @@ def _figures(run: RunResults) -> pl.DataFrame:
         "fidelity": run.fidelity,
     }
     row = {"held": run.held} | {name: getattr(summary, name) for name in counts} | rates
-    row |= {f"wait_{name}_at_least": getattr(summary.wait_at_least, name) for name in ("p50", "p99")}
+    row |= {f"wait_{name}_at_least": getattr(summary.wait_at_least, name) for name in ("mean", "p50", "p99")}
     return pl.DataFrame([row], schema_overrides=dict.fromkeys(rates, pl.Float64))
 
 

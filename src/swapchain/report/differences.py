@@ -5,7 +5,9 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
+from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.scenario_model import Fault, Link, Node, Scenario
+from swapchain.report.fault_intervals import fault_intervals
 from swapchain.report.results import RunResults
 from swapchain.scenario.optics import COLUMNS, cells_of
 from swapchain.scenario.schema import NODE_KEYS
@@ -46,8 +48,10 @@ def settings_used(scenario: Scenario) -> dict[str, dict[str, str]]:
 def _section(scenario: Scenario, section: str) -> dict[str, Setting]:
     settings = {}
     for key, value in msgspec.structs.asdict(getattr(scenario, section)).items():
-        used = sorted(set(_cells(scenario, section, key))) or [value]
-        settings[key] = Setting(used, column_text(used) if len(used) > 1 else value_text(used[0]))
+        cells = set(_cells(scenario, section, key)) or {value}
+        used = sorted(cells - {None})
+        unset = ["not set" if section == "hardware" else "auto"] * (None in cells)
+        settings[key] = Setting((used, unset), ", ".join([column_text(used)] * bool(used) + unset))
     return settings
 
 
@@ -58,6 +62,18 @@ def _cells(scenario: Scenario, section: str, key: str) -> list[Any]:
         return [getattr(row.ask, key) for rows in (demand, scenario.arrivals) for row in rows]
     if key in ("relay_memories", "endpoint_memories"):
         return [node.memories for node in scenario.nodes if node.endpoint == (key == "endpoint_memories")]
+    if key in NODE_KEYS:
+        swappers = key.startswith("swap_")
+        pairs = zip(scenario.nodes, scenario.node_hardware(), strict=True)
+        return [
+            getattr(own, key)
+            for node, own in pairs
+            if (node.carries or not swappers) and (node.endpoint or key != "disk_ms")
+        ]
+    if key == "attempt_ms":
+        return [
+            scenario.hardware.attempt_ms if k.attempt_ms is None else k.attempt_ms for k in scenario.links
+        ]
     if key in COLUMNS:
         return [cells_of(link, scenario.hardware)[key] for link in scenario.links]
     if key == "link_fidelity":
@@ -97,7 +113,21 @@ def _keys(run: RunResults) -> dict[str, Setting]:
         settings |= {f"{section}.{key}": setting for key, setting in _section(scenario, section).items()}
     faults = [_fault_text(fault, scenario) for fault in scenario.faults]
     listed = Setting(faults, "; ".join(faults) or "none")
-    return settings | {"faults": listed}
+    unplanned = unplanned_faults(run)
+    return settings | {
+        "faults": listed,
+        "live and real faults": Setting(unplanned, "; ".join(unplanned) or "none"),
+    }
+
+
+def unplanned_faults(run: RunResults) -> list[str]:
+    """The faults and heals that were given to the live cluster, and the crashes and stops that nobody injected."""
+    live, names = LiveFaults.read(run.folder), [node.name for node in run.scenario.nodes]
+    return [
+        *(_fault_text(fault, run.scenario) for _, fault in sorted(live.faults.items())),
+        *(f"heal at {value_text(time / 1000)} ms" for time in live.heals()),
+        *(each.describe(names) for each in fault_intervals(run.folder.faults()) if each.event.fault < 0),
+    ]
 
 
 def _fault_text(fault: Fault, scenario: Scenario) -> str:

@@ -72,9 +72,12 @@ def fault_cost_frame(
 def _is_known(run: RunResults, interval: FaultInterval) -> bool:
     event, summary = interval.event, run.summary
     traced = {a for a, _ in event.links} or set(event.nodes)
+    untraced = {
+        at for at, node in enumerate(run.scenario.nodes) if node.endpoint and node.name in summary.trace_gaps
+    }
     return (
         summary.pairs_delivered >= summary.delivered
-        and all(run.folder.trace(node).exists() for node in traced)
+        and all(run.evidence.covers(node, interval.start_ms, interval.start_ms) for node in traced | untraced)
         and interval.start_ms >= run.crossings_from_ms
     )
 
@@ -153,14 +156,15 @@ class _Costs:
         pairs = collected(
             rows.filter(near, ~(pl.col("delivered") / 1000 > until_ms).fill_null(False)).select(
                 "sites",
-                *_in_ms("expiry", "delivered"),
+                *_in_ms("delivered"),
+                settled_ms=pl.max_horizontal("expiry", "voided") / 1000,
                 pair="chain",
                 begun_ms=pl.min_horizontal("loaded_a", "loaded_b") / 1000,
                 is_delivered=DELIVERED,
                 is_void=VOID,
             )
         )
-        self._voids = pairs.filter("is_void").select("sites", "begun_ms", "expiry_ms")
+        self._voids = pairs.filter("is_void").select("sites", "begun_ms", "settled_ms")
         self._delivered = (
             pairs.filter("is_delivered")
             .select("sites", "pair", "begun_ms", "delivered_ms")
@@ -207,7 +211,7 @@ class _Costs:
         voids = self._voids.filter(
             pl.col("sites").is_in(hit["sites"].implode()),
             pl.col("begun_ms") <= interval.stop_ms,
-            pl.col("expiry_ms") >= start,
+            pl.col("settled_ms") >= start,
         )
         return hit.select(
             site_pairs_hit=pl.len(),

@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from math import inf
 
+from msgspec.structs import replace
+
 from swapchain.formats.folder import FaultEvent
 
 
@@ -18,6 +20,10 @@ class FaultInterval:
 
     def holds(self, ms: float) -> bool:
         return self.start_ms <= ms < self.stop_ms
+
+    @property
+    def is_deadly(self) -> bool:
+        return not self.event.links and self.event.do != "pause"
 
     @property
     def one_way(self) -> bool:
@@ -51,10 +57,19 @@ def _few(labels: Sequence[str], most: int | None) -> str:
     return ", ".join(labels[:most]) + (f" and {more:,} more" if more else "")
 
 
+def _whole(events: Sequence[FaultEvent]) -> list[FaultEvent]:
+    """Each host logs a fault with its own nodes alone. Here those parts are one event again."""
+    whole: dict[tuple[object, ...], FaultEvent] = {}
+    for event in events:
+        known = whole.get(key := (event.time, event.fault, event.do, event.undone, event.links), event)
+        whole[key] = replace(known, nodes=tuple(sorted({*known.nodes, *event.nodes})))
+    return list(whole.values())
+
+
 def fault_intervals(events: Sequence[FaultEvent]) -> list[FaultInterval]:
     found: list[FaultInterval] = []
     holding: dict[tuple[object, ...], FaultInterval] = {}
-    for event in events:
+    for event in _whole(events):
         key = event.fault, event.nodes, event.links
         if not event.undone and key not in holding:  # every host logs a fault on links
             found.append(holding.setdefault(key, FaultInterval(event)))

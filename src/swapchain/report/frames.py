@@ -83,7 +83,7 @@ def node_frame(scenario: Scenario, busy: Rows, end_ms: float) -> pl.DataFrame:
             "x_km": pl.Series([node.x_km for node in nodes], dtype=pl.Float64),
             "y_km": pl.Series([node.y_km for node in nodes], dtype=pl.Float64),
             "memories": memories,
-            "memory_use": busy / (memories * max(end_ms * 1000, 1)),
+            "memory_use": pl.Series(busy / (memories * max(end_ms * 1000, 1)), nan_to_null=True),
         }
     )
 

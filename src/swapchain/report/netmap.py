@@ -61,7 +61,7 @@ def network_map(nodes: pl.DataFrame, links: Sequence[Link], width: float) -> Fig
     axes.plot(*np.vstack([points, [np.nan] * 2])[ends].T, color="#c3cad2", lw=0.2 + 0.7 * crowding, zorder=1)
 
     use = nodes["memory_use"].to_numpy()
-    scale = Normalize(0, max(use.max(), 0.01))
+    scale = Normalize(0, np.nanmax(use, initial=0.01))
     key: list[tuple[Artist, str]] = []
     for role, word, marker, edge, size in _ROLES:
         order = of_role(nodes, role).sort("memory_use")["node"].to_numpy()  # the busiest on top
@@ -73,6 +73,7 @@ def network_map(nodes: pl.DataFrame, links: Sequence[Link], width: float) -> Fig
             c=use[order],
             marker=marker,
             norm=scale,
+            plotnonfinite=True,
             **style,
         )
         dots.set_urls([f"node:{node}" for node in order])
@@ -173,6 +174,7 @@ def with_tooltips(svg: str, nodes: pl.DataFrame) -> str:
 
     def title(link: re.Match[str]) -> str:
         name, use, memories = rows[int(link[1])]
-        return f"<a><title>{escape(name)}: {use:.1%} of {memories} memories</title>"
+        share = "an unknown share" if use is None else f"{use:.1%}"
+        return f"<a><title>{escape(name)}: {share} of {memories} memories</title>"
 
     return re.sub(r'<a xlink:href="node:(\d+)"[^>]*>', title, svg)

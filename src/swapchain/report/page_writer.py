@@ -15,9 +15,11 @@ from markupsafe import Markup
 from matplotlib.figure import Figure
 
 from swapchain import __version__
+from swapchain.audit.summary import GAPS_NOTE
 from swapchain.errors import BadInput
 from swapchain.figure_text import ms_text, number_text, rate_text, share_text
 from swapchain.networks.provenance import counted
+from swapchain.report.csv_text import as_csv
 from swapchain.report.figures import FORMATS, inline, save, styled
 from swapchain.report.labels import FONT, POINTS, fonts_for
 from swapchain.report.panels import COLUMN, WIDE
@@ -77,7 +79,7 @@ class PageWriter:
 
     def csv(self, name: str, table: pl.DataFrame) -> Download:
         file = f"{self._prefix}{name}.csv"
-        text = table.with_columns(pl.col(pl.Float64).round(6)).write_csv().encode()
+        text = as_csv(table.with_columns(pl.col(pl.Float64).round(6)))
         if self._format:
             self._folder.mkdir(parents=True, exist_ok=True)
             (self._folder / file).write_bytes(text)
@@ -92,6 +94,7 @@ class PageWriter:
             lstrip_blocks=True,
         )
         pages.filters.update(n=number_text, ms=ms_text, rate=rate_text, share=share_text, counted=counted)
+        pages.globals["gaps_note"] = GAPS_NOTE
         self._out.parent.mkdir(parents=True, exist_ok=True)
         text = pages.get_template(template).render(version=__version__, **values)
         self._out.write_text(text, encoding="utf-8")

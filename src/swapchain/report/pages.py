@@ -7,14 +7,14 @@ from typing import Any, Final
 
 import polars as pl
 
-from swapchain.audit.context import RunContext
 from swapchain.audit.rows import REFUSED
 from swapchain.errors import BadInput
 from swapchain.formats.entries import DELIVERED, REASONS
 from swapchain.formats.routes import ROUTES_FROM_FORMAT
 from swapchain.report import charts, netmap, pair_text, select_pairs
 from swapchain.report.chart_tables import hops_table, time_table
-from swapchain.report.differences import settings_used
+from swapchain.report.differences import settings_used, unplanned_faults
+from swapchain.report.evidence import Evidence
 from swapchain.report.fault_costs import USUAL_PAIRS, fault_cost_frame
 from swapchain.report.fault_intervals import fault_intervals
 from swapchain.report.figures import FORMATS, save
@@ -22,6 +22,7 @@ from swapchain.report.frames import OUTCOME_NAMES, label, node_name
 from swapchain.report.layout import positions
 from swapchain.report.page_writer import PageWriter, drawing
 from swapchain.report.pair_timeline import PairTimeline
+from swapchain.report.repeating import how_to_repeat
 from swapchain.report.results import RunResults
 from swapchain.report.spacetime import spacetime, stroke_table
 from swapchain.report.tallies import wait_figures
@@ -34,19 +35,21 @@ _MOST_LISTED: Final = 200  # faults, circuits' routes, and void pairs
 
 def write_report(run: RunResults, out: Path, figure_format: str | None = None) -> Path:
     page = PageWriter(out, figure_format)
-    summary, context = run.summary, RunContext(run.folder)
+    summary, context = run.summary, run.evidence
     with drawing(context.names, figure_format):
         return page.write(
             "report.html",
             run=run,
             s=summary,
             names=context.names,
-            folder=shlex.quote(run.path.name),
+            folder=shlex.quote(run.given),
+            **how_to_repeat(run),
+            unplanned=unplanned_faults(run),
             waits=_waits(run),
             untraced=[
                 name
                 for at, name in enumerate(context.names)
-                if context.endpoint[at] and not run.folder.trace(at).exists()
+                if context.endpoint[at] and not context.covers(at, *run.window_ms)
             ],
             **worst_served(run),
             site_pairs=page.csv("site-pairs", run.site_pairs),
@@ -73,7 +76,7 @@ def write_pair(timeline: PairTimeline, out: Path) -> Path:
     return out
 
 
-def _bottleneck(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
+def _bottleneck(page: PageWriter, run: RunResults, context: Evidence) -> dict[str, Any]:
     points, own_positions = positions(run.scenario)
     stopped = {node for event in context.faults if not event.links for node in event.nodes}
     nodes = run.nodes.with_columns(
@@ -90,7 +93,7 @@ def _bottleneck(page: PageWriter, run: RunResults, context: RunContext) -> dict[
     }
 
 
-def _circuits(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
+def _circuits(page: PageWriter, run: RunResults, context: Evidence) -> dict[str, Any]:
     circuits, header = run.routes.filter("circuit").drop("circuit"), context.header
     return {
         "circuits": circuits.head(_MOST_LISTED).to_dicts(),
@@ -103,7 +106,7 @@ def _circuits(page: PageWriter, run: RunResults, context: RunContext) -> dict[st
     }
 
 
-def _over_time(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
+def _over_time(page: PageWriter, run: RunResults, context: Evidence) -> dict[str, Any]:
     faults, table = fault_intervals(context.faults), time_table(run)
     costs = fault_cost_frame(run, faults, _MOST_LISTED)
     return {
@@ -116,7 +119,7 @@ def _over_time(page: PageWriter, run: RunResults, context: RunContext) -> dict[s
     }
 
 
-def _single_pairs(page: PageWriter, run: RunResults, context: RunContext) -> dict[str, Any]:
+def _single_pairs(page: PageWriter, run: RunResults, context: Evidence) -> dict[str, Any]:
     pairs = select_pairs.drawable(run)
     chosen = select_pairs.examples(pairs, _VOIDS_DRAWN).filter("on_file").select("pair", "status").rows()
     timelines = [PairTimeline.find(context, pair, status) for pair, status in chosen]

@@ -36,7 +36,11 @@ def explanation(timeline: PairTimeline) -> list[str]:
             lines.append(f"The ledger says {word}, as was told to {whom}.")
     if timeline.status == "delivered" and not timeline.all(r.DELIVER):
         lines.append("The ledger says delivered, though no trace shows that an application was told.")
-    if timeline.status == "void" and not timeline.all(r.OPEN):
+    if (
+        timeline.status == "void"
+        and not timeline.all(r.OPEN)
+        and all(map(timeline.is_covered, timeline.ends))
+    ):
         lines.append("No application saw it. The ledger gave it up, so that its request could go on.")
     lines += [f"On its route: {interval.describe(names)}." for interval in timeline.faults[:5]]
     if timeline.status == "void" and not timeline.faults and (suspects := _suspects(timeline)):
@@ -84,6 +88,8 @@ def _purification(timeline: PairTimeline) -> list[str]:
 def _at_end(timeline: PairTimeline, end: int) -> str:
     name = timeline.context.names[end]
     lease, commit, opened = timeline.lease(end), timeline.first(end, r.COMMIT), timeline.first(end, r.OPEN)
+    if not timeline.is_covered(end) and not opened:
+        return f"The trace of {name} is missing, or has a gap then, so what it did is unknown."
     if not lease:
         return f"{name} never leased a half."
     measured = timeline.first(end, r.MEASURE) if timeline.grade == "measured" else None

@@ -9,12 +9,12 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from swapchain.audit.context import RunContext
 from swapchain.audit.traces import gather
 from swapchain.errors import BadInput
 from swapchain.formats import records as r
 from swapchain.formats.entries import GRADES, ID_NODES
 from swapchain.formats.folder import RunFolder
+from swapchain.report.evidence import Evidence, Gaps
 from swapchain.report.fault_intervals import FaultInterval, fault_intervals
 
 USES: Final = (r.MEASURE, r.TELEPORT)
@@ -51,15 +51,17 @@ class HeldHalf(NamedTuple):
 
 @dataclass
 class PairTimeline:
-    context: RunContext
+    context: Evidence
     pair: int
     acts: list[Record]  # in order of time
     verdict: str | None = None  # the audit's, which also knows what the ledgers say and nobody was told
     circuit: int | None = None  # that made it, if no chain did
 
     @classmethod
-    def read(cls, folder: RunFolder, pair: int, verdict: str | None = None) -> "PairTimeline":
-        if timeline := cls.find(RunContext(folder), pair, verdict):
+    def read(
+        cls, folder: RunFolder, pair: int, verdict: str | None = None, gaps: Gaps | None = None
+    ) -> "PairTimeline":
+        if timeline := cls.find(Evidence(folder, gaps), pair, verdict):
             if timeline.circuit != pair:
                 return timeline
             example = "".join(f", such as {act.value}" for act in timeline.all(r.PAIR)[-1:])
@@ -74,7 +76,7 @@ class PairTimeline:
         )
 
     @classmethod
-    def find(cls, context: RunContext, pair: int, verdict: str | None = None) -> "PairTimeline | None":
+    def find(cls, context: Evidence, pair: int, verdict: str | None = None) -> "PairTimeline | None":
         everyone = range(len(context.names))
         if pair % ID_NODES not in everyone or not 0 <= pair < 1 << 63:
             return None
@@ -148,6 +150,18 @@ class PairTimeline:
         acts = [act.ms for act in self.acts if act.kind not in (r.DELIVER, r.VOID)]
         return min(acts), max(acts + [half.fades_ms for half in self.kept])
 
+    @property
+    def drawn_ms(self) -> tuple[float, float]:
+        """A void pair's diagram goes on to the last fault on its route that began before its verdict."""
+        start, stop = self.span_ms
+        starts = [interval.start_ms for interval in self.faults if self.status == "void"]
+        last = max(starts, default=stop)
+        return start, max(stop, last + 0.05 * (last - start))
+
+    def is_covered(self, node: int) -> bool:
+        """Whether the node's trace is whole for all the pair's time."""
+        return self.context.covers(node, self.span_ms[0], max(self.span_ms[1], self.acts[-1].ms))
+
     @cached_property
     def kept(self) -> list[HeldHalf]:
         """The halves that an end leased for `keep`, and those that nothing ever emptied."""
@@ -184,8 +198,15 @@ class PairTimeline:
     def fault_intervals(self) -> list[FaultInterval]:
         """The faults that held anything at some time in the pair's timeline."""
         start, stop = self.span_ms
-        stop = max(stop, self.acts[-1].ms)
+        untold = self.status == "void" and not self.all(r.VOID)  # an end crashed before its verdict
+        stop = max([stop, self.acts[-1].ms, *(self._first_deaths(start) if untold else ())])
         return [s for s in fault_intervals(self.context.faults) if s.start_ms <= stop and s.stop_ms >= start]
+
+    def _first_deaths(self, since_ms: float) -> list[float]:
+        """Of each end that died from then on."""
+        deaths = [s for s in fault_intervals(self.context.faults) if s.start_ms >= since_ms and s.is_deadly]
+        firsts = (next((s for s in deaths if end in s.event.nodes), None) for end in self.ends)
+        return [death.start_ms for death in firsts if death]
 
     def stops(self, sender: int, receiver: int, sent_ms: float, arrives_ms: float) -> bool:
         """Whether a fault kept a message between two neighbours from being taken in when it was due."""

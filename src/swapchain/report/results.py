@@ -15,6 +15,7 @@ from swapchain.audit.check import last_round
 from swapchain.audit.pipeline.waits import MOST_EXACT
 from swapchain.audit.summary import Summary
 from swapchain.formats.hosts_folders import open_run
+from swapchain.report.evidence import Evidence
 from swapchain.report.frames import node_frame, pair_frame, request_frame
 from swapchain.report.routes import route_frame
 from swapchain.report.site_pairs import site_pair_frame, with_sites
@@ -28,6 +29,7 @@ class RunResults:
 
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path).absolute()
+        self.given = str(path)  # for commands that the user is shown
         self.temporary = False  # the folder goes when this object does
         self.folder = open_run(self.path)
         self.scenario = self.folder.scenario()
@@ -76,10 +78,12 @@ class RunResults:
         return columns.scan(self._files[table], table)
 
     def request_batches(self) -> list[pl.LazyFrame]:
-        """The `rows` of requests, in a few million at a time."""
+        """The `rows` of requests, in a few million at a time. One that is still open has waited until the end."""
         files = self._files["requests"]
         step = max(len(files) * _BATCH // max(self.summary.submitted, 1), 1)
-        return [columns.scan(files[first : first + step], "requests") for first in range(0, len(files), step)]
+        wait = pl.col("wait").fill_null((self._saved.end - pl.col("submitted")).clip(0))
+        batches = (files[first : first + step] for first in range(0, len(files), step))
+        return [columns.scan(batch, "requests").with_columns(wait) for batch in batches]
 
     @cached_property
     def _files(self) -> dict[columns.Table, list[Path]]:
@@ -122,8 +126,10 @@ class RunResults:
 
     @cached_property
     def nodes(self) -> pl.DataFrame:
-        """A row for each node, with its memory use."""
-        return node_frame(self.scenario, np.array(self._saved.busy), self.end_ms)
+        """A row for each node, with its memory use. That is null if its trace has a gap."""
+        busy = np.array(self._saved.busy, float)
+        busy[[node.name in self.summary.trace_gaps for node in self.scenario.nodes]] = np.nan
+        return node_frame(self.scenario, busy, self.end_ms)
 
     @cached_property
     def tally(self) -> pl.DataFrame:
@@ -165,10 +171,11 @@ class RunResults:
         inside = self.rows("pairs").filter(within("delivered", self.window_ms))
         return cast(float | None, collected(inside.select(pl.col("fidelity").fill_nan(None).mean())).item())
 
-    @cached_property
+    @property
     def end_ms(self) -> float:
-        """When the run stopped or, if it was cut off, the last time that a request tells of."""
-        if facts := self.folder.facts():
-            return facts.end / 1000
-        last = collected(self.rows("requests").select(pl.max("submitted", "ended"))).row(0)
-        return max(int(time or 1) for time in last) / 1000
+        """When the run stopped or, if it was cut off, the last time that a trace tells of."""
+        return max(self._saved.end, 1) / 1000
+
+    @cached_property
+    def evidence(self) -> Evidence:
+        return Evidence(self.folder, self.summary.trace_gaps)

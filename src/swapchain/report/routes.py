@@ -23,7 +23,10 @@ def route_frame(scenario: Scenario, uses: Iterable[RouteUse]) -> pl.DataFrame:
         row |= {"circuit": terms is not None, "bookings": use.bookings}
         if terms:
             row |= {
-                "policy": terms.policy,
+                # With no brackets in its nesting, the nested policy swaps as soon as it can.
+                "policy": "parallel"
+                if terms.policy == "nested" and terms.nesting.isdigit()
+                else terms.policy,
                 "nesting": terms.nesting,
                 "cutoff_ms": None if terms.cutoff is None else terms.cutoff / 1000,
                 "to_purify": _stages(terms, route),

@@ -64,7 +64,7 @@ def spacetime(timeline: PairTimeline, width: float = COLUMN) -> Figure:
     for label, style in _STYLES.items():
         if points := [point for stroke in strokes[label] for point in (*stroke, _GAP)]:
             axes.plot(*zip(*points, strict=True), label=label, **style)
-    start, stop = timeline.span_ms
+    start, stop = timeline.drawn_ms
     margin = 0.02 * (stop - start) or 1
     axes.set(xlim=(start - margin, stop + margin), ylim=(len(names) - 0.4, -0.6), xlabel="simulated time, ms")
     axes.set_yticks(range(len(names)), names)
@@ -105,7 +105,7 @@ class Strokes:
             self._confirm(*timeline.ends)
             self._confirm(*timeline.ends[::-1])
         for interval in timeline.faults:
-            start, stop = max(interval.start_ms, 0), min(interval.stop_ms, 2 * timeline.span_ms[1])
+            start, stop = max(interval.start_ms, 0), min(interval.stop_ms, 2 * timeline.drawn_ms[1])
             for row in ((above + below) / 2 for above, below in timeline.hit(interval)):
                 self._add("fault", (start, row), (stop, row))
 

@@ -8,7 +8,7 @@ from typing import Final
 
 import polars as pl
 
-from swapchain.formats.entries import EXPIRED
+from swapchain.formats.entries import DELIVERED, EXPIRED
 
 _BITS: Final = 8  # that a large run's waits keep, which is to within 0.4%
 
@@ -52,14 +52,16 @@ def counted_percentile(column: str, percent: int) -> pl.Expr:
 
 
 def wait_figures(*percents: int) -> list[pl.Expr]:
-    """Of a tally of requests that is sorted by wait, as in the summary. The mean is a lower bound if any expired."""
+    """Of a tally of requests that is sorted by wait, as in the summary."""
     counts, expired = pl.col("count") * pl.col("wait_ms").is_not_null(), pl.col("outcome") == EXPIRED
+    cut_short = (pl.col("outcome") != DELIVERED) & (counts > 0)
     figures = [
         (pl.sum("total") / 1000 / counts.sum()).fill_nan(None).alias("wait_mean_ms"),
+        cut_short.any().alias("wait_mean_at_least"),
         ((counts * expired).sum() / counts.sum()).fill_nan(None).alias("expired_share"),
     ]
     for percent in percents:
         wait = counted_percentile("wait_ms", percent)
-        at_least = (wait >= pl.col("wait_ms").filter(expired).min()).fill_null(False)
+        at_least = (wait >= pl.col("wait_ms").filter(cut_short).min()).fill_null(False)
         figures += [wait.alias(f"wait_p{percent}_ms"), at_least.alias(f"wait_p{percent}_at_least")]
     return figures

@@ -12,21 +12,21 @@ from math import inf
 import numpy as np
 import polars as pl
 
-from swapchain.audit.context import RunContext
 from swapchain.audit.rows import pick
 from swapchain.audit.traces import read_chunks
 from swapchain.formats import records as r
 from swapchain.formats.entries import CONFIRMED, MEASURED
+from swapchain.report.evidence import Evidence
 from swapchain.report.fault_intervals import FaultInterval, fault_intervals
 from swapchain.report.pair_timeline import PairTimeline, Record
 
 
-def why_void(context: RunContext, acts: Sequence[Record]) -> str:
+def why_void(context: Evidence, acts: Sequence[Record]) -> str:
     """`acts` has at least the ends' records of the pair, in order of time."""
     return _VoidPair(context, fault_intervals(context.faults), acts).reason()
 
 
-def void_reasons(context: RunContext, pairs: pl.DataFrame) -> list[str]:
+def void_reasons(context: Evidence, pairs: pl.DataFrame) -> list[str]:
     """For each of these rows of `Run.pairs`. Each end's trace is read once, but for a circuit's pairs."""
     acts: dict[int, list[Record]] = defaultdict(list)
     in_circuits: set[int] = set()
@@ -55,14 +55,14 @@ def _as_in_a_chain(acts: Sequence[Record]) -> Sequence[Record]:
 
 
 class _VoidPair:
-    def __init__(self, context: RunContext, faults: Sequence[FaultInterval], acts: Sequence[Record]) -> None:
+    def __init__(self, context: Evidence, faults: Sequence[FaultInterval], acts: Sequence[Record]) -> None:
         self._context, self._acts, self._name = context, _as_in_a_chain(acts), context.name
         self._stops = [interval for interval in faults if not interval.event.links]
 
     def reason(self) -> str:
         lease = self._first(r.LEASE)
         ends = sorted((lease.node, lease.b)) if lease else []
-        if not lease or not all(self._context.folder.trace(end).exists() for end in ends):
+        if not lease or not all(self._context.covers(end, lease.ms, lease.value / 1000) for end in ends):
             return "An end's trace of it is missing or was dropped, so the cause is unknown."
         if self._first(r.DELIVER):
             return "It was delivered, but the ledgers that the run left no longer hold that verdict."
@@ -154,7 +154,7 @@ class _VoidPair:
     def _stop(self, node: int, since: float, until: float, pauses: bool = True) -> FaultInterval | None:
         """The first fault that killed the node in that time, or else paused it until the time was over."""
         own = [stop for stop in self._stops if node in stop.event.nodes and since <= stop.start_ms <= until]
-        deaths = [stop for stop in own if stop.event.do != "pause"]
+        deaths = [stop for stop in own if stop.is_deadly]
         return next(iter(deaths or [stop for stop in own if pauses and stop.stop_ms >= until]), None)
 
     def _stopped(self, node: int, stop: FaultInterval) -> str:

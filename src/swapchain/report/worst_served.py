@@ -7,11 +7,11 @@ import polars as pl
 
 from swapchain.figure_text import rate_text
 from swapchain.formats.entries import DELIVERED, REASONS
-from swapchain.formats.records import OUTSIDE
 from swapchain.formats.scenario_model import Load
 from swapchain.networks.provenance import counted
 from swapchain.report.differences import column_text
 from swapchain.report.frames import OUTCOME_NAMES, label
+from swapchain.report.repeating import outside_requests
 from swapchain.report.results import RunResults
 from swapchain.report.site_pairs import WINDOW, with_sites
 from swapchain.report.tallies import collected
@@ -23,19 +23,24 @@ _TERMS: Final = (
 )
 
 
+def asked_in_window(run: RunResults) -> pl.DataFrame:
+    """The pairs of sites that asked in the measurement window, with its figures. The worst served come first."""
+    asked = run.site_pairs.filter(pl.col(f"{WINDOW}submitted") > 0)
+    return asked.select("a", "b", pl.col(f"^{WINDOW}.*$").name.map(lambda name: name[len(WINDOW) :]))
+
+
 def worst_served(run: RunResults) -> dict[str, Any]:
     """Those that asked in the measurement window, with its figures, and apart from them those that had no chance to.
 
     A client that is refused for good, or still waits for its first answer, does not ask again.
     """
-    asked = run.site_pairs.filter(pl.col(f"{WINDOW}submitted") > 0)
+    in_window = asked_in_window(run)
     unserved = (pl.col("delivered") < pl.col("submitted")) | (pl.col("wait_p99_ms") > run.window_ms[1])
     others = run.site_pairs.filter(pl.col(f"{WINDOW}submitted") == 0, unserved)
-    in_window = asked.select("a", "b", pl.col(f"^{WINDOW}.*$").name.map(lambda name: name[len(WINDOW) :]))
     causes = _Causes(run)
     return {
         "worst": [row | causes.of(row, pl.col("inside")) for row in in_window.head(_LISTED).to_dicts()],
-        "asked_in_window": asked.height,
+        "asked_in_window": in_window.height,
         "unserved": [row | causes.of(row, pl.lit(True)) for row in others.head(_LISTED).to_dicts()],
         "unserved_count": others.height,
     }
@@ -46,7 +51,7 @@ class _Causes:
         self._run = run
         self._numbers = {node.name: number for number, node in enumerate(run.scenario.nodes)}
         self._lost = run.tally.filter(pl.col("outcome") != DELIVERED)
-        outside = run.rows("requests").filter(client=OUTSIDE)
+        outside = outside_requests(run)
         self._outside = with_sites(collected(outside.group_by("src", "dst", "measure", "asked").len()))
 
     def of(self, sites: dict[str, Any], requests: pl.Expr) -> dict[str, Any]:

@@ -11,6 +11,7 @@ import polars as pl
 from scipy.special import stdtrit
 
 from swapchain.errors import BadInput
+from swapchain.report.csv_text import as_csv
 from swapchain.scenario.rules import suggest
 from swapchain.scenario.words import number_in
 from swapchain.sweep.grid import Grid
@@ -81,7 +82,7 @@ def intervals(table: pl.DataFrame, figure: str) -> pl.DataFrame:
 
     Runs that lack the figure do not count, and fewer than two give no interval. An interval ends where the
     figure's range does: at 0, and for a share or a fidelity at 1. A wait also has `at_least`, which is true where
-    expired requests cut it short in some run. Its interval then has no upper end.
+    unserved requests cut it short in some run. Its interval then has no upper end.
     """
     keys = varied(table)
     if figure not in (known := table.columns[len(keys) + 1 :]):
@@ -104,9 +105,8 @@ def _cut_short(table: pl.DataFrame, figure: str) -> pl.Expr | None:
     """For a wait, whether it is only a lower bound in each run. An earlier version's runs may be, if any expired."""
     if not re.search(r"^wait_ms\.|\.wait_\w+_ms$", figure) or "expired" not in table.columns:
         return None
-    mean = figure.endswith("wait_mean_ms")
-    flag = figure.replace("wait_mean_ms", EXPIRED) if mean else figure.replace("_ms", "_at_least")
-    known = pl.col(flag).cast(pl.Float64) > 0 if flag in table.columns else pl.lit(None, pl.Boolean)
+    flag = figure.replace("_ms", "_at_least")
+    known = pl.col(flag).cast(pl.Boolean) if flag in table.columns else pl.lit(None, pl.Boolean)
     return known.fill_null(pl.col("expired") > 0) & pl.col(figure).is_not_null()
 
 
@@ -120,5 +120,5 @@ def all_intervals(table: pl.DataFrame, figures: Sequence[str]) -> pl.DataFrame:
 def write_table(table: pl.DataFrame, path: Path) -> None:
     if path.suffix == ".parquet":
         table.write_parquet(path)
-    else:  # a spreadsheet would run such a cell as a formula
-        table.with_columns(pl.col(pl.String).str.replace(r"^([=+\-@\t\r])", "'$1")).write_csv(path)
+    else:
+        path.write_bytes(as_csv(table))

@@ -3,27 +3,20 @@
 from functools import cached_property
 from typing import Final
 
-import msgspec
 import numpy as np
-from msgspec import Struct
 
 from swapchain.audit.checks.min_delays import delays_from, delays_to
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, Provisional, ms
 from swapchain.audit.rows import CROSSING, NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
+from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.scenario_model import Fault, micros
 
 # When a fault held a directed link. A node that it held is a link from that node to itself.
 _HOLD: Final = np.dtype([("start", "<i8"), ("stop", "<i8"), ("tail", "<i8"), ("head", "<i8")])
 _TIME_BITS: Final = 47
 _AFTERMATH: Final = 10  # times the lesser of `fade_ms` and 50 link delays
-
-
-class _LiveFaults(Struct):
-    """`faults/live.json`."""
-
-    faults: dict[int, Fault] = {}
 
 
 def machine_trouble(context: RunContext) -> str:
@@ -167,6 +160,5 @@ class FaultMap:
         )
 
     def _given(self) -> dict[int, Fault]:
-        file = self._context.folder.path / "faults" / "live.json"
-        live = msgspec.json.decode(file.read_bytes(), type=_LiveFaults).faults if file.exists() else {}
+        live = LiveFaults.read(self._context.folder).faults
         return dict(enumerate(self._context.scenario.faults)) | live

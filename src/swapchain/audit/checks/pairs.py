@@ -189,6 +189,7 @@ class Pairs:
         for field in ("request", "hops", "grade", "expiry", "fidelity", "bias_x", "bias_z", "correction"):
             rows[field] = np.where(self.seen[0], first[field], second[field])
         rows["chain"], rows["ends"], rows["void"] = self.chain, self._ledgers.nodes[self.ledger], self.void
+        rows["voided"] = or_none(self.void_entry["agreed"])
         rows["request"][self.void] = self.void_entry["request"][self.void]
         rows["grade"][(second["opened"] < NEVER) & (second["grade"] == e.LEASED)] = e.LEASED
         for field in ("request", "grade", "correction"):

@@ -140,7 +140,7 @@ class RequestHistories:
         """`REQUEST` rows, by ledger. An outcome that is on one disk only does not count yet."""
         refused, settled = self.refused < NEVER, self.settled < NEVER
         told = self.told[np.arange(self.size), self.origin]
-        ended = np.select([refused, settled & (told < NEVER)], [self.refused, told], self.settled)
+        ended = np.select([refused, told < NEVER], [self.refused, told], self.settled)
         rows, nodes = np.zeros(self.size, REQUEST), self.ledgers.nodes
         rows["src"], rows["dst"] = nodes[self.ledger, self.origin], nodes[self.ledger, 1 - self.origin]
         for field in ("id", "client", "measure", "pairs", "hops"):

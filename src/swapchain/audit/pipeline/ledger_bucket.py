@@ -271,6 +271,6 @@ class LedgerBucket:
         ledgers.skip_gone()
         pair_rows, window = pairs.rows(), self._context.window(self._trace_states)
         totals.count_pairs(pair_rows, window)
-        totals.count_requests(request_rows := histories.rows(), window)
+        totals.count_requests(request_rows := histories.rows(), window, self._context.end(self._trace_states))
         totals.requests, totals.pairs = [request_rows.tobytes()], [pair_rows.tobytes()]
         return histories.made

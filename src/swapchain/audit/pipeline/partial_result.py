@@ -9,7 +9,7 @@ from swapchain.audit.checks.ledger_set import ledger_keys
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.findings import Findings, Provisional
 from swapchain.audit.key_rate import Errors, add_errors, errors_of
-from swapchain.audit.pipeline.waits import WAITS, condensed
+from swapchain.audit.pipeline.waits import EXPIRED, UNSERVED, WAITS, condensed
 from swapchain.audit.routes import RouteCounts
 from swapchain.audit.rows import NONE, OUTCOMES, REFUSED, Rows, distinct, pick
 from swapchain.formats import entries as e
@@ -75,7 +75,8 @@ class PartialResult(Struct):
             peak = max(peak, now)
         return peak
 
-    def count_requests(self, requests: Rows, window: tuple[int, int]) -> None:
+    def count_requests(self, requests: Rows, window: tuple[int, int], end: int) -> None:
+        """A request that is still open has waited until the run's `end`."""
         outcome, reason, client = requests["outcome"], requests["reason"], requests["client"]
         accepted = requests["accepted"] != NONE
         self.add("submitted", len(requests))
@@ -92,12 +93,15 @@ class PartialResult(Struct):
         keys, routed = ledger_keys(requests["src"], requests["dst"]), requests["hops"] > 0
         for route in distinct(keys[routed] << 16 | requests["hops"][routed]).tolist():
             self.shortest.setdefault(route >> 16, route & 0xFFFF)
-        counted = accepted & (requests["wait"] != NONE) & _within(requests["submitted"], window)
+        counted = accepted & _within(requests["submitted"], window)
         waited, waits = pick(requests, counted), np.zeros(np.count_nonzero(counted), WAITS)
-        for name in ("wait", "total", "longest"):
-            waits[name] = waited["wait"]
+        so_far = np.maximum(end - waited["submitted"], 0)
+        waits["wait"] = waits["total"] = waits["longest"] = np.where(
+            waited["wait"] == NONE, so_far, waited["wait"]
+        )
         waits["count"], waits["hops"], waits["ledger"] = 1, waited["hops"], (keys * ~routed)[counted]
-        waits["measure"], waits["expired"] = waited["measure"], waited["outcome"] == e.EXPIRED
+        waits["measure"], outcome = waited["measure"], waited["outcome"]
+        waits["cut_short"] = np.select([outcome == e.DELIVERED, outcome == e.EXPIRED], [0, EXPIRED], UNSERVED)
         self.waits.append(waits.tobytes())
 
     def count_pairs(self, pairs: Rows, window: tuple[int, int]) -> None:

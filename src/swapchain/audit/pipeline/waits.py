@@ -10,9 +10,12 @@ from swapchain.audit.rows import Rows, firsts, join
 WAITS: Final = np.dtype(
     [
         *[("wait", "<i8"), ("count", "<i8"), ("total", "<i8"), ("longest", "<i8")],
-        *[("ledger", "<u4"), ("hops", "<u2"), ("measure", "?"), ("expired", "?")],
+        *[("ledger", "<u4"), ("hops", "<u2"), ("measure", "?"), ("cut_short", "u1")],
     ]
 )
+# Why a request did not wait until it had its pairs. Its wait is then only a lower bound.
+EXPIRED: Final = 1
+UNSERVED: Final = 2  # it failed, or was still open at the end
 MOST_EXACT: Final = 500_000  # waits. Of more, each is rounded; the mean and the longest stay exact.
 _DIGITS: Final = 4
 _POWERS: Final = 10 ** np.arange(15)

@@ -1,0 +1,171 @@
+"""A page says only what is known, and agrees with itself."""
+
+import html
+import re
+import shlex
+import shutil
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+import pytest
+from msgspec import json
+
+import swapchain
+from swapchain.audit.rows import RECORD
+from swapchain.formats import records
+from swapchain.formats.entries import ID_NODES
+from swapchain.formats.folder import FaultEvent
+from swapchain.formats.scenario_model import Fault
+from swapchain.report import pair_text, select_pairs
+from swapchain.report.fault_intervals import fault_intervals
+
+SHORT = {"duration_ms": 600, "warmup_ms": 200}
+
+
+def words(page):
+    text = re.sub(r"(?s)<(svg|style)\b.*?</\1>", "", Path(page).read_text())
+    return " ".join(html.unescape(re.sub(r"<[^>]*>", " ", text)).split())
+
+
+@pytest.fixture(scope="module")
+def amnesia():
+    return swapchain.simulate("amnesia")
+
+
+def without_trace(run, name):
+    shutil.copytree(run.path, "copy", ignore=shutil.ignore_patterns("results"))
+    Path("copy/traces", f"{run.nodes['name'].index_of(name)}.trace").unlink()
+    return swapchain.Run("copy")
+
+
+def test_requests_that_are_open_at_the_end_have_waited_at_least_until_then():
+    keys = SHORT | {"load.deadline_ms": 300}
+    healthy = swapchain.simulate("line8", keys)
+    cut = swapchain.simulate("line8", keys | {"fault": [{"at_ms": 400, "do": "kill", "nodes": ["r4"]}]})
+    still_open = cut.requests.filter(
+        pl.col("accepted_ms").is_not_null(), pl.col("submitted_ms") >= 200, outcome="unsettled"
+    )
+    longest, summary = cut.end_ms - still_open["submitted_ms"].min(), cut.summary
+    assert summary.wait_ms.max == pytest.approx(longest) and still_open["wait_ms"].is_null().all()
+    assert (
+        summary.wait_at_least.p99 and summary.wait_at_least.mean and summary.by_hops["8"].wait_mean_at_least
+    )
+    p99 = f"at least {summary.wait_ms.p99:,.0f} ms"
+    assert f"p99 {p99}" in words(cut.report()) and cut.site_pairs["window_wait_p99_at_least"].all()
+    page = words(swapchain.compare([healthy, cut]))
+    assert p99 in page and f"Still open at the end 0 {summary.unsettled}" in page
+
+
+def test_the_settings_are_those_that_nodes_and_links_had():
+    own = {"node.*.fade_ms": 777, "node.r4.swap_success": 0.61, "node.r2.t1_ms": 900, "node.r2.t2_ms": 333}
+    page = words(swapchain.simulate("demo", {"duration_ms": 100, "warmup_ms": 0}).report("a.html"))
+    assert "t1_ms not set" in page
+    page = words(swapchain.simulate("line8", SHORT | own | {"link.*.*.attempt_ms": 0.25}).report("b.html"))
+    for setting in ("fade_ms 777 ", "swap_success 0.61, ", "t2_ms 333, not set", "attempt_ms 0.25 "):
+        assert setting in page
+
+
+@pytest.mark.parametrize("name", ["east", "r4", "west"])
+def test_what_a_missing_trace_held_is_unknown(name):
+    run = without_trace(swapchain.simulate("line8", SHORT), name)
+    page = words(run.report())
+    assert run.summary.secret_bits_per_sim_s is None and run.summary.trace_gaps == {name: [(None, None)]}
+    assert run.nodes.filter(pl.col("memory_use").is_null())["name"].to_list() == [name]
+    for falsehood in (
+        "never leased",
+        "No pair was delivered",
+        "worth 0",
+        "No pair is void",
+        "outside clients",
+    ):
+        assert falsehood not in page
+    assert "figures are incomplete" in page
+
+
+def test_nor_does_a_missing_trace_make_outside_clients_or_zeros(amnesia):
+    run = without_trace(amnesia, "alder")
+    page = words(run.report())
+    assert "outside clients" not in page and "of which 0 opened" not in page
+    compared = words(swapchain.compare([amnesia, run]))
+    assert re.search(rf"one end only {amnesia.summary.pairs_one_sided} (an unknown|at least)", compared)
+
+
+def test_each_void_pair_is_explained_drawn_and_counted_under_the_crash_that_it_blames(amnesia):
+    blamed = []
+    for pair in (
+        select_pairs.voids(select_pairs.drawable(amnesia)).drop_nulls("at_ms")["pair"].gather_every(3)
+    ):
+        timeline = select_pairs.timeline_of(amnesia, pair)
+        for crash in re.findall(r"crashed (?:at|by) ([\d,.]+) ms", pair_text.explanation(timeline)[0]):
+            blamed.append(at_ms := float(crash.replace(",", "")))
+            assert timeline.drawn_ms[1] > at_ms
+    assert len(set(blamed)) > 2
+    for at_ms in set(blamed):
+        then = amnesia.faults.filter((pl.col("from_ms") - at_ms).abs() < 0.1)
+        assert then["pairs_void"].sum() >= blamed.count(at_ms)
+
+
+def test_a_void_pair_whose_first_site_loaded_nothing_is_found():
+    amnesia, loaded = swapchain.simulate("amnesia", {"protocol.commit": "leased"}), {}
+    for number in range(len(amnesia.scenario.nodes)):
+        rows = np.fromfile(amnesia.folder.trace(number), RECORD)
+        for chain in np.unique(rows["id"][rows["kind"] == records.LOAD]).tolist():
+            loaded.setdefault(chain, set()).add(number)
+    voids = amnesia.pairs.filter(status="void")["pair"]
+    elsewhere = [pair for pair in voids if pair in loaded and pair % ID_NODES not in loaded[pair]]
+    assert elsewhere
+    for pair in elsewhere[:3]:
+        assert {act.node for act in select_pairs.timeline_of(amnesia, pair).all(records.LOAD)} == loaded[pair]
+
+
+def test_live_faults_are_compared_and_repeated(command):
+    calm = swapchain.simulate("line8", SHORT, out="runs/calm")
+    shutil.copytree(calm.path, "runs/rough")
+    Path("runs/rough/faults").mkdir(exist_ok=True)
+    kill = Fault(300, "kill", (calm.nodes["name"].index_of("r4"),), for_ms=80)
+    Path("runs/rough/faults/live.json").write_bytes(json.encode({"faults": {0: kill}, "healed": 350_000}))
+    page = words(swapchain.compare(["runs/calm", "runs/rough"]))
+    assert "none kill of r4 at 300 ms, for_ms = 80; heal at 350 ms" in page
+    page = words(swapchain.Run("runs/rough").report())
+    assert "swapchain explain runs/rough PAIR" in page
+    repeat = re.search(r"To repeat it: swapchain (.*) That does not repeat its heals\.", page)[1]
+    assert command(*shlex.split(repeat), "--out", "again")[0] == 0
+    assert swapchain.load("again").faults == (kill,)
+
+
+def test_a_fault_that_several_hosts_log_is_one_fault():
+    events = [FaultEvent(time, 0, "kill", time > 5, nodes) for time in (5, 9) for nodes in ((3,), (1, 2))]
+    assert [(each.event.nodes, each.stop_ms) for each in fault_intervals(events)] == [((1, 2, 3), 0.009)]
+
+
+def test_the_worst_served_of_a_comparison_has_the_windows_figures():
+    runs = [swapchain.simulate("line8", SHORT | {"seed": seed}) for seed in (1, 2)]
+    worst = runs[0].site_pairs.row(0, named=True)
+    assert worst["window_submitted"] < worst["submitted"]
+    assert f"{worst['window_delivered']:,} of {worst['window_submitted']:,} delivered" in words(
+        swapchain.compare(runs)
+    )
+
+
+def test_a_circuit_without_nesting_is_not_called_nested():
+    routes = swapchain.simulate(
+        "line8", SHORT | {"protocol.scheduler": "greedy", "hardware.swap_success": 1}
+    ).routes
+    assert set(routes.filter(nesting="8")["policy"]) == {"parallel"}
+
+
+def test_a_folders_name_is_no_formula_in_a_csv_file():
+    swapchain.simulate("line8", SHORT, out="=1+1")
+    swapchain.compare(["=1+1", shutil.copytree("=1+1", "b")], figures="svg")
+    files = list(Path("figures").glob("*.csv"))
+    assert files and all(set(pl.read_csv(file)["folder"]) == {"'=1+1", "b"} for file in files)
+
+
+def test_plan_prints_names_and_numbers_whole(command):
+    relay, site = "rack:a:1", "W" * 100
+    Path("nodes.csv").write_text(f"name,role\n{site},endpoint\n{relay},relay\nB,endpoint\n")
+    Path("links.csv").write_text(f"a,b,delay_ab_ms,delay_ba_ms\n{site},{relay},1,1\n{relay},B,1,1\n")
+    Path("net.toml").write_text('network.nodes = "nodes.csv"\nnetwork.links = "links.csv"\n')
+    status, text = command("plan", "net.toml", site, "B")
+    assert status == 0 and relay in text and text.isascii()
