@@ -182,7 +182,8 @@ def test_threads_that_pass_the_same_frame_never_read_half_a_copy():
 
 
 def test_a_notebook_runs_its_helpers_as_they_are_now():
-    cell = f"print(swapchain.simulate('line8', {dict(k.split('=') for k in KEYS)} | {{'protocol.policy': policy}}).pairs.height)\n"
+    keys = dict(key.split("=") for key in KEYS)
+    cell = f"print(swapchain.simulate('line8', {keys} | {{'protocol.policy': policy}}).pairs.height)\n"
     cached = "import functools\n@functools.cache\ndef limit(n=1): return limit(0) if n else {}\n"
     reloaded = (
         "open('tuning.py', 'w').write('def limit(): return {}')\n"

@@ -10,7 +10,7 @@ from io import BytesIO
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Lock
-from typing import Any, Final
+from typing import Any, ClassVar, Final
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import write_durably
@@ -79,7 +79,9 @@ def _copy_of(function: Any) -> bytes:
         )
 
     class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-        dispatch_table = ChainMap({type(_folder): reduce_cached}, cloudpickle.Pickler.dispatch_table)
+        dispatch_table: ClassVar[Any] = ChainMap(
+            {type(_folder): reduce_cached}, cloudpickle.Pickler.dispatch_table
+        )
 
     pickler = Pickler(copy := BytesIO())
     pickler.dump(function)
