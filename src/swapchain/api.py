@@ -69,11 +69,9 @@ def run_cluster(
     with TemporaryDirectory(prefix="swapchain-") as files:
         arguments = [str(write_scenario(loaded, files)), "--out", str(place.path), "--speed", str(speed)]
         arguments += {True: ["--drop-traces"], False: ["--keep-traces"], None: []}[drop_traces]
-        done = subprocess.run(
+        done = _run_to_its_end(
             [sys.executable, "-c", "from swapchain.cli.main import main; main()", "run", *arguments],
-            capture_output=True,
-            text=True,
-            env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},  # for a swap order of the user's own
+            os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},  # for a swap order of the user's own
         )
     if done.returncode == 3 and (place.path / "summary.json").exists():
         place.run().summary.raise_policy_errors()
@@ -82,6 +80,19 @@ def run_cluster(
             done.stderr.strip().removeprefix("swapchain: ")
         )
     return place.run()
+
+
+def _run_to_its_end(command: list[str], environment: dict[str, str]) -> subprocess.CompletedProcess[str]:
+    """A host outlives a launcher that is killed. So if this process is interrupted, the run is asked to stop."""
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True, env=environment) as child:
+        try:
+            output = child.communicate()
+        except BaseException:
+            child.terminate()
+            child.communicate()
+            raise
+    return subprocess.CompletedProcess(command, child.returncode, *output)
 
 
 def run_sweep(

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from textwrap import indent
+from threading import Event
 
 import pytest
 from lines import KEEP, line
@@ -137,6 +138,16 @@ def test_a_call_that_sleeps_or_is_in_another_thread_is_stopped():
         within(0.1, lambda: time.sleep(1e6))
     with ThreadPoolExecutor() as pool:
         assert isinstance(pool.submit(within, 0.1, spin).exception(), Overran)
+
+
+def test_a_call_that_waits_in_another_thread_is_left_behind():
+    never = Event()
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            assert isinstance(pool.submit(within, 0.1, never.wait).exception(60), Overran)
+            assert pool.submit(within, 5, lambda: 7).result(60) == 7
+        finally:
+            never.set()
 
 
 def test_a_loop_that_swallows_every_exception_is_stopped():

@@ -5,19 +5,23 @@ import os
 import signal
 import sys
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import cache
 from inspect import currentframe
-from threading import Lock, Thread, get_ident
+from queue import Empty, SimpleQueue
+from threading import Lock, Thread, current_thread, get_ident, local, main_thread
 from time import clock_gettime, pthread_getcpuclockid, sleep
 from traceback import walk_stack
 from types import FrameType
-from typing import Final, TypeVar
+from typing import Final, TypeVar, cast
+from weakref import finalize
 
 _T = TypeVar("_T")
 
 _TICK: Final = 0.25  # wall seconds
 _ASLEEP: Final = 0.25  # a second in which a call gets no core counts as so many of CPU time
+_own: Final = local()
 _raise_in: Final = ctypes.pythonapi.PyThreadState_SetAsyncExc
 
 
@@ -42,7 +46,45 @@ def _raise_again(*_: object) -> None:
 
 def within(cpu_s: float, function: Callable[[], _T]) -> _T:
     """Raises `Overran` in the function. That cannot interrupt a loop within one call of C code."""
-    return _watchdog(os.getpid()).call(cpu_s, function)
+    watchdog, call = _watchdog(os.getpid()), _Call(cpu_s)
+    if current_thread() is main_thread():
+        return watchdog.call(call, function)
+    # No other thread can be woken from a wait. So the call gets a thread that can be left behind.
+    if getattr(_own, "deputy", None) is None:
+        _own.deputy = _Deputy()
+    deputy: _Deputy = _own.deputy
+    deputy.calls.put(lambda: watchdog.call(call, function))
+    while True:
+        late = call.left < 0
+        with suppress(Empty):
+            outcome = deputy.outcomes.get(timeout=_TICK)
+            break
+        if late:
+            _own.deputy = None
+            raise Overran
+    return cast(_T, outcome.result())
+
+
+class _Deputy:
+    """A thread that makes another's calls. It ends when this object does."""
+
+    def __init__(self) -> None:
+        self.calls: SimpleQueue[Callable[[], object] | None] = SimpleQueue()
+        self.outcomes: SimpleQueue[Future[object]] = SimpleQueue()
+        Thread(target=self._serve, args=(self.calls, self.outcomes), daemon=True).start()
+        finalize(self, self.calls.put, None)
+
+    @staticmethod
+    def _serve(
+        calls: SimpleQueue[Callable[[], object] | None], outcomes: SimpleQueue[Future[object]]
+    ) -> None:
+        for function in iter(calls.get, None):
+            outcome: Future[object] = Future()
+            try:
+                outcome.set_result(function())
+            except BaseException as error:
+                outcome.set_exception(error)
+            outcomes.put(outcome)
 
 
 class _Call:
@@ -59,9 +101,8 @@ class _Watchdog:
             signal.signal(signal.SIGURG, lambda *_: None)
         Thread(target=self._watch, daemon=True).start()
 
-    def call(self, cpu_s: float, function: Callable[[], _T]) -> _T:
-        thread, call = get_ident(), _Call(cpu_s)
-        tracer = sys.gettrace()
+    def call(self, call: _Call, function: Callable[[], _T]) -> _T:
+        thread, tracer = get_ident(), sys.gettrace()
         try:
             self._calls[thread] = call
             result = function()
