@@ -175,3 +175,14 @@ def test_check_keeps_the_summary_of_several_machines(rig):
     assert "holds no traces" in rig.do("check", rig.out, status=2)
     assert_clean(rig.summary())
     assert (rig.summary()["delivered"], rig.summary()["wall_s"]) == (before["delivered"], before["wall_s"])
+
+
+def test_a_run_that_was_finished_alone_after_all_is_read_from_its_own_files(rig):
+    stop_at_a_checkpoint(rig, "alone", signal.SIGKILL)
+    rig.hold_at(350)
+    start_hosts(rig, 2, "--resume")
+    rig.wait_for(lambda status: status["phase"] == "running", "it has moved", rig.out / "host-0")
+    rig.kill_all()
+    rig.release()
+    rig.do(*COMMANDS["run --resume"])
+    rig.do("check", rig.out)

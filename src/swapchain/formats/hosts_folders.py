@@ -77,13 +77,13 @@ def finished_hosts(path: Path) -> MergedFolder | None:
 
 
 def open_run(path: Path) -> RunFolder:
-    hosts = host_folders(path)
-    # A run that was resumed on several machines, but never ran there, still has its own files.
-    if hosts and (any(path.glob("host-*/traces/*.trace")) or not any(path.glob("traces/*.trace"))):
+    hosts, folder, has_own = host_folders(path), RunFolder(path), any(path.glob("traces/*.trace"))
+    # A run that began on one machine may have been resumed on several in vain, or been finished alone after all.
+    ended_alone = (facts := folder.facts()) is not None and not facts.interrupted
+    if hosts and not (has_own and (ended_alone or not any(path.glob("host-*/traces/*.trace")))):
         return MergedFolder(hosts)
-    folder = RunFolder(path)
     folder.header()
-    if not any(path.glob("traces/*.trace")):
+    if not has_own:
         raise BadInput(
             f"{path}: holds no traces; after a run on several machines, copy each one's host-N folder here"
         )
