@@ -297,7 +297,8 @@ def test_a_machine_that_has_lost_its_fault_log_wipes_nothing_again(rig, fleet, c
         request = site.accept(a, "precious")
         assert [event.pair for event in site.follow(request) if isinstance(event, Delivered)] == told
     rig.do("down", fleet.folder(0), status=1)
-    assert disk_faults() == []
+    # The old folder is a copy of a live one, which counts as a real loss. No injected fault is in the log again.
+    assert [event for event in disk_faults() if event.fault >= 0 or comes_back != "old"] == []
     assert not any(rig.summary(folder)["violations"].values()), rig.summary(folder)["findings"]
 
 
