@@ -1,5 +1,7 @@
 # Fewer one-sided pairs when a relay crashes
 
+Falling back has since been [taken out](bug-pair-the-other-end-never-received.md), because it broke the first promise.
+
 ## The problem
 
 With [second routes](second-routes.md), a relay's crash on `continental` still left 1.28 pairs open at one end only. Riding leases

@@ -1,0 +1,17 @@
+# A very old cluster killed its sites
+
+**Found by** an outside check of the operator's tools, which moved the clock on with long faults. It saw the second limit below in the code.
+
+**How it showed.** From 2^47 microseconds on, each submit killed its site. An idle cluster gets there in 3.9 hours at `--speed 10000`.
+
+**Cause.** An identity is a clock reading times 65,536 plus a node, and is kept in 64 signed bits. Likewise a trace record has 32 bits for a pair's position, and a site raised at the next pair.
+
+**Fix.** A site refuses, as `too_far` and with a message that says why, a request whose deadline lies past the last reading that fits. Chains and pairs get their
+identities before their request's deadline, so none can overflow. Traces hold positions modulo 2^32, and the audit compares them so. Ledgers and clients have the whole number.
+
+**Cost.** A cluster takes no requests after 4.46 simulated years. Wider identities would change every stored format.
+
+**Test.** `tests/faults/test_old_clusters.py`.
+
+**A wrong guess.** We also stopped a follower from booking past that time, for a request that its sequencer had not ended. A test of that passed without the change, since
+bookings already keep to the deadline, so we took both out.
