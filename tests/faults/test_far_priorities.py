@@ -20,3 +20,14 @@ def test_a_heavy_request_that_comes_last_gets_its_share(tmp_path, ends, prioriti
     got = [np.sum(served == request) for request in np.sort(tables.requests, order="submitted")["id"]]
     assert len(served) > 3000
     assert got == pytest.approx([len(served) * p / sum(priorities) for p in priorities], rel=0.1, abs=3)
+
+
+@pytest.mark.parametrize("heavy", [4, 24])
+def test_a_few_heavy_clients_leave_the_rest_of_a_relay_to_the_others(tmp_path, heavy):
+    def delivered(priority):
+        clients = [(Ask(A, B), 150), (Ask(2, 3, priority=priority), heavy)]
+        links = ["a r1 3", "r1 b 3", "c r1 3", "r1 d 3"]
+        scenario = network(links, "duration_ms=1500", "protocol.scheduler=calendar", clients=clients)
+        return audited(scenario, tmp_path).summary.delivered
+
+    assert delivered(1000) > 0.9 * delivered(1)

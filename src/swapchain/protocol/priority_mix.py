@@ -35,7 +35,7 @@ class PriorityMix:
         """A few very heavy chains must not make all other ends hold back, so the usual level rises slowly."""
         if level != self._latest:
             if now >= self._mixed_until:
-                self._usual, self._noted = float(self._latest), now
+                self._usual, self._noted = float(min(self._latest, level)), now
             if self._latest:
                 self._mixed_until = now + MIXED_FOR * self._base_timeout
             self._latest = level
