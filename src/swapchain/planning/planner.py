@@ -30,7 +30,8 @@ from swapchain.planning.tries import Hop, link_chance
 from swapchain.plugins.mistakes import Mistakes
 from swapchain.policies.loading import find_policy
 
-_MOST_OFFERS: Final = 200_000
+_SPARE_OFFERS: Final = 512  # for outside clients, who may ask for other terms each time
+_OFFERS_AN_ASK: Final = 4  # two grades, from either end
 _MOST_TRIALS: Final = 1000
 NO_CIRCUITS: Final = 1 << 62
 _DEAREST: Final = 1.6  # a further route may cost so many times the best one, for the same utility
@@ -122,6 +123,8 @@ class Planner:
         self.policy = find_policy(protocol.order, protocol.policy, self.mistakes)
         self._custom_route = CustomRoute(network, protocol.route, self.mistakes) if protocol.route else None
         self._offers: dict[tuple[int, int, Need], PlanSet] = {}
+        asks = {row.ask for row in network.scenario.demand} | {row.ask for row in network.scenario.arrivals}
+        self.most_offers = _SPARE_OFFERS + _OFFERS_AN_ASK * len(asks)  # that are remembered
         # Loss looks like ever new damage, most of which leaves the same routes to rehearse.
         self._trials: dict[
             tuple[tuple[Path, ...], Need, tuple[int, int], float], tuple[Trial | None, float]
@@ -143,7 +146,7 @@ class Planner:
         need = self.graded(src, dst, need)
         offer = self._offers.get((src, dst, need))
         if offer is None:
-            if len(self._offers) >= _MOST_OFFERS:
+            if len(self._offers) >= self.most_offers:
                 self._offers.clear()
             offer = self._offers[src, dst, need] = self._first_offer(src, dst, need)
         if pairs < offer.circuits_from:

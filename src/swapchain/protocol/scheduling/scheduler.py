@@ -29,7 +29,6 @@ from swapchain.protocol.scheduling.lane import Lane
 from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.route_set import RouteSet
 
-_MOST_ROUTE_SETS: Final = 20_000
 AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
 _HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
 _SHORT: Final = 0.25  # times those two, while requests with short deadlines are about. That costs some rate
@@ -112,7 +111,9 @@ class ChainScheduler(Timer):
         need = graded_for(self._planner, src, dst, need, request.deadline - stamp)
         route_set = self._route_sets.get((peer, need))
         if route_set is None:
-            if len(self._route_sets) >= _MOST_ROUTE_SETS:
+            if len(self._route_sets) >= self._planner.most_offers:
+                for old in self._route_sets.values():
+                    old.circuits = None  # they refer to each other
                 self._route_sets.clear()
             offer = self._planner.offer(me, peer, need, 0)
             route_set = self._route_sets[peer, need] = RouteSet(
