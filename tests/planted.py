@@ -149,7 +149,7 @@ BUGS = {
         "physics", "at most", RelayRole._pass, "lease.stored + self._stored", "lease.stored",
     ),
     "enter the wrong bit": bug(
-        "physics", "hardware gave bit", Sequencer._judge, "(end_role.bit, bit)", "(end_role.bit, end_role.bit)",
+        "physics", "hardware gave bit", Sequencer._judge, "there.result if", "end_role.bit if",
     ),
     "discard after passing a lease on": bug(
         "use", "lost the committed", CircuitRelay._pass_on, "result = SwapResult(",

@@ -141,7 +141,7 @@ def test_a_circuits_pair_is_drawn_from_its_own_halves():
 
 def test_a_circuits_one_sided_pair_shows_the_lease_that_went_missing():
     lossy = {"channel.loss": 0.05, "protocol.link_repair": False, "hardware.fade_ms": 25, "duration_ms": 2000}
-    run = swapchain.simulate(None, CIRCUITS | lossy)
+    run = swapchain.simulate(None, CIRCUITS | lossy | {"protocol.commit": "leased"})
     for pair, timeline in some(run, one_sided=True):
         strokes = Strokes(timeline).by_label
         assert len(strokes["window open"]) == 1 and len(strokes["not seen to arrive"]) == pair["hops"]
