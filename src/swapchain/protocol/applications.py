@@ -1,13 +1,11 @@
 """What an endpoint tells its site's applications. Times are readings of the node's own clock, in microseconds."""
 
-from mypy_extensions import mypyc_attr
 
 from swapchain.formats.entries import Request, Summary
 from swapchain.protocol.packed_entry import PackedEntry
 from swapchain.protocol.scheduling.job import Job
 
 
-@mypyc_attr(acyclic=True)
 class Pair:
     """An open `keep` pair, as an application sees it. It can be used from `opens` until before `closes`."""
 

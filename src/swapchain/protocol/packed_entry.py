@@ -4,7 +4,7 @@ from typing import Final, cast
 
 from librt.strings import BytesWriter, read_i8, write_f64_be, write_u16_be, write_u32_be, write_u64_be
 from msgspec import msgpack
-from mypy_extensions import i64, mypyc_attr, u8, u16, u32, u64
+from mypy_extensions import i64, u8, u16, u32, u64
 
 from swapchain.formats.entries import (
     CANCEL_TAG,
@@ -29,7 +29,6 @@ _FLOAT: Final = 0xCB
 _UNSIGNED: Final = 0xCC
 
 
-@mypyc_attr(acyclic=True)
 class PackedEntry:
     """One entry, with the identities that it names. Only a request's other fields are needed every time."""
 

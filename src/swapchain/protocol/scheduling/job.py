@@ -3,7 +3,6 @@
 from typing import Final
 
 from msgspec import msgpack
-from mypy_extensions import mypyc_attr
 
 from swapchain.formats.entries import ID_NODES, OPEN, Request
 from swapchain.protocol.identities import stamp_of
@@ -16,7 +15,6 @@ _URGENT_TURNS: Final = -1e15  # before all others
 _decode: Final = msgpack.Decoder(Request).decode
 
 
-@mypyc_attr(acyclic=True)
 class Job:
     """`data` is the request, encoded. What every request's handling reads of it is copied into fields."""
 
@@ -90,7 +88,6 @@ class Job:
         self._booked = None
 
 
-@mypyc_attr(acyclic=True)
 class Booking:
     """One wanted chain, or one pair of a circuit: first in the queue, then on its way."""
 

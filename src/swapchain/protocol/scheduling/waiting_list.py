@@ -2,8 +2,6 @@
 
 from typing import Final
 
-from mypy_extensions import mypyc_attr
-
 from swapchain.formats.entries import Request
 from swapchain.planning.heap import Heap
 from swapchain.protocol.identities import stamp_of
@@ -13,7 +11,6 @@ LONG_AGO: Final = 200  # base timeouts; a client that has been kept out for so l
 _MOST_AGEING: Final = 4.0  # times that
 
 
-@mypyc_attr(acyclic=True)
 class Applicant:
     """A request that has not entered the ledger. `since` is when its client was first kept out."""
 
