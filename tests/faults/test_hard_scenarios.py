@@ -94,9 +94,23 @@ def test_the_twelve_skewed_hops_are_too_far_for_a_sequential_circuit(tmp_path):
     assert summary.reasons.keys() == {"too_far"} and summary.accepted == 0
 
 
-@pytest.mark.parametrize("policy", POLICIES)
+_SLOW = pytest.mark.xfail(
+    reason="confirms take a fifth of the rate, so 7 clients get no turn in 2 s", strict=True
+)
+
+
+@pytest.mark.parametrize("policy", [pytest.param(p, marks=[_SLOW] * (p == "sequential")) for p in POLICIES])
+def test_circuits_starve_none_of_300_clients(tmp_path, policy):
+    scenario = packaged("crowd300", "duration_ms=2500", "warmup_ms=500", *circuits(policy))
+    summary = audited(scenario, tmp_path).summary
+    assert (summary.starved_clients, summary.pairs_one_sided) == (0, 0)
+
+
+@pytest.mark.parametrize("policy", ["sequential"])
 @pytest.mark.parametrize(("commit", "duration_ms"), [("leased", 2500), ("auto", 3250)])
-def test_circuits_starve_none_of_300_clients(tmp_path, policy, commit, duration_ms):
+def test_sequential_circuits_serve_all_300_clients_if_leased_or_given_longer(
+    tmp_path, policy, commit, duration_ms
+):
     """Confirms take up to a quarter of the rate, so each client's turn comes that much later."""
     settings = (f"duration_ms={duration_ms}", "warmup_ms=500", f"protocol.commit={commit}")
     scenario = packaged("crowd300", *settings, *circuits(policy))

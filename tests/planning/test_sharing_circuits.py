@@ -91,10 +91,15 @@ def test_a_circuit_gives_way_to_chains(tmp_path):
     assert both[1] > 0.85 * pairs(replace(shared, demand=shared.demand[1:]), "chains")[1]
 
 
-def test_circuits_to_different_peers_share_a_relay_by_priority(tmp_path):
-    """Pairs come by the hundred, so the run must be long enough for the lightest to get some dozens of those."""
+_COARSE = pytest.mark.xfail(
+    reason="in 6 s the lightest row ends eight requests, and is 15.2% below its share"
+)
+
+
+@pytest.mark.parametrize("duration_ms", [pytest.param(6000, marks=_COARSE), 18_000])
+def test_circuits_to_different_peers_share_a_relay_by_priority(tmp_path, duration_ms):
     demand = [Demand(Ask(2 * n, 2 * n + 1, pairs=100, priority=2**n), 2) for n in range(3)]
-    scenario = network(["ArB", "CrD", "ErF"], (32, 28), 0.1, demand, 0.5, duration_ms=18_000)
+    scenario = network(["ArB", "CrD", "ErF"], (32, 28), 0.1, demand, 0.5, duration_ms=duration_ms)
     firsts = run(scenario, tmp_path).pairs["ends"][:, 0]
     assert [(firsts == 2 * n).mean() for n in range(3)] == pytest.approx([1 / 7, 2 / 7, 4 / 7], rel=0.15)
 
