@@ -1,5 +1,6 @@
 """What a connection is told of the past, and which cursors it may resume from."""
 
+import pytest
 from gateway.lab import VERDICTS
 
 from swapchain.client_protocol import messages
@@ -21,7 +22,11 @@ def test_a_cursor_that_the_other_site_has_just_given_out_is_good(lab):
     ]
 
 
-def test_a_cursor_is_refused_once_another_history_has_grown_as_long(make_lab):
+NUMBER_ALONE = pytest.mark.xfail(reason="a cursor without `last` names no history", strict=True)
+
+
+@pytest.mark.parametrize("named", [True, pytest.param(False, marks=NUMBER_ALONE)])
+def test_a_cursor_is_refused_once_another_history_has_grown_as_long(make_lab, named):
     lab = make_lab("fault=[{at_ms=300, do='wipe', nodes=['aspen', 'fern'], for_ms=100}]")
     before = lab.connect("aspen")
     before.call("submit", peer="fern", key="k", kind="measure", pairs=3)
@@ -32,10 +37,10 @@ def test_a_cursor_is_refused_once_another_history_has_grown_as_long(make_lab):
     new = since.nth("delivered", 2)
     since.nth("ended")
     stale, good = (
-        lab.connect("aspen", after={"fern": each["cursor"]}, last={"fern": each["pair"]})
+        lab.connect("aspen", after={"fern": each["cursor"]}, last={"fern": each["pair"]} if named else {})
         for each in (old, new)
     )
-    assert stale.nth("refused")["reason"] == "history_lost" and not stale.all(*VERDICTS)
+    assert not stale.all(*VERDICTS) and stale.nth("refused")["reason"] == "history_lost"
     assert good.nth("ended") == since.nth("ended")
 
 

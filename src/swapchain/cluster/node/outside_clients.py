@@ -104,7 +104,11 @@ class OutsideClients(Timer):
             runtime.cancel(refusal)
             del self._refusals[refusal]
             refusal.refuse()
+            for chance in self._last_chances if refusal.has_waited else ():
+                if chance.app == refusal.app and chance.until:
+                    chance.until = max(chance.until, monotonic() + _HOLD)
         else:
+            refusal.has_waited = True
             runtime.set_timer(refusal, int(runtime.clock()) + max(late // 4, _LOOK_AGAIN))
 
     def wait_for_use(self, now: int, chance: "LastChance") -> None:
@@ -203,6 +207,7 @@ class _Refusal(Timer):
         self.app = app_of(pair.job.request.key)
         self.over = over
         self.refuse = refuse
+        self.has_waited = False
         self._clients = clients
 
     def on_timer(self, now: int) -> None:
