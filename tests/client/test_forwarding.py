@@ -1,5 +1,6 @@
 """Clients whose site is on another machine."""
 
+import json
 import os
 import shutil
 import signal
@@ -120,8 +121,10 @@ def test_the_launchers_tunnel_outlasts_a_silence_and_ends_with_the_hosts(two):
     launcher.mkdir()
     for name in ("run.json", "scenario.json", "cluster.json", "key"):
         shutil.copy(fleet.folder(0) / name, launcher)
+    info = json.loads((launcher / "cluster.json").read_text()) | {"rank": None, "place": None}
+    (launcher / "cluster.json").write_text(json.dumps(info))  # or it would be refused as a copy
     tunnel = rig.attach(sys.executable, "-c", IMPATIENT_TUNNEL, launcher)
-    assert tunnel.stdout.readline() == "\n"
+    assert tunnel.stdout.readline() == "\n", tunnel.stderr.read()
     (launcher / "silent").touch()
     assert [tunnel.stdout.readline() for _ in range(20)] == ["asked\n"] * 20
     (launcher / "silent").unlink()
