@@ -3,7 +3,8 @@
  *
  * The site is on machine 0, which may only seem to be lost: any step may wait for any time. Its heir is machine 1.
  * The move is decided at any moment (see ballots.pml), and each machine takes it up when it hears of it, or never.
- * Any host may restart, and one folder may go back to any earlier contents. With -DCLOCK the model follows the site's
+ * Any host may restart, and one folder may go back to any earlier contents. With -DAGAIN a second may, once the first
+ * is no longer old: see cluster/host/second_copy.py. With -DCLOCK the model follows the site's
  * clock and its answers, and otherwise its ledger.
  */
 
@@ -40,6 +41,7 @@ byte leases; /* the machines whose lease it holds */
 
 byte holder[LAST + 1], choices, starts;
 bool decided, lost_a_folder;
+byte old; /* the machines whose folders have gone back, with -DAGAIN */
 
 /* The heir */
 bool restored, serving, its_write;
@@ -116,6 +118,9 @@ inline restart(i) {
 
 inline go_back(i) {
     lost_a_folder = true;
+#ifdef AGAIN
+    old = BIT(i);
+#endif
     do
     :: limit[i] > 0 -> limit[i]--
     :: choice[i] > 0 -> choice[i]--
@@ -171,6 +176,7 @@ inline choose(i) {
     :: d_step { i < N && asking && HELPS_0(i) -> limit[i] = limit[0]; choice[i] = choice[0]; acks = acks | BIT(i) } \
     OWN_STEPS(i) STEPS_OF(i)
 
+#define OF_MIRROR (BIT(0) | BIT(holder[choice[0]]))
 #define MIRRORED (running && !asking && mirror != NOBODY && HEARS_0(mirror))
 
 active proctype Machines() {
@@ -183,6 +189,16 @@ active proctype Machines() {
 #endif
 
     :: decided = true
+#ifdef AGAIN
+    /* The host in machine 0's place and the holder of its mirror each get what the other has, and are old no longer. */
+    :: d_step {
+           choice[0] && !(OF_MIRROR & ~(moved & sure)) ->
+#ifndef NO_SECOND_COPY
+           has_write = has_write | (has_write & OF_MIRROR -> OF_MIRROR : 0);
+#endif
+           lost_a_folder = (old & ~OF_MIRROR) != 0; old = old & ~OF_MIRROR
+       }
+#endif
     :: d_step { running && asking && COUNT(acks) + 1 >= MAJORITY -> asking = false; acks = 0; usable = limit[0] }
 #ifdef CLOCK
     :: d_step { running && !asking && limit[0] < LAST -> limit[0]++; asking = true }

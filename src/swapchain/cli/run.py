@@ -239,8 +239,9 @@ def _be_host(config: "HostConfig") -> NoReturn:
 
     def announce(event: HostEvent) -> None:
         if isinstance(event, Running):
-            _warn(event.warnings)
-            typer.echo(f"Machine {rank} of {len(config.machines)} is running, in {path}", err=True)
+            with suppress(OSError):  # after a takeover, the terminal may be long gone
+                _warn(event.warnings)
+                typer.echo(f"Machine {rank} of {len(config.machines)} is running, in {path}", err=True)
         elif isinstance(event, Finished):
             endings.append(event)
         elif isinstance(event, Failed):

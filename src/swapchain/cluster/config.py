@@ -79,6 +79,7 @@ class Handover(Struct):
 
     current: bool  # its folder is not old
     vouches: list[int]  # the machines whose mirrors were complete here
+    modules: dict[str, tuple[bytes, bytes]] = {}  # the user's own, as they were at its first start
 
 
 class HostConfig(Struct):

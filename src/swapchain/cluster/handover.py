@@ -6,6 +6,7 @@ from typing import Final, NoReturn
 
 from swapchain.cluster.clock.shared import memory_file
 from swapchain.cluster.config import HostConfig
+from swapchain.plugins.kept_code import use_modules
 
 _VARIABLE: Final = "SWAPCHAIN_HANDOVER"  # has the file's descriptor
 
@@ -22,4 +23,7 @@ def handed_over() -> HostConfig | None:
     if _VARIABLE not in os.environ:
         return None
     with open(int(os.environ.pop(_VARIABLE)), "rb") as file:
-        return HostConfig.decode(file.read())
+        config = HostConfig.decode(file.read())
+    assert config.handover is not None
+    use_modules(config.handover.modules)
+    return config

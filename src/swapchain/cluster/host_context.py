@@ -17,7 +17,7 @@ from swapchain.cluster.clock.right_to_serve import RightToServe
 from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.takeovers import Takeovers
-from swapchain.cluster.hosts_file import resolve, take_port
+from swapchain.cluster.hosts_file import resolve_all, take_port
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cluster.net.rpc import Address
@@ -43,7 +43,7 @@ class HostContext:
         self.config = config
         self.planner = Planner(Network(scenario))
         self.shared = shared_by(self.planner)
-        self.hosts = [resolve(machine) for machine in config.machines] or [(LOOPBACK, 0)]
+        self.hosts = resolve_all(config.machines, folder.path) or [(LOOPBACK, 0)]
         self.mirrored = (
             len(self.hosts) > 1 and config.generation is None
         )  # a generation has checkpoints instead

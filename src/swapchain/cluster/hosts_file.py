@@ -6,9 +6,13 @@ import socket
 from pathlib import Path
 from typing import Final
 
+from msgspec import json
+
 from swapchain.cluster.config import Machine
 from swapchain.cluster.net.rpc import Address
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.durable import read_json, write_durably
+from swapchain.files.space import succeeds
 
 DEFAULT_PORT: Final = 7400
 # MPI's come first: what `mpirun` starts inside a Slurm job inherits the job script's SLURM_PROCID.
@@ -75,6 +79,28 @@ def resolve(machine: Machine) -> Address:
         return socket.gethostbyname(machine.address), machine.port
     except (OSError, UnicodeError) as error:
         raise RunFailed(f"machine {machine.address} has no IPv4 address: {error}") from None
+
+
+def resolve_all(machines: tuple[Machine, ...], folder: Path) -> list[Address]:
+    """A lost machine's name may go with it. It then has the address that it last had, by this host's folder."""
+    file = folder / "addresses.json"
+    last = read_json(file, dict[str, str]) if file.exists() else {}
+    addresses = []
+    for machine in machines:
+        try:
+            addresses.append(resolve(machine))
+        except RunFailed:
+            if machine.address not in last:
+                raise
+            addresses.append((last[machine.address], machine.port))
+    named = {
+        m.address: address
+        for m, (address, _) in zip(machines, addresses, strict=True)
+        if m.address != address
+    }
+    if named != last:
+        succeeds(lambda: write_durably(file, json.encode(named)))
+    return addresses
 
 
 def take_port(hosts: list[Address], rank: int, kind: socket.SocketKind, number: int) -> socket.socket:

@@ -29,7 +29,11 @@ _SWAPCHAIN: Final = str(Path(__file__).parent.parent)
 class OwnCode(NamedTuple):
     sources: bytes
     state: bytes
-    files: frozenset[Path]  # of the sources
+    modules: dict[str, Path]  # the files of the sources, by name
+
+    @property
+    def files(self) -> frozenset[Path]:
+        return frozenset(self.modules.values())
 
     @property
     def digest(self) -> bytes:
@@ -49,14 +53,14 @@ def survey(functions: Iterable[tuple[str, object]]) -> OwnCode:
         found.add_value(function)
     found.finish()
     sources = hashlib.sha256(repr(sorted(found.sources.items())).encode())
-    return OwnCode(sources.digest(), found.state.digest(), frozenset(found.files))
+    return OwnCode(sources.digest(), found.state.digest(), found.modules)
 
 
 class _Survey:
     def __init__(self, named: set[str]) -> None:
         self._named = named - {"swapchain"}  # packages that are the user's wherever they are installed
         self.sources: dict[str, bytes] = {}
-        self.files: set[Path] = set()
+        self.modules: dict[str, Path] = {}
         self.state = hashlib.sha256()
         self._waiting: list[object] = []
         self._seen: dict[int, tuple[int, object]] = {}  # the object is kept, so that its id stays its own
@@ -69,7 +73,7 @@ class _Survey:
         self.add_module(name.rpartition(".")[0])
         self.add_value(sys.modules.get(name))
         if spec.has_location and spec.origin:
-            self.files.add(file := Path(spec.origin).absolute())
+            file = self.modules[name] = Path(spec.origin).absolute()
             with suppress(OSError, SyntaxError, ValueError):  # it is then not imported as it stands
                 text = file.read_bytes()
                 self.sources[name] = hashlib.sha256(text).digest()

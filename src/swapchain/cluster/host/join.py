@@ -26,6 +26,7 @@ from swapchain.cluster.control.api import GetRecords, Records
 from swapchain.cluster.control.heartbeat import FRESH, STARTING, Membership
 from swapchain.cluster.control.reservations import NO_MIRROR
 from swapchain.cluster.host.majority import Majority
+from swapchain.cluster.host.second_copy import SecondCopy
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.restore import Mirrors
 from swapchain.cluster.net.rpc import ask
@@ -167,12 +168,20 @@ class Joining:
                     f"{config.name([awaited])}, may hold the newest ledgers of the sites that this machine takes "
                     "over; start its host again, or an empty one in its place if it is gone for good"
                 )
+        second_copy = SecondCopy(context, self._stored)
+        if (holder := second_copy.holder()) is not None and holder in missing:
+            self._note(f"the ledgers that it had, from {config.name([holder])}")
+            return (
+                f"{config.name([holder])}, may hold the only copy of the ledgers that this machine had; "
+                "start its host again, or an empty one in its place if it is gone for good"
+            )
         everywhere = context.mirror_servers(own=bool(context.takeovers.past))
         servers = {rank: address for rank, address in everywhere.items() if rank not in missing}
         disks = {s: disk for s, disk in context.disks().items() if s in inherited or not self._handed_over}
         self._restored |= bool(Mirrors(config.rank, disks, servers, config.key).restore() - inherited)
         for rank in tables:
             learn_from(rank, _TIMEOUT)
+        second_copy.start()
         return ""
 
     def _know_all(self, others: Collection[int], sure: Collection[int]) -> bool:

@@ -86,7 +86,7 @@ class Host:
         self._resumed = None if config.resume_at is None else go_back(context, config.resume_at)
         if self._resumed and not config.generation:
             Checkpoints(folder).count_resume()
-        self._space = SpaceMonitor(context.folder.path, config.options.stay_up)
+        self._space = SpaceMonitor(context.folder.path, config.options.stay_up, config.handover is not None)
         scenario = config.scenario
         window_ends = micros(scenario.duration_ms) if scenario.demand or scenario.arrivals else NEVER
         edges, base_timeout = (micros(scenario.warmup_ms), window_ends), context.planner.network.base_timeout
@@ -229,7 +229,7 @@ class Host:
         if len(context.hosts) > 1:
             self._membership.start(context.bind(socket.SOCK_DGRAM, port))
         if context.mirrored:
-            self._mirrors.start()
+            self._mirrors.start(must_succeed=config.handover is None)
             self._majority.start()
             self._takeover.start()
         if config.generation:

@@ -29,9 +29,15 @@ class Supervisor:
         self._stopped = Event()
         self._thread = Thread(target=self._supervise, daemon=True)
 
-    def start(self) -> None:
-        self._child = self._fork_server.spawn(self._command, self._files)
-        self._child.answer(self._name)
+    def start(self, must_succeed: bool = True) -> None:
+        """Otherwise a failure is only logged, and it is tried again as after any death."""
+        try:
+            self._child = self._fork_server.spawn(self._command, self._files)
+            self._child.answer(self._name)
+        except RunFailed as error:
+            if must_succeed:
+                raise
+            log(str(error))
         self._thread.start()
 
     def resume(self) -> None:

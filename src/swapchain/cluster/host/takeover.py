@@ -25,7 +25,8 @@ from swapchain.cluster.handover import hand_over
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import ask
 from swapchain.failures import describe
-from swapchain.files.space import log
+from swapchain.files.space import log, when_it_works
+from swapchain.plugins.kept_code import keep_modules
 
 _LOOK_EVERY: Final = 0.05  # wall seconds
 _RETRY_AFTER: Final = 0.5
@@ -50,6 +51,9 @@ class TakeoverService:
         self._started = started
         self._after = context.config.options.take_over_after or 0.0
         self._count = 0  # of this host's last ballot
+        self._modules = self._config.handover.modules if self._config.handover else {}
+        if context.takes_over and not self._config.handover:
+            self._modules = keep_modules(self._config.scenario)
 
     def start(self) -> None:
         Thread(target=self._await_decision, daemon=True).start()
@@ -143,9 +147,11 @@ class TakeoverService:
         self._fork_server.await_descendants()
         for rank in membership.peers.keys() & lost:
             sleep(max(self._after - (uptime() - membership.peers[rank].leased) / 1e9, 0.0))
-        context.takeovers.take_up(takeovers)
+        when_it_works(lambda: context.takeovers.take_up(takeovers))
         if not membership.state.interrupted:
-            handover = Handover(self._is_current(), context.mirror.held() if len(new) == 1 else [])
+            handover = Handover(
+                self._is_current(), context.mirror.held() if len(new) == 1 else [], self._modules
+            )
             patience = _FOR_EVER if handover.current else config.join_timeout
             elapsed = monotonic() - self._started
             hand_over(replace(config, handover=handover, join_timeout=patience, elapsed=elapsed))

@@ -1,12 +1,13 @@
 """How a host that starts again gets its disks back from their mirrors."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from typing import Final
 
-from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites, MirroredWrite
+from swapchain.cluster.mirror.server import FetchWrites, GetLastWrites, KeepCopy, MirroredWrite
 from swapchain.cluster.net.rpc import Address, RpcConnection, ask
 from swapchain.storage.store import Store
 
@@ -22,6 +23,27 @@ def last_times(disks: dict[int, Path]) -> dict[int, int]:
 
     with ThreadPoolExecutor(8) as pool:
         return dict(zip(disks, pool.map(last_time, disks.values()), strict=True))
+
+
+def equalise(rank: int, sites: list[int], servers: list[Address], key: bytes) -> None:
+    """Give each of these mirror servers the newest that any of them holds of these sites. `rank` is this machine's."""
+    held = {at: ask(at, key, GetLastWrites(rank, sites), dict[int, int], _TIMEOUT) for at in servers}
+    for site in sites:
+        time, source = max((times[site], at) for at, times in held.items())
+        if behind := [at for at, times in held.items() if times[site] < time]:
+            writes = [write for some in _fetch(source, key, [site]) for write in some]
+            if not writes or [write[1] for write in writes] != list(range(1, len(writes) + 1)):
+                raise ConnectionAbortedError("the mirror changed while it was read")
+            for at in behind:
+                ask(at, key, KeepCopy(writes), None, _TIMEOUT)
+
+
+def _fetch(server: Address, key: bytes, sites: list[int]) -> Iterator[list[MirroredWrite]]:
+    with closing(RpcConnection.call(server, key, _TIMEOUT)) as connection:
+        row = 0
+        while (answer := connection.ask(FetchWrites(sites, row), tuple[list[MirroredWrite], int]))[0]:
+            yield answer[0]
+            row = answer[1]
 
 
 class Mirrors:
@@ -46,11 +68,8 @@ class Mirrors:
             if time > ours:
                 wanted[rank].append(site)
         for rank, sites in wanted.items():
-            with closing(RpcConnection.call(self._mirror_servers[rank], self._key, _TIMEOUT)) as connection:
-                row = 0
-                while (answer := connection.ask(FetchWrites(sites, row), tuple[list[MirroredWrite], int]))[0]:
-                    self._overwrite(answer[0])
-                    row = answer[1]
+            for writes in _fetch(self._mirror_servers[rank], self._key, sites):
+                self._overwrite(writes)
         return {site for sites in wanted.values() for site in sites}
 
     def _overwrite(self, writes: list[MirroredWrite]) -> None:

@@ -60,7 +60,16 @@ class FetchWrites(Struct, tag=True):
     row: int
 
 
-Request = Attach | Append | GetLastWrites | FetchWrites
+class KeepCopy(Struct, tag=True):
+    """All the writes of one site of a lost machine. Answered with None.
+
+    They take the place of an older mirror, in one commit, unless the site's heir has attached since.
+    """
+
+    writes: list[MirroredWrite]
+
+
+Request = Attach | Append | GetLastWrites | FetchWrites | KeepCopy
 
 
 def _open(path: Path) -> sqlite3.Connection:
@@ -127,6 +136,7 @@ class MirrorServer:
         self._on_complete = on_complete
         self._lock = Lock()
         self._attached: dict[RpcConnection, int] = {}
+        self._in_use: set[int] = set()  # the sites for which some machine has attached
         self._positions: dict[int, Position] = {}
         self._known = False  # whether the positions are those of the file
         serve(listener, key, self._handle)
@@ -156,12 +166,18 @@ class MirrorServer:
         self._on_empty()
         self._db = _open_anew(self._path, damage)
 
-    def _answer(self, connection: RpcConnection, request: Attach | GetLastWrites | FetchWrites) -> object:
+    def _answer(
+        self, connection: RpcConnection, request: Attach | GetLastWrites | FetchWrites | KeepCopy
+    ) -> object:
+        if isinstance(request, KeepCopy):
+            self._keep_copy(request.writes)
+            return None
         if isinstance(request, FetchWrites):
             return self._fetch(request)
         self._attached = {other: rank for other, rank in self._attached.items() if rank != request.rank}
         if isinstance(request, Attach):
             self._attached[connection] = request.rank
+            self._in_use.update(request.counts)
             return {site: self._position(site, count) for site, count in request.counts.items()}
         return {site: self._positions.get(site, NO_WRITE)[1] for site in request.sites}
 
@@ -182,6 +198,15 @@ class MirrorServer:
         if any(append.complete for append in appends):
             self._on_complete(self._attached[connection])
         return len(appends)
+
+    def _keep_copy(self, writes: list[MirroredWrite]) -> None:
+        site, count, time, _ = writes[-1]
+        if site not in self._in_use and time > self._positions.get(site, NO_WRITE)[1]:
+            with self._db:
+                self._db.execute("BEGIN")
+                self._db.execute("DELETE FROM writes WHERE site = ?", (site,))
+                self._db.executemany("INSERT INTO writes VALUES (?, ?, ?, ?)", map(_row, writes))
+            self._positions[site] = count, time
 
     def _position(self, site: int, most: int) -> Position:
         if (position := self._positions.get(site, NO_WRITE))[0] <= most:

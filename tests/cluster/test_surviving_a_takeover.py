@@ -1,0 +1,161 @@
+"""The hosts start again in a takeover. Nothing that has changed meanwhile ends them, or loses a ledger."""
+
+import os
+import subprocess
+
+import pytest
+from cluster.rig import SWAPCHAIN, until
+from cluster.test_machines import Fleet, deliver_five, lose, pairs_of
+from cluster.test_takeover import UP, all_run, attach, bring_up
+
+from swapchain.cluster.control.reservations import Reservations
+from swapchain.cluster.control.takeovers import Takeovers
+
+NAMES_GO = """
+import os, socket
+
+def gethostbyname(name):
+    if name.startswith("at-") and os.path.exists(f"{name}.gone"):
+        raise socket.gaierror(-2, "Name or service not known")
+    return name.removeprefix("at-")
+
+def getaddrinfo(name, *rest, usual=socket.getaddrinfo):
+    return usual(gethostbyname(name), *rest)
+
+socket.gethostbyname, socket.getaddrinfo = gethostbyname, getaddrinfo
+"""
+DISK_IS_FULL = """
+import errno, os
+from swapchain.files import space
+
+def extend(file, size, usual=space.extend):
+    if os.environ.get("SLURM_PROCID") == "1" and os.path.exists("full"):
+        if "SWAPCHAIN_HANDOVER" in open("/proc/self/environ").read():
+            open("met", "w").close()
+        raise OSError(errno.ENOSPC, "No space left on device")
+    usual(file, size)
+
+space.extend = extend
+"""
+DIES_IN_THE_TAKEOVER = """
+import os
+from swapchain.cluster.host import takeover
+
+def hand_over(config, usual=takeover.hand_over):
+    if os.path.exists(f"dies-{config.rank}"):
+        os._exit(9)
+    usual(config)
+
+takeover.hand_over = hand_over
+"""
+# Every lost node goes to one machine.
+ONE_HEIR = """
+from swapchain.cluster import host_context
+
+def inherit(network, placement, takeover, cores):
+    return [int(open("heir").read()) if rank in takeover.lost else rank for rank in placement]
+
+host_context.inherit = inherit
+"""
+
+
+def start(fleet, *options):
+    for rank in range(3):
+        fleet.start(rank, *UP, *options)
+    all_run(fleet)
+    fleet.rig.deliver(50, fleet.folder(0))
+
+
+def goes_on_without_the_last(fleet):
+    def all_are_up():
+        assert [fleet.hosts[rank].poll() for rank in (0, 1)] == [None, None]
+        status = fleet.rig.status(fleet.folder(0))
+        return (
+            status and [node["state"] for node in status["nodes"].values()] == ["up"] * status["nodes_in_all"]
+        )
+
+    until(all_are_up, "the others have taken over")
+    fleet.rig.deliver(20, fleet.folder(0))
+
+
+def test_the_lost_machines_name_may_go_with_it(rig):
+    rig.run_first(NAMES_GO)
+    fleet = Fleet(rig)
+    (rig.path / "hosts").write_text("".join(f"at-{address}\n" for address in fleet.addresses))
+    start(fleet)
+    rig.kill_all(SLURM_PROCID="2")
+    (rig.path / f"at-{fleet.addresses[2]}.gone").touch()
+    goes_on_without_the_last(fleet)
+
+
+def test_a_survivors_output_may_have_closed(rig):
+    fleet, (reader, writer) = Fleet(rig), os.pipe()
+    for rank in range(3):
+        command = [*SWAPCHAIN, "host", "--hosts", "hosts", "--key", "key", "--out", rig.out, *UP]
+        environment = rig.environment | {"SLURM_PROCID": str(rank)}
+        fleet.hosts[rank] = subprocess.Popen(
+            command, stdout=writer, stderr=writer, env=environment, cwd=rig.path
+        )
+    os.close(writer)
+    try:
+        with open(reader) as lines:
+            until(lambda: all("is running" in next(lines) for _ in range(3)), "all have said so")
+        rig.deliver(50, fleet.folder(0))
+        rig.kill_all(SLURM_PROCID="2")
+        goes_on_without_the_last(fleet)
+    finally:
+        rig.kill_all()
+        for host in fleet.hosts.values():
+            host.wait()
+
+
+def test_a_survivor_waits_for_room_on_its_disk(rig):
+    rig.run_first(DISK_IS_FULL)
+    start(fleet := Fleet(rig))
+    (rig.path / "full").touch()
+    rig.kill_all(SLURM_PROCID="2")
+    until((rig.path / "met").exists, "it starts again on the full disk")
+    (rig.path / "full").unlink()
+    goes_on_without_the_last(fleet)
+
+
+@pytest.mark.parametrize("edit", ["renamed", "deleted"])
+def test_the_survivors_go_on_with_the_policy_that_they_began_with(rig, edit):
+    (rig.path / "own.py").write_text("from helper import policy\n")
+    (rig.path / "helper.py").write_text("from swapchain.policies.swap_asap import policy\n")
+    start(fleet := Fleet(rig), "--set", "protocol.scheduler=greedy", "--set", "protocol.policy=own:policy")
+    if edit == "renamed":
+        (rig.path / "helper.py").write_text("from swapchain.policies.swap_asap import policy as other\n")
+    else:
+        (rig.path / "own.py").unlink()
+    rig.kill_all(SLURM_PROCID="2")
+    goes_on_without_the_last(fleet)
+
+
+def test_the_ledgers_of_an_heir_that_is_away_outlast_one_empty_folder_after_another(rig):
+    rig.run_first(DIES_IN_THE_TAKEOVER)
+    rig.run_first(ONE_HEIR)
+    fleet, _, a, b, lost, _ = bring_up(rig, 5)
+    told = deliver_five(fleet.folder(lost), a, b, "precious")
+    holder = Reservations(fleet.folder(lost), 5).by_rank[lost].mirror
+    heir, witness = [rank for rank in range(5) if rank not in (lost, holder)][:2]
+    (rig.path / "heir").write_text(str(heir))
+    (rig.path / f"dies-{heir}").touch()
+
+    def runs(rank):
+        phases = lambda status: list(status["machines"].values())  # noqa: E731
+        rig.wait_for(lambda status: phases(status)[rank] == "running", "it runs", fleet.folder(witness))
+
+    lose(fleet, lost, "empty", None)
+    until(lambda: fleet.hosts[heir].poll() and Takeovers(fleet.folder(witness)).past, "the heir has died")
+    fleet.start(lost, *UP)
+    runs(lost)
+    runs(holder)
+    lose(fleet, holder, "empty", None)
+    fleet.start(holder, *UP)
+    runs(holder)
+    fleet.start(heir, *UP)
+    all_run(fleet, witness)
+    with attach(fleet.folder(heir), b) as site:
+        assert site.ask(a, "precious").delivered == 5
+    assert pairs_of(fleet, heir, b, a) == told
