@@ -156,6 +156,6 @@ def test_the_ledgers_of_an_heir_that_is_away_outlast_one_empty_folder_after_anot
     runs(holder)
     fleet.start(heir, *UP)
     all_run(fleet, witness)
-    with attach(fleet.folder(heir), b) as site:
-        assert site.ask(a, "precious").delivered == 5
+    with attach(fleet.folder(heir), a) as site:
+        assert site.ask(b, "precious").delivered == 5
     assert pairs_of(fleet, heir, b, a) == told
