@@ -3,6 +3,8 @@
  *
  * Machines 0 and 1 each propose another move. Any step may wait for any time, and a proposer may give up. One
  * folder may be emptied. Its host then takes in the votes of enough others, before it votes again.
+ *
+ * A proposer that carried nothing on may withdraw its ballot, which any machine may then hear of at any time.
  */
 
 #ifndef N
@@ -22,7 +24,8 @@ byte promised[N], accepted[N], move[N];
 
 /* Each proposer */
 byte ballot[2], answered[2], latest[2], its_move[2];
-bool accepting[2];
+bool accepting[2], carried[2], announced[2];
+byte withdrawn;
 
 byte ballots, decided, emptied = NOBODY, heard;
 bool lost_a_folder, waited;
@@ -30,6 +33,14 @@ bool lost_a_folder, waited;
 #include "property.pml"
 PROPERTY(one_move);
 PROPERTY(never_decided); /* false, and checked only to show that a move can be decided */
+
+#define LATER(i, b) (accepted[i] > (b) || (accepted[i] == (b) && !move[i]))
+
+#ifdef WITHDRAW_ANY
+#define OWN_MOVE(p) true
+#else
+#define OWN_MOVE(p) !carried[p]
+#endif
 
 #ifdef NO_MAJORITY
 #define ENOUGH(p) (COUNT(answered[p]) >= MAJORITY - 1)
@@ -46,7 +57,7 @@ PROPERTY(never_decided); /* false, and checked only to show that a move can be d
 #ifdef IGNORE_THE_ACCEPTED
 #define CARRIES_ON(i, p) false
 #else
-#define CARRIES_ON(i, p) (accepted[i] > latest[p])
+#define CARRIES_ON(i, p) LATER(i, latest[p])
 #endif
 
 #ifdef NO_WAIT
@@ -55,12 +66,12 @@ PROPERTY(never_decided); /* false, and checked only to show that a move can be d
 #define MAY_ASK waited
 #endif
 
-inline give_up(p) { ballot[p] = 0; answered[p] = 0; latest[p] = 0; its_move[p] = 0; accepting[p] = false }
+inline give_up(p) { ballot[p] = 0; answered[p] = 0; latest[p] = 0; its_move[p] = 0; accepting[p] = false; carried[p] = false; announced[p] = false }
 
 inline promise(i, p) {
     promised[i] = ballot[p]; answered[p] = answered[p] | BIT(i);
     if
-    :: CARRIES_ON(i, p) -> latest[p] = accepted[i]; its_move[p] = move[i]
+    :: CARRIES_ON(i, p) -> latest[p] = accepted[i]; carried[p] = (move[i] != 0); its_move[p] = (move[i] -> move[i] : p + 1)
     :: else
     fi
 }
@@ -74,10 +85,12 @@ inline learn(i) {
     heard = heard | BIT(i);
 #ifndef LEARN_NOTHING
     promised[emptied] = MAX(promised[emptied], promised[i]);
-    move[emptied] = (accepted[i] > accepted[emptied] -> move[i] : move[emptied]);
+    move[emptied] = (LATER(i, accepted[emptied]) -> move[i] : move[emptied]);
     accepted[emptied] = MAX(accepted[emptied], accepted[i])
 #endif
 }
+
+inline hear_withdrawal(i) { promised[i] = MAX(promised[i], withdrawn); accepted[i] = withdrawn; move[i] = 0 }
 
 inline lose(i) {
     lost_a_folder = true; emptied = i; promised[i] = 0; accepted[i] = 0; move[i] = 0;
@@ -94,13 +107,15 @@ inline lose(i) {
 
 #define STEPS_OF(i) \
     VOTES(i, 0) VOTES(i, 1) \
+    :: d_step { i < N && withdrawn && withdrawn >= accepted[i] -> hear_withdrawal(i) } \
     :: d_step { i < N && !lost_a_folder -> lose(i) } \
     :: d_step { i < N && emptied != NOBODY && emptied != i && MAY_ASK && !HAS(heard, i) -> learn(i) }
 
 #define PROPOSES(p) \
     :: d_step { p != emptied && ballots < BALLOTS -> give_up(p); ballots++; ballot[p] = ballots; its_move[p] = p + 1 } \
     :: d_step { !accepting[p] && ballot[p] && ENOUGH(p) -> accepting[p] = true; answered[p] = 0 } \
-    :: d_step { accepting[p] && ENOUGH(p) -> check(one_move, !decided || decided == its_move[p]); decided = its_move[p] }
+    :: d_step { accepting[p] && ENOUGH(p) -> check(one_move, !decided || decided == its_move[p]); decided = its_move[p]; announced[p] = true } \
+    :: d_step { accepting[p] && !announced[p] && OWN_MOVE(p) -> withdrawn = MAX(withdrawn, ballot[p]); give_up(p) }
 
 active proctype Machines() {
     do

@@ -97,6 +97,7 @@ def test_the_machines_decide_on_one_takeover_though_one_forgets_its_votes(tmp_pa
                 "IGNORE_THE_ACCEPTED",
                 "LEARN_NOTHING",
                 "NO_WAIT",
+                "WITHDRAW_ANY",
             )
         ),
     ],

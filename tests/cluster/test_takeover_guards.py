@@ -18,7 +18,7 @@ GUARDS = {
     ),
     "an accepted takeover is carried on": (
         "a_proposer_carries_on_what_another_may_have_decided", TakeoverService._propose,
-        "max(promises, key=lambda votes: votes.accepted).takeover", "None",
+        "latest(promises).takeover", "None",
     ),
     "the fence": (
         "a_host_that_has_taken_over_is_deaf_to_the_lost_machine_and_tells_it_why", Membership._accept,

@@ -162,6 +162,7 @@ def test_a_proposer_carries_on_what_another_may_have_decided(tmp_path, monkeypat
     host, other = Host(tmp_path, 0), Host(tmp_path, 1)
     host.members.state.phase = other.members.state.phase = "running"
     host.members.send_to = lambda rank: None
+    host.members.present = lambda: {0: host.members.state, 1: other.members.state}
     monkeypatch.setattr("swapchain.cluster.host.takeover.ask", lambda *call: other.service.vote(call[2]))
     other.service._context.takeovers.accept((0, 2), OF_1)
     host.service._propose(OF_2)

@@ -15,6 +15,7 @@ def hand_over(config: HostConfig) -> NoReturn:
     with open(memory_file(), "w+b") as file:
         file.write(config.encode())
         file.seek(0)
+        os.set_inheritable(file.fileno(), True)
         environment = os.environ | {_VARIABLE: str(file.fileno())}
         os.execve(sys.executable, [sys.executable, *config.command], environment)
 

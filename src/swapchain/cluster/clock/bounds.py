@@ -91,8 +91,9 @@ class Bounds:
         sizes = [(_UNTIL + (1 + _MAILBOX + _OUTLET) * degree + 7) // 8 * 8 for degree in degrees]
         rows = (_ROW * len(degrees) + 7) // 8 * 8
         shared = SharedCells(_HEAD + rows + sum(sizes))
-        self.alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the nodes have reached the limit
-        self.bridge_alert = os.eventfd(0, os.EFD_NONBLOCK)  # readable once the bridge is woken
+        flags = os.EFD_NONBLOCK | os.EFD_CLOEXEC
+        self.alert = os.eventfd(0, flags)  # readable once the nodes have reached the limit
+        self.bridge_alert = os.eventfd(0, flags)  # readable once the bridge is woken
         self._cells = shared.cells
         self._cores: i64 = usable_cores()
         _dispatch.set_up(len(degrees), self._cores)

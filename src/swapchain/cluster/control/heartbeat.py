@@ -20,7 +20,7 @@ from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import Generation
 from swapchain.cluster.control.reservations import Reservation
-from swapchain.cluster.control.takeovers import Takeover
+from swapchain.cluster.control.takeovers import Ballot, Takeover
 from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.net.tls import derive
 from swapchain.protocol.interfaces import NEVER
@@ -62,6 +62,9 @@ class HostState(Struct, array_like=True):
     sure: bool = False  # it has heard enough others to have forgotten nothing that a majority recorded
     mirrored: bool = False  # a majority has recorded a mirror for this host
     silent: list[int] = []  # the machines that it would have taken over from
+    unheard: list[int] = []  # those that have not lately been heard with a majority
+    has_majority: bool = True  # it hears one, and is heard by it
+    withdrawn: Ballot = (0, 0)  # see `Takeovers.withdraw`
     vouches: list[int] = []  # see `MirrorState.held`
     busy: tuple[float, float] = (0.0, 0.0)  # a `Tally`
 
@@ -100,6 +103,7 @@ class Member:
         self.heartbeat: Heartbeat | None = None
         self.heard = -1e9  # wall time
         self.heard_awake = -1e9  # the same moment, in the time that this host has been awake
+        self.counted_awake = -1e9  # likewise, when it last said that it had a majority
         self.mismatch = ""  # why its heartbeats are rejected
         self.started = False  # it is part of a run whose nodes have started, perhaps another run
         self.stamp = 0, 0  # its last `sent`, and our own stamp when that came
@@ -218,7 +222,9 @@ class Membership:
         }
 
     def silent_for(self, seconds: float) -> list[int]:
-        return sorted(self.peers.keys() - self.heard_within(seconds)) if self._awake > seconds else []
+        """A machine that has no majority counts as silent, also for the few that hear it."""
+        since = self._awake - seconds
+        return [rank for rank, peer in self.peers.items() if since > max(peer.counted_awake, 0)]
 
     def has_listened(self) -> bool:
         """Whether every host that is up has had time to be heard, and none counts on this machine's last host."""
@@ -242,6 +248,9 @@ class Membership:
             self.working.wait()
             began = monotonic()
             self._urgent.clear()
+            present = self.present()
+            self.state.has_majority = self.is_majority(present.keys() & self.peers)
+            self.state.unheard = [r for r in self.peers if r not in present or not present[r].has_majority]
             for rank in self.peers:
                 self.send_to(rank)
             self._urgent.wait(period)
@@ -288,6 +297,8 @@ class Membership:
         elif last is None or (new.echo, new.sent) > (last.echo, last.sent):
             peer.heartbeat, peer.heard, peer.heard_awake = new, monotonic(), self._awake
             peer.leased, peer.stamp = now - self._offset, (new.sent, now)
+            if new.state.has_majority:
+                peer.counted_awake = self._awake
             peer.mirrored |= new.state.mirrored
             if new.state.written is not None:
                 peer.written = new.state.written

@@ -30,7 +30,12 @@ class Takeover(Struct, frozen=True, array_like=True):
 class Votes(Struct, frozen=True):
     promised: Ballot = (0, 0)
     accepted: Ballot = (0, 0)
-    takeover: Takeover | None = None
+    takeover: Takeover | None = None  # None with an accepted ballot: that one was withdrawn
+
+
+def latest(found: Iterable[Votes]) -> Votes:
+    """The word that counts: that of the highest accepted ballot, or its withdrawal."""
+    return max(found, key=lambda votes: (votes.accepted, votes.takeover is None))
 
 
 class _Stored(Struct):
@@ -76,8 +81,11 @@ class Takeovers:
         """Take in other machines' votes, in place of any that this one has forgotten."""
         with self._lock:
             found = [self.votes, *others]
-            latest = max(found, key=lambda votes: votes.accepted)
-            self._vote(replace(latest, promised=max(votes.promised for votes in found)))
+            self._vote(replace(latest(found), promised=max(votes.promised for votes in found)))
+
+    def withdraw(self, ballot: Ballot) -> None:
+        """Its proposer found nothing to carry on, and then gave up. So no ballot up to this one decides anything."""
+        self.cover([Votes(ballot, ballot)])
 
     def take_up(self, takeovers: tuple[Takeover, ...]) -> None:
         """They hold from this machine's next host on."""

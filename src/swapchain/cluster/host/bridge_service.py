@@ -33,6 +33,7 @@ class BridgeService:
         self._stall_timeout = context.config.options.stall_timeout
         self._goes_back = context.config.generation is not None
         self.errors = self._process.errors
+        self.stranded = False  # its time cannot go on without a majority, so no machine should wait for it
         self._links: dict[int, set[tuple[int, int]]] = {}  # by the other machine's rank
         for span in self._bounds.leaving:
             both_ways = (span.near, span.far), (span.far, span.near)
@@ -98,6 +99,6 @@ class BridgeService:
         while working.wait():
             if cells[head + TICKS_SEEN] != cells[head + TICKS]:
                 self._process.resume()
-            cells[head + TICKS] += 1
+            cells[head + TICKS] += not self.stranded
             self._bounds.wake(self._bounds.bridge)
             sleep(TICK)

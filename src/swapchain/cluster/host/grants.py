@@ -31,6 +31,7 @@ class Grants:
         spares: Set[int] = frozenset(),
     ) -> None:
         self.awaited: list[int] = []  # no site answers until these are heard from
+        self.untied: Set[int] = frozenset()  # their times bear on no pair here
         self._rank = rank
         self._right = right
         self._membership = membership
@@ -64,7 +65,7 @@ class Grants:
             sent = membership.sent_after(beat)
             right.note_heartbeat(rank, beat.reached, sent + _OWED)
             if sent + beat.grant > now:
-                if right.until(rank) <= now:
+                if right.until(rank) <= now and rank not in self.untied:
                     if self._back_since is not None and not beat.acted:
                         # Its last host may have gone on without us, up to where this one starts.
                         if beat.state.phase == "gathering":  # it does not know where yet

@@ -13,6 +13,7 @@ from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.grants import Grants
 from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.node_processes import NodeProcesses
+from swapchain.cluster.host.same_pace import slowed, untied
 from swapchain.cluster.host_context import HostContext
 from swapchain.files.space import log
 from swapchain.protocol.interfaces import NEVER
@@ -57,6 +58,10 @@ class RunController:
         self.ending: Ending | None = None
         time.may_end_at = NEVER if self._options.stay_up else asking_ends(network.scenario)
         self._skipped_to = 0
+        self._untied = (
+            untied(network, context.placement, context.config.rank) if self._options.stay_up else set()
+        )
+        grants.untied = self._untied
         self._deliveries: deque[tuple[float, int]] = deque()
 
     def rate(self) -> float:
@@ -88,6 +93,9 @@ class RunController:
     def step(self) -> float:
         """Returns the wall seconds until the next step is needed, unless the nodes reach their limit first."""
         own, present, time = self._membership.state, self._present(), self._time
+        self._bridge.stranded = (
+            self._options.stay_up and not own.has_majority and self._majority.holds_back(time.now())
+        )
         own.left_behind = len(self._bridge.silent())
         own.closing |= any(state.closing for state in present.values())
         if own.closing and own.phase == "running" and self.load_stopped is None:
@@ -147,13 +155,21 @@ class RunController:
             own.usual_speed = max(state.usual_speed for state in self._membership.present().values())
         if self._behind():
             return None
-        if self._bridge.silent() or (real.healing() if self.ending is not None else real.in_force()):
+        away = self._bridge.silent() or self._untied - self._membership.alive().keys()
+        if away or (real.healing() if self.ending is not None else real.in_force()):
             return self._options.speed or own.usual_speed or _GUESSED_SPEED
         if speed := self._time.steady_speed():
             own.usual_speed = min(speed, self._options.fastest)
         if self.ending is not None:  # which goes as fast as it can, whatever the user's speed
             return None
-        return self._options.speed or (self._options.fastest if self._options.stay_up else None)
+        if not self._options.stay_up:
+            return self._options.speed
+        others = [
+            (beat.reached, beat.state.usual_speed or self._options.speed or _GUESSED_SPEED)
+            for rank, beat in self._membership.alive().items()
+            if rank in self._untied
+        ]
+        return slowed(self._options.speed or self._options.fastest, self._time.reached(), others)
 
     def _drain(self, present: dict[int, HostState]) -> None:
         context, own = self._context, self._membership.state

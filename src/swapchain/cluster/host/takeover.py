@@ -18,10 +18,11 @@ from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.config import Handover
 from swapchain.cluster.control.api import AcceptTakeover, PromiseBallot
 from swapchain.cluster.control.fork_server import ForkServer
-from swapchain.cluster.control.heartbeat import FRESH, HostState, Membership
+from swapchain.cluster.control.heartbeat import FRESH, Membership
 from swapchain.cluster.control.reservations import Reservations
-from swapchain.cluster.control.takeovers import Takeover, Votes
+from swapchain.cluster.control.takeovers import Takeover, Votes, latest
 from swapchain.cluster.handover import hand_over
+from swapchain.cluster.host.proposal import lost_and_absent, votes
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.net.rpc import ask
 from swapchain.failures import describe
@@ -30,6 +31,7 @@ from swapchain.plugins.kept_code import keep_modules
 
 _LOOK_EVERY: Final = 0.05  # wall seconds
 _RETRY_AFTER: Final = 0.5
+_TURN: Final = 1.0
 _FOR_EVER: Final = 1e9  # as a running host would wait for a majority
 _CLOCKS_AGREE: Final = 0.95  # a lease ends so much earlier by its holder's clock
 
@@ -58,6 +60,7 @@ class TakeoverService:
     def start(self) -> None:
         Thread(target=self._await_decision, daemon=True).start()
         if self._context.takes_over:
+            Thread(target=self._report, daemon=True).start()
             Thread(target=self._watch, daemon=True).start()
 
     def leased_until(self) -> int:
@@ -68,53 +71,75 @@ class TakeoverService:
         return leases[len(self._context.hosts) // 2] + int(_CLOCKS_AGREE * self._after * 1e9)
 
     def vote(self, request: PromiseBallot | AcceptTakeover) -> Votes | bool | None:
-        if not _votes(self._membership.state):
+        if not votes(self._membership.state):
             raise ConnectionRefusedError
         if isinstance(request, PromiseBallot):
             return self._context.takeovers.promise(request.ballot)
         return self._context.takeovers.accept(request.ballot, request.takeover)
 
-    def _watch(self) -> None:
+    def _report(self) -> None:
+        """In a thread of its own, so that a ballot that hangs leaves no old word in the heartbeats."""
         own, peers = self._membership.state, self._membership.peers
         while True:
-            sleep(_LOOK_EVERY)
             own.silent = self._membership.silent_for(self._after)
             own.vouches = [rank for rank in self._context.mirror.held() if peers[rank].mirrored]
-            if own.silent and (takeover := self._due()):
-                with suppress(OSError):
-                    self._propose(takeover)
-                sleep(_RETRY_AFTER)
+            sleep(_LOOK_EVERY)
+
+    def _watch(self) -> None:
+        """Any voter may propose. Each leaves those before it some time to do so."""
+        looks = 0
+        while True:
+            sleep(_LOOK_EVERY)
+            with suppress(OSError):
+                self._pass_on_withdrawals()
+                looks = looks + 1 if (takeover := self._due()) else 0
+                turn = sum(rank < self._config.rank for rank in self._voters())
+                if takeover and looks * _LOOK_EVERY > turn * _TURN:
+                    looks = 0
+                    with suppress(OSError):
+                        self._propose(takeover)
+                    self._pass_on_withdrawals()
+                    sleep(_RETRY_AFTER)
+
+    def _pass_on_withdrawals(self) -> None:
+        takeovers, own = self._context.takeovers, self._membership.state
+        own.withdrawn = max(state.withdrawn for state in self._membership.present().values())
+        takeovers.withdraw(own.withdrawn)
+        if (stored := takeovers.votes).takeover is None:
+            own.withdrawn = stored.accepted
+
+    def _voters(self) -> list[int]:
+        present = self._membership.present()
+        return [rank for rank, state in present.items() if votes(state) and state.has_majority]
 
     def _due(self) -> Takeover | None:
-        """For the first of the voters, if all of them miss the same machines and have those machines' ledgers."""
         context, membership = self._context, self._membership
-        voters = {rank: state for rank, state in membership.present().items() if _votes(state)}
-        absent = tuple(rank for rank in membership.peers if rank not in voters)
-        lost = tuple(rank for rank in absent if rank in context.placement)
-        leads = min(voters, default=None) == self._config.rank
-        if not (lost and leads and membership.is_majority(voters.keys() - {self._config.rank})):
+        if self._config.rank not in self._voters():
             return None
-        if not all(rank in state.silent for rank in lost for state in voters.values()):
+        holders = [reservation.mirror for reservation in self._reservations.by_rank]
+        with_sites = {context.placement[site] for site in context.sites}
+        if not (due := lost_and_absent(membership.present(), holders, {*context.placement}, with_sites)):
             return None
-        for rank in {context.placement[site] for site in context.sites}:
-            if rank in voters:
-                safe = voters[rank].mirrored  # so no heir still depends on the last takeover's mirrors
-            else:
-                holder = voters.get(self._reservations.by_rank[rank].mirror)
-                safe = holder is not None and rank in holder.vouches
-            if not safe:
-                return None
+        lost, absent = due
         beats = filter(None, (membership.peers[rank].heartbeat for rank in lost))
-        time = min((beat.reached for beat in beats if _votes(beat.state)), default=membership.state.origin)
+        time = min((beat.reached for beat in beats if votes(beat.state)), default=membership.state.origin)
         return Takeover(lost, absent, time)
 
     def _propose(self, takeover: Takeover) -> None:
-        voters = [rank for rank in self._membership.peers if rank not in takeover.absent]
+        voters = [rank for rank in self._voters() if rank != self._config.rank]
+        if not self._membership.is_majority(voters):
+            return
         self._count = max(self._count, self._context.takeovers.votes.promised[0]) + 1
         ballot = self._count, self._config.rank
         promises: list[Votes] = self._ask_all(voters, PromiseBallot(ballot), Votes | None)
-        takeover = max(promises, key=lambda votes: votes.accepted).takeover or takeover
-        self._ask_all(voters, AcceptTakeover(ballot, takeover), bool)
+        earlier = latest(promises).takeover
+        takeover = earlier or takeover
+        try:
+            self._ask_all(voters, AcceptTakeover(ballot, takeover), bool)
+        except OSError:
+            if earlier is None:  # only a ballot's proposer can find it decided
+                self._membership.state.withdrawn = ballot
+            raise
         self._membership.hear_of((*self._context.takeovers.past, takeover))
 
     def _ask_all(self, voters: list[int], request: PromiseBallot | AcceptTakeover, kind: Any) -> list[Any]:
@@ -155,7 +180,3 @@ class TakeoverService:
             patience = _FOR_EVER if handover.current else config.join_timeout
             elapsed = monotonic() - self._started
             hand_over(replace(config, handover=handover, join_timeout=patience, elapsed=elapsed))
-
-
-def _votes(state: HostState) -> bool:
-    return state.phase == "running" and not state.closing

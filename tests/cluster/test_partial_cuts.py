@@ -1,0 +1,134 @@
+"""Takeovers when some wires are broken and others are not, when a vote fails, and in a network of several parts."""
+
+import os
+from contextlib import suppress
+
+import pytest
+from cluster.rig import open_files, until
+from cluster.test_machines import Fleet, deliver_five, lose
+from cluster.test_takeover import UP, all_run, bring_up
+from cluster.test_takeover_rules import OF_1, OF_2, Host
+
+from swapchain.cluster.control.api import AcceptTakeover
+from swapchain.cluster.control.client import ControlClient
+
+# No heartbeat goes from one rank to another while there is a file named after the two.
+_WIRES = """
+import os
+from swapchain.cluster.control.heartbeat import Membership
+
+def send_unless_cut(self, rank, answering=None, send=Membership.send_to):
+    for vouched in self.state.vouches:
+        open(f"{path}/mirrored-{{vouched}}", "w").close()
+    if not os.path.exists(f"{path}/cut-{{self._rank}}-{{rank}}"):
+        send(self, rank, answering)
+
+Membership.send_to = send_unless_cut
+"""
+
+
+def with_wires(rig, count, *options):
+    rig.run_first(_WIRES.format(path=rig.path))
+    fleet = Fleet(rig, count)
+    for rank in range(count):
+        fleet.start(rank, *UP, *options)
+    nodes = all_run(fleet)
+    if "never" not in options:
+        until(lambda: len(list(rig.path.glob("mirrored-*"))) == count, "every machine has a mirror")
+    return fleet, nodes
+
+
+def cut(rig, *wires):
+    for sender, receiver in wires:
+        (rig.path / f"cut-{sender}-{receiver}").touch()
+
+
+def test_a_machine_that_only_a_minority_hears_is_taken_over(rig):
+    fleet, _ = with_wires(rig, 4)
+    cut(rig, (3, 1), (3, 2))
+    all_run(fleet, 1, but=[3])
+
+
+def test_without_takeovers_the_others_go_on_without_a_machine_that_has_no_majority(rig):
+    fleet, _ = with_wires(rig, 4, "--take-over-after", "never")
+    cut(rig, (3, 1), (3, 2))
+    control = ControlClient(fleet.folder(0))
+    until(
+        lambda: "a majority" in getattr(control.fetch_statuses(False).get(3), "waiting_for", ""), "it stops"
+    )
+    rig.deliver(50, fleet.folder(0))
+
+
+def test_one_broken_wire_does_not_block_the_takeover_of_a_third_machine(rig):
+    fleet, before = with_wires(rig, 5)
+    cut(rig, (0, 1))
+    lose(fleet, 2, "whole", None)
+    after = all_run(fleet, 3, but=[2])
+    assert all(after[name]["machine"] == n["machine"] for name, n in before.items() if n["machine"] != 2)
+
+
+def fail_a_vote(tmp_path, monkeypatch):
+    """Hosts 0 and 1 have accepted the takeover of 2, but the answer of 1 was lost."""
+    hosts = [Host(tmp_path, rank) for rank in range(3)]
+
+    def ask(address, key, request, *_):
+        answer = hosts[address[1] - 1].service.vote(request)
+        if isinstance(request, AcceptTakeover) and request.takeover == OF_2 and address[1] == 2:
+            raise TimeoutError
+        return answer
+
+    def meet(*ranks):
+        for host in hosts:
+            host.members.state.phase, host.members.send_to = "running", lambda rank: None
+            host.members.present = lambda: {rank: hosts[rank].members.state for rank in ranks}
+
+    monkeypatch.setattr("swapchain.cluster.host.takeover.ask", ask)
+    meet(0, 1)
+    with pytest.raises(TimeoutError):
+        hosts[0].service._propose(OF_2)
+    return hosts, meet
+
+
+@pytest.mark.parametrize("survivor", [0, 1])
+def test_a_vote_that_failed_is_not_carried_out_when_another_machine_dies(tmp_path, monkeypatch, survivor):
+    hosts, meet = fail_a_vote(tmp_path, monkeypatch)
+    hosts[survivor].service._pass_on_withdrawals()
+    meet(survivor, 2)
+    hosts[2].service._count = 5
+    hosts[2].service._propose(OF_1)
+    assert hosts[2].members.takeovers == (OF_1,)
+
+
+@pytest.mark.xfail(
+    reason="the others cannot tell whether a dead proposer had found its vote decided", strict=True
+)
+def test_a_vote_is_not_carried_out_against_a_present_machine_if_its_proposer_died(tmp_path, monkeypatch):
+    hosts, meet = fail_a_vote(tmp_path, monkeypatch)
+    meet(1, 2)
+    with suppress(TimeoutError):
+        hosts[1].service._propose(OF_1)
+    assert hosts[1].members.takeovers == (OF_1,)
+
+
+def test_a_takeover_leaves_no_shared_memory_or_event_open(rig):
+    (fleet, _), lost, other = with_wires(rig, 3), 2, 0
+    pid = fleet.hosts[other].pid
+    lose(fleet, lost, "whole", None)
+    all_run(fleet, other, but=[lost])
+    for file in os.listdir(f"/proc/{pid}/fd"):
+        with suppress(FileNotFoundError), open(f"/proc/{pid}/fdinfo/{file}") as info:
+            flags = int(info.read().split()[3], 8)
+            name = os.readlink(f"/proc/{pid}/fd/{file}")
+            assert flags & os.O_CLOEXEC or not ("memfd" in name or "eventfd" in name), name
+    assert any("eventfd" in str(name) for name in until(lambda: open_files(pid), "its files are read"))
+
+
+@pytest.mark.xfail(reason="no audit reads the traces that a returned machine has set aside", strict=True)
+def test_everything_is_checked_if_a_lost_machine_is_back_with_its_traces(rig):
+    fleet, _, a, b, lost, other = bring_up(rig, 3)
+    deliver_five(fleet.folder(lost), a, b, "before")
+    lose(fleet, lost, "whole", None)
+    all_run(fleet, other, but=[lost])
+    fleet.start(lost, *UP)
+    all_run(fleet, other)
+    rig.do("down", fleet.folder(other))
