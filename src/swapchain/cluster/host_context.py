@@ -11,6 +11,7 @@ from pathlib import Path
 from swapchain.checkpoints.shared import shared_by
 from swapchain.client_protocol.address import LOOPBACK
 from swapchain.cluster import counter_layout
+from swapchain.cluster.address_book import AddressBook, MirrorServers
 from swapchain.cluster.bridge.state import BridgeState
 from swapchain.cluster.clock.bounds import Bounds
 from swapchain.cluster.clock.right_to_serve import RightToServe
@@ -20,7 +21,6 @@ from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.hosts_file import resolve_all, take_port
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.inboxes import make_inbox
-from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.placement.cores import arrange_cores
 from swapchain.cluster.placement.exchange import find_placement
 from swapchain.cluster.placement.heirs import inherit
@@ -43,7 +43,8 @@ class HostContext:
         self.config = config
         self.planner = Planner(Network(scenario))
         self.shared = shared_by(self.planner)
-        self.hosts = resolve_all(config.machines, folder.path) or [(LOOPBACK, 0)]
+        self.hosts = AddressBook(resolve_all(config.machines, folder.path) or [(LOOPBACK, 0)])
+        self._first_hosts = list(self.hosts)
         self.mirrored = (
             len(self.hosts) > 1 and config.generation is None
         )  # a generation has checkpoints instead
@@ -93,7 +94,7 @@ class HostContext:
         return [self._inboxes[place] for place in (self.bounds.bridge, *near)]
 
     def _place(self, stopped: Callable[[], bool]) -> list[int]:
-        network, hosts = self.planner.network, self.hosts
+        network, hosts = self.planner.network, list(self.hosts)
         if len(hosts) == 1:
             return [0] * len(network.names)
         if self.config.generation and self.config.generation.placement:
@@ -102,12 +103,12 @@ class HostContext:
         return find_placement(network, self.folder, self.config, hosts, listen, stopped)
 
     def bind(self, kind: socket.SocketKind, number: int) -> socket.socket:
-        return take_port(self.hosts, self.config.rank, kind, number)
+        return take_port(self._first_hosts, self.config.rank, kind, number)
 
-    def mirror_servers(self, own: bool = False) -> dict[int, Address]:
+    def mirror_servers(self, own: bool = False) -> MirrorServers:
         """The other machines', by rank, starting with the next in the list. This machine's `own` comes last."""
         ring = [*range(self.config.rank + 1, len(self.hosts)), *range(self.config.rank + own)]
-        return {rank: (self.hosts[rank][0], self.hosts[rank][1] + 1) for rank in ring}
+        return MirrorServers(self.hosts, ring)
 
     def disks(self) -> dict[int, Path]:
         return {site: self.folder.disk(site) for site in self.clients}

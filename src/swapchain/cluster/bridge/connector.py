@@ -11,9 +11,9 @@ from threading import Thread
 from time import sleep
 from typing import Final
 
+from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.bridge.state import TICK
 from swapchain.cluster.net import tls
-from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.net.strangers import Strangers
 
 GREETING: Final = b"L"  # a bridge's first byte, by which the host tells it from callers that start with TLS
@@ -27,7 +27,7 @@ _GREET_WITHIN: Final = 10.0
 class Connector:
     """It puts each connection in `made` with the other's rank, and then calls `notify`."""
 
-    def __init__(self, rank: int, hosts: list[Address], key: bytes, notify: Callable[[], None]) -> None:
+    def __init__(self, rank: int, hosts: AddressBook, key: bytes, notify: Callable[[], None]) -> None:
         self.made: SimpleQueue[tuple[int, ssl.SSLSocket]] = SimpleQueue()
         self.rank = rank
         self._hosts = hosts

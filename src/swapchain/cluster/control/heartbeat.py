@@ -16,12 +16,12 @@ from typing import Final, Literal
 from cryptography.fernet import Fernet, InvalidToken
 from msgspec import DecodeError, Raw, Struct, json, msgpack
 
+from swapchain.cluster.address_book import AddressBook
 from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import Generation
 from swapchain.cluster.control.reservations import Reservation
 from swapchain.cluster.control.takeovers import Ballot, Takeover
-from swapchain.cluster.net.rpc import Address
 from swapchain.cluster.net.tls import derive
 from swapchain.protocol.interfaces import NEVER
 
@@ -98,8 +98,7 @@ _decode_envelope: Final = msgpack.Decoder(_Envelope).decode
 
 
 class Member:
-    def __init__(self, address: Address) -> None:
-        self.address = address
+    def __init__(self) -> None:
         self.heartbeat: Heartbeat | None = None
         self.heard = -1e9  # wall time
         self.heard_awake = -1e9  # the same moment, in the time that this host has been awake
@@ -123,7 +122,7 @@ class Membership:
     """
 
     def __init__(
-        self, rank: int, addresses: list[Address], key: bytes, identity: dict[str, str], time: Timekeeper,
+        self, rank: int, addresses: AddressBook, key: bytes, identity: dict[str, str], time: Timekeeper,
         generation: Generation | None = None, takeovers: tuple[Takeover, ...] = (), spare: bool = False,
     ) -> None:  # fmt: skip
         self.state = HostState()
@@ -132,8 +131,9 @@ class Membership:
         self.superseded = Event()  # those are more than this host has taken up
         self._taken_up = len(takeovers)
         self._spare = spare
+        self._addresses = addresses
         ranks = generation.ranks if generation else range(len(addresses))
-        self.peers = {other: Member(addresses[other]) for other in ranks if other != rank}
+        self.peers = {other: Member() for other in ranks if other != rank}
         self.awaited = ""  # in words, whom this host needs in order to join
         self.working = Event()  # while it is not set, the host is as silent as a stopped one
         self.working.set()
@@ -179,7 +179,9 @@ class Membership:
         envelope = _Envelope(self._rank, rank, identity, Raw(msgpack.encode(heartbeat)))
         with suppress(OSError):
             # No wall clock is consulted, here or at the receiver.
-            self._port.sendto(self._fernet.encrypt_at_time(msgpack.encode(envelope), 0), peer.address)
+            self._port.sendto(
+                self._fernet.encrypt_at_time(msgpack.encode(envelope), 0), self._addresses[rank]
+            )
 
     def hear_of(self, takeovers: tuple[Takeover, ...]) -> None:
         """From now on this host's heartbeats only pass the news on."""
@@ -257,12 +259,14 @@ class Membership:
             self._awake += min(monotonic() - began, 2 * period)
 
     def _listen(self) -> None:
-        by_address = {peer.address: peer for peer in self.peers.values()}
         while True:
             with suppress(OSError):
                 datagram, source = self._port.recvfrom(65536)
-                if not self._take(datagram) and source in by_address:
-                    by_address[source].mismatch = "has another key, rank or version of swapchain"
+                if not self._take(datagram):
+                    for peer in (
+                        peer for rank, peer in self.peers.items() if self._addresses[rank] == source
+                    ):
+                        peer.mismatch = "has another key, rank or version of swapchain"
 
     def _take(self, datagram: bytes) -> bool:
         """False if it is not from this run, or not for this host."""

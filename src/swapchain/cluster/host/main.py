@@ -228,6 +228,7 @@ class Host:
         listener = context.bind(socket.SOCK_STREAM, port)
         if len(context.hosts) > 1:
             self._membership.start(context.bind(socket.SOCK_DGRAM, port))
+            context.hosts.follow(config.machines, self._membership.present)
         if context.mirrored:
             self._mirrors.start(must_succeed=config.handover is None)
             self._majority.start()

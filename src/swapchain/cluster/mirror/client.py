@@ -9,7 +9,7 @@ import select
 import sqlite3
 import traceback
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing, suppress
 from itertools import chain
 from threading import Lock, Thread
@@ -49,7 +49,7 @@ class MirrorClient:
 
     def __init__(
         self, folder: RunFolder, slot_of: dict[int, int], state: MirrorState, rank: int,
-        mirror_servers: dict[int, Address], key: bytes, stall_timeout: float,
+        mirror_servers: Mapping[int, Address], key: bytes, stall_timeout: float,
     ) -> None:  # fmt: skip
         self._folder = folder
         self._slot_of = slot_of
