@@ -11,6 +11,8 @@ from cluster.test_takeover_rules import OF_1, OF_2, Host
 
 from swapchain.cluster.control.api import AcceptTakeover
 from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.control.heartbeat import HostState
+from swapchain.cluster.control.reservations import Reservation
 
 # No heartbeat goes from one rank to another while there is a file named after the two.
 _WIRES = """
@@ -132,3 +134,11 @@ def test_everything_is_checked_if_a_lost_machine_is_back_with_its_traces(rig):
     fleet.start(lost, *UP)
     all_run(fleet, other)
     rig.do("down", fleet.folder(other))
+
+
+@pytest.mark.xfail(reason="a holder that has restarted cannot tell whether its folder is old", strict=True)
+def test_a_machine_is_taken_over_though_the_holder_of_its_mirror_has_restarted(tmp_path):
+    host = Host(tmp_path, 0)
+    host.members.present = lambda: {r: HostState("running", mirrored=True, silent=[2]) for r in (0, 1)}
+    host.majority.stored.store({2: Reservation(mirror=1)})
+    assert host.service._due()
