@@ -3,9 +3,11 @@
 import sqlite3
 import zlib
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import ExitStack
 from functools import lru_cache
 from pathlib import Path
+from shutil import copyfile
+from tempfile import TemporaryDirectory
 from typing import Final
 
 import msgspec
@@ -37,7 +39,10 @@ def read_disk(
     last_write = LastWrite(path).read()  # first, since the site may be writing
     logged = _write_log(path.parent).read_site(trace_state.node)
     try:
-        with closing(Store(path, read_only=True, logged=logged, live=live)) as store:
+        with ExitStack() as stack:
+            copy = _copy_if_closed(path, stack) if live and until == NEVER else None
+            store = Store(copy or path, read_only=True, logged=logged, live=live and not copy)
+            stack.callback(store.close)
             if until == NEVER and not store.holds(last_write):
                 trace_state.disk = False
                 return
@@ -54,6 +59,18 @@ def read_disk(
             trace_state.last_write = count, store.time_of(count)
     except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error):
         trace_state.disk = False
+
+
+def _copy_if_closed(path: Path, stack: ExitStack) -> Path | None:
+    """To lock a file that no writer has open, SQLite would make files beside it, and `check` makes none.
+
+    A writer that comes during the copy leaves its log there or, once it has closed, a changed file.
+    """
+    log, before = path.with_name(f"{path.name}-wal"), path.stat()
+    if log.exists():
+        return None
+    copy = Path(copyfile(path, Path(stack.enter_context(TemporaryDirectory()), path.name)))
+    return None if log.exists() or path.stat().st_ctime_ns != before.st_ctime_ns else copy
 
 
 def _rows(runs: list[Run], trace_state: TraceState) -> Rows:
