@@ -36,9 +36,8 @@ from swapchain.protocol.routing.failover import report_link_down
 from swapchain.protocol.routing.pricing import OwnPrice
 from swapchain.protocol.scheduling.held_starts import HeldStarts
 
-_PLANS_KEPT: Final = (
-    128  # base timeouts since their last use, at least. Restarts and detours keep making new ones
-)
+# Base timeouts since their last use, at least. Restarts, detours and changing shares keep making new ones.
+_PLANS_KEPT: Final = 32
 _BUSY: Final = 0.125  # of a calendar's next base timeout
 _PRUNE_BUDGET: Final = 256  # roles for each `prune`, on average: a lease may last thousands of base timeouts
 
