@@ -16,7 +16,8 @@ class ScriptedSimulation(Simulation):
     def __init__(self, case: Case, out: Path) -> None:
         scenario, script = case
         self.planner = Planner(Network(scenario))
-        self.folder = RunFolder.create(out, scenario, "sim")
+        # The sites tell their clients the run's identity, and every run of a case is to tell them the same.
+        self.folder = RunFolder.create(out, scenario, "sim", run_id=f"case-{scenario.seed}")
         names = self.planner.network.names
         self.clients = {
             site: ScriptedClient(
