@@ -18,7 +18,7 @@ class Host:
         context.planner.network, context.config.options = Network(load_scenario("demo")), RunOptions()
         context.config.handover, context.config.generation = handover, None
         states[len(states)] = membership.state
-        membership.present.return_value = states
+        membership.present.return_value, membership.alive.return_value = states, {}
         injector.real.in_force.return_value, injector.schedule.next_time.return_value = False, NEVER
         context.right_to_serve.not_before.return_value = 0
         self._time = Mock(still_for=0.0, reached=lambda: 0, unused=lambda: 1, has_passed=lambda _: False)

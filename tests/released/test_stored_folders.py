@@ -63,6 +63,9 @@ def test_check_gives_the_same_counts(rig, stored, name):
     rig.do("check", folder, status=exit_status(name))
     after = rig.summary(folder)
     before = {key: before[key] for key in SAME}
+    if stored.name == "format5" and name in ("up", "killed", "faulted"):
+        # That release took the wait of a cancelled request, one of the three with four hops, for a whole one.
+        before["by_hops"]["4"]["wait_p99_at_least"] = True
     assert keys_of(before, after) == before
     assert after["delivered"] > 20
 
