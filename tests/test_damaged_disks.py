@@ -1,6 +1,9 @@
 """A damaged file never gives a wrong entry, and what is sound of it is kept."""
 
+import os
 import shutil
+import subprocess
+import sys
 from contextlib import closing
 from random import Random
 
@@ -65,6 +68,47 @@ def test_an_older_file_under_a_later_one_s_sqlite_log_keeps_what_it_held(disk, t
     shutil.copy(tmp_path / "wal", f"{disk}-wal")
     assert not write_log.mend(disk, [])
     assert content(disk)[:60] == whole
+
+
+FAILING_READS = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int fails(int file) {
+    static int failed;
+    char link[32], name[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    return readlink(link, name, sizeof name - 1) > 0 && !strcmp(name, getenv("FILE"))
+        && failed++ < atoi(getenv("TIMES")) && (errno = EIO);
+}
+ssize_t pread64(int file, void *to, size_t size, off64_t at) {
+    return at >= 8192 && fails(file) ? -1 : syscall(SYS_pread64, file, to, size, at);
+}
+ssize_t read(int file, void *to, size_t size) { return fails(file) ? -1 : syscall(SYS_read, file, to, size); }
+ssize_t sendfile64(int to, int file, off64_t *at, size_t size) {
+    return fails(file) ? -1 : syscall(SYS_sendfile, to, file, at, size);
+}
+"""
+MEND = "import os, pathlib, swapchain.storage.write_log as log; print(log.mend(pathlib.Path(os.environ['FILE']), []))"
+
+
+@pytest.mark.needs("gcc")
+@pytest.mark.parametrize(("times", "outcome"), [(1, "True"), (1000, "Input/output error")])
+def test_a_file_that_cannot_be_read_just_now_is_not_taken_for_damaged(disk, tmp_path, times, outcome):
+    """SQLite has the same word for both. The file's first pages can be read, as if they were in the cache."""
+    whole, shim = content(disk), tmp_path / "shim.so"
+    subprocess.run(
+        ["gcc", "-shared", "-fPIC", "-xc", "-o", shim, "-"], input=FAILING_READS, text=True, check=True
+    )
+    failing = os.environ | {"LD_PRELOAD": str(shim), "FILE": str(disk), "TIMES": str(times)}
+    done = subprocess.run([sys.executable, "-c", MEND], env=failing, text=True, capture_output=True)
+    assert content(disk) == whole and not (tmp_path / "damaged").exists()
+    assert outcome in done.stdout + done.stderr
 
 
 def test_a_gap_or_a_short_read_is_an_error(disk):

@@ -1,6 +1,7 @@
 """Replaces a site's damaged file by as much of its beginning as is sound. The site's peers have the rest."""
 
 import os
+import shutil
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -27,16 +28,31 @@ def keep_aside(files: list[Path], folder: Path) -> Path:
     return aside
 
 
-def salvage(disk: Path, why: object) -> None:
-    """Nobody may be writing it. SQLite's own log may be another file's, so it is read both with and without that."""
-    drafts = [beside(disk, ".with-log"), beside(disk, ".alone")]
-    counts = [
-        _copy_sound_part(disk, draft, alone) for draft, alone in zip(drafts, (False, True), strict=True)
-    ]
+def check(disk: Path) -> None:
+    """`Store.check`, if there is a file. Opening it to write could move a foreign log of SQLite's into it."""
+    if disk.exists():
+        with closing(Store(disk, read_only=True, live=True)) as store:
+            store.check()
+
+
+def salvage(disk: Path) -> bool:
+    """Nobody may be writing it. False if it is sound, and so left as it is."""
+    if _damage_in(disk) is None:
+        return False
+    # SQLite also calls a file malformed if a read fails. A plain copy raises the error, and so only that is judged.
+    with _plain_copy(disk) as copy:
+        if (why := _damage_in(copy)) is None:
+            return False
+        # SQLite's own log may be another file's, so the file is read both with and without that.
+        drafts = [beside(disk, ".with-log"), beside(disk, ".alone")]
+        counts = [
+            _copy_sound_part(copy, draft, alone) for draft, alone in zip(drafts, (False, True), strict=True)
+        ]
     best = drafts[counts.index(max(counts))]
     replace(disk, f"is damaged ({why}), and {max(counts)} of its writes are sound", best)
     for draft in drafts:
         draft.unlink(missing_ok=True)
+    return True
 
 
 def replace(disk: Path, why: str, by: Path | None = None) -> None:
@@ -49,9 +65,35 @@ def replace(disk: Path, why: str, by: Path | None = None) -> None:
     log(f"{disk}: {why}. The file is kept in {aside}.")
 
 
-def _copy_sound_part(disk: Path, draft: Path, alone: bool) -> int:
+def _damage_in(disk: Path) -> Exception | None:
+    try:
+        check(disk)
+    except Exception as error:
+        if not is_damage(error):
+            raise
+        return error
+    return None
+
+
+@contextmanager
+def _plain_copy(disk: Path) -> Iterator[Path]:
+    _remove(copy := beside(disk, ".read"))
+    try:
+        shutil.copyfile(disk, copy)
+        with suppress(FileNotFoundError):
+            shutil.copyfile(beside(disk, "-wal"), beside(copy, "-wal"))
+        yield copy
+    finally:
+        _remove(copy)
+
+
+def _remove(draft: Path) -> None:
     for suffix in ("-wal", "-shm", ""):
         beside(draft, suffix).unlink(missing_ok=True)
+
+
+def _copy_sound_part(disk: Path, draft: Path, alone: bool) -> int:
+    _remove(draft)
     with closing(Store(draft)) as copy:
         with (
             _until_damage(),

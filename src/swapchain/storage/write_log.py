@@ -205,23 +205,9 @@ def move(disk: Path, writes: list[NumberedWrite], pack: bool = True) -> int:
         return count
 
 
-def check(disk: Path) -> None:
-    """`Store.check`, if there is a file. Opening it to write could move a foreign log of SQLite's into it."""
-    if disk.exists():
-        with closing(Store(disk, read_only=True, live=True)) as store:
-            store.check()
-
-
 def mend(disk: Path, writes: list[NumberedWrite], pack: bool = True) -> bool:
     """For a dead site: make its file sound, and move those that continue it. False if something has been lost."""
-    whole = True
-    try:
-        check(disk)
-    except Exception as error:
-        if not is_damage(error):
-            raise
-        salvage(disk, error)
-        whole = False
+    whole = not salvage(disk)
     with closing(Store(disk)) as store:
         store.take_in(writes, pack)
         return whole and (not writes or store.holds(writes[-1][1:3]))
@@ -264,8 +250,8 @@ def remove(disks: Path, disk_of: Callable[[int], Path], unmoved: range = range(2
         except Exception as error:
             if not is_damage(error):
                 raise
-            mend(disk_of(site), LogReader(disks, only=site).read_site(site), False)
-            lacking.add(site)
+            if not mend(disk_of(site), LogReader(disks, only=site).read_site(site), False):
+                lacking.add(site)
 
     move_all(LogReader(disks, unmoved).read(), move_one, 1)
     files = lap_file(disks, 0), lap_file(disks, 1), cuts_file(disks)  # the cuts must outlast the laps

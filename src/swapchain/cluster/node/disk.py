@@ -17,9 +17,10 @@ from swapchain.protocol.interfaces import Outlines
 from swapchain.runtime.node_runtime import Disk
 from swapchain.storage.index import Index
 from swapchain.storage.last_write import LastWrite
+from swapchain.storage.salvage import check
 from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import NumberedWrite, Store
-from swapchain.storage.write_log import LogReader, check
+from swapchain.storage.write_log import LogReader
 
 _encode: Final = msgpack.Encoder().encode
 
