@@ -3,6 +3,7 @@
 import os
 import signal
 
+import pytest
 from cluster.rig import until
 from cluster.test_bridge import bridge_of
 from cluster.test_machines import Fleet
@@ -44,6 +45,31 @@ def test_three_hosts_end_when_sim_does_and_fire_no_later_fault(rig):
     assert [RunFolder(folder).facts().end for folder in folders] == [end] * 3
     assert rig.summary(folders[0])["faults_fired"] == 0
     assert differing(whole_traces(*folders), whole_traces(rig.path / "sim")) == []
+
+
+def held(do, node, at_ms):
+    """Under `run`, a write that is under way always survives a kill."""
+    return f'{{at_ms={at_ms}, for_ms=200, do="{do}", nodes=["{node}"]{", write_survives=true" * (do == "kill")}}}'
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        *([held(do, node, 0)] for do in ("pause", "kill", "wipe") for node in ("clover", "n3")),
+        *(
+            [held(first, "aspen", 100), held(second, "aspen", 300)]
+            for first in ("kill", "pause")
+            for second in ("kill", "wipe", "pause")
+        ),
+    ],
+    ids=str,
+)
+def test_a_fault_at_the_very_start_or_at_the_end_of_another_is_as_under_sim(rig, faults):
+    scenario = "--set", "duration_ms=800", "--set", f"fault=[{', '.join(faults)}]"
+    rig.do("sim", *scenario, "--out", "sim")
+    rig.do("run", *scenario, "--out", rig.out)
+    assert RunFolder(rig.out).faults() == RunFolder(rig.path / "sim").faults()
+    assert differing(whole_traces(rig.out), whole_traces(rig.path / "sim")) == []
 
 
 def test_a_killed_bridge_takes_the_run_back_to_its_checkpoint(rig, sim):  # noqa: F811

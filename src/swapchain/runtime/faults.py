@@ -62,10 +62,13 @@ class ActiveFaults:
 
 
 class FaultSchedule:
-    """When each fault fires or is undone next."""
+    """When each fault fires or is undone next.
+
+    Of those of one time, the beginnings come first, so no node lives for no time between two faults.
+    """
 
     def __init__(self, faults: Sequence[Fault]) -> None:
-        self._heap = sorted((micros(f.at_ms), number, False, f.nodes) for number, f in enumerate(faults))
+        self._heap = sorted((span_of(f)[0], False, number, f.nodes) for number, f in enumerate(faults))
         self.last_undo = -1  # its time, whether or not that has come
 
     def next_time(self) -> int:
@@ -73,10 +76,11 @@ class FaultSchedule:
 
     def pop(self) -> tuple[int, int, bool, tuple[int, ...]]:
         """The time, the fault's number, whether to undo it, and the nodes concerned."""
-        return heappop(self._heap)
+        time, undo, number, nodes = heappop(self._heap)
+        return time, number, undo, nodes
 
     def add(self, time: int, number: int, undo: bool, nodes: tuple[int, ...]) -> None:
-        heappush(self._heap, (time, number, undo, nodes))
+        heappush(self._heap, (time, undo, number, nodes))
         self.last_undo = max(self.last_undo, time if undo else -1)
 
     def fired(self, time: int, number: int, fault: Fault, nodes: tuple[int, ...]) -> None:
@@ -85,11 +89,11 @@ class FaultSchedule:
 
     def forget(self, numbers: set[int], now: int) -> None:
         """These faults are healed."""
-        self._heap = sorted(entry for entry in self._heap if entry[1] not in numbers)
-        self.last_undo = max([now, *(time for time, _, undo, _ in self._heap if undo)])
+        self._heap = sorted(entry for entry in self._heap if entry[2] not in numbers)
+        self.last_undo = max([now, *(time for time, undo, _, _ in self._heap if undo)])
 
     def healing(self) -> bool:
-        return any(undo for _, _, undo, _ in self._heap)
+        return any(undo for _, undo, _, _ in self._heap)
 
 
 class Drain:
@@ -142,7 +146,8 @@ def on_links(fault: Fault) -> bool:
 
 def span_of(fault: Fault) -> tuple[int, int]:
     """When a fault that fires on time starts and ends."""
-    start = micros(fault.at_ms)
+    # Every node starts at 0, and a process cannot be stopped before it has.
+    start = max(micros(fault.at_ms), int(fault.when is None and not on_links(fault)))
     return start, NEVER if fault.for_ms is None else start + micros(fault.for_ms)
 
 
