@@ -162,7 +162,7 @@ class Rig:
         """SIGSTOP also reaches a child that is forked meanwhile."""
         done = set()
         while pids := set(self.processes(**environment)) - done:
-            for pid in sorted(pids):
+            for pid in sorted(pids, key=birth_of):  # parents first, also where the ids have wrapped round
                 with suppress(ProcessLookupError):
                     os.kill(pid, number)
             if number != signal.SIGSTOP:
@@ -197,6 +197,12 @@ def some_are_dropped(folder):
 
 def parent_of(pid):
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
+def birth_of(pid):
+    with suppress(OSError):
+        return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]), pid
+    return 0, pid
 
 
 def open_files(pid):

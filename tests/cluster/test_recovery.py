@@ -188,9 +188,15 @@ def test_every_process_is_killed_and_the_run_goes_on_with_another_number_of_mach
 
 
 DECLINES_AT_FIRST = """
+import sys
 import swapchain.cluster.host.fault_injector as faults
 answers, usual = [True] * 4, faults.FaultInjector.rolling_back
-faults.FaultInjector.rolling_back = lambda self: answers.pop() if answers else usual(self)
+
+def rolling_back(self):
+    # Only a checkpoint is told so. The drain of the resumed run would wait for a rollback that there never was.
+    return answers.pop() if answers and sys._getframe(1).f_code.co_name == "_manifest" else usual(self)
+
+faults.FaultInjector.rolling_back = rolling_back
 """
 
 
