@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision: the problem, the options that were tried, their figures and the reason for the choice.
+Each entry records one [bug](#bugs), or one design decision: the problem, the options that were tried, their figures and the reason for the choice.
 An entry describes the code as it was then, so its figures and paths may be old. The [manual](../README.md#manual) describes today's.
 A note in italics names the later entries that replace one, wholly or in part.
 
@@ -12,7 +12,7 @@ A note in italics names the later entries that replace one, wholly or in part.
 - [ending-a-request](ending-a-request.md): A request ends only after its pairs' verdicts.
 - [one-agreement](one-agreement.md): One state machine opens the pairs of chains and circuits.
 - [second-routes](second-routes.md): Copies of a pair's last messages go by another route.
-- [falling-back](falling-back.md): An end that misses the confirm opens the pair as `leased`.
+- [falling-back](falling-back.md): An end that misses the confirm opens the pair as `leased`. *Replaced by [bug-pair-the-other-end-never-received](bug-pair-the-other-end-never-received.md).*
 - [waiting-after-a-restart](waiting-after-a-restart.md): What a restarted node waits for.
 
 ## Lost messages and dead relays
@@ -171,3 +171,128 @@ A note in italics names the later entries that replace one, wholly or in part.
 ## The code
 
 - [names-and-layout](names-and-layout.md): Names, and the layout of the packages.
+
+## Bugs
+
+Each says who found the bug, how it showed, its cause, the fix and its cost, and the test.
+
+- [accept-not-oldest](bug-accept-not-oldest.md): `accept` did not give the oldest request.
+- [back-to-back-faults](bug-back-to-back-faults.md): `run` and `sim` differed where one fault began as another ended.
+- [bare-except-hangs](bug-bare-except-hangs.md): A policy that swallowed every exception was never stopped.
+- [batch-host-wipes-ledgers](bug-batch-host-wipes-ledgers.md): `host` without `--up` deleted a crashed cluster's ledgers.
+- [check-overwrites-summary](bug-check-overwrites-summary.md): `check` replaced the summary of several machines with an empty one.
+- [checkpoint-foreign-classes](bug-checkpoint-foreign-classes.md): A checkpoint could load foreign classes.
+- [client-in-another-cluster](bug-client-in-another-cluster.md): The Python client moved to another cluster.
+- [commands-on-a-copy](bug-commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
+- [comments-totals-and-matrices](bug-comments-totals-and-matrices.md): Comments, totals and matrices were read as fibres.
+- [cut-off-site-answers](bug-cut-off-site-answers.md): A cut-off site answered after its heir.
+- [damaged-ledger-file](bug-damaged-ledger-file.md): A damaged ledger file crashed its site for good.
+- [damaged-manifest](bug-damaged-manifest.md): A damaged manifest was believed.
+- [deadline-moved-by-reconciling](bug-deadline-moved-by-reconciling.md): A request that waited for its ledger got a later deadline.
+- [down-during-a-takeover](bug-down-during-a-takeover.md): `down` was lost during a takeover, or ended one survivor.
+- [down-on-an-older-cluster](bug-down-on-an-older-cluster.md): `down` gave a traceback for a cluster that 0.1.0 had started.
+- [down-under-load](bug-down-under-load.md): `down` under a client's load left a request half accepted.
+- [dropped-fibre-lent-values](bug-dropped-fibre-lent-values.md): A dropped parallel fibre lent its values to the kept one.
+- [edit-to-imported-module](bug-edit-to-imported-module.md): An edit to a module that a policy imports went unnoticed.
+- [explain-refused-void-pairs](bug-explain-refused-void-pairs.md): `explain` refused void pairs of an intact run.
+- [explorers-false-alarms](bug-explorers-false-alarms.md): The explorer raised false alarms, and let the planner excuse itself.
+- [fault-at-time-zero](bug-fault-at-time-zero.md): A fault at time 0 gave `run` a false violation.
+- [fidelity-of-one-opening](bug-fidelity-of-one-opening.md): A delivered pair's fidelity was too high at one end.
+- [first-hosts-log-lost](bug-first-hosts-log-lost.md): The first hosts' log was lost under `run --hosts`.
+- [first-release-live-faults](bug-first-release-live-faults.md): A folder of 0.1.0 with a live fault could not be brought up.
+- [folder-name-not-utf8](bug-folder-name-not-utf8.md): A folder's name that was not UTF-8 gave tracebacks.
+- [follow-on-a-new-connection](bug-follow-on-a-new-connection.md): `follow` yielded nothing on a new connection.
+- [forgotten-cancel](bug-forgotten-cancel.md): A restarted sequencer forgot a cancel.
+- [forgotten-cluster](bug-forgotten-cluster.md): A forgotten cluster wrote into a new folder of the same name.
+- [formula-in-a-csv](bug-formula-in-a-csv.md): A folder's name reached a CSV file as a formula.
+- [frames-from-threads](bug-frames-from-threads.md): Threads that passed the same data frame read each other's half-written copy.
+- [frequent-faults-prevent-checkpoints](bug-frequent-faults-prevent-checkpoints.md): Frequent faults kept `run` from saving any checkpoint.
+- [frozen-site](bug-frozen-site.md): The Python client never left a frozen site.
+- [full-disk-sigbus-and-silence](bug-full-disk-sigbus-and-silence.md): On a full disk, sites died of SIGBUS and one request got no answer.
+- [full-pipe-hangs-the-host](bug-full-pipe-hangs-the-host.md): A node's full pipe hung its host for good.
+- [heals-after-going-back](bug-heals-after-going-back.md): Heals went wrong after going back to a checkpoint.
+- [heavy-clients-idle-a-relay](bug-heavy-clients-idle-a-relay.md): A few heavy clients left a relay idle.
+- [heavy-request-comes-second](bug-heavy-request-comes-second.md): A heavy request that came second got no more than a light one.
+- [heir-starts-empty](bug-heir-starts-empty.md): An heir started with empty ledgers.
+- [history-lost-for-a-fresh-cursor](bug-history-lost-for-a-fresh-cursor.md): A site refused a cursor that the other had just given out.
+- [history-pace](bug-history-pace.md): History was sent too fast or too slowly.
+- [hung-disk-stops-every-machine](bug-hung-disk-stops-every-machine.md): One machine's hung disk stopped the whole cluster.
+- [import-past-the-limit](bug-import-past-the-limit.md): `import` built a network far past its limit before it refused it.
+- [interrupted-run-cluster](bug-interrupted-run-cluster.md): An interrupted `run_cluster` left its cluster running.
+- [io-errors](bug-io-errors.md): A passing I/O error ended the cluster, or went unsaid.
+- [kill-with-when-ends-early](bug-kill-with-when-ends-early.md): A kill with `when` sometimes lasted one microsecond.
+- [late-policy-mistakes](bug-late-policy-mistakes.md): Two late mistakes of a policy ended a run without a summary.
+- [launcher-writes-too-soon](bug-launcher-writes-too-soon.md): A launcher that was refused had already overwritten the key.
+- [lease-over-too-early](bug-lease-over-too-early.md): One end heard that a lease was over, and the other then used the pair.
+- [live-fault-lost-on-other-machines](bug-live-fault-lost-on-other-machines.md): A live fault was left out when a run was resumed on other machines.
+- [live-faults-missing-from-pages](bug-live-faults-missing-from-pages.md): A comparison missed live faults, and the command to repeat a run left them out.
+- [live-ledger-read-as-immutable](bug-live-ledger-read-as-immutable.md): A live ledger was opened as immutable.
+- [long-mirror-never-attached](bug-long-mirror-never-attached.md): A mirror that was slow to go through its file never counted.
+- [long-names-share-an-address](bug-long-names-share-an-address.md): Two sites with long names shared an address file.
+- [long-pause-drops-messages](bug-long-pause-drops-messages.md): A long pause dropped messages under `run`.
+- [long-run-on-more-machines](bug-long-run-on-more-machines.md): A run that had dropped traces could not move to several machines.
+- [lost-connection-changes-results](bug-lost-connection-changes-results.md): One TCP reset changed a run's results.
+- [names-became-emoji](bug-names-became-emoji.md): `plan` put emoji in names, and cut off numbers.
+- [new-run-gives-old-results](bug-new-run-gives-old-results.md): A new run printed an earlier run's figures.
+- [no-faults-on-an-old-clock](bug-no-faults-on-an-old-clock.md): `fault` was refused on an old clock.
+- [notebook-ran-old-helper](bug-notebook-ran-old-helper.md): A notebook ran the old version of an edited helper.
+- [old-clusters](bug-old-clusters.md): A very old cluster killed its sites.
+- [old-code-logged-as-new](bug-old-code-logged-as-new.md): A sweep logged the old code's results under the edited file.
+- [old-folder-on-resume](bug-old-folder-on-resume.md): A machine with an old folder was thrown out of a resumed run.
+- [one-command-wipes-twice](bug-one-command-wipes-twice.md): One `fault wipe` wiped a site twice.
+- [open-requests-left-out-of-waits](bug-open-requests-left-out-of-waits.md): Requests that were open at the end were left out of the waits.
+- [pair-the-other-end-never-received](bug-pair-the-other-end-never-received.md): An application used a pair that the other end never received.
+- [parameter-became-text](bug-parameter-became-text.md): A parameter of `None` or `False` arrived as text.
+- [partial-cuts](bug-partial-cuts.md): A broken wire froze the cluster, or blocked a takeover.
+- [parts-drift-apart](bug-parts-drift-apart.md): Machines with unconnected parts of a network drifted apart in time.
+- [percent-in-a-heading](bug-percent-in-a-heading.md): A percent sign in a table's heading was thrown away.
+- [places-that-share-a-name](bug-places-that-share-a-name.md): `import` fused places that share a name.
+- [plan-without-delays](bug-plan-without-delays.md): `plan` crashed on the published examples.
+- [plans-fill-memory](bug-plans-fill-memory.md): A site grew with every new term that a client asked for.
+- [power-cut-at-the-end](bug-power-cut-at-the-end.md): A run counted as finished before its files were safe.
+- [power-cut-loses-fault-log](bug-power-cut-loses-fault-log.md): A power cut erased the log of faults.
+- [printing-policy](bug-printing-policy.md): A policy that printed failed under `up`.
+- [read-error-taken-for-damage](bug-read-error-taken-for-damage.md): A few failed reads emptied both copies of a ledger.
+- [real-loss-called-a-broken-promise](bug-real-loss-called-a-broken-promise.md): The audit took lost files for broken promises, and a loss of both disks was not said.
+- [really-lost-disk](bug-really-lost-disk.md): A file that was really lost or older was misread.
+- [receiver-loses-bits](bug-receiver-loses-bits.md): `receiver.mjs` printed pairs without their bits.
+- [refusal-of-another-command](bug-refusal-of-another-command.md): `ask` got another command's refusal.
+- [refusal-without-proof](bug-refusal-without-proof.md): Clients believed a refusal without the proof.
+- [refused-then-accepted](bug-refused-then-accepted.md): A refused key was accepted later.
+- [replacement-new-address](bug-replacement-new-address.md): A replacement machine with a new address never joined.
+- [requests-in-step](bug-requests-in-step.md): Two requests kept each other out until both expired.
+- [resume-deletes-other-ranks](bug-resume-deletes-other-ranks.md): Resuming a finished run on fewer machines deleted results.
+- [resume-passes-without-files](bug-resume-passes-without-files.md): `--resume` of a finished run passed without its files.
+- [resume-without-keepers](bug-resume-without-keepers.md): `--resume` wiped a run that had no keepers.
+- [settings-showed-defaults](bug-settings-showed-defaults.md): The report's settings showed defaults that no node had.
+- [sigchld-ignored](bug-sigchld-ignored.md): `sim` died at its first checkpoint if SIGCHLD was ignored.
+- [sigterm-ends-the-cluster](bug-sigterm-ends-the-cluster.md): SIGTERM to one host ended the whole cluster.
+- [simulations-stay-in-memory](bug-simulations-stay-in-memory.md): Every simulation stayed in memory.
+- [site-names-became-numbers](bug-site-names-became-numbers.md): A sweep turned sites' names into numbers.
+- [sites-at-other-nodes](bug-sites-at-other-nodes.md): `--sites` chose other nodes than those named.
+- [slurm-and-ssh-options](bug-slurm-and-ssh-options.md): The Slurm recipe and the launcher's ssh lacked options.
+- [small-untruths-on-pages](bug-small-untruths-on-pages.md): Smaller wrong statements on the pages.
+- [stale-cursor](bug-stale-cursor.md): A cursor from another history skipped deliveries.
+- [stale-vote](bug-stale-vote.md): A vote that had failed took over a healthy machine.
+- [stopped-audit](bug-stopped-audit.md): A run never ended if its last audit was stopped.
+- [suspended-run-gives-up](bug-suspended-run-gives-up.md): A suspended run gave up as it woke.
+- [sweep-counted-runs-twice](bug-sweep-counted-runs-twice.md): A sweep counted runs twice where two ranges meet.
+- [takeover-ends-survivors](bug-takeover-ends-survivors.md): A takeover ended the survivors.
+- [takeover-leaks-descriptors](bug-takeover-leaks-descriptors.md): Each takeover left descriptors open.
+- [terms-not-finite](bug-terms-not-finite.md): An infinite term became the default.
+- [thousands-refused](bug-thousands-refused.md): `2,400` was refused although the file showed its decimal mark.
+- [thread-hangs-at-close](bug-thread-hangs-at-close.md): A thread hung if its site was closed meanwhile.
+- [timer-serial-wraps](bug-timer-serial-wraps.md): `run` and `sim` differed after 2^22 timers.
+- [torn-history](bug-torn-history.md): A damaged history file was believed.
+- [tunnel-drops-resets](bug-tunnel-drops-resets.md): A tunnel did not pass on a reset.
+- [tunnel-ends-in-silence](bug-tunnel-ends-in-silence.md): The launcher's tunnel ended after 20 seconds of silence.
+- [unit-in-a-named-length](bug-unit-in-a-named-length.md): `--length 'Route length(m)'` was read as kilometres.
+- [unknowns-shown-as-facts](bug-unknowns-shown-as-facts.md): With a trace missing, the report printed unknowns as facts.
+- [up-ends-the-cluster](bug-up-ends-the-cluster.md): `up` ended a live cluster if it could not reach one lost machine.
+- [use-refused-while-busy](bug-use-refused-while-busy.md): A use that was sent in time was refused.
+- [void-pairs-of-a-fault](bug-void-pairs-of-a-fault.md): A fault's count of void pairs contradicted the explanations.
+- [waiting-policy-in-a-thread](bug-waiting-policy-in-a-thread.md): Outside the main thread, a policy that waits was never stopped.
+- [wall-time-sets-the-end](bug-wall-time-sets-the-end.md): Wall time set the end of a run on several machines.
+- [workbook-cells](bug-workbook-cells.md): A workbook's percent cells, errors and stray cells were misread.
+- [writes-skipped-after-a-restore](bug-writes-skipped-after-a-restore.md): Writes were acknowledged and then skipped, after a restore.
+- [written-duration-forgotten](bug-written-duration-forgotten.md): A written `duration_ms` that equals the default was forgotten.
