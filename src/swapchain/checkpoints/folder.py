@@ -27,6 +27,7 @@ from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.plugin import own_code
+from swapchain.plugins.reads import digest_of
 from swapchain.storage import write_log
 from swapchain.storage.store import Store
 
@@ -57,6 +58,7 @@ class _Build(Struct):
 class Manifest(_Build):
     nodes: dict[int, NodeFiles]
     checksums: dict[str, int]  # of the saved files, by name. A dead node has none
+    own_files: dict[str, str] = {}  # digests of those that the scenario's own code has read in its calls
     # The rest is for `run`.
     faults: list[FaultEvent] = []
     live_faults: bytes = b""
@@ -127,10 +129,15 @@ class Checkpoints:
         for time in self._times():
             for text in map(Path.read_bytes, (self.path / str(time)).glob("host-*.json")):
                 from_before_seals = _SEAL not in text and text.endswith(b"}")
-                if from_before_seals or (
-                    _is_intact(text, time) and json.decode(text, type=_Build).build != build_of(scenario)
-                ):
+                if not (from_before_seals or _is_intact(text, time)):
+                    continue
+                if from_before_seals or json.decode(text, type=_Build).build != build_of(scenario):
                     raise self.unusable("is from another build of swapchain, or of the scenario's own code")
+                for name, digest in json.decode(text, type=Manifest).own_files.items():
+                    if digest_of(name) != digest:
+                        raise self.unusable(
+                            f"was made with another {name}, which the scenario's own code reads"
+                        )
 
     def manifests(self, time: int, scenario: Scenario) -> list[Manifest]:
         """Those of all hosts. They cover every node, and are of this very build."""

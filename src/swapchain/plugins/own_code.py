@@ -17,19 +17,27 @@ from importlib.machinery import ModuleSpec, PathFinder
 from importlib.metadata import distribution, packages_distributions
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
-from types import CodeType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, Final, NamedTuple
 
 _PLAIN: Final = (type(None), bool, int, float, complex, str, bytes)
 _INSTALLED: Final = tuple({*site.getsitepackages(), site.getusersitepackages()})
 _STANDARD: Final = (sysconfig.get_path("stdlib"), sysconfig.get_path("platstdlib"))
 _SWAPCHAIN: Final = str(Path(__file__).parent.parent)
+# Libraries that take in nothing from outside the process but through Python's `open`, which `Reads` hears.
+_SELF_CONTAINED: Final = frozenset({
+    "abc", "bisect", "builtins", "cmath", "collections", "contextlib", "copy", "copyreg", "dataclasses", "decimal",
+    "enum", "fractions", "functools", "hashlib", "heapq", "itertools", "math", "networkx", "numbers", "numpy",
+    "operator", "random", "re", "scipy", "statistics", "string", "struct", "swapchain", "thread", "types", "typing",
+})  # fmt: skip
 
 
 class OwnCode(NamedTuple):
     sources: bytes
     state: bytes
     modules: dict[str, Path]  # the files of the sources, by name
+    # Whether the functions can reach no library or object that may read a file or a setting unheard.
+    self_contained: bool
 
     @property
     def files(self) -> frozenset[Path]:
@@ -48,12 +56,16 @@ def survey(functions: Iterable[tuple[str, object]]) -> OwnCode:
     """Of loaded functions, each with the module that the scenario names for it."""
     functions = list(functions)
     found = _Survey({module.partition(".")[0] for module, _ in functions})
-    for module, function in functions:
-        found.add_module(module)
+    for _, function in functions:
         found.add_value(function)
     found.finish()
+    self_contained = found.self_contained  # what else their modules hold has done its reading by now
+    found.homes += [module for module, _ in functions]
+    while found.homes:
+        found.add_module(found.homes.pop())
+        found.finish()
     sources = hashlib.sha256(repr(sorted(found.sources.items())).encode())
-    return OwnCode(sources.digest(), found.state.digest(), found.modules)
+    return OwnCode(sources.digest(), found.state.digest(), found.modules, self_contained)
 
 
 class _Survey:
@@ -62,13 +74,17 @@ class _Survey:
         self.sources: dict[str, bytes] = {}
         self.modules: dict[str, Path] = {}
         self.state = hashlib.sha256()
+        self.self_contained = True
+        self.homes: list[str] = []  # the user's modules that the objects so far come from
         self._waiting: list[object] = []
         self._seen: dict[int, tuple[int, object]] = {}  # the object is kept, so that its id stays its own
 
     def add_module(self, name: str) -> None:
         """If it is the user's: its file, its objects, its packages, and whatever it imports at any time."""
-        if not name or name in self.sources or not (spec := self._own_spec(name)):
+        if not name or name in self.sources:
             return
+        if not (spec := self._own_spec(name)):
+            return self._use_library(name)
         self.sources[name] = b""
         self.add_module(name.rpartition(".")[0])
         self.add_value(sys.modules.get(name))
@@ -110,6 +126,8 @@ class _Survey:
             return [value.co_code, value.co_consts, value.co_names, value.co_varnames]
         if isinstance(value, ModuleType | FunctionType | type):
             return self._parts_of_code(value)
+        if isinstance(value, BuiltinFunctionType) and value.__module__:
+            self._use_library(value.__module__)
         if isinstance(value, property):
             return [value.fget]
         if wrapped := _attribute(value, "__wrapped__"):
@@ -120,14 +138,17 @@ class _Survey:
                 [recipe] if isinstance(recipe, str) else [*recipe[:3], *(list(p or ()) for p in recipe[3:5])]
             )
         except Exception:  # such as a lock or an open file
+            self.self_contained = False
             return []
 
     def _parts_of_code(self, value: Any) -> list[Any]:
         """A library's module, function or class counts by its name and version."""
         name = value.__name__ if isinstance(value, ModuleType) else str(value.__module__)
-        self.add_module(name)
         cells = [_attribute(cell, "cell_contents") for cell in _attribute(value, "__closure__") or ()]
-        if name not in self.sources and name != "__main__":
+        if name in self.sources or self._own_spec(name):
+            self.homes.append(name)
+        elif name != "__main__":
+            self._use_library(name)
             version = vars(sys.modules.get(name.partition(".")[0], sys)).get("__version__")
             return [name, value.__name__, str(version), *filter(callable, cells)]
         if isinstance(value, FunctionType):
@@ -136,6 +157,11 @@ class _Survey:
             used = {word: names[word] for each in _codes(code) for word in each.co_names if word in names}
             return [code, value.__defaults__, value.__kwdefaults__, vars(value), cells, _public(used)]
         return [_public(vars(value)), *(value.__bases__ if isinstance(value, type) else ())]
+
+    def _use_library(self, name: str) -> None:
+        """`name` may also be a member of one of the user's modules."""
+        top = name.partition(".")[0]
+        self.self_contained &= top.lstrip("_") in _SELF_CONTAINED or bool(self._own_spec(top))
 
     def _add_imports(self, code: CodeType, package: str) -> None:
         for each in _codes(code):

@@ -2,12 +2,13 @@
 
 import os
 import sys
-from functools import cache
+from contextlib import suppress
+from hashlib import sha256
 from importlib.util import source_from_cache
 from inspect import currentframe
 from pathlib import Path
 from traceback import walk_stack
-from typing import Any
+from typing import Any, Final
 
 from swapchain.plugins.own_code import is_library_file
 
@@ -16,6 +17,7 @@ class Reads:
     """Within `with`, it notes each such file but those of Python and its libraries."""
 
     def __init__(self) -> None:
+        self.digests: dict[str, str] = {}  # of each as it was first opened, by the name that the code gave
         self._paths: set[str] = set()
         self._listening = self._hooked = False
 
@@ -30,16 +32,29 @@ class Reads:
 
     def files(self) -> set[Path]:
         """A compiled module counts as its source."""
-        paths = {Path(source_from_cache(each) if _is_cached(each) else each) for each in list(self._paths)}
-        return {path for path in paths if not is_library_file(path) and path.is_file()}
+        return set(map(Path, list(self._paths)))
 
     def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
         if self._listening and event == "open":
             path, _, flags = arguments
             if not isinstance(path, int) and flags & os.O_ACCMODE == os.O_RDONLY and not _library_starts():
-                path = os.path.abspath(os.fsdecode(path))
-                if not path.startswith(("/proc/", "/sys/")):
-                    self._paths.add(path)
+                self._note(os.fsdecode(path))
+
+    def _note(self, name: str) -> None:
+        name = source_from_cache(name) if _is_cached(name) else name
+        path = os.path.abspath(name)
+        if path in self._paths or path.startswith(("/proc/", "/sys/")) or is_library_file(Path(path)):
+            return
+        if os.path.isfile(path):
+            self._paths.add(path)  # first, since its digest opens it again
+            self.digests[name] = digest_of(name)
+
+
+def digest_of(file: str) -> str:
+    """Empty if it cannot be read."""
+    with suppress(OSError):
+        return sha256(Path(file).read_bytes()).hexdigest()
+    return ""
 
 
 def _library_starts() -> bool:
@@ -56,7 +71,16 @@ def _is_cached(path: str) -> bool:
     return path.endswith(f".{sys.implementation.cache_tag}.pyc")
 
 
-@cache
+_reads: Final[dict[str, tuple[Reads, Reads]]] = {}
+
+
 def reads_of(module: str) -> tuple[Reads, Reads]:
     """In the life of this process: while the module was imported, and while its functions were called."""
-    return Reads(), Reads()
+    return _reads.get(module) or _reads.setdefault(module, (Reads(), Reads()))
+
+
+def read_in_calls() -> dict[str, str]:
+    """`Reads.digests` of all calls in the life of this process."""
+    return {
+        name: digest for _, calls in list(_reads.values()) for name, digest in calls.digests.copy().items()
+    }

@@ -17,6 +17,7 @@ from swapchain.failures import describe
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.planner import Planner
+from swapchain.plugins.reads import read_in_calls
 
 _FILE: Final = "simulation"
 _COST_A_NODE: Final = 0.0012  # wall seconds, as on `continental`, until one has been measured
@@ -109,7 +110,9 @@ class SimCheckpoints:
             self.files.begin(time)
             checksum = self.files.write(time, _FILE, objects.save(state, self._names))
             disks = [self._folder.disk(site) for site, its in files.items() if its.writes]
-            self.files.finish(time, 0, Manifest(self._build, files, {_FILE: checksum}), disks)
+            self.files.finish(
+                time, 0, Manifest(self._build, files, {_FILE: checksum}, read_in_calls()), disks
+            )
             self.files.keep(time)
         except Exception as error:
             if self.files.kept() != time:

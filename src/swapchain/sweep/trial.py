@@ -68,7 +68,8 @@ def _has_the_state(scenario: Scenario, wanted: OwnCode) -> bool:
 
 
 def _read_nothing_else(point: Point, scenario: Scenario) -> bool:
-    return point.own_code is None or files_read_in_calls(scenario) <= _matched[point.own_code.digest]
+    code = point.own_code
+    return code is None or (code.self_contained and files_read_in_calls(scenario) <= _matched[code.digest])
 
 
 def _served_share(scenario: Scenario, requests: Rows, start: float, stop: float) -> float | None:

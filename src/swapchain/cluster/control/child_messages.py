@@ -96,6 +96,7 @@ class Saved(Struct, tag=True):
     trace: int = 0  # bytes
     writes: int | None = None
     failure: str = ""
+    own_files: dict[str, str] = {}  # as in a `Manifest`
 
 
 class Refusals(Struct, tag=True):

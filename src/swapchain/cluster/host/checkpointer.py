@@ -221,7 +221,9 @@ class Checkpointer:
         facts = replace(self._facts(), speed=self._time.measured_speed())
         counts = {cell: processes.total(cell) for cell in counter_layout.COUNTS}
         checksums = {node_file(node): its.checksum for node, its in saved.items()}
-        return Manifest(self._build, nodes, checksums, faults, json.encode(injector.fault_set), counts, facts)
+        own_files = {name: digest for its in saved.values() for name, digest in its.own_files.items()}
+        live_faults = json.encode(injector.fault_set)
+        return Manifest(self._build, nodes, checksums, own_files, faults, live_faults, counts, facts)
 
     def _finish(self, time: int, manifest: Manifest) -> bool:
         context = self._context

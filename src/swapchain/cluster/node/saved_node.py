@@ -10,6 +10,7 @@ from swapchain.cluster.node.disk import RealDisk
 from swapchain.cluster.node.local_faults import LocalFaults
 from swapchain.cluster.node.runtime import SocketRuntime
 from swapchain.failures import describe
+from swapchain.plugins.reads import read_in_calls
 from swapchain.runtime.trace_files import MappedTrace
 
 
@@ -31,7 +32,8 @@ def save_node(
         checksum = Checkpoints(context.folder).write(time, node_file(runtime.me), saved)
     except Exception as error:  # it costs the checkpoint, and not the node
         return Saved(time, failure=describe(error))
-    return Saved(time, checksum, files.trace.length(), files.disk.count if files.disk else None)
+    writes = files.disk.count if files.disk else None
+    return Saved(time, checksum, files.trace.length(), writes, own_files=read_in_calls())
 
 
 def load_node(context: HostContext, files: OwnFiles, me: int, time: int) -> tuple[SocketRuntime, LocalFaults]:
