@@ -15,6 +15,9 @@ _LIGHT_MS_PER_KM = 1 / 300
 _COLUMNS = {name: rule for name, rule in LAYOUTS["links"].rules.items() if isinstance(rule, Number)}
 _ANY_LENGTH = Number(0, 10**12)
 _OTHER_UNITS = ("ft", "feet", "foot", "kft", "yd", "yards", "cm", "mm", "nm", "nmi")
+_NO_UNIT = re.compile(
+    r"(first|middle|last)[\W_]*mile(?!s)|\d[ _]?nm", re.I
+)  # a part of a route, or a wavelength
 _OF = ("", "link_", "fibre_", "fiber_")
 _LENGTH = Quantity(
     ["", *(of + stem for of in _OF for stem in ("dist", "distance", "length"))], _ANY_LENGTH, KM
@@ -154,9 +157,10 @@ class _NamedLength(Quantity):
         self.names = {fold(name): (0, "")}
 
     def unit_in(self, name: str) -> str:
-        spaced = re.sub(r"(?<=[a-z])(?=[A-Z][a-z]|[A-Z]+\b)", " ", name).casefold()
+        rest = _NO_UNIT.sub(" ", name)
+        spaced = re.sub(r"(?<=[a-z])(?=[A-Z][a-z]|[A-Z]+\b)", " ", rest).casefold()
         words = re.findall(r"[^\W\d_]+", re.sub(r"(length|distance|len|dist)", r" \1 ", spaced))
-        units = sorted({*words, *re.findall(r"[^\W\d_]+", name.casefold())} & {*KM, *_OTHER_UNITS})
+        units = sorted({*words, *re.findall(r"[^\W\d_]+", rest.casefold())} & {*KM, *_OTHER_UNITS})
         if len({KM.get(unit) for unit in units}) > 1 or not KM.keys() >= {*units}:
             raise BadInput(
                 f"length: the unit of {name!r} seems to be {' or '.join(units)}; it must be one of km, m and mi"

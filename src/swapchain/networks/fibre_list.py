@@ -36,6 +36,7 @@ _NUMBER: Final = re.compile(r"\d[\d.,]*( ?\w{1,2})?")
 _TOTAL: Final = re.compile(
     r"\b(grand ?|sub ?)?(totals?|totaa?l|totale|sum|summe|gesamt|average|mean|count)\b", re.I
 )
+_LABEL: Final = re.compile(r"#(\d+|[\da-f]{6})", re.I)  # a fibre's number, or a colour
 _FAILED_FORMULA: Final = re.compile(r"#(N/[ABD]|NV|[\u00a1\u00bf]?[A-Z\u00c0-\u00dd/0]+[!?])|Err:\d{3}")
 _MOST_ROWS: Final = MAX_LINKS + 10_000  # some are titles and remarks
 
@@ -121,7 +122,7 @@ def _graph(sheet: _Sheet, presumed: Notation, ignored: list[str]) -> nx.Graph[An
     ids: list[Iterator[str]] = [map(word, columns.pop(fold(name))[1]) for name in sheet.ends.ids or ()] or [
         repeat("")
     ] * 2
-    sides = [list(map(End, *side)) for side in zip(names, ids, strict=True)]
+    sides = [list(map(End.of, *side)) for side in zip(names, ids, strict=True)]
     places = Places(chain(*sides))
     ignored += [f"the letter case of {shown(name)}" for name in places.misspelt]
     sides = [list(map(places.whole, side)) for side in sides]
@@ -190,19 +191,21 @@ def _fibres(sheet: _Sheet, ignored: list[str]) -> Iterator[list[Any]]:
     rows = [row for row in map(read, sheet.rows) if row[2] != header and any(row[2])]
     uses = Counter(end.casefold() for *_, ends in rows for end in ends)
     # In a column of numbers such as #1 and #2, the mark starts no comment.
-    numbered = all(
-        _is_marked(words[0]) for _, _, words, ends in rows if all(ends) and not _is_total(words, ends, uses)
-    )
+    firsts = [words[0] for _, _, words, ends in rows if all(ends) and not _is_total(words, ends, uses)]
+    numbered = all(map(_is_marked, firsts))
+    labels = 0 not in name_places + id_places and not any(map(str.isdigit, firsts))
     for number, cells, words, ends in rows:
         first = next(filter(None, words))
         if first.startswith("# ") and not (numbered and all(ends)):
             continue
-        if _is_marked(first) and not numbered:
+        if _is_marked(first) and not numbered and not (labels and _LABEL.fullmatch(words[0])):
             ignored.append(f"row {number} (a comment)")
         elif failed := next(
             filter(_FAILED_FORMULA.fullmatch, (words[at] for at in name_places + id_places)), None
         ):
             raise ValueError(f"row {number}: {failed} is a failed formula, and no name")
+        elif _is_total(words, ends, uses) and 0 not in name_places and _known(ends, uses) == 1:
+            raise ValueError(f"row {number} may be a total or a fibre; delete it, or change {shown(first)}")
         elif not any(ends) or sum(map(bool, words)) == 1 or _is_total(words, ends, uses):
             ignored.append(f"row {number} (no fibre)")
         elif all(ends):
@@ -217,12 +220,17 @@ def _fibres(sheet: _Sheet, ignored: list[str]) -> Iterator[list[Any]]:
 def _is_total(words: list[str], ends: list[str], uses: Counter[str]) -> bool:
     """It may have counts in place of ends. A place such as Total Energies has a fibre to another with a name."""
     first = next(filter(None, words))
-    if not (label := next(filter(_TOTAL.search, (first, *ends)), None)):
+    if not (label := next(filter(_TOTAL.search, (first, *ends)), None)) or _known(ends, uses) == 2:
         return False
     others = [end for end in ends if end and end != label]
     if _TOTAL.fullmatch(label.rstrip(":. ")):
         return all(end[0].isdigit() or uses[end.casefold()] == 1 for end in others)
     return all(end[0].isdigit() and uses[end.casefold()] <= ends.count(end) for end in others)
+
+
+def _known(ends: list[str], uses: Counter[str]) -> int:
+    """How many ends other rows have too, if they are two different numbers."""
+    return sum(uses[end] > 1 for end in ends) if all(map(str.isdigit, ends)) and len(set(ends)) == 2 else 0
 
 
 def _columns(

@@ -19,7 +19,7 @@ from swapchain.networks.attributes import fold
 from swapchain.networks.edges import DrawnLength
 from swapchain.networks.end_names import end_columns
 from swapchain.networks.geometry import EARTH_KM, great_circle_km, on_globe, to_vectors
-from swapchain.networks.places import End, Places
+from swapchain.networks.places import End, Places, plain_id
 from swapchain.networks.provenance import counted
 from swapchain.networks.readers import word
 from swapchain.networks.topology import WHOLE_FILE, WholeFile, check_size
@@ -112,9 +112,9 @@ def _named_ends(properties: dict[str, Any]) -> tuple[list[End], list[str]]:
         return [], []
     ids = [_word(properties[key]) for key in columns.ids] if columns.ids else ["", ""]
     ends = [
-        End(_word(end.get("name")), _word(end.get("id")) or id_)
+        End.of(_word(end.get("name")), _word(end.get("id")) or id_)
         if isinstance(end, dict)
-        else End(_word(end), id_)
+        else End.of(_word(end), id_)
         for end, id_ in zip(map(properties.get, columns.names), ids, strict=True)
     ]
     return (ends, [*columns.names, *(columns.ids or ())]) if all(map(any, ends)) else ([], [])
@@ -126,22 +126,28 @@ class _Points:
     def __init__(self, graph: nx.Graph[Any]) -> None:
         self._with: dict[tuple[str, str], list[int]] = {}
         self._named: set[int] = set()
+        self._spots = {node: (its["longitude"], its["latitude"]) for node, its in graph.nodes(data=True)}
         for node, properties in graph.nodes(data=True):
             for key, value in properties.items():
                 if (kind := fold(key)) in ("id", "label", "name") and (text := _word(value)):
-                    self._with.setdefault((kind, text.casefold()), []).append(node)
+                    self._with.setdefault((kind, _key(kind, text)), []).append(node)
                     self._named.update([node] if kind != "id" else [])
 
     def at(self, place: End, name_is_shared: bool) -> int | None:
-        keys = [(kind, place.name.casefold()) for kind in ("name", "label", "id")]
+        keys = [(kind, _key(kind, place.name)) for kind in ("name", "label", "id")]
         by_name = next((self._with[key] for key in keys if key in self._with), [])
-        by_id = self._with.get(("id", place.id.casefold()), [])
+        by_id = self._with.get(("id", _key("id", place.id)), [])
         # A point's id may be a mere count of features, so one with another name is not this place.
         if fitting := [n for n in by_id if n in by_name or n not in self._named or not place.name]:
             return fitting[0]
-        if len(set(by_name)) > 1 and not place.id:
+        spots = {self._spots[node] for node in by_name}  # a point may be given twice
+        if len(spots) > 1 and not place.id:
             raise ValueError(f"several points are called {shown(place.name)}; give the lines' ends their ids")
-        return by_name[0] if len(set(by_name)) == 1 and not name_is_shared else None
+        return by_name[0] if len(spots) == 1 and not name_is_shared else None
+
+
+def _key(kind: str, text: str) -> str:
+    return (plain_id(text) if kind == "id" else text).casefold()
 
 
 def _join_by_name(graph: nx.Graph[Any], lines: list[_Feature]) -> None:

@@ -1,5 +1,6 @@
 """Which of the ends of fibres are one place. Ends with different ids never are, whatever they are called."""
 
+import re
 from collections import Counter
 from collections.abc import Hashable, Iterable, Sequence
 from typing import Final, NamedTuple
@@ -8,6 +9,7 @@ from swapchain.networks.geometry import great_circle_km
 from swapchain.scenario.rules import shown
 
 _WIDEST_KM: Final = 50  # of one place; lines may end anywhere in a city
+_NO_ID: Final = re.compile(r"[\W_]*|n\W?a\.?|nan|none|null|unknown|tb[acd]", re.I)
 
 Spot = tuple[float, float]  # longitude and latitude
 
@@ -17,6 +19,16 @@ class End(NamedTuple):
 
     name: str
     id: str = ""
+
+    @classmethod
+    def of(cls, name: str, id_: str) -> "End":
+        """Beside a name, a word such as n/a is no id."""
+        return cls(name, "" if name and _NO_ID.fullmatch(id_) else plain_id(id_))
+
+
+def plain_id(text: str) -> str:
+    """One column may have 2 where another has 2.0 or 002."""
+    return whole[1] if (whole := re.fullmatch(r"0*(\d+)([.,]0)?", text)) else text
 
 
 class Places:

@@ -5,6 +5,7 @@ import re
 import warnings
 from collections.abc import Iterator
 from typing import Any, Final
+from xml.etree import ElementTree
 from xml.parsers import expat
 from zipfile import BadZipFile, ZipFile, is_zipfile
 from zlib import error as ZlibError
@@ -15,8 +16,10 @@ Row = tuple[int, list[Any]]  # its number, from 1, and its cells, with "" for an
 Sheets = Iterator[tuple[str, Iterator[Row]]]
 
 UNCALCULATED: Final = "#UNCALCULATED!"  # a formula that was saved without its result
+_LAST_DAY: Final = 2_950_000  # near the year 9999
 _WIDEST: Final = 1024  # columns that are read
 _PIECE: Final = 1 << 16
+_STYLES: Final = "xl/styles.xml"
 
 
 def sheets_in(data: bytes) -> Sheets:
@@ -27,7 +30,7 @@ def sheets_in(data: bytes) -> Sheets:
     return _ods(archive) if "content.xml" in archive.namelist() else _xlsx(data)
 
 
-DAMAGED: Final = (BadZipFile, ZlibError, expat.ExpatError, OSError, EOFError)
+DAMAGED: Final = (BadZipFile, ZlibError, expat.ExpatError, ElementTree.ParseError, OSError, EOFError)
 
 
 def _number(value: float, number_format: str) -> float:
@@ -38,6 +41,7 @@ def _xlsx(data: bytes) -> Sheets:
     from openpyxl import load_workbook
 
     with warnings.catch_warnings(action="ignore"):  # of styles and extensions that it leaves out
+        data = _without_looks(data)
         results, formulas = (
             load_workbook(io.BytesIO(data), read_only=True, data_only=d) for d in (True, False)
         )
@@ -56,6 +60,20 @@ def _xlsx(data: bytes) -> Sheets:
         )
 
 
+def _without_looks(data: bytes) -> bytes:
+    """Only number formats bear on values. openpyxl would refuse a workbook for an odd font, fill or date of saving."""
+    with ZipFile(copy := io.BytesIO(data), "a") as archive:
+        archive.writestr("docProps/core.xml", "<coreProperties/>")  # the later entry of a name counts
+        if _STYLES in archive.namelist():
+            styles, kept = ElementTree.fromstring(archive.read(_STYLES)), ElementTree.Element("styleSheet")
+            kept.extend(styles.iterfind("{*}numFmts"))
+            cells = ElementTree.SubElement(kept, "cellXfs")
+            for style in styles.iterfind("{*}cellXfs/{*}xf"):
+                ElementTree.SubElement(cells, "xf", numFmtId=style.get("numFmtId", "0"))
+            archive.writestr(_STYLES, ElementTree.tostring(kept))
+    return copy.getvalue()
+
+
 def _xlsx_value(cell: Any, typed: object) -> Any:
     if cell.value is None:
         return UNCALCULATED if typed is not None and cell.data_type == "n" else ""
@@ -71,7 +89,8 @@ def _xls(data: bytes) -> Sheets:
                 cell.value, book.format_map[book.xf_list[cell.xf_index].format_key].format_str or ""
             )
         if cell.ctype == xlrd.XL_CELL_DATE:
-            return xlrd.xldate_as_datetime(cell.value, book.datemode)
+            is_date = 0 <= cell.value < _LAST_DAY
+            return xlrd.xldate_as_datetime(cell.value, book.datemode) if is_date else "#VALUE!"
         if cell.ctype == xlrd.XL_CELL_BOOLEAN:
             return bool(cell.value)
         return xlrd.error_text_from_code[cell.value] if cell.ctype == xlrd.XL_CELL_ERROR else cell.value

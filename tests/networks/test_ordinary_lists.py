@@ -1,0 +1,80 @@
+"""Lists and maps with a detail that looks like a mistake, and is none."""
+
+import re
+import zipfile
+
+import pytest
+from openpyxl import Workbook
+from test_fibres import empty_folder, feature, imported, lengths, line, mapped  # noqa: F401
+
+from swapchain.errors import BadInput
+
+ROWS = ["A,B,24", "B,C,41", "A,C,90"]
+TRIANGLE = {"A B": 24, "B C": 41, "A C": 90}
+
+
+def listed(header, before=("",) * 3, after=("",) * 3):
+    return "\n".join([header, *map("".join, zip(before, ROWS, after, strict=True))])
+
+
+@pytest.mark.parametrize("b", ["2.0", "002", "-", "n/a", "N/A", "?"])
+def test_an_id_in_another_spelling_or_a_word_for_none_splits_no_place(b):
+    text = listed("From,To,km,From ID,To ID", after=(",1,2", f",{b},3", ",1,3"))
+    assert lengths(imported(text)[0]) == TRIANGLE
+
+
+@pytest.mark.parametrize("heading", ["Last mile length", "last_mile", "Length at 1550 nm (km)"])
+def test_a_word_that_is_no_unit_here(heading):
+    assert lengths(imported(listed(f"From,To,{heading}"), length=heading)[0]) == TRIANGLE
+
+
+@pytest.mark.parametrize(
+    "labels", [("#1,", "#2,", "spare,"), ("#1,", ",", "#3,"), ("#ff0000,", "blue,", "red,")]
+)
+def test_a_label_with_a_mark_is_no_comment(labels):
+    assert lengths(imported(listed("Cable,From,To,km", labels))[0]) == TRIANGLE
+
+
+@pytest.mark.parametrize("labels", [("1,", "2,", "#3,"), ("F1,", "F2,", "#F3,")])
+def test_but_a_mark_before_a_label_like_the_others_is(labels):
+    assert lengths(imported(listed("Cable,From,To,km", labels))[0]) == {"A B": 24, "B C": 41}
+
+
+def test_an_operator_called_total():
+    text = "Operator,From,To,km\nKPN,1,2,24\nTotal,2,3,41\nKPN,1,3,90\n"
+    assert sorted(lengths(imported(text + "Total,3,3,155")[0]).values()) == [24, 41, 90]
+    with pytest.raises(BadInput, match="row 5 may be a total or a fibre"):
+        imported(text + "Total,3,4,155")
+
+
+def test_a_point_that_is_given_twice():
+    spots = {"A": (0, 0), "B": (0.2, 0), "C": (0.5, 0)}
+    points = [feature("Point", spots[name], name=name) for name in "ABCB"]
+    lines = [
+        line(spots[a], spots[b], source=a, target=b, km=int(km)) for a, b, km in (r.split(",") for r in ROWS)
+    ]
+    assert sorted(lengths(mapped(*points, *lines)[0]).values()) == [24, 41, 90]
+
+
+@pytest.mark.parametrize(
+    ("usual", "odd"),
+    [
+        ("<fill><patternFill ?/></fill>", "<fill/>"),
+        ('<family val="2" ?/>', '<family val="34"/>'),
+        ('<color theme="1" ?/>', '<color rgb="000"/>'),
+        (r"T\d\d:\d\d:\d\dZ", ""),
+    ],
+)
+def test_a_workbook_with_looks_that_other_programs_write(usual, odd):
+    book = Workbook()
+    for row in [["From", "To", "km", "Success (%)"], *([*r.split(",")[:2], int(r[4:]), 0.9] for r in ROWS)]:
+        book.active.append(row)
+        book.active.cell(book.active.max_row, 4).number_format = "0.0%"
+    book.save("plain.xlsx")
+    with zipfile.ZipFile("plain.xlsx") as plain, zipfile.ZipFile("odd.xlsx", "w") as other:
+        parts = {name: re.subn(usual, odd, plain.read(name).decode()) for name in plain.namelist()}
+        for name, (text, _) in parts.items():
+            other.writestr(name, text)
+    assert any(count for _, count in parts.values())
+    scenario = imported(None, "odd.xlsx")[0]
+    assert lengths(scenario) == TRIANGLE and scenario.links == imported(None, "plain.xlsx")[0].links
