@@ -138,3 +138,14 @@ def test_no_node_dies_of_a_failing_trace(lab):
     lab.do("down", lab.out)
     assert_clean(lab.summary())
     assert lab.summary()["node_crashes"] == 0
+
+
+def test_a_deleted_log_of_sqlites_is_not_taken_for_a_failing_disk(lab):
+    lab.up()
+    lab.ask()
+    log = lab.out / "disks" / "0.db-wal"
+    until(lambda: lab.ask(1, 200) or log.stat().st_size > 50_000, "writes have been moved")
+    log.unlink()
+    until(lambda: "its file is not as it left it" in lab.log(), "the host has noticed")
+    lab.assert_keeps_all()
+    assert "Input/output error" not in lab.log()

@@ -78,3 +78,14 @@ def test_a_workbook_with_looks_that_other_programs_write(usual, odd):
     assert any(count for _, count in parts.values())
     scenario = imported(None, "odd.xlsx")[0]
     assert lengths(scenario) == TRIANGLE and scenario.links == imported(None, "plain.xlsx")[0].links
+
+
+@pytest.mark.parametrize("heading", ["Route (meter)", "Longueur (mètres)"])
+def test_metres_in_other_spellings(heading):
+    assert lengths(imported(f"From,To,{heading}\nA,B,9000", length=heading)[0]) == {"A B": 9}
+
+
+def test_an_end_that_is_given_by_id_is_not_the_point_with_that_name():
+    points = [feature("Point", (at, 0), id=f"p{at}", name=f"p{at + 1}") for at in range(3)]
+    lines = [line((at, 0), (at + 1, 0), from_id=f"p{at}", to_id=f"p{at + 1}", km=120 + at) for at in range(2)]
+    assert lengths(mapped(*points, *lines)[0]) == {"p1 p2": 120, "p2 p3": 121}

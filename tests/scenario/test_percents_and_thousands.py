@@ -63,3 +63,8 @@ def test_thousands_are_read_where_the_file_shows_its_decimal_mark(tmp_path, rows
 def test_and_refused_where_it_does_not(tmp_path, rows):
     with pytest.raises(swapchain.BadInput, match="'2,400' has two readings"):
         loaded(tmp_path, trace=f"at_ms,src,dst\n{rows}\n")
+
+
+def test_one_decimal_comma_among_commas_does_not_make_a_point_mark_thousands(tmp_path):
+    with pytest.raises(swapchain.BadInput, match=r"'1\.125' has two readings"):
+        loaded(tmp_path, trace='at_ms,src,dst,min_fidelity\n1.125,A,B,"0,8"\n')

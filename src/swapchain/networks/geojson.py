@@ -133,8 +133,10 @@ class _Points:
                     self._with.setdefault((kind, _key(kind, text)), []).append(node)
                     self._named.update([node] if kind != "id" else [])
 
-    def at(self, place: End, name_is_shared: bool) -> int | None:
-        keys = [(kind, _key(kind, place.name)) for kind in ("name", "label", "id")]
+    def at(self, place: End, name_is_shared: bool, heading: str) -> int | None:
+        """`heading` is of the property that gave the place's name, which may be `from_id`."""
+        kinds = ("id", "name", "label") if fold(heading).endswith("id") else ("name", "label", "id")
+        keys = [(kind, _key(kind, place.name)) for kind in kinds]
         by_name = next((self._with[key] for key in keys if key in self._with), [])
         by_id = self._with.get(("id", _key("id", place.id)), [])
         # A point's id may be a mere count of features, so one with another name is not this place.
@@ -159,7 +161,7 @@ def _join_by_name(graph: nx.Graph[Any], lines: list[_Feature]) -> None:
         for place, corner in zip(map(places.whole, ends), (parts[0][0], parts[-1][-1]), strict=True):
             # A line may be drawn from either end, and its parts in any order.
             places.locate(place, [(part[at][0], part[at][1]) for part in parts for at in (0, -1)])
-            point = points.at(place, places.is_shared(place.name))
+            point = points.at(place, places.is_shared(place.name), keys[0])
             nodes.append(node := places.key(place) if point is None else point)
             if node not in graph:
                 graph.add_node(node, **_position(corner), **places.label(place))

@@ -25,11 +25,16 @@ _OTHER: Final = {".": ",", ",": "."}
 
 
 def notation_of(cells: Iterable[str], otherwise: Notation) -> Notation:
-    """From the cells that leave no doubt, as 0,125 and 2.5 and 1,250.25 do."""
-    marks = {mark for cell in cells if ("." in cell or "," in cell) and (mark := _decimal_mark(cell))}
-    if len(marks) == 1:
-        return Notation(mark := marks.pop(), _OTHER[mark])
-    return UNKNOWN if marks else otherwise
+    """From the cells that leave no doubt, as 0,125 and 2.5 and 1,250.25 do.
+
+    A mark that goes against the presumed one may be a slip, so then only grouped digits show how thousands are marked.
+    """
+    clear = {cell: mark for cell in cells if ("." in cell or "," in cell) and (mark := _decimal_mark(cell))}
+    if len(marks := set(clear.values())) != 1:
+        return UNKNOWN if marks else otherwise
+    mark = marks.pop()
+    sure = otherwise.decimal in (None, mark) or any(_OTHER[mark] in cell for cell in clear)
+    return Notation(mark, _OTHER[mark] if sure else None)
 
 
 def _decimal_mark(cell: str) -> str | None:

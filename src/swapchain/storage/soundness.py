@@ -36,7 +36,9 @@ class Damaged(sqlite3.DatabaseError):
 def is_damage(error: BaseException) -> bool:
     """Of an error that a `Store` has raised. A wrong byte can also give a value another type."""
     if isinstance(error, sqlite3.DatabaseError):
-        return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF in _WRONG_BYTES
+        code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
+        # A read comes back short if SQLite's own log has been deleted or cut while the file was open.
+        return code & 0xFF in _WRONG_BYTES or code == sqlite3.SQLITE_IOERR_SHORT_READ
     return isinstance(error, zlib.error | DecodeError | TypeError | LookupError | UnicodeError)
 
 
