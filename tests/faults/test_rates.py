@@ -93,3 +93,18 @@ def test_a_run_that_is_stopped_twice_has_the_same_arrivals(tmp_path):
     resume(folder)
     assert folder.facts().recoveries == 2
     assert_same(folder.path, simulate(scenario, tmp_path / "unbroken").path)
+
+
+@pytest.mark.parametrize("when", ["", ', when = "mid_step", nth = 2501', ', when = "mid_step", nth = 4002'])
+def test_arrivals_that_find_no_room_after_their_rows_end_are_refused_and_counted(tmp_path, when):
+    """The site is down until the end. In some cases it dies again while it catches up."""
+
+    def summary(*faults):
+        rows = [rate(1000, ask=Ask(A, B, "measure", deadline_ms=50))]
+        return audited(network(line(1), "duration_ms=3000", clients=rows, faults=faults), tmp_path).summary
+
+    kill = 'do = "kill", nodes = ["a"]'
+    again = [f"at_ms = 3010, {kill}, for_ms = 5{when}"] * bool(when)
+    found = summary(f"at_ms = 10, {kill}, for_ms = 3000", *again)
+    assert found.submitted == summary().submitted > 2900
+    assert found.reasons["overloaded"] > 1000 and found.faults_fired == 1 + len(again)

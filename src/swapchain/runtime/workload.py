@@ -10,7 +10,7 @@ one cell for its state, and one for its row.
 from typing import Final
 
 from swapchain.formats import records
-from swapchain.formats.entries import ID_NODES, Request
+from swapchain.formats.entries import ID_NODES, OVERLOADED, Request
 from swapchain.formats.scenario_model import Ask, Scenario, micros
 from swapchain.protocol.applications import Pair
 from swapchain.protocol.identities import LAST_TIME, stamp_of
@@ -23,6 +23,7 @@ from swapchain.runtime.poisson import NANOS, most_open, next_arrival, stream_of
 # the clock. The node's number is known, so one store notes both, and a kill cannot part them.
 _IDLE: Final = 0
 _DONE: Final = -1
+_NO_ROOM: Final = "the site had no room for another open arrival, and the row of demand has ended"
 
 
 class BuiltInClient:
@@ -133,7 +134,7 @@ class Workload(Timer):
         if self._begun < len(clients):
             self._set_timer(self, clients[self._begun].start + self._skew)
 
-    def ask(self, now: int, index: int) -> None:
+    def ask(self, now: int, index: int, turned_away: bool = False) -> None:
         endpoint = self._attached()
         client = self._clients[index] if index < len(self._clients) else self._arrival(index)
         if client.rate_per_s:
@@ -163,7 +164,11 @@ class Workload(Timer):
                 identity, key, identity, client.measure, client.pairs, submitted + client.timeout,
                 client.hold, False, client.min_fidelity, "XYZ", -1, client.priority,
             )  # fmt: skip
-            endpoint.submit(now, client.peer, request)
+            if turned_away:
+                retry = endpoint.network.base_timeout
+                endpoint.applications.refused(now, client.peer, request, OVERLOADED, retry, _NO_ROOM)
+            else:
+                endpoint.submit(now, client.peer, request)
 
     def on_answer(self, now: int, identity: int, pause: int) -> None:
         """A request has ended or was refused. Its client asks again after the pause or, if that is negative, never."""
@@ -208,7 +213,9 @@ class Workload(Timer):
                 self._without_slot.append(index)
                 return
             states[slot], states[slot + 1], states[index] = _IDLE, index, arrival
-            self.ask(now, slot)
+            # After the row's end the last slot serves for refusing the rest, or the run could not drain.
+            full = not self._free_slots and self._unused_slot >= len(states)
+            self.ask(now, slot, full and now - self._skew >= row.stop)
 
     def _arrival(self, slot: int) -> BuiltInClient:
         row = self._clients[self._client_states[slot + 1]]
@@ -224,10 +231,8 @@ class Workload(Timer):
         return self._unused_slot - 2
 
     def _wake_rows(self, now: int) -> None:
-        """A row that is still held up at its end asks no more, or the run could not drain."""
         for index in self._without_slot:
-            if now - self._skew < self._clients[index].stop:
-                self._ask_later(index, now)
+            self._ask_later(index, now)
         self._without_slot.clear()
 
     def _await_identity(self, index: int) -> None:
