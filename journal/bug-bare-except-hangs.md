@@ -10,7 +10,7 @@
 is outside the `try`. That unwinds any depth of such loops.
 
 **What else was tried or thought.** Raising it again and again would nearly always land inside the same `try`. A loop that keeps
-every exception that it catches still cannot be stopped.
+every exception that it catches can be [stopped only by the kernel](bug-c-loop-hangs-sim.md).
 
 **Cost.** None.
 

@@ -1,5 +1,7 @@
 """A researcher's policy among real processes."""
 
+import signal
+
 import pytest
 from cluster.rig import FOREVER
 
@@ -51,6 +53,22 @@ def test_a_policy_that_loops_does_not_freeze_the_cluster(rig, loop):
     rig.wait_for(lambda status: status["time_ms"] > 500, "time goes on")
     assert "policy" in rig.do("down", rig.out, status=3)
     assert_only_the_policy_failed(rig.summary())
+
+
+KEEPS_ALL = """kept = []
+        while True:
+            try: sum(range(10**6))
+            except BaseException as error: kept += [error]"""
+
+
+@pytest.mark.parametrize(
+    ("command", "loop", "status"),
+    [(["sim"], "sum(itertools.repeat(0))", -signal.SIGPROF), (["sweep", "--seeds", "1"], KEEPS_ALL, 3)],
+    ids=["sim", "sweep"],
+)
+def test_a_loop_that_python_cannot_stop_hangs_no_command(rig, command, loop, status):
+    write_policy(rig, loop)
+    assert 'own.py", line' in rig.do(*command, *OWN, *SHORT, "--out", rig.out, status=status)
 
 
 def test_a_fault_that_cannot_take_hold_is_not_reported_as_done(rig):

@@ -5,6 +5,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import repeat
 from textwrap import indent
 from threading import Event
 
@@ -165,6 +166,16 @@ def test_a_loop_that_swallows_every_exception_is_stopped():
     with pytest.raises(Overran):
         within(0.1, retry)
     assert not reached and sys.gettrace() is tracer and within(5, lambda: 1) == 1
+
+
+@pytest.mark.xfail(
+    reason="only the kernel could stop it, by ending the user's own process", raises=AssertionError
+)
+def test_a_loop_within_c_code_is_stopped_in_the_users_own_process():
+    zeros = repeat(0, 10**8)
+    with suppress(Overran):
+        within(0.01, lambda: sum(zeros))
+    assert next(zeros, None) == 0
 
 
 def test_a_clear_may_name_any_number_of_relays(with_policy):

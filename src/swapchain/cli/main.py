@@ -20,6 +20,7 @@ from swapchain.cli import buy, check, explore, live, networks, plan, report, run
 from swapchain.compiled import HOW_TO_COMPILE, is_compiled
 from swapchain.errors import BadInput
 from swapchain.failures import explain
+from swapchain.plugins.mistakes import make_expendable
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -86,6 +87,7 @@ def _run_command() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # or importing NumPy spins a thread on every core
     # If the parent ignored it, the kernel would reap this process's children before they could be waited for.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    make_expendable()
     if isinstance(sys.stdout, TextIOWrapper):
         sys.stdout.reconfigure(errors="surrogateescape")  # a folder's name need not be UTF-8
     try:

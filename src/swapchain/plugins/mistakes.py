@@ -1,15 +1,19 @@
 """What a scenario's own functions have done wrong, once they had passed their trial."""
 
+import faulthandler
 import mmap
+import signal
 from collections.abc import Callable
+from typing import ClassVar
 
 
 class Mistakes:
+    expendable: ClassVar[bool] = False  # whether the process may be ended, if nothing else stops a call
+
     def __init__(self) -> None:
         self.count = 0
         self.first: str | None = None  # with its traceback
         self.on_mistake: Callable[[], None] = lambda: None
-        self.expendable = False  # whether the process may be ended, if nothing else stops a call
         self._given_up = mmap.mmap(-1, 1)  # forked processes share it, so that one wait does for all
 
     def note(self, describe: Callable[[], str]) -> None:
@@ -23,6 +27,12 @@ class Mistakes:
 
     def given_up(self) -> bool:
         return bool(self._given_up[0])
+
+
+def make_expendable() -> None:
+    """For a process that is swapchain's own. If the kernel has to end it, it first says where the call was."""
+    Mistakes.expendable = True
+    faulthandler.register(signal.SIGPROF, file=2, chain=True)
 
 
 def describe_mistakes(count: int, first: str | None) -> str:

@@ -15,6 +15,7 @@ from typing import Any, Final, Protocol
 
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
+from swapchain.plugins.mistakes import make_expendable
 from swapchain.sweep.grid import Grid, Point
 from swapchain.sweep.result_log import ResultLog
 from swapchain.sweep.trial import run_point
@@ -151,6 +152,7 @@ def _start_worker(watched: int, lifeline: int) -> None:
         os._exit(0)
 
     os.close(lifeline)
+    make_expendable()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     os.nice(3)  # so that the parent, which hands out the runs, never waits for a core
     gc.freeze()  # a collection would copy every page of the parent's

@@ -26,6 +26,7 @@ from swapchain.cluster.node.outside_clients import OutsideClients
 from swapchain.cluster.node.runtime import Neighbour, SocketRuntime
 from swapchain.cluster.node.saved_node import OwnFiles, load_node, save_node
 from swapchain.gateway.server import Gateway
+from swapchain.plugins.mistakes import make_expendable
 from swapchain.runtime._allocator import keep_together
 from swapchain.runtime.applications import SiteApplications
 from swapchain.runtime.crash_points import InjectedCrash
@@ -85,7 +86,8 @@ def _report_mistakes(context: HostContext, me: int, pipe: ChildPipe) -> None:
         if mistakes.count == 1:
             pipe.send(Mistake(mistakes.first or ""))
 
-    mistakes.count, mistakes.first, mistakes.on_mistake, mistakes.expendable = 0, None, report, True
+    mistakes.count, mistakes.first, mistakes.on_mistake = 0, None, report
+    make_expendable()
 
 
 def _neighbours(context: HostContext, me: int, inboxes: list[int]) -> list[Neighbour]:
