@@ -4,6 +4,7 @@ import pickle
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -19,9 +20,9 @@ from swapchain.sim.simulation import resume
 ENDLESS = [*SWAPCHAIN, "sim", "demo", "--set", "duration_ms=1e7", "--checkpoint-s", "0.1", "--out"]
 
 
-def stop_after_a_checkpoint(out, **options):
+def stop_after_a_checkpoint(out, *words, **options):
     with subprocess.Popen(
-        [*ENDLESS, out], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **options
+        [*ENDLESS, out, *words], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **options
     ) as run:
         until(lambda: (out / "checkpoints" / "kept").exists() or run.poll() is not None, "one is saved")
         run.terminate()
@@ -93,6 +94,15 @@ class Call:
 def test_nothing_foreign_is_reached_by_a_detour(saved):
     with pytest.raises(pickle.UnpicklingError):
         objects.load(saved + pickle.dumps(None), {"folder": Path("folder")})
+
+
+@pytest.mark.xfail(reason="a checkpoint may call swapchain's own classes with any arguments", strict=True)
+def test_a_checkpoint_writes_no_file_outside_its_folder(tmp_path):
+    with suppress(pickle.UnpicklingError):
+        trace = b"cswapchain.runtime.trace_files\nBufferedTrace\n(V%s\ntR" % bytes(tmp_path / "elsewhere")
+        saved = b"cswapchain.checkpoints.objects\n_method\n(%sVrotate\ntR(tR." % trace
+        objects.load(saved + pickle.dumps(None), {"folder": tmp_path / "folder"})
+    assert not (tmp_path / "elsewhere").exists()
 
 
 def test_a_parent_may_ignore_sigchld(tmp_path):

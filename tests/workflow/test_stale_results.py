@@ -10,10 +10,13 @@ import networkx as nx
 import numpy as np
 import polars as pl
 import pytest
+from faults.test_untrusted_checkpoints import stop_after_a_checkpoint
 
 import swapchain
+from swapchain.errors import RunFailed
 from swapchain.plugins.names import FunctionName
 from swapchain.scenario.objects import file_of
+from swapchain.sweep.grid import make_grid
 
 KEYS = ["protocol.policy=mine:policy", "duration_ms=300", "warmup_ms=100", "hardware.link_success=0.3"]
 POLICY = """
@@ -82,6 +85,36 @@ def test_and_so_does_a_checkpoint(way):
     assert python(code) == before
     write(way, SHORT)
     assert python(code) != before
+
+
+@pytest.mark.xfail(
+    reason="a checkpoint does not record what a function reads only once it is called", strict=True
+)
+@pytest.mark.parametrize("way", LATE)
+def test_a_resumed_run_notices_an_edit_to_what_its_policy_loads_late(way):
+    write(way, LONG)
+    stop_after_a_checkpoint(Path("run"), "--set", KEYS[0])
+    write(way, SHORT)
+    code = """
+from pathlib import Path
+from swapchain.formats.folder import RunFolder
+from swapchain.sim.simulation import resume
+try:
+    resume(RunFolder(Path("run")), lambda *_: exit())
+except swapchain.BadInput:
+    print("refused")
+"""
+    assert python(code) == "refused\n"
+
+
+def test_a_large_sweep_stops_if_its_files_are_edited():
+    swapchain.write_scenario(swapchain.load("line8"), "net")
+    points = make_grid("net", {"hardware.fade_ms": range(100, 400)}, 1, []).points()
+    assert len({next(points).digest for _ in range(10)}) == 10
+    links = Path("net/links.csv")
+    links.write_text("".join(links.read_text().splitlines(keepends=True)[:-1]))
+    with pytest.raises(RunFailed, match="edited during the sweep"):
+        list(points)
 
 
 def test_code_that_was_loaded_before_an_edit_is_not_logged_as_the_new():

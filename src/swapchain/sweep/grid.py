@@ -9,7 +9,7 @@ from typing import Any, Final, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from swapchain.errors import BadInput
+from swapchain.errors import BadInput, RunFailed
 from swapchain.formats.scenario_model import Scenario
 from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.plugin import present_code
@@ -60,6 +60,7 @@ class Grid:
         self.sources, self._seeds, self.axes = sources, seeds, axes
         self._settings = prod(map(len, axes.values()))
         self.distances: dict[Words, float | None] = {}  # between src and dst, if either is varied
+        self._first: dict[str | None, tuple[Words, Scenario]] = {}  # that was loaded of each scenario
         first = product(*axes.values()) if self._settings <= CHECKED_FIRST else self._sample()
         self._loaded = {words: self._load(words) for words in first}
         # Whether all its runs can be listed quickly. Each seed of a generated network takes a load of its own.
@@ -94,7 +95,7 @@ class Grid:
 
     def _draws(self, words: Words) -> Iterator[_Setting]:
         """Each seed draws a generated network anew, so that an interval covers the draw too."""
-        loaded = self._loaded.get(words) or self._load(words)
+        loaded = self._loaded.get(words) or self._load_later(words)
         if not self.sources.shape:
             yield loaded
             return
@@ -110,8 +111,17 @@ class Grid:
             yield from ((*firsts[:at], word, *firsts[at + 1 :]) for word in [*values[::step], values[-1]])
         yield tuple(values[-1] for values in self.axes.values())
 
+    def _load_later(self, words: Words) -> _Setting:
+        """Its scenario's files must still give what they gave first, or one table would mix two experiments."""
+        loaded = self._load(words)
+        first, scenario = self._first[self.setting(words).get(SCENARIO)]
+        if not self.sources.shape and self.sources.load(self.setting(first)) != scenario:
+            raise RunFailed("the scenario's files were edited during the sweep; give the command again")
+        return loaded
+
     def _load(self, words: Words) -> _Setting:
         scenario = self.sources.load(self.setting(words))
+        self._first.setdefault(self.setting(words).get(SCENARIO), (words, scenario))
         if self.axes.keys() & ENDS:
             # A generated continent's sites lie elsewhere with each seed.
             self.distances[words] = None if self.sources.shape == "continental" else route_km(scenario)
