@@ -7,7 +7,8 @@ timetables also refer to each other, so a node, which has no garbage collector, 
 
 **Fix.** Both keep 512 more than the scenario's own load can need, and the scheduler breaks the cycle when it forgets.
 
-**What is left.** The gateway remembers its last 16,384 pairs, and each keeps its plans. So the site still grew from 71 to 120 MB between 4,000 and 12,000 such requests.
+**A second cause.** The gateway remembers its last 16,384 pairs, and each kept its request and plans. So the site still grew from 71 to 120 MB between 4,000 and 12,000
+such requests. It now remembers only a pair's identity, peer and close.
 
 **Cost.** A site whose outside clients keep using more than about 500 different terms plans them again and again.
 

@@ -35,3 +35,15 @@ def test_plans_for_old_terms_are_freed_without_the_garbage_collector(tmp_path, s
         gc.enable()
     assert 0 < kept["RouteSet"] < 600
     assert max(kept[name] for name in ("PlanSet", "Plan", "CircuitRoute", "CircuitRouteSet")) < 1500
+
+
+def test_the_pairs_that_a_gateway_remembers_do_not_keep_their_requests(lab):
+    client, jobs = lab.connect("aspen"), []
+    for count in range(1, 201):
+        client.call("submit", peer="beech", key=str(count))
+        client.nth("ended", count)
+        if count % 100 == 0:
+            lab.wait(5000)
+            gc.collect()
+            jobs.append(sum(type(each).__name__ == "Job" for each in gc.get_objects()))
+    assert client.nth("opened", 200) and jobs[1] - jobs[0] < 20

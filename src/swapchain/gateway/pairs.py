@@ -21,17 +21,21 @@ _REMEMBERED: Final = 16_384  # far more than can be open, so that a late use is 
 
 @dataclass(slots=True)
 class _Offered:
-    pair: Pair
+    """It is remembered for long, so it must not lead to the request and its plans."""
+
+    chain: int
+    peer: int
+    closes: int
     app: str
     correction: int  # what this end must apply
     used: bool = False
 
 
 class LeaseOver(Refusal):
-    def __init__(self, now: int, pair: Pair) -> None:
-        late = (now - pair.closes) / 1000
+    def __init__(self, now: int, offered: _Offered) -> None:
+        late = (now - offered.closes) / 1000
         super().__init__("lease_over", f"the lease ended {late:.3f} ms ago; raise hold_ms or lower --speed")
-        self.pair = pair
+        self.app, self.peer, self.closes = offered.app, offered.peer, offered.closes
 
 
 class OpenPairs:
@@ -40,19 +44,19 @@ class OpenPairs:
         self._offered: OrderedDict[str, _Offered] = OrderedDict()
 
     def offer(self, pair: Pair, app: str) -> None:
-        follower = self._endpoint.me > pair.peer
-        self._offered[str(pair.chain)] = _Offered(pair, app, pair.correction if follower else 0)
+        correction = pair.correction if self._endpoint.me > pair.peer else 0
+        self._offered[str(pair.chain)] = _Offered(pair.chain, pair.peer, pair.closes, app, correction)
         if len(self._offered) > _REMEMBERED:
             self._offered.popitem(last=False)
 
     def measure(self, now: int, app: str, command: Measure) -> Measured:
         offered, basis = self._take(now, app, command.pair), BASES[command.basis]
-        bit = self._endpoint.measure(now, offered.pair.chain, basis)
+        bit = self._endpoint.measure(now, offered.chain, basis)
         return Measured(bit ^ parity(offered.correction & basis), now / 1000, command.ref)
 
     def teleport(self, now: int, app: str, command: Teleport) -> Teleported:
         offered = self._take(now, app, command.pair)
-        outcome = self._endpoint.teleport(now, offered.pair.chain, BASES[command.basis], command.bit)
+        outcome = self._endpoint.teleport(now, offered.chain, BASES[command.basis], command.bit)
         return Teleported(PAULI_CORRECTIONS[outcome ^ offered.correction], now / 1000, command.ref)
 
     def _take(self, now: int, app: str, identity: str) -> _Offered:
@@ -65,7 +69,7 @@ class OpenPairs:
             raise Refusal("not_yours", "the pair belongs to another application")
         if offered.used:
             raise Refusal("used", "the pair has been used")
-        if not self._endpoint.usable(now, offered.pair.chain):
-            raise LeaseOver(now, offered.pair)
+        if not self._endpoint.usable(now, offered.chain):
+            raise LeaseOver(now, offered)
         offered.used = True
         return offered

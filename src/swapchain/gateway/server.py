@@ -70,8 +70,8 @@ class Gateway:
         assert isinstance(endpoint, Endpoint) and site is not None
         # A pair has opened, and whether a program of its application is attached.
         self.on_offer: Callable[[Pair, bool], None] = lambda pair, attached: None
-        # A pair was used too late. It is given the call that says so.
-        self.on_late_use: Callable[[Pair, Callable[[], None]], None] = lambda pair, refuse: refuse()
+        # A pair was used too late. It is given the pair's application, peer and close, and the call that says so.
+        self.on_late_use: Callable[[str, int, int, Callable[[], None]], None] = lambda *given: given[-1]()
         # Whether the site may say anything now. Another may have taken its place.
         self.may_speak: Callable[[], bool] = lambda: True
         self._endpoint = endpoint
@@ -269,7 +269,9 @@ class Gateway:
         except Refusal as refusal:
             ref = _ref(next_up) if isinstance(next_up, bytes) else next_up.command.ref
             if isinstance(refusal, LeaseOver):
-                self.on_late_use(refusal.pair, partial(_refuse, connection, refusal, ref))
+                self.on_late_use(
+                    refusal.app, refusal.peer, refusal.closes, partial(_refuse, connection, refusal, ref)
+                )
             else:
                 connection.refuse(refusal, ref)
 

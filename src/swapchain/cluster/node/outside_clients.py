@@ -91,8 +91,8 @@ class OutsideClients(Timer):
         self._last_chances[chance] = None
         self._runtime.set_timer(chance, pair.closes - 1)
 
-    def on_late_use(self, pair: Pair, refuse: Callable[[], None]) -> None:
-        refusal = _Refusal(self, pair, pair.closes + self._endpoint.network.clock_error, refuse)
+    def on_late_use(self, app: str, peer: int, closes: int, refuse: Callable[[], None]) -> None:
+        refusal = _Refusal(self, app, peer, closes + self._endpoint.network.clock_error, refuse)
         self._refusals[refusal] = None
         self.refuse_if_over(refusal)
 
@@ -201,10 +201,12 @@ class LastChance(Timer):
 class _Refusal(Timer):
     """Of a late use. No end can use the pair from the time `over` on."""
 
-    def __init__(self, clients: OutsideClients, pair: Pair, over: int, refuse: Callable[[], None]) -> None:
+    def __init__(
+        self, clients: OutsideClients, app: str, peer: int, over: int, refuse: Callable[[], None]
+    ) -> None:
         super().__init__()
-        self.peer = pair.peer
-        self.app = app_of(pair.job.request.key)
+        self.peer = peer
+        self.app = app
         self.over = over
         self.refuse = refuse
         self.has_waited = False
