@@ -139,16 +139,23 @@ def test_a_circuits_pair_is_drawn_from_its_own_halves():
         PairTimeline.read(run.folder, timeline.circuit)
 
 
-def test_a_circuits_one_sided_pair_shows_the_lease_that_went_missing():
+@pytest.mark.parametrize(("commit", "lost"), [("leased", "the commit"), ("auto", r"the confirm from \w+")])
+def test_a_circuits_one_sided_pair_shows_the_message_that_went_missing(commit, lost):
     lossy = {"channel.loss": 0.05, "protocol.link_repair": False, "hardware.fade_ms": 25, "duration_ms": 2000}
-    run = swapchain.simulate(None, CIRCUITS | lossy | {"protocol.commit": "leased"})
+    run = swapchain.simulate(None, CIRCUITS | lossy | {"protocol.commit": commit})
     for pair, timeline in some(run, one_sided=True):
         strokes = Strokes(timeline).by_label
-        assert len(strokes["window open"]) == 1 and len(strokes["not seen to arrive"]) == pair["hops"]
-        assert "never saw the pair" in " ".join(pair_text.explanation(timeline))
+        assert len(strokes["window open"]) == 1
+        assert len(strokes["not seen to arrive"]) == (pair["hops"] if commit == "leased" else 1)
+        text = " ".join(pair_text.explanation(timeline))
+        assert re.search(f"{lost} did not reach", text) and ("never saw the pair" in text) == (
+            commit == "leased"
+        )
     voids = run.pairs.filter(status="void").head(20)
     reasons = void_reasons(run.evidence, voids)
-    assert all("the commit did not reach" in reason for reason in reasons), reasons
+    assert all(
+        re.search(f"({lost}|was committed .* the commit) did not reach", reason) for reason in reasons
+    ), reasons
     assert reasons[0] == pair_text.explanation(PairTimeline.read(run.folder, voids["pair"][0], "void"))[0]
     assert "<svg" in run.report().read_text()
 

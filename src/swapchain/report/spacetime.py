@@ -179,7 +179,8 @@ class Strokes:
         opened = timeline.first(receiver, r.OPEN)
         arrived = opened is not None and opened.flags >> 2 == CONFIRMED
         commit = timeline.first(sender, r.COMMIT)
-        if not commit or (timeline.circuit and not arrived):  # a circuit may have had no time to send one
+        # A circuit's end may have had no time to send one. Then it does not open the pair either.
+        if not commit or (timeline.circuit and not arrived and not timeline.first(sender, r.OPEN)):
             return
         start = commit.ms, self._row[sender]
         if (arrives := timeline.earliest_arrival_ms(sender, receiver, commit.ms)) is not None:
