@@ -50,7 +50,7 @@ class History:
         self._answers: dict[tuple[str, str], list[int]] = defaultdict(list)  # by site and peer
         for line in self.lines:
             self._take(line)
-        self.lost = {ledger for ledger in map(frozenset, self._answers) if self._may_be_lost(ledger)}
+        self.lost = {ledger for ledger in map(frozenset, self._answers) if self.may_be_lost(ledger)}
 
     def _take(self, line: Received) -> None:
         message = line.message
@@ -73,11 +73,11 @@ class History:
         answers = self._answers[site, peer]
         return [(lost, next((time for time in answers if time > lost), NEVER)) for lost in losses]
 
-    def _may_be_lost(self, ledger: Ledger) -> bool:
+    def may_be_lost(self, ledger: Ledger, until: int = NEVER) -> bool:
         """Whether one end lost its disk before the other had its own back."""
         a, b = ledger
         return any(
-            lost <= other_back and other_lost <= back
+            lost <= other_back and other_lost <= back and max(lost, other_lost) <= until
             for lost, back in self.restorations(a, b)
             for other_lost, other_back in self.restorations(b, a)
         )
