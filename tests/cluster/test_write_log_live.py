@@ -61,6 +61,7 @@ def test_a_killed_cluster_is_checked_with_its_log_and_without_changing_it(rig):
         file.unlink()
     rig.do("check", rig.out, status=1)
     assert any("its disk is missing" in line for line in rig.summary()["unchecked"])
+    assert not any(rig.summary()["violations"].values()), rig.summary()["findings"]
 
 
 def test_an_older_folder_that_resumes_gets_the_format_that_has_a_log(rig):

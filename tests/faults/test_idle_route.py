@@ -14,18 +14,35 @@ from swapchain.protocol.scheduling.route import Route
 from swapchain.protocol.scheduling.waiting_list import Applicant
 
 
-@pytest.mark.parametrize("scheduler", ["greedy", "calendar"])
-@pytest.mark.parametrize("delay", [1, 3])
-def test_a_request_that_follows_an_expiry_at_once_is_not_refused(tmp_path, scheduler, delay):
-    """The first check of the route may still find the expired request's circuit there."""
+def after_expiries(tmp_path, scheduler, delay):
+    """The summaries of runs in which a small request follows eight hopeless ones at once."""
     settings = "duration_ms=3000", f"protocol.scheduler={scheduler}", "hardware.swap_success=0.7"
     hopeless = [(Ask(B, A, "measure", pairs=2000, deadline_ms=100), 115 * n) for n in range(8)]
     requests = audited(network(line(1, delay), *settings, requests=hopeless), tmp_path).tables.requests
     last_end = (requests["submitted"] + requests["wait"]).max() / 1000
     for after in (0.1, 1, 2):
         small = Ask(B, A, "measure", pairs=20, deadline_ms=100), last_end + after
-        summary = audited(network(line(1, delay), *settings, requests=[*hopeless, small]), tmp_path).summary
-        assert (summary.accepted, summary.refused) == (9, 0), after
+        yield audited(network(line(1, delay), *settings, requests=[*hopeless, small]), tmp_path).summary
+
+
+@pytest.mark.parametrize("scheduler", ["greedy", "calendar"])
+@pytest.mark.parametrize("delay", [1, 3])
+def test_a_request_that_follows_an_expiry_at_once_is_not_refused(tmp_path, scheduler, delay):
+    """The first check of the route may still find the expired request's circuit there."""
+    for summary in after_expiries(tmp_path, scheduler, delay):
+        assert (summary.accepted, summary.refused) == (9, 0)
+
+
+_SLOWER = pytest.mark.xfail(reason="just after expiries, timetables are slower than on a fresh route")
+
+
+@pytest.mark.parametrize(
+    ("scheduler", "delay"),
+    [("greedy", 1), ("greedy", 3), ("calendar", 1), pytest.param("calendar", 3, marks=_SLOWER)],
+)
+def test_a_request_that_follows_an_expiry_at_once_is_delivered(tmp_path, scheduler, delay):
+    for summary in after_expiries(tmp_path, scheduler, delay):
+        assert (summary.expired, summary.refused, summary.delivered) == (8, 0, 1)
 
 
 def test_a_check_that_meets_a_broken_link_where_it_turns_harms_nobody():

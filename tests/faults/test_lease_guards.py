@@ -1,8 +1,10 @@
 """Each guard that a Rule of pairs rests on is removed alone, and a test must then fail."""
 
 import pytest
-from planted import assert_needed, guard
+from planted import Edit, Guard, assert_needed, guard
 
+from swapchain.planning.routes.second_routes import with_second_routes
+from swapchain.protocol.agreement.end import PairEnd
 from swapchain.protocol.chain.end import ChainEnd, EndRole
 from swapchain.protocol.chain.link_side import LinkSide
 from swapchain.protocol.chain.relay import RelayRole, _mismatched
@@ -58,6 +60,13 @@ GUARDS = {
         "end.awaits_commit() and ",
         "",
         error=ILLEGAL,
+    ),
+    "a second commit is no confirm": Guard(  # nor is one sent for a `confirmed` pair
+        FAILOVER + "a_pair_whose_confirm_dies_with_its_commit_opens_nowhere",
+        (
+            Edit(with_second_routes, "if table.grade != LEASED:", "if False:"),
+            Edit(PairEnd.on_confirm, "not confirm.from_relay and ", ""),
+        ),
     ),
     "a late relay passes no lease": seen(
         "a_late_relay_passes_no_lease",

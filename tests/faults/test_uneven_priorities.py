@@ -67,3 +67,30 @@ def test_heavy_requests_that_wait_for_admission_leave_the_shares_alone(tmp_path)
         (tables.pairs["delivered"] > 1_000_000) & (tables.pairs["delivered"] < 2_000_000)
     ]
     assert np.sum(served == high) / np.sum(served == low) == pytest.approx(3, rel=0.1)
+
+
+@pytest.mark.parametrize("scheduler", ["greedy", "auto"])
+def test_light_requests_for_another_circuit_leave_the_shares_alone(tmp_path, scheduler):
+    """Pairs of another kind have another queue, and are served there whatever their turns."""
+    draw = Random(2)
+    steady = [(Ask(A, B, "measure", pairs=60_000, deadline_ms=5000, priority=p), 0) for p in (0.5, 1.5)]
+    others = [
+        (
+            Ask(
+                A,
+                B,
+                pairs=draw.choice([1, 8, 40]),
+                deadline_ms=2000,
+                priority=draw.choice([0.001, 0.001, 0.5]),
+            ),
+            at,
+        )
+        for at in range(300, 4500, 40)
+    ]
+    settings = "duration_ms=5000", f"protocol.scheduler={scheduler}", "hardware.swap_success=0.5"
+    tables = audited(network(line(1), *settings, requests=steady + others), tmp_path).tables
+    low, high = np.sort(tables.requests["id"][tables.requests["asked"] == 60_000])
+    served = np.sort(tables.pairs, order="delivered")["request"]
+    heavy = served[np.isin(served, [low, high])][500:] == high
+    assert len(heavy) > 1500
+    assert np.abs(np.convolve(heavy, np.ones(400) / 400, "valid") - 0.75).max() < 0.02

@@ -1,7 +1,7 @@
 """`traces/N.history` is only a view, so a restarted site believes it only if it is exactly what that site wrote."""
 
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -61,3 +61,17 @@ def test_a_key_that_the_file_has_lost_still_gives_its_request(make_lab, damage):
         lab.connect("aspen").call("submit", peer="beech", key="k", kind="measure")["request"]
         == first["request"]
     )
+
+
+@pytest.mark.xfail(
+    reason="the sum over the rows is worked out only when the file is opened", raises=AssertionError
+)
+def test_bytes_that_go_bad_under_a_running_site_change_no_answer(tmp_path):
+    path, count = tmp_path / "index", 30_000  # more than SQLite keeps in memory
+    content = extend(path, 1, count)
+    with closing(RequestIndex(path, True)) as index:
+        rows = index.verdicts(TOPIC, 0, count)
+        with path.open("r+b") as file:
+            file.write(content.replace(b"0" * 90, b"1" * 90))
+        with suppress(sqlite3.DatabaseError):
+            assert sum(a != b for a, b in zip(index.verdicts(TOPIC, 0, count), rows, strict=True)) == 0

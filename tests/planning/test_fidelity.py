@@ -113,6 +113,18 @@ def test_a_better_memory_never_gives_a_worse_plan(success, need, commit, order):
             assert value[better] >= 0.9 * value[worse], (worse, better)
 
 
+@pytest.mark.xfail(reason="a confirmed plan is taken as soon as one fits, however dear it is")
+@pytest.mark.parametrize("order", ["auto", "nested"])
+@pytest.mark.parametrize("success", [0.02, 0.1, 0.9])
+def test_a_better_memory_gives_no_worse_plan_where_it_lets_pairs_be_confirmed(success, order):
+    def value(fade_ms):
+        scenario = line([(1, 1)] * 5, success, protocol={"order": order}, fade_ms=fade_ms, coherence_ms=40)
+        confirmed = offer(scenario).plans[0].table.grade == CONFIRMED
+        return (1.6 if confirmed else 1.0) * utility_per_cost(scenario, KEEP)  # a confirm is worth something
+
+    assert value(14) >= 0.9 * value(10)
+
+
 def test_a_later_fade_does_not_make_the_delivered_pairs_worse(tmp_path):
     found = []
     for fade in (50, 5000):

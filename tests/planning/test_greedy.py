@@ -46,15 +46,16 @@ def test_a_lone_client_on_uneven_links_against_timetables(order, kind, tmp_path)
 
 
 @pytest.mark.parametrize("clients", [2, 25])
-def test_a_ring_of_relays_with_two_memories_does_not_stall(clients, tmp_path):
+@pytest.mark.parametrize("duration_ms", [4000, 8000])
+def test_a_ring_of_relays_with_two_memories_does_not_stall(clients, duration_ms, tmp_path):
     """Each relay has two sites, and every route overlaps its neighbours'."""
     nodes = [Node(f"n{i:02}", i >= 6, 32 if i >= 6 else 2) for i in range(18)]
     links = [Link(i, (i + 1) % 6, 2, 3, 0.9, 0.99) for i in range(6)]
     links += [Link(6 + i, i // 2, 1, 2, 0.9, 0.99) for i in range(12)]
     demand = [Demand(Ask(6 + i, 6 + (i + 5) % 12), clients) for i in range(12)]
     scenario = Scenario(
-        tuple(nodes), tuple(links), duration_ms=4000, warmup_ms=1000, protocol=Protocol(scheduler="greedy"),
-        demand=tuple(demand),
+        tuple(nodes), tuple(links), duration_ms=duration_ms, warmup_ms=1000,
+        protocol=Protocol(scheduler="greedy"), demand=tuple(demand),
     )  # fmt: skip
     summary = run(scenario, tmp_path).summary
     assert summary.delivered_per_sim_s > 40

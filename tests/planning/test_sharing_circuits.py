@@ -36,12 +36,15 @@ def test_an_idle_third_site_changes_nothing(tmp_path):
     assert rate(three, tmp_path / "again") > 150
 
 
-def test_the_choice_depends_on_the_pairs_that_are_wanted_and_not_on_the_order_of_asking():
-    scenario = line([(1, 1)] * 3, 0.5, 16)
+@pytest.mark.parametrize(("memories", "for_one_pair"), [(8, True), (16, False)])
+def test_the_choice_depends_on_the_pairs_that_are_wanted_and_not_on_the_order_of_asking(
+    memories, for_one_pair
+):
+    scenario = line([(1, 1)] * 3, 0.5, memories)
     rising, falling = Planner(Network(scenario)), Planner(Network(scenario))
     up = [bool(rising.offer(0, 3, KEEP, pairs).circuits) for pairs in range(1, 100)]
     down = [bool(falling.offer(3, 0, KEEP, pairs).circuits) for pairs in range(99, 0, -1)]
-    assert up == down[::-1] == sorted(up) and (up[0], up[-1]) == (False, True)
+    assert up == down[::-1] == sorted(up) and (up[0], up[-1]) == (for_one_pair, True)
 
 
 @pytest.mark.parametrize("second", ["AcdB", "AcdeB"])

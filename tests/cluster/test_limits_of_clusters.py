@@ -1,0 +1,196 @@
+"""What a cluster still gets wrong. Each test says what a user would want, and is expected to fail."""
+
+import json
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from client.test_staying_with_a_run import QUIET, attach, serve
+from cluster.folders import SHORT, do_hosts, machines
+from cluster.lab import Lab
+from cluster.rig import FOREVER
+from cluster.small_disk import SmallDiskRig
+from cluster.test_machines import Fleet, deliver_five, lose, mirror_of, two_sites_on_one_machine
+from cluster.test_new_address import _NAMES
+from cluster.test_recovery import Run
+from cluster.test_run_identity import bring_up_and_down
+from cluster.test_surviving_a_takeover import start
+from cluster.test_takeover import all_run
+
+from swapchain.client import Refusal
+from swapchain.runtime.trace_files import trace_length
+
+xfail = pytest.mark.xfail
+
+
+@pytest.fixture
+def lab(tmp_path):
+    yield (lab := Lab(tmp_path))
+    lab.dismantle()
+
+
+@pytest.fixture
+def small(tmp_path):
+    yield (small := SmallDiskRig(tmp_path))
+    small.dismantle()
+
+
+def knows(folder, site, peer, key):
+    with attach(folder, site) as client:
+        try:
+            return bool(client.ask(peer, key))
+        except Refusal as refusal:
+            assert refusal.reason == "unknown_request"
+
+
+@xfail(reason="no third copy exists")
+def test_a_ledger_outlasts_the_loss_of_both_its_disks(lab):
+    lab.up()
+    lab.ask()
+    lab.down()
+    shutil.rmtree(lab.out / "disks")
+    lab.up()
+    assert lab.known() == lab.told
+
+
+@xfail(reason="no third copy exists")
+def test_a_ledger_outlasts_the_loss_of_its_machine_and_its_mirror(rig):
+    fleet = Fleet(rig)
+    nodes = fleet.up()["nodes"]
+    a, b = two_sites_on_one_machine(nodes)
+    home = nodes[a]["machine"]
+    deliver_five(fleet.folder(home), a, b, "precious")
+    lost = home, mirror_of(fleet, home)
+    for rank in lost:
+        lose(fleet, rank, "empty", None)
+    fleet.up(*lost)
+    assert knows(fleet.folder(home), a, b, "precious")
+
+
+@xfail(reason="nothing in a backup knows what came after it")
+def test_a_restored_backup_gives_no_position_out_again(lab):
+    lab.up()
+    lab.down()
+    backup = shutil.copytree(lab.out, lab.path / "backup")
+    for _ in range(2):
+        shutil.rmtree(lab.out)
+        shutil.copytree(backup, lab.out)
+        lab.up()
+        lab.ask(1)
+        lab.down()
+    assert lab.told["key-1"][1] != lab.told["key-2"][1]
+
+
+@xfail(reason="on another machine, the same inode is all that shows the same folder, as on NFS")
+def test_a_snapshot_on_another_machine_does_not_pass_for_the_live_folder(lab):
+    lab.up()
+    lab.signal_all(signal.SIGSTOP)
+    copy = shutil.copytree(lab.out, lab.path / "copy")
+    lab.signal_all(signal.SIGCONT)
+    info = json.loads((copy / "cluster.json").read_text())
+    info["place"] |= {"machine": "another", "boot": "another", "inode": copy.stat().st_ino}
+    (copy / "cluster.json").write_text(json.dumps(info))
+    lab.do("down", copy, status=2)
+
+
+@xfail(reason="earlier releases stored no identity, so their hosts work it out from the scenario")
+def test_two_clusters_of_an_earlier_release_are_told_apart(rig):
+    rig.write_hosts(3)
+    found = set()
+    for out in (rig.path / "one", rig.path / "other"):
+        bring_up_and_down(rig, out)
+        for file in out.glob("host-*/run.json"):
+            file.write_text(
+                json.dumps({k: v for k, v in json.loads(file.read_text()).items() if k != "run_id"})
+            )
+        found |= bring_up_and_down(rig, out)
+    assert len(found) == 2
+
+
+@xfail(reason="each machine checks only the ends of its traces")
+def test_a_finished_run_does_not_pass_with_a_damaged_trace_on_another_machine(rig):
+    machines(rig, 2)
+    do_hosts(rig, 2, "demo", *SHORT)
+    (other := rig.path / "other").mkdir()
+    for trace in (rig.out / "host-1").rename(other / "host-1").glob("traces/*.trace"):
+        content = trace.read_bytes()
+        trace.write_bytes(content[:1024] + bytes(1024) + content[2048:])
+    words = "host", "--hosts", "hosts", "--key", "key", "--wait", "240", "--resume"
+    for host in [rig.start(*words, home, "--rank", rank) for rank, home in enumerate((rig.out, other))]:
+        rig.finish(host, 1)
+
+
+@xfail(reason="after 5 wall seconds it goes on without a ledger that cannot be reconciled")
+def test_accept_gives_the_oldest_request_though_its_peer_is_down(rig):
+    rig.do("up", *QUIET, "--out", rig.out)
+    for name in ("fern", "aspen"):
+        with attach(rig.out, name) as site:
+            serve(site, "beech", name)
+    rig.do("fault", rig.out, "kill", "fern")
+    rig.do("fault", rig.out, "kill", "beech", "--for-ms", 10)
+    with attach(rig.out, "beech") as site:
+        assert site.accept().key == "fern"
+
+
+@pytest.mark.needs("unshare", "nsenter", "fallocate")
+@xfail(reason="traces are mapped files, and a write to one cannot wait for room")
+def test_no_node_dies_on_a_full_disk_that_reserves_no_room(small):
+    """As on btrfs, which copies on write. Here the room that the traces have reserved is taken from them."""
+    small.do("up", "--out", small.out, *FOREVER)
+    small.deliver(5)
+    small.signal_all(signal.SIGSTOP)
+    for trace in small.seen(small.out).glob("traces/*.trace"):
+        unused = "--offset", str(trace_length(trace)), "--length", "1G"
+        subprocess.run(["fallocate", "--punch-hole", *unused, trace], check=True)
+    small.fill()
+    small.signal_all(signal.SIGCONT)
+    times = []
+
+    def stands_still(status):
+        times.append(status["time_ms"])
+        assert "Bus error" not in small.log()
+        return times[-3:] == [times[-1]] * 3
+
+    small.wait_for(stands_still, "the nodes wait for room")
+
+
+@xfail(reason="the hosts import the user's modules again, and those read their files again")
+def test_a_takeover_does_not_change_the_data_that_a_policy_has_read(rig):
+    (data := rig.path / "data").write_text("first")
+    (rig.path / "own.py").write_text(
+        "from swapchain.policies.swap_asap import policy\nprint(open('data').read(), file=open('seen', 'a'))\n"
+    )
+    start(fleet := Fleet(rig), "--set", "protocol.scheduler=greedy", "--set", "protocol.policy=own:policy")
+    data.write_text("second")
+    rig.kill_all(SLURM_PROCID="2")
+    all_run(fleet, but=[2])
+    assert set((rig.path / "seen").read_text().split()) == {"first"}
+
+
+@xfail(reason="the heirs go on after all the time that the lost machine had reserved")
+def test_a_takeover_skips_no_simulated_time(rig):
+    start(fleet := Fleet(rig), "--speed", "0.1")
+    began, before = time.monotonic(), rig.status(fleet.folder(0))["time_ms"]
+    rig.kill_all(SLURM_PROCID="2")
+    all_run(fleet, but=[2])
+    assert rig.status(fleet.folder(0))["time_ms"] - before <= 100 * (time.monotonic() - began)
+
+
+@xfail(reason="the keepers look each name up only once")
+def test_a_replacement_with_a_new_address_joins_a_run(rig, monkeypatch):
+    run, names = Run(rig, 3, "--speed", "0.2"), ["alder", "birch", "cedar"]
+    for name, address in zip(names, run.addresses, strict=True):
+        (rig.path / name).write_text(address)
+    (rig.path / "hosts").write_text("\n".join(names))
+    rig.run_first(_NAMES.format(path=str(rig.path)))
+    rig.hold_at(1200)
+    run.begin()
+    run.passes(1)
+    run.destroy(0)
+    run.passes(1, ranks=[1, 2])
+    (rig.path / names[0]).write_text(f"{run.addresses[0]}9")
+    run.begin(0)
+    monkeypatch.setattr("cluster.rig.HANG_TIMEOUT", 40)  # so that the expected failure does not take minutes
+    run.passes(0, ranks=[0, 1, 2])
