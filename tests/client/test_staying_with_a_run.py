@@ -38,6 +38,18 @@ def test_another_cluster_beside_its_folder_is_no_way_to_the_site(cluster, names)
         pass
 
 
+def test_a_copy_of_a_live_folder_is_no_way_to_the_original(quiet):
+    copy = quiet.path / "copy"
+    shutil.copytree(quiet.out / "gateways", copy / "gateways")
+    for name in ("run.json", "scenario.json"):
+        shutil.copy(quiet.out / name, copy)
+    with pytest.raises(ConnectionError), attach(copy, reconnect_s=0):
+        pass
+    (quiet.path / "link").symlink_to(quiet.out)
+    with attach(quiet.path / "link") as site:
+        assert serve(site, "beech")
+
+
 def test_it_reconnects_after_the_program_has_changed_directory(quiet, monkeypatch):
     monkeypatch.chdir(quiet.path)
     with attach("out") as site:

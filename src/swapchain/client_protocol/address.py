@@ -20,6 +20,7 @@ from msgspec import Struct
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import boot_id, write_durably
+from swapchain.files.place import Place
 from swapchain.formats.folder import RunFolder
 
 LOOPBACK: Final = "127.0.0.1"
@@ -35,6 +36,7 @@ class Address(Struct):
     token: str  # the client shows it to the site
     proof: str = ""  # the site shows it to the client
     boot_id: str = ""  # of the machine on whose loopback it is
+    place: Place | None = None  # of the folder that it was written in
 
 
 def address_file(folder: Path, site: str) -> Path:
@@ -63,9 +65,12 @@ def find_addresses(folder: Path, site: str, run: str = "") -> Iterator[Address]:
 
 
 def _addresses_in(home: Path, site: str) -> Iterator[Address]:
-    for place in (home, home / FORWARDED):
+    """A copy of a run's folder has the original's addresses, until its own sites have started."""
+    for folder in (home, home / FORWARDED):
         with suppress(OSError, msgspec.DecodeError):
-            yield read_address(place, site)
+            address = read_address(folder, site)
+            if not (address.place and _run_of(home)) or address.place.matches(Place.of(folder)):
+                yield address
 
 
 def _run_of(folder: Path) -> str:
@@ -85,11 +90,9 @@ def listen(folder: Path, site: str) -> tuple[socket.socket, Address]:
     """The port is new too, so a client that read the file just before finds no site there, and reads it again."""
     with ExitStack() as on_failure:
         server = on_failure.enter_context(socket.create_server((LOOPBACK, 0)))
-        address = Address(
-            LOOPBACK, server.getsockname()[1], secrets.token_hex(16), secrets.token_hex(16), boot_id()
-        )
-        file = address_file(folder, site)
+        token, proof, file = secrets.token_hex(16), secrets.token_hex(16), address_file(folder, site)
         file.parent.mkdir(mode=0o700, exist_ok=True)
+        address = Address(LOOPBACK, server.getsockname()[1], token, proof, boot_id(), Place.of(folder))
         write_durably(file, msgspec.json.encode(address) + b"\n", 0o600)
         on_failure.pop_all()
     return server, address

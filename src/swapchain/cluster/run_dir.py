@@ -1,8 +1,6 @@
 """A host's run folder: making it, and finding the hosts from it."""
 
-import os
 import secrets
-import socket
 from hashlib import sha256
 from pathlib import Path
 
@@ -11,30 +9,11 @@ from msgspec.structs import replace
 
 from swapchain.cluster.config import Machine, RunOptions
 from swapchain.errors import BadInput
-from swapchain.files.durable import boot_id, read_json, write_durably
+from swapchain.files.durable import read_json, write_durably
+from swapchain.files.place import Place
 from swapchain.files.space import overwrite_in_place
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
-
-
-class Place(Struct):
-    """Where a folder is, which tells it from a copy of it."""
-
-    machine: str
-    path: bytes
-    boot: str
-    device: int
-    inode: int
-
-    @classmethod
-    def of(cls, path: Path) -> "Place":
-        found = path.stat()
-        return cls(socket.gethostname(), os.fsencode(path.resolve()), boot_id(), found.st_dev, found.st_ino)
-
-    def matches(self, other: "Place") -> bool:
-        """A folder may be renamed, or mounted elsewhere. A device has its number only on one machine, for one boot."""
-        same_file = self.inode == other.inode and (self.device == other.device or self.boot != other.boot)
-        return same_file or (self.machine, self.path) == (other.machine, other.path)
 
 
 class ClusterInfo(Struct, rename={"options": "terms"}):

@@ -2,22 +2,25 @@
 
 It is only a view of the ledgers. A power cut may take its last changes, and a file that is damaged is thrown away.
 SQLite does not notice pages of different ages, or changed bytes in a row. So each write also keeps a sum over all the
-rows and the file's owner, which is worked out afresh when the file is opened.
+rows and the file's owner, which is worked out afresh when the file is opened. Simulated time waits for that, so a large
+file is spared it if nothing but the site has written to it since the machine started. `N.history-seal` tells.
 """
 
 import sqlite3
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Final
 from zlib import crc32
 
 from msgspec import msgpack
 
+from swapchain.files.durable import boot_id
 from swapchain.files.space import is_no_room
 from swapchain.storage.database import connect
 
 FORMAT: Final = 2
+_LARGE: Final = 4 << 20  # bytes
 _COLUMNS: Final = {
     "ended": ("peer", "app", "incoming", "key", "id", "status"),
     "verdicts": ("peer", "app", "cursor", "request", "line"),
@@ -44,8 +47,10 @@ class IndexFile:
         self._path = path
         self._seed = crc32(owner.encode())
         self._db: sqlite3.Connection | None = None
+        self._seal = path.with_name(f"{path.name}-seal")
+        self._sealed: bytes | None = None  # the files' state, while all changes have been this site's
         try:
-            if keep and path.exists() and _is_whole(self._open()):
+            if keep and path.exists() and self._open_whole():
                 return
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # SQLite's message may quote the damage
             if is_no_room(error):
@@ -53,6 +58,7 @@ class IndexFile:
                 raise
         self.close()
         self._remove()
+        self._renew_seal()
 
     def read(self, query: str, *values: object) -> list[Any]:
         with self._minding_damage():
@@ -61,7 +67,7 @@ class IndexFile:
     def write(self, changes: list[Change]) -> bool:
         """All or none. False if the disk does not take them."""
         try:
-            with self._minding_damage(), self._db or self._open() as db:
+            with self._own_change(), self._minding_damage(), self._db or self._open() as db:
                 db.execute("BEGIN")
                 for statement, rows in changes:
                     db.executemany(statement, rows)
@@ -71,8 +77,40 @@ class IndexFile:
 
     def close(self) -> None:
         if self._db:
-            self._db.close()
+            with self._own_change():
+                self._db.close()
             self._db = None
+
+    def _open_whole(self) -> bool:
+        untouched = False
+        with suppress(OSError):
+            untouched = self._path.stat().st_size >= _LARGE and self._seal.read_bytes() == self._state()
+        db = self._open()
+        if whole := untouched or _is_whole(db):
+            self._renew_seal()
+        return whole
+
+    def _state(self) -> bytes:
+        """Any write changes it, and so does a power cut."""
+        state: list[object] = [boot_id(), self._seed]
+        for file in self._files():
+            with suppress(OSError):
+                found = file.stat()
+                state += found.st_ino, found.st_size, found.st_ctime_ns
+        return repr(state).encode()
+
+    @contextmanager
+    def _own_change(self) -> Iterator[None]:
+        self._sealed = self._sealed if self._sealed == self._state() else None
+        yield
+        if self._sealed is not None:
+            self._renew_seal()
+
+    def _renew_seal(self) -> None:
+        self._sealed = self._state()
+        with suppress(OSError):  # an old seal fits no longer
+            if self._path.stat().st_size >= _LARGE:
+                self._seal.write_bytes(self._sealed)
 
     def _open(self) -> sqlite3.Connection:
         db = connect(self._path)
@@ -106,8 +144,11 @@ class IndexFile:
             raise
 
     def _remove(self) -> None:
-        for suffix in ("", "-wal"):
-            self._path.with_name(self._path.name + suffix).unlink(missing_ok=True)
+        for file in self._files():
+            file.unlink(missing_ok=True)
+
+    def _files(self) -> tuple[Path, Path]:
+        return self._path, self._path.with_name(f"{self._path.name}-wal")
 
 
 def _digest(table: str, row: str) -> str:

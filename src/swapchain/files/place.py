@@ -1,0 +1,27 @@
+"""Where a folder is, which tells it from a copy of it."""
+
+import os
+import socket
+from pathlib import Path
+
+from msgspec import Struct
+
+from swapchain.files.durable import boot_id
+
+
+class Place(Struct):
+    machine: str
+    path: bytes
+    boot: str
+    device: int
+    inode: int
+
+    @classmethod
+    def of(cls, path: Path) -> "Place":
+        found = path.stat()
+        return cls(socket.gethostname(), os.fsencode(path.resolve()), boot_id(), found.st_dev, found.st_ino)
+
+    def matches(self, other: "Place") -> bool:
+        """A folder may be renamed, or mounted elsewhere. A device has its number only on one machine, for one boot."""
+        same_file = self.inode == other.inode and (self.device == other.device or self.boot != other.boot)
+        return same_file or (self.machine, self.path) == (other.machine, other.path)
