@@ -3,7 +3,9 @@
 import asyncio
 import copy
 import itertools
+import os
 import shutil
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -12,8 +14,10 @@ from types import SimpleNamespace
 import pytest
 
 from witness import episodes, progress, record, session, times
+from witness.failing_disk import FailingDisks
 from witness.judge import CHECKS, EVERY_CHECK, judge
 from witness.network import ALL_SITES, RELAYS
+from witness.processes import reset_connections
 from witness.record import Line
 from witness.verdict import Verdict
 
@@ -157,6 +161,7 @@ FORGERIES = [
     ("answered", "answered twice", "a.used", {"ref": 8}),
     ("answered", "no command", "a.again", None),
     ("answered", "undocumented reason", "a.conflict", {"reason": ""}),
+    ("answered", "undocumented reason", "a.used", {"reason": "disk_error", "retry_ms": 5}),
     ("answered", "retry hint", "a.conflict", {"retry_ms": 5}),
     ("recovery", "not delivered", "*.ended1", {"outcome": "expired"}),
     ("calm", "was void", "*.delivered1", {"type": "void"}),
@@ -308,6 +313,7 @@ def test_an_episode_loses_at_most_one_disk_and_brings_every_machine_back(hosts):
         "pause": ({"running"}, "paused"),
         "resume": ({"paused"}, "running"),
         "kill": ({"running", "paused"}, "dead"),
+        "terminate": ({"running"}, "dead"),
         "start": ({"dead"}, "running"),
     }
     for episode in drawn + told:
@@ -330,6 +336,8 @@ def test_an_episode_loses_at_most_one_disk_and_brings_every_machine_back(hosts):
         "kill_site",
         "node_fault",
         "expect_progress",
+        "reset",
+        "fail_disk",
     }
 
 
@@ -474,3 +482,40 @@ for losing in (set(), {(0, 1)}, {(1, 2), (2, 1)}, set()):
 def test_a_cut_loses_exactly_the_packets_that_it_names():
     done = subprocess.run([sys.executable, "-c", ACROSS_A_SWITCH], cwd=ROOT, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
+
+
+MEETS_MISHAPS = """
+import errno, os, socket, sys
+
+connection = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
+file = os.open("host-0/x", os.O_CREAT | os.O_RDWR)
+for _ in sys.stdin:
+    try:
+        os.fsync(file)
+        print("done", flush=True)
+    except OSError as error:
+        print(errno.errorcode[error.errno], flush=True)
+"""
+
+
+@pytest.mark.needs("cc")
+def test_a_failing_disk_and_a_reset_reach_the_process_that_they_are_meant_for(tmp_path):
+    (folder := tmp_path / "host-0").mkdir()
+    disks, listener = FailingDisks(tmp_path), socket.create_server(("127.0.0.1", 0))
+    port = listener.getsockname()[1]
+    with listener, subprocess.Popen(
+        [sys.executable, "-c", MEETS_MISHAPS, str(port)], cwd=tmp_path, env=os.environ | disks.environment(folder),
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+    ) as child, listener.accept()[0] as connection:  # fmt: skip
+
+        def sync():
+            print("sync", file=child.stdin, flush=True)
+            return child.stdout.readline().strip()
+
+        disks.fail(folder)
+        assert sync() == "EIO"
+        disks.heal(folder)
+        assert sync() == "done"
+        assert [reset_connections([child.pid], ports) for ports in ([], [port])] == [0, 1]
+        with pytest.raises(ConnectionResetError):
+            connection.recv(1)

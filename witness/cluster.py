@@ -14,9 +14,10 @@ from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from pathlib import Path
-from signal import SIGCONT, SIGKILL
+from signal import SIGCONT, SIGKILL, SIGTERM
 
-from witness.processes import descendants, freeze, send, wait_until_still
+from witness.failing_disk import FailingDisks
+from witness.processes import descendants, freeze, reset_connections, send, wait_until_still
 from witness.record import Message
 from witness.switch import Switch
 
@@ -47,8 +48,10 @@ class Cluster:
         self.paused: dict[int, list[int]] = {}  # by machine: the processes to continue
         self.backups: dict[int, list[Path]] = defaultdict(list)
         self.switch = Switch(hosts) if cuts else None
+        self.disks: FailingDisks | None = None
         if hosts > 1:
             first = _free_ports(2 * hosts)
+            self.ports = range(first, first + 2 * hosts)
             addresses = self.switch.addresses if self.switch else ["127.0.0.1"] * hosts
             self.addresses = [f"{address}:{first + 2 * rank}" for rank, address in enumerate(addresses)]
             (folder / "hosts.txt").write_text("\n".join([*self.addresses, ""]))
@@ -124,7 +127,10 @@ class Cluster:
         with (self.folder / f"host-{rank}.log").open("a") as log, self._on(rank):
             pinned = ["taskset", "-c", self.cores[rank]] if self.cores else []
             argv = [str(word) for word in [*pinned, self.command, *words]]
-            self.hosts[rank] = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            failing = self.disks.environment(self.host_folders[rank]) if self.disks else {}
+            self.hosts[rank] = subprocess.Popen(
+                argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=os.environ | failing
+            )
 
     async def running(self) -> None:
         give_up = time.monotonic() + TIMEOUT_S
@@ -198,6 +204,21 @@ class Cluster:
         for host in hosts:
             host.wait()
         self.paused = {rank: pids for rank, pids in self.paused.items() if rank in self.hosts}
+
+    async def terminate(self, rank: int, every_process: bool) -> None:
+        """As at a reboot. Returns once the host has ended."""
+        host = self.hosts[rank]
+        send([host.pid, *descendants(host.pid) * every_process], SIGTERM)
+        try:
+            await asyncio.to_thread(host.wait, TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            raise RunFailed(f"host {rank} has not ended {TIMEOUT_S} s after SIGTERM") from None
+        del self.hosts[rank]
+
+    def reset(self, rank: int) -> int:
+        """Returns how many of this machine's connections to the others it has reset."""
+        host = self.hosts[rank]
+        return reset_connections([host.pid, *descendants(host.pid)], self.ports)
 
     def destroy(self, rank: int) -> None:
         self.kill_machines([rank])

@@ -57,6 +57,32 @@ class _Episode:
             self._bring_one_back()
         return self.steps
 
+    def draw_mishaps(self) -> list[Step]:
+        """One machine is told to stop, or killed. Around its takeover, the others have faults that pass."""
+        rng, lost = self.rng, self.rng.randrange(len(self.states))
+        if how := rng.choice(["", "host", "every process"]):
+            self._add("terminate", lost, how=how, becomes="dead")
+        else:
+            self._mishap()
+            self._add("kill", lost, becomes="dead")
+        for _ in range(rng.randint(3, 6)):
+            self._mishap()
+        self.loser = lost
+        while self.is_cut or self._in("dead"):
+            self._bring_one_back(expect=False)
+        return self.steps
+
+    def _mishap(self) -> None:
+        rng, rank = self.rng, self.rng.choice(self._in("running"))
+        match rng.choice(["reset", "disk", *["wire"] * self.cuts]):
+            case "reset":
+                self._add("reset", rank)
+            case "disk":
+                self._add("fail_disk", rank, then_s=rng.choice([0.05, 0.5, 2, GONE_S]))
+                self._add("heal_disk", rank)
+            case _:
+                self._cut([rank], self._some([other for other in range(len(self.states)) if other != rank]))
+
     def _leave_some_behind(self) -> None:
         """A few machines miss what the others do next, and then most of those die."""
         hosts = len(self.states)
@@ -101,7 +127,7 @@ class _Episode:
             case _:
                 self._any_step()
 
-    def _bring_one_back(self) -> None:
+    def _bring_one_back(self, expect: bool = True) -> None:
         rank = self.rng.choice([*self._in("paused", "dead"), *[None] * self.is_cut])
         if rank is None:
             self.is_cut = False
@@ -114,7 +140,7 @@ class _Episode:
             )
             gap = self.rng.choice([0, 0, 1, GONE_S, GONE_S])  # a host takes a second or two to start
             self._add("start", rank, how=self.rng.choice(folders), becomes="running", then_s=gap)
-        if self.rng.random() < 0.3:
+        if self.rng.random() < 0.3 and expect:
             self._add("expect_progress")
 
     def _cut(self, near: list[int], far: list[int]) -> None:
@@ -138,7 +164,9 @@ class _Episode:
 
 
 def draw(seed: int, count: int, hosts: int, cuts: bool) -> list[list[Step]]:
-    return [_Episode(random.Random(f"{seed} episode {n}"), hosts, cuts).draw() for n in range(count)]
+    """Every second one has mishaps."""
+    episodes = [_Episode(random.Random(f"{seed} episode {n}"), hosts, cuts) for n in range(count)]
+    return [episode.draw_mishaps() if n % 2 else episode.draw() for n, episode in enumerate(episodes)]
 
 
 def _stale_mirror(home: int, others: list[int]) -> list[list[Step]]:

@@ -202,6 +202,25 @@ class MachineDriver:
     async def kill(self, step: Step) -> None:
         self.cluster.kill_machines(step.ranks)
 
+    async def terminate(self, step: Step) -> None:
+        """A signal to the only machine that has nodes is one to the whole cluster, so that one is killed."""
+        if {*self.placement.values()} == {*step.ranks}:
+            await self.kill(step)
+        else:
+            await self.cluster.terminate(step.ranks[0], step.how == "every process")
+
+    async def reset(self, step: Step) -> None:
+        self.faults.log("#", self.cluster.reset(step.ranks[0]), "connections were reset")
+
+    async def fail_disk(self, step: Step) -> None:
+        assert self.cluster.disks
+        self.recorder.note("failing disk")
+        self.cluster.disks.fail(self.cluster.host_folders[step.ranks[0]])
+
+    async def heal_disk(self, step: Step) -> None:
+        assert self.cluster.disks
+        self.cluster.disks.heal(self.cluster.host_folders[step.ranks[0]])
+
     async def start(self, step: Step) -> None:
         (rank,) = step.ranks
         self.restarted.add(rank)

@@ -3,9 +3,10 @@
 import ctypes
 import os
 import signal
+import socket
 import time
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Container, Iterable
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 
@@ -24,6 +25,30 @@ def send(pids: Iterable[int], number: signal.Signals) -> None:
                     signal.pidfd_send_signal(process, number)
             finally:
                 os.close(process)
+
+
+def reset_connections(pids: Iterable[int], ports: Container[int]) -> int:
+    """Resets these processes' TCP connections from or to these ports, and returns how many there were."""
+    count = 0
+    for pid in filter(_is_descendant, pids):
+        with suppress(OSError), ExitStack() as stack:
+            stack.callback(os.close, process := os.pidfd_open(pid))
+            for link in Path(f"/proc/{pid}/fd").iterdir():
+                with suppress(OSError):
+                    if link.readlink().name.startswith("socket:"):
+                        count += _reset(process, int(link.name), ports)
+    return count
+
+
+def _reset(process: int, file: int, ports: Container[int]) -> bool:
+    libc, pidfd_getfd, no_address = ctypes.CDLL(None), 438, bytes(16)
+    if (copy := libc.syscall(pidfd_getfd, process, file, 0)) < 0:
+        return False
+    with socket.socket(fileno=copy) as its:
+        if (its.family, its.type) != (socket.AF_INET, socket.SOCK_STREAM):
+            return False
+        wanted = any(port in ports for _, port in (its.getpeername(), its.getsockname()))
+        return wanted and not libc.connect(copy, no_address, len(no_address))
 
 
 def descendants(root: int) -> list[int]:

@@ -21,6 +21,13 @@ def _asks_for(submit: Line, request: Line) -> bool:
     return all(request.message[term] == submit.message[term] for term in TERMS if term in submit.message)
 
 
+def _needs_the_disk(exchange: Exchange, failing: list[Line]) -> bool:
+    """Whether it is a cancel or a use that was refused, once some disk had been made to fail."""
+    writes = exchange.command.message["type"] in ("cancel", "measure", "teleport")
+    refused = writes and exchange.refusal == "disk_error"
+    return refused and any(note.number < exchange.answers[0].number for note in failing)
+
+
 def _submits(history: History) -> dict[tuple[str, ...], list[Exchange]]:
     by_key: dict[tuple[str, ...], list[Exchange]] = defaultdict(list)
     for exchange in history.sent("submit"):
@@ -32,6 +39,7 @@ def answered(history: History, verdict: Verdict) -> None:
     """Nothing is dropped silently: a command gets one answer, and a refusal gives its reason."""
     for stray in history.strays:
         verdict.expect(False, "an answer to no command", stray)
+    failing = history.notes("failing disk")
     broken = {line.connection for line in history.lines if line.what == "closed"}
     for exchange in history.exchanges.values():
         command, reason = exchange.command, exchange.refusal
@@ -40,7 +48,8 @@ def answered(history: History, verdict: Verdict) -> None:
         verdict.expect(len(exchange.answers) < 2, "answered twice", command, *exchange.answers)
         if reason:
             evidence = command, exchange.answers[0]
-            verdict.expect(reason in REASONS[command.message["type"]], "an undocumented reason", *evidence)
+            documented = reason in REASONS[command.message["type"]] or _needs_the_disk(exchange, failing)
+            verdict.expect(documented, "an undocumented reason", *evidence)
             hinted = exchange.answer["retry_ms"] is not None
             verdict.expect(hinted == (reason in FOR_NOW), "the retry hint belies the reason", *evidence)
     for tries in _submits(history).values():
@@ -67,6 +76,7 @@ def asked_for(history: History, verdict: Verdict) -> None:
 
 def keys(history: History, verdict: Verdict) -> None:
     """A key that is sent again gives its first request, also after a restart or a wipe."""
+    failing = history.notes("failing disk")
     known: dict[tuple[str, ...], Line] = {}
     for line in history.got("accepted", "status"):
         first = known.setdefault(line.key, line)
@@ -78,7 +88,7 @@ def keys(history: History, verdict: Verdict) -> None:
             continue
         answer = exchange.answers[0]
         verdict.expect(exchange.refusal or answer.key == command.key, "another key's answer", command, answer)
-        if request is None or request.number > command.number:
+        if request is None or request.number > command.number or _needs_the_disk(exchange, failing):
             continue
         if _asks_for(command, request):
             verdict.counts[f"{command.message['type']} of a known key"] += 1

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from witness import episodes, record, stories
 from witness.cluster import TIMEOUT_S, Cluster, RunFailed
+from witness.failing_disk import FailingDisks
 from witness.faults import FaultDriver
 from witness.machines import MachineDriver
 from witness.network import ALL_SITES, ISLAND_SITES, write_scenario
@@ -46,6 +47,7 @@ async def observe(folder: Path, settings: Settings) -> Message:
     write_scenario(folder / "scenario", rng, loss, settings.scheduler, settings.variants)
     adopt_orphans()
     cluster = Cluster(folder, settings.hosts, settings.speed, settings.cuts, settings.settings)
+    cluster.disks = FailingDisks(folder) if settings.episodes > 1 else None
     cluster.command = settings.earlier or cluster.command
     cluster.mode += ["--take-over-after", settings.take_over_after] if settings.take_over_after else []
     cluster.options += ["--drop-traces"] * settings.drop_traces
