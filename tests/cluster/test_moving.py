@@ -45,6 +45,13 @@ def test_a_machine_that_stays_slow_gets_half_as_much_and_the_others_keep_their_s
     assert first_move(slow_between(60, 1000), auditing=lambda second: second <= 100)[0] == 108
 
 
+def test_a_slow_machine_is_relieved_though_another_is_busier_now_and_then():
+    def busy(rank, second):
+        return 0.97 if rank == 3 else 1.0 if rank == 5 and second % 16 < 5 else 0.6
+
+    assert first_move(busy) == (20, pytest.approx(dict.fromkeys(NODES, 1.0) | {3: (0.6 / 0.97) ** 2}))
+
+
 def test_no_move_is_made_that_would_not_pay():
     assert first_move(slow_between(60, 76)) is None
     assert first_move(lambda rank, second: slow_between(0, 16)(rank, second % 20)) is None

@@ -21,9 +21,14 @@ _RETURN: Final = 4  # a move must promise to save so many times its cost
 
 
 class _Period(NamedTuple):
-    slow: int
     factor: float
     quiet: bool
+
+
+def _factor(busy: dict[int, float], rank: int) -> float:
+    """Of its share, what this machine manages. Another that is busier still does not excuse it."""
+    others = (share for other, share in busy.items() if other != rank)
+    return (median(others) / busy[rank]) ** _POWER if busy[rank] >= _SATURATED else 1.0
 
 
 class Balance:
@@ -35,7 +40,9 @@ class Balance:
         self._needed = _PERIODS << moves
         self._before = dict.fromkeys(nodes, (0.0, 0.0))
         self._quiet = True
-        self._periods: list[_Period] = []  # the last ones, as far back as one machine was slow in all
+        self._periods: dict[
+            int, list[_Period]
+        ] = {}  # by rank: the last ones, as far back as it was slow in all
 
     def weigh(self, tallies: dict[int, Tally], left: float, auditing: bool) -> dict[int, float]:
         """The factors for the machines' shares, if a move pays with so many wall seconds `left`."""
@@ -44,14 +51,17 @@ class Balance:
         if tallies.keys() != self._ranks or any(now[1] < then[r][1] + _PERIOD for r, now in tallies.items()):
             return {}
         busy = {r: (now[0] - then[r][0]) / (now[1] - then[r][1]) for r, now in tallies.items()}
-        slow = max(busy, key=busy.__getitem__)
-        most = busy.pop(slow)
-        factor = (median(busy.values()) / most) ** _POWER if most >= _SATURATED else 1.0
-        earlier = [period for period in self._periods if period.slow == slow]
-        periods = self._periods = [*earlier, _Period(slow, factor, self._quiet)] if factor < _SLOW else []
+        periods = {rank: _Period(_factor(busy, rank), self._quiet) for rank in busy}
+        self._periods = {r: [*self._periods.get(r, ()), p] for r, p in periods.items() if p.factor < _SLOW}
         self._before, self._quiet = tallies, True
-        if len(periods) < self._needed or sum(period.quiet for period in periods) < _QUIET_PERIODS:
+        lasting = [
+            (median(period.factor for period in its), rank)
+            for rank, its in self._periods.items()
+            if len(its) >= self._needed and sum(period.quiet for period in its) >= _QUIET_PERIODS
+        ]
+        if not lasting:
             return {}
-        factor = max(median(period.factor for period in periods), _LEAST_FACTOR)
+        factor, slow = min(lasting)
+        factor = max(factor, _LEAST_FACTOR)
         pays = (1 - factor) * left >= _RETURN * self._cost
         return dict.fromkeys(tallies, 1.0) | {slow: factor} if pays else {}
