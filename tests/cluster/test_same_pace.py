@@ -1,10 +1,14 @@
 """Machines that no link ties together."""
 
+from types import SimpleNamespace
+
+import pytest
 from cluster.rig import until
 from cluster.test_machines import Fleet
 from cluster.test_membership import site  # noqa: F401
 
 from swapchain.cluster.control.client import ControlClient
+from swapchain.cluster.control.heartbeat import HostState
 
 
 def test_a_machine_with_an_idle_part_does_not_run_away_from_a_slow_one(rig):
@@ -40,6 +44,15 @@ from swapchain.cluster.clock.timekeeper import Timekeeper
 if os.environ.get("SLURM_PROCID") == "0":
     Timekeeper.step = lambda self, stop, speed, step=Timekeeper.step: step(self, stop, min(speed or 0.5, 0.5))
 """
+
+
+@pytest.mark.parametrize("phase", ["gathering", "starting", "ready", "running"])
+def test_a_host_that_waits_to_join_silences_no_site_of_another_machine(site, phase):  # noqa: F811
+    """It gives no grant, which from a running host means that it has gone on without this one."""
+    site.wait(2, (1,))
+    site.beats[2] = SimpleNamespace(sent=site.now, grant=0, reached=0, state=HostState(phase))
+    site.wait(0.1, (1,))
+    assert site.right.allows(0, [1]) == (phase != "running") and not site.right.allows(0, [2])
 
 
 def test_a_site_does_not_wait_for_the_time_of_a_machine_that_it_has_no_link_to(site):  # noqa: F811

@@ -6,7 +6,7 @@ from time import sleep
 from typing import Final
 
 from swapchain.cluster.clock.right_to_serve import RightToServe, uptime
-from swapchain.cluster.control.heartbeat import FRESH, Membership
+from swapchain.cluster.control.heartbeat import FRESH, STARTING, Membership
 
 _LOOK_EVERY: Final = 0.02  # wall seconds
 _AWAY: Final = 700_000_000  # nanoseconds; a host that has not looked for so long may have been left behind
@@ -74,6 +74,8 @@ class Grants:
                     right.catch_up(beat.acted)
                 right.set_until(rank, sent + beat.grant)
                 granted.add(rank)
+            elif beat.state.phase in STARTING:  # it grants nothing yet, and goes on without nobody
+                continue
             elif not beat.grant and now < sent + _AWAY and self._patience(rank):
                 refusing.add(rank)
         lapsed = membership.peers.keys() - granted - self._spares
