@@ -7,6 +7,6 @@ place counted as running without it, so the mirror's holder could be replaced ne
 
 **Fix.** That host copies the ledgers from the holder before it runs. It keeps both copies whole until each heir has a mirror.
 
-**Cost.** It waits for the holder in that case. If both copies are lost at once, the heir still starts empty without a warning.
+**Cost.** It waits for the holder in that case. The loss of both copies at once has [its own entry](bug-both-copies-lost-in-silence.md).
 
 **Test.** The last in `tests/cluster/test_surviving_a_takeover.py`, and `takeover.pml` with `-DAGAIN`.

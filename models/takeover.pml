@@ -5,7 +5,8 @@
  * The move is decided at any moment (see ballots.pml), and each machine takes it up when it hears of it, or never.
  * Any host may restart, and one folder may go back to any earlier contents. With -DAGAIN a second may, once the first
  * is no longer old: see cluster/host/second_copy.py. With -DCLOCK the model follows the site's
- * clock and its answers, and otherwise its ledger.
+ * clock and its answers, and otherwise its ledger. With -DFILES the one loss may also be a mirror's file under a running
+ * host. With -DBOTH any copies may be lost besides, and the heir must then say so: see cluster/host/restoring.py.
  */
 
 #ifndef N
@@ -28,6 +29,7 @@
 byte moved;     /* the machines that have taken up the move. They no longer hear the others. */
 byte limit[N];  /* machine 0's reservation, as in join.pml */
 byte choice[N];
+byte in_doubt;  /* the machines that know that their copy may be old. Only -DBOTH keeps track. */
 byte has_write; /* the machines that have the site's write: on its own disk, or as a mirror */
 
 /* In each host's memory, which it hands over when it takes up the move */
@@ -44,7 +46,7 @@ bool decided, lost_a_folder;
 byte old; /* the machines whose folders have gone back, with -DAGAIN */
 
 /* The heir */
-bool restored, serving, its_write;
+bool restored, serving, its_write, said;
 byte its_clock;
 
 /* The truth */
@@ -54,6 +56,7 @@ bool confirmed;
 #include "property.pml"
 PROPERTY(time_is_new);
 PROPERTY(nothing_lost);
+PROPERTY(loss_is_said);
 PROPERTY(one_site_answers);
 PROPERTY(never_moved); /* false, and checked only to show that the heir can serve without machine 0 */
 
@@ -98,6 +101,25 @@ hidden byte k, set, its_choice;
 #define MIRROR_IS_THERE (its_choice && HAS(set, holder[its_choice]) && (HAS(vouches, holder[its_choice]) || HAS(set, 0)))
 #endif
 
+#ifdef BOTH
+#define DOUBT(i) in_doubt = in_doubt | BIT(i)
+#else
+#define DOUBT(i) skip
+#endif
+
+#ifdef TRUST_WHAT_IS_LEFT
+#define IS_WHOLE(i) HAS(set, i)
+#else
+#define IS_WHOLE(i) HAS(set & ~in_doubt, i)
+#endif
+
+inline lose_copy(i) {
+    has_write = has_write & ~BIT(i); DOUBT(i); mirror = (mirror == i -> NOBODY : mirror);
+#ifndef VOUCH_FOR_A_LOST_FILE
+    vouches = vouches & ~BIT(i)
+#endif
+}
+
 /* Takes in the reservations of the machines in `set`. */
 inline cover(i) {
     for (k : 0 .. N - 1) {
@@ -117,7 +139,7 @@ inline restart(i) {
 }
 
 inline go_back(i) {
-    lost_a_folder = true;
+    lost_a_folder = true; DOUBT(i);
 #ifdef AGAIN
     old = BIT(i);
 #endif
@@ -140,7 +162,8 @@ inline restore() {
     its_clock = limit[HEIR] + 1
 #endif
 #else
-    restored = MIRROR_IS_THERE; its_write = restored && (set & has_write)
+    restored = MIRROR_IS_THERE; its_write = restored && (set & has_write);
+    said = restored && !IS_WHOLE(0) && !IS_WHOLE(holder[its_choice])
 #endif
 }
 
@@ -162,11 +185,20 @@ inline restore() {
 #endif
 
 inline choose(i) {
-    has_write = has_write | (HAS(has_write, 0) << i); vouches = vouches | BIT(i);
+    has_write = has_write | (HAS(has_write, 0) << i); vouches = vouches | BIT(i); in_doubt = in_doubt & ~BIT(i);
     choices++; holder[choices] = i; choice[0] = choices; asking = true; acks = 0; mirror = i
 }
 
+#if defined(BOTH)
+#define LOSSES_OF(i) :: d_step { i < N && (i != 0 || !running) -> lose_copy(i) }
+#elif defined(FILES)
+#define LOSSES_OF(i) :: d_step { i < N && i != 0 && !lost_a_folder -> lost_a_folder = true; lose_copy(i) }
+#else
+#define LOSSES_OF(i)
+#endif
+
 #define STEPS_OF(i) \
+    LOSSES_OF(i) \
     :: d_step { i < N && decided && LEASE_IS_OVER(i) -> moved = moved | BIT(i); running = running && i != 0 } \
     :: d_step { i < N && starts < STARTS -> restart(i) } \
     :: atomic { i < N && starts < STARTS && !lost_a_folder -> restart(i); go_back(i) } \
@@ -218,6 +250,8 @@ active proctype Machines() {
            serving ->
 #ifdef CLOCK
            check(time_is_new, its_clock > used);
+#elif defined(BOTH)
+           check(loss_is_said, its_write || !confirmed || said);
 #else
            check(nothing_lost, its_write || !confirmed);
 #endif

@@ -65,7 +65,9 @@ def test_each_guard_of_recovery_is_needed(tmp_path, switch, broken):
     assert broken_property(tmp_path, "recovery", f"{switch} ONLY={broken}", "-O1") == broken
 
 
-@pytest.mark.parametrize("bounds", ["N=3", "N=3 AGAIN", "N=3 CLOCK", "N=4 STARTS=1", "N=4 CLOCK"])
+@pytest.mark.parametrize(
+    "bounds", ["N=3", "N=3 AGAIN", "N=3 FILES", "N=3 BOTH", "N=3 CLOCK", "N=4 STARTS=1", "N=4 CLOCK"]
+)
 def test_a_site_that_is_taken_over_loses_nothing_and_never_serves_twice(tmp_path, bounds):
     assert broken_property(tmp_path, "takeover", bounds, "-O1") is None
 
@@ -83,6 +85,8 @@ def test_the_machines_decide_on_one_takeover_though_one_forgets_its_votes(tmp_pa
         ("takeover", "N=4 SKIP_THE_HOLDER", "nothing_lost"),
         ("takeover", "TRUST_ANY_HOLDER", "nothing_lost"),
         ("takeover", "AGAIN NO_SECOND_COPY", "nothing_lost"),
+        ("takeover", "FILES VOUCH_FOR_A_LOST_FILE", "nothing_lost"),
+        ("takeover", "BOTH TRUST_WHAT_IS_LEFT", "loss_is_said"),
         ("takeover", "CLOCK FORGET_ITS_LIMIT", "time_is_new"),
         ("takeover", "CLOCK HELP_WHILE_UNSURE", "time_is_new"),
         ("takeover", "CLOCK COUNT_THE_UNSURE", "time_is_new"),

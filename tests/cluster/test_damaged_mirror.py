@@ -7,6 +7,7 @@ from contextlib import closing
 import pytest
 from msgspec import msgpack
 
+from swapchain.cluster.mirror.copies import Copies
 from swapchain.cluster.mirror.restore import Mirrors
 from swapchain.cluster.mirror.server import MirrorServer, hand_in
 from swapchain.formats.entries import Epoch, Frame
@@ -14,27 +15,68 @@ from swapchain.storage.store import Store
 
 KEY = bytes(32)
 FRAMES = [Frame(1, 0, 0, [Epoch(0x1122334455)])]
+CHANGES = {"its sum's mark": "frames = CAST(X'C0' || substr(frames, 2) AS BLOB)", "its site": "site = 1"}
 
 
-@pytest.mark.parametrize("place", ["an entry", "the head"])
+def serve(file):
+    """As a host that has taken over from machine 0, and vouches for its mirror."""
+    copies, listener = Copies(file.parent, 2, [0]), socket.create_server(("127.0.0.1", 0))
+    copies.hold(0)
+    MirrorServer(file, listener, KEY, copies)
+    return copies, listener.getsockname()
+
+
+def disk_with(path, times):
+    with closing(Store(path)) as store:
+        for time in times:
+            store.append(time, [Frame(1, 0, time - times[0], [Epoch(time)])])
+    return path
+
+
+@pytest.mark.parametrize("place", ["an entry", "its sum's mark", "its site", "the head"])
 def test_a_damaged_mirror_restores_nothing_and_is_no_longer_vouched_for(tmp_path, place):
     with closing(Store(tmp_path / "old.db")) as store:
         store.append(7, FRAMES)
     hand_in(file := tmp_path / "mirrors.db", {0: tmp_path / "old.db"})
-    content = bytearray(file.read_bytes())
-    content[content.index(msgpack.encode(0x1122334455)) + 7 if place == "an entry" else 3] ^= 1
-    file.write_bytes(content)
+    if place in CHANGES:
+        with closing(sqlite3.connect(file)) as db, db:
+            db.execute(f"UPDATE writes SET {CHANGES[place]}")
+    else:
+        content = bytearray(file.read_bytes())
+        content[content.index(msgpack.encode(0x1122334455)) + 7 if place == "an entry" else 3] ^= 1
+        file.write_bytes(content)
 
-    emptied, listener = [], socket.create_server(("127.0.0.1", 0))
-    MirrorServer(file, listener, KEY, on_empty=lambda: emptied.append(True))
+    copies, address = serve(file)
 
     def restore():
-        return Mirrors(0, {0: tmp_path / "0.db"}, {1: listener.getsockname()}, KEY).restore()
+        return Mirrors(0, {0: tmp_path / "0.db"}, {1: address}, KEY).restore()
 
-    if place == "an entry":
+    if place != "the head":
         with pytest.raises(OSError):  # after which a host asks again
             restore()
     assert restore() == set()
-    assert emptied and len(list(tmp_path.glob("damaged/*/mirrors.db"))) == 1
+    assert (copies.held(), copies.in_doubt()) == ([], [0])
+    assert len(list(tmp_path.glob("damaged/*/mirrors.db"))) == 1
     with closing(sqlite3.connect(file)) as db:
         assert db.execute("SELECT count(*) FROM writes").fetchone() == (0,)
+
+
+def test_a_mirror_that_is_deleted_under_its_server_is_no_longer_vouched_for(tmp_path):
+    hand_in(file := tmp_path / "mirrors.db", {0: disk_with(tmp_path / "old.db", [7])})
+    copies, address = serve(file)
+    assert copies.held() == [0]
+    file.unlink()
+    assert Mirrors(0, {0: tmp_path / "0.db"}, {1: address}, KEY).restore() == set()
+    assert (copies.held(), copies.in_doubt()) == ([], [0]) and file.exists()
+
+
+def test_a_restore_that_meets_damage_leaves_the_disk_with_all_that_it_had(tmp_path, monkeypatch):
+    monkeypatch.setattr("swapchain.cluster.mirror.server._FETCH", 1)
+    hand_in(file := tmp_path / "mirrors.db", {0: disk_with(tmp_path / "newer.db", [7, 8, 9, 10])})
+    with closing(sqlite3.connect(file)) as db, db:
+        db.execute("UPDATE writes SET frames = zeroblob(length(frames)) WHERE time = 8")
+    disk = disk_with(tmp_path / "0.db", [7, 8, 9])
+    with pytest.raises(OSError):
+        Mirrors(0, {0: disk}, {1: serve(file)[1]}, KEY).restore()
+    with closing(Store(disk)) as store:
+        assert store.last() == (3, 9)

@@ -11,6 +11,7 @@ from msgspec import msgpack
 
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.mirror.client import MirrorClient
+from swapchain.cluster.mirror.copies import Copies
 from swapchain.cluster.mirror.restore import Mirrors, last_times
 from swapchain.cluster.mirror.server import Append, Attach, MirrorServer, Position
 from swapchain.cluster.mirror.state import MirrorState
@@ -38,7 +39,7 @@ class Server(MirrorServer):
         self.running.set()
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = self.listener.getsockname()
-        super().__init__(path, self.listener, KEY)
+        super().__init__(path, self.listener, KEY, Copies(path.parent, 4, ()))
 
     def _append(self, connection, appends):
         self.running.wait()

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from cluster.rig import SWAPCHAIN, until
+from cluster.test_io_errors import _FAIL, ALL
 from cluster.test_machines import Fleet, deliver_five, lose, pairs_of
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
@@ -36,6 +37,21 @@ def extend(file, size, usual=space.extend):
     usual(file, size)
 
 space.extend = extend
+"""
+DISK_FAILS = """
+import errno, os
+
+def failing(name, usual):
+    def call(*arguments):
+        if os.environ.get("SLURM_PROCID") == "1" and os.path.exists(f"fail-{name}"):
+            if "SWAPCHAIN_HANDOVER" in open("/proc/self/environ").read():
+                open("met", "w").close()
+                raise OSError(errno.EIO, "Input/output error")
+        return usual(*arguments)
+    return call
+
+for name in ("fsync", "pwrite", "posix_fallocate"):
+    setattr(os, name, failing(name, getattr(os, name)))
 """
 DIES_IN_THE_TAKEOVER = """
 import os
@@ -117,6 +133,30 @@ def test_a_survivor_waits_for_room_on_its_disk(rig):
     until((rig.path / "met").exists, "it starts again on the full disk")
     (rig.path / "full").unlink()
     goes_on_without_the_last(fleet)
+
+
+@pytest.mark.parametrize("call", ["fsync", "pwrite", "posix_fallocate"])
+def test_a_survivor_waits_for_a_disk_that_fails_as_it_starts_again(rig, call):
+    rig.run_first(DISK_FAILS)
+    start(fleet := Fleet(rig))
+    (rig.path / f"fail-{call}").touch()
+    rig.kill_all(SLURM_PROCID="2")
+    for _ in range(2):
+        until(lambda: (rig.path / "met").exists() or fleet.hosts[1].poll(), "it meets the error")
+        (rig.path / "met").unlink(missing_ok=True)
+    (rig.path / f"fail-{call}").unlink()
+    goes_on_without_the_last(fleet)
+
+
+def test_a_machine_whose_disk_has_died_is_taken_over_and_returns_as_a_spare(rig):
+    rig.run_first(_FAIL.format(control=str(control := rig.path / "failing")))
+    start(fleet := Fleet(rig))
+    (draft := rig.path / "failing.new").write_text(f"{ALL} {fleet.folder(2)}")
+    draft.replace(control)
+    all_run(fleet, 0, but=[2])
+    goes_on_without_the_last(fleet)
+    control.unlink()
+    all_run(fleet)
 
 
 @pytest.mark.parametrize("edit", ["renamed", "deleted"])

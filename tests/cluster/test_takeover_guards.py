@@ -8,6 +8,7 @@ from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.host.grants import Grants
 from swapchain.cluster.host.join import Joining
 from swapchain.cluster.host.majority import Majority
+from swapchain.cluster.host.restoring import Restorer
 from swapchain.cluster.host.takeover import TakeoverService
 from swapchain.cluster.node.mirrored_disk import FullyMirroredDisk
 
@@ -39,8 +40,8 @@ GUARDS = {
         "is_majority(sure)", "is_majority(others)",
     ),
     "a holder must vouch": (
-        "an_heir_needs_the_holder_and_the_lost_machine_too_if_the_holder_has_restarted", Joining._awaited_for,
-        "lost in (*vouches.get(holder, ()), *tables)", "True",
+        "an_heir_needs_the_holder_and_the_lost_machine_too_if_the_holder_has_restarted", Restorer._awaited_for,
+        "owner in tables[holder].vouches", "True",
     ),
     "every write is mirrored": (
         "where_a_site_may_be_taken_over_every_write_waits_for_the_mirror", FullyMirroredDisk.done,

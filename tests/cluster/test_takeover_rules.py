@@ -18,6 +18,7 @@ from swapchain.cluster.control.takeovers import Takeover, Takeovers, Votes
 from swapchain.cluster.host.grants import Grants
 from swapchain.cluster.host.join import Joining
 from swapchain.cluster.host.majority import Majority
+from swapchain.cluster.host.restoring import Restorer
 from swapchain.cluster.host.set_aside import set_aside
 from swapchain.cluster.host.takeover import TakeoverService
 from swapchain.cluster.mirror.state import MirrorState
@@ -83,7 +84,8 @@ class Host:
             config=config, hosts=hosts, takes_over=True, takeovers=Takeovers(path), sites=[0, 1, 2],
             placement=[0, 1, 2], folder=SimpleNamespace(run_id=lambda: ""),
         )  # fmt: skip
-        self.joining = Joining(context, self.members, self.majority, time)
+        self.restorer = Restorer(context, self.members, self.majority.stored, None)
+        self.joining = Joining(context, self.members, self.majority, time, self.restorer)
         self.service = TakeoverService(context, None, self.members, self.majority.stored, None, None, 0.0)
 
     def sendto(self, datagram, address):
@@ -183,7 +185,7 @@ def test_a_bare_majority_is_enough_only_if_none_of_it_may_have_an_old_folder(tmp
 
 @pytest.mark.parametrize(
     ("heard", "awaited"),
-    [({1: [2]}, None), ({3: [2]}, 1), ({2: [], 3: []}, 1), ({1: []}, 2), ({1: [], 2: []}, None)],
+    [({1: [2]}, []), ({3: [2]}, [1]), ({2: [], 3: []}, [1]), ({1: []}, [2]), ({1: [], 2: []}, [])],
 )
 def test_an_heir_needs_the_holder_and_the_lost_machine_too_if_the_holder_has_restarted(
     tmp_path, heard, awaited
@@ -191,7 +193,22 @@ def test_an_heir_needs_the_holder_and_the_lost_machine_too_if_the_holder_has_res
     heir = Host(tmp_path, 0, (OF_2,), count=4)
     heir.majority.stored.store({2: Reservation(mirror=1)})
     tables = {rank: Records(True, [], Votes(), vouches) for rank, vouches in heard.items()}
-    assert heir.joining._awaited_for(2, tables) == awaited
+    assert heir.restorer._awaited_for(2, tables) == awaited
+
+
+@pytest.mark.parametrize(("sure", "in_doubt", "awaited", "whole"), [
+    (True, [], [], True), (True, [2], [], False), (False, [], [1], False),
+])  # fmt: skip
+def test_beside_an_empty_folder_a_holder_counts_only_once_it_knows_whether_it_is_old(
+    tmp_path, sure, in_doubt, awaited, whole
+):
+    heir = Host(tmp_path, 0, (OF_2,))
+    heir.majority.stored.store({2: Reservation(mirror=1)})
+    tables = {1: Records(sure, [], Votes(), [], in_doubt), 2: Records(True, [], Votes(), [], [2])}
+    assert (heir.restorer._awaited_for(2, tables), heir.restorer._has_whole_copy(2, tables)) == (
+        awaited,
+        whole,
+    )
 
 
 def test_where_a_site_may_be_taken_over_every_write_waits_for_the_mirror(machine):  # noqa: F811

@@ -232,7 +232,8 @@ def summarise(
         findings={
             h: [message for _, message in findings.examples[h]] for h in HEADINGS if h in findings.examples
         },
-        unchecked=_unfinished(context, counts["unsettled"])
+        unchecked=facts.losses
+        + _unfinished(context, counts["unsettled"])
         + ([] if context.live else _gaps(context, trace_states))
         + [f"{what} ({n})" for what, n in sorted(findings.unchecked.items())],
         trace_gaps={

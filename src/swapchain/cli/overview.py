@@ -36,6 +36,7 @@ class Overview(Struct):
     faults: dict[int, dict[str, Any]]
     disk_full: list[str]  # the machines whose run folder has no room
     disk_errors: list[str]  # why else some machines' write logs cannot be written
+    warnings: list[str]  # of ledgers that have one copy, or have lost both
     waiting_for: str  # why time stands still, or why the drain is not over; empty if neither is so
     nodes_in_all: int
     nodes: dict[str, NodeView]  # of the machines that answered
@@ -58,14 +59,20 @@ def overview(scenario: Scenario, machines: tuple[Machine, ...], statuses: dict[i
         sum(status.delivered for status in shares),
         sum(status.delivered_per_wall_s for status in shares),
         sum(status.late for status in shares) / max(sum(status.messages for status in shares), 1),
-        {str(m): statuses[rank].phase if rank in statuses else "silent" for rank, m in enumerate(machines)},
+        {str(m): _phase(statuses.get(rank)) for rank, m in enumerate(machines)},
         {n: fault_table(fault, scenario.nodes) for status in shares for n, fault in status.faults.items()},
         [str(machines[rank]) for rank, status in statuses.items() if status.disk_full],
         [status.disk_error for status in shares if status.disk_error],
+        [warning for status in shares for warning in status.warnings],
         waiting_for(shares),
         len(scenario.nodes),
         dict(sorted(nodes.items())),
     )
+
+
+def _phase(status: HostStatus | None) -> str:
+    """An operator takes "running" as leave to replace the next machine."""
+    return "silent" if status is None else "ready" if status.filling else status.phase
 
 
 def describe(view: Overview) -> Iterator[str]:
@@ -80,6 +87,8 @@ def describe(view: Overview) -> Iterator[str]:
         yield f"Disk      The disk is full, so new requests are refused as disk_full until it has room{where}"
     for error in view.disk_errors:
         yield f"Disk      {error}"
+    for warning in view.warnings:
+        yield f"Warning   {warning}"
     odd = [f"{name} is {node.state}" for name, node in view.nodes.items() if node.state != "up"]
     yield f"Nodes     {len(view.nodes) - len(odd):,} of {view.nodes_in_all:,} up" + _aside(odd)
     rate = view.delivered_per_wall_s

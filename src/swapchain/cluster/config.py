@@ -78,8 +78,9 @@ class Handover(Struct):
     """What a host still knows when it has executed itself again, after a takeover."""
 
     current: bool  # its folder is not old
-    vouches: list[int]  # the machines whose mirrors were complete here
+    vouches: list[int]  # the lost machines whose mirrors were held here
     modules: dict[str, tuple[bytes, bytes]] = {}  # the user's own, as they were at its first start
+    last_mirrored: tuple[int, int] = (0, -1)  # see `Copies.last_write`
 
 
 class HostConfig(Struct):
@@ -110,10 +111,6 @@ class HostConfig(Struct):
         config = json.decode(line, type=cls)
         folder, *command = (os.fsdecode(unquote_to_bytes(text)) for text in (config.folder, *config.command))
         return replace(config, folder=folder, command=tuple(command))
-
-    @property
-    def vouches(self) -> list[int]:
-        return self.handover.vouches if self.handover else []
 
     def __post_init__(self) -> None:
         """A node's process may run ahead of its neighbour's only by their link's delay, so none may be 0."""

@@ -19,6 +19,7 @@ from swapchain.cluster.clock.shared import SharedCells
 from swapchain.cluster.config import HostConfig
 from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.hosts_file import resolve_all, take_port
+from swapchain.cluster.mirror.copies import Copies
 from swapchain.cluster.mirror.state import MirrorState
 from swapchain.cluster.net.inboxes import make_inbox
 from swapchain.cluster.placement.cores import arrange_cores
@@ -72,6 +73,13 @@ class HostContext:
         self.slots = Slots(list(self.clients))
         self.bridge_state = BridgeState(len(self.hosts))
         self.mirror = MirrorState(len(self.clients), len(self.hosts))
+        self.copies = Copies(
+            folder.path, len(self.hosts), list(self.mirror_servers(config.rank in self.spares))
+        )
+        if config.handover:
+            self.copies.last_write = config.handover.last_mirrored
+            for rank in config.handover.vouches:
+                self.copies.hold(rank)
         self.right_to_serve = RightToServe(config.rank, self.placement, len(self.hosts))
         self.trace_window = trace_window()
         self._inboxes: list[int] = []  # by place; the last is the bridge's

@@ -97,6 +97,7 @@ class EngineFacts(Struct):
     recoveries: int = 0  # times that the run went back to a checkpoint
     setbacks: list[Setback] = []
     drain: DrainCounts = msgspec.field(default_factory=DrainCounts)
+    losses: list[str] = []  # of ledgers whose two copies were both lost, in words
     disk_full: bool = False  # when the nodes were stopped
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
 

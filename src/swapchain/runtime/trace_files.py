@@ -79,7 +79,7 @@ class MappedTrace(Trace):
         # With its blocks allocated, a full disk shows here and never as a SIGBUS at a later record.
         # One record more leaves room for the seal.
         when_it_works(partial(extend, self._file, self._offset + _WINDOW + SIZE), self.while_waiting)
-        self._window.map(self._file, self._offset)
+        when_it_works(partial(self._window.map, self._file, self._offset), self.while_waiting)
         self.used, self.end = self._window.first, self._window.first + _WINDOW // 8
 
 

@@ -136,6 +136,7 @@ def _combine(parts: list[EngineFacts], nodes: int, machines: int) -> EngineFacts
         policy_errors=sum(part.policy_errors for part in parts),
         first_policy_error=next((p.first_policy_error for p in parts if p.first_policy_error), None),
         node_errors=[error for part in parts for error in part.node_errors],
+        losses=[loss for part in parts for loss in part.losses],
         end=max(part.end for part in parts),
         messages=sum(part.messages for part in parts),
         drain=DrainCounts.of_all([part.drain for part in parts]),

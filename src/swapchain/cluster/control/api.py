@@ -43,6 +43,8 @@ class HostStatus(Struct):
     takeovers: int = 0
     healed: int = -1  # the time of the last heal that it has carried out
     stuck: bool = False  # then it gives no details
+    filling: bool = False  # it runs, but some mirror here is not whole yet
+    warnings: list[str] = []  # of ledgers that have one copy, or have lost both
 
 
 class FaultSet(Struct, tag=True):
@@ -177,7 +179,10 @@ class Records(Struct):
     sure: bool  # see `HostState`
     reservations: list[Reservation]  # by rank
     votes: Votes
-    vouches: list[int]  # it has had the whole mirrors of these machines since before the last takeover
+    vouches: list[
+        int
+    ]  # see `Copies`. It has held a lost machine's mirror since before the takeover, if at all
+    in_doubt: list[int] = []  # complete only if it is sure
 
 
 class PromiseBallot(Struct, tag=True):

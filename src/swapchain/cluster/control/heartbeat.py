@@ -65,8 +65,9 @@ class HostState(Struct, array_like=True):
     unheard: list[int] = []  # those that have not lately been heard with a majority
     has_majority: bool = True  # it hears one, and is heard by it
     withdrawn: Ballot = (0, 0)  # see `Takeovers.withdraw`
-    vouches: list[int] = []  # see `MirrorState.held`
+    vouches: list[int] = []  # see `Copies.held`
     busy: tuple[float, float] = (0.0, 0.0)  # a `Tally`
+    ailing: bool = False  # its disk is full or failing
 
 
 class Heartbeat(Struct, array_like=True):

@@ -39,8 +39,7 @@ def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None
         return _carry_links(context, pipe, inboxes)
     if isinstance(command, KeepMirrors):
         listener = context.bind(SOCK_STREAM, context.hosts[context.config.rank][1] + 1)
-        path, mirror = context.folder.path / "mirrors.db", context.mirror
-        MirrorServer(path, listener, context.config.key, mirror.hold, mirror.hold_none)
+        MirrorServer(context.folder.path / "mirrors.db", listener, context.config.key, context.copies)
         pipe.send(Done())
         pipe.receive()
     elif isinstance(command, ForwardClients):

@@ -26,7 +26,6 @@ from swapchain.cluster.control.api import (
     HostStatus,
     Inject,
     PromiseBallot,
-    Records,
     Request,
     Tunnel,
 )
@@ -37,7 +36,9 @@ from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.checkpointer import Checkpointer
 from swapchain.cluster.host.fault_injector import FaultInjector
+from swapchain.cluster.host.lost_copies import LostCopies
 from swapchain.cluster.host.node_processes import NodeProcesses
+from swapchain.cluster.host.records import records_of
 from swapchain.cluster.host.run_control import RunController
 from swapchain.cluster.host.takeover import TakeoverService
 from swapchain.cluster.host.write_log_service import failure_of
@@ -56,10 +57,11 @@ class ControlServer:
         self, context: HostContext, lock: RLock, processes: NodeProcesses, injector: FaultInjector,
         controller: RunController, reservations: Reservations,
         membership: Membership, time: Timekeeper, audit_coordinator: AuditCoordinator, bridge: BridgeService,
-        checkpointer: Checkpointer, takeover: TakeoverService,
+        checkpointer: Checkpointer, takeover: TakeoverService, lost_copies: LostCopies,
     ) -> None:  # fmt: skip
         self._checkpointer = checkpointer
         self._takeover = takeover
+        self._lost_copies = lost_copies
         self._context = context
         self._lock = lock
         self._processes = processes
@@ -104,8 +106,7 @@ class ControlServer:
         elif isinstance(request, GetPlacement):
             connection.send((len(context.takeovers.past), context.placement))
         elif isinstance(request, GetRecords):
-            sure, vouches = self._membership.state.sure, context.config.vouches
-            connection.send(Records(sure, self._reservations.by_rank, context.takeovers.votes, vouches))
+            connection.send(records_of(context, self._membership, self._reservations))
         elif isinstance(request, PromiseBallot | AcceptTakeover):
             connection.send(self._takeover.vote(request))
         elif isinstance(request, Hold):
@@ -140,10 +141,17 @@ class ControlServer:
         status = HostStatus(phase, now, speed, len(places), up, *counts, rate)
         status.takeovers = len(self._context.takeovers.past)
         status.waiting_for = self._controller.waiting_for()
+        status.warnings = self._lost_copies.warnings()
+        if phase == "running" and (ranks := self._lost_copies.being_filled()):
+            status.filling, name = True, self._context.config.name(ranks)
+            status.waiting_for = status.waiting_for or f"the mirror of {name}, to be filled again"
         status.disk_full = announced_full()
         status.disk_error = failure_of(self._context.folder, self._context.slots)
         if not self._membership.working.is_set():  # the main loop has the lock
-            status.stuck, status.waiting_for = True, "a host that is stuck, as on a disk that hangs"
+            status.stuck, status.waiting_for = (
+                True,
+                "a host that is stuck, as on a disk that hangs, fails or is full",
+            )
         elif in_detail:
             with self._lock:
                 status.pids = {n: processes.alive[n].pid if n in processes.alive else None for n in places}

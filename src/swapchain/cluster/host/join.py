@@ -8,8 +8,6 @@ An heir does the same on behalf of the lost machine, until its own mirror has th
 """
 
 from collections.abc import Callable, Collection
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from hashlib import sha256
 from time import sleep
 from typing import Final
@@ -22,14 +20,11 @@ from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import HostConfig
-from swapchain.cluster.control.api import GetRecords, Records
 from swapchain.cluster.control.heartbeat import FRESH, STARTING, Membership
-from swapchain.cluster.control.reservations import NO_MIRROR
 from swapchain.cluster.host.majority import Majority
+from swapchain.cluster.host.restoring import NotYet, Restorer
 from swapchain.cluster.host.second_copy import SecondCopy
 from swapchain.cluster.host_context import HostContext
-from swapchain.cluster.mirror.restore import Mirrors
-from swapchain.cluster.net.rpc import ask
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.errors import BadInput, RunFailed
 from swapchain.files.durable import sync
@@ -58,8 +53,10 @@ def identity(config: HostConfig, placement: list[int]) -> dict[str, str]:
 
 class Joining:
     def __init__(
-        self, context: HostContext, membership: Membership, majority: Majority, time: Timekeeper
-    ) -> None:
+        self, context: HostContext, membership: Membership, majority: Majority, time: Timekeeper,
+        restorer: Restorer,
+    ) -> None:  # fmt: skip
+        self._restorer = restorer
         self._context = context
         self._config = context.config
         self._membership = membership
@@ -119,11 +116,18 @@ class Joining:
         self._waited = AwakeClock(_TIMEOUT)
         self._await(lambda _: any(s.phase not in STARTING for s in self._membership.present().values()))
 
-    def catch_up(self, learn_from: Callable[[int, float], None]) -> bool:
-        """Get back the reservations, the disks, and whatever else the others know. True if the folder was old."""
+    def catch_up(self, learn_from: Callable[[int, float], None], lacking: list[int]) -> bool:
+        """Get back the reservations, the disks, and whatever else the others know. True if the folder was old.
+
+        The disks of the `lacking` sites are known to hold less than they did.
+        """
+        self._context.copies.doubt([self._config.rank] if lacking else [])
         while True:
             try:
-                why = self._try_to_catch_up(learn_from)
+                why = self._try_to_catch_up(learn_from, lacking)
+            except NotYet as error:
+                why = error.why
+                self._note(error.awaited)
             except OSError as error:
                 why = f"could not ask the other machines for their mirrors: {error}"
             if not why:
@@ -140,34 +144,20 @@ class Joining:
         while self._majority.reserve(origin + 1) <= origin:
             self._pause(f"no majority answers without {self._config.name(self._majority.awaited())}", 0.002)
 
-    def _try_to_catch_up(self, learn_from: Callable[[int, float], None]) -> str:
+    def _try_to_catch_up(self, learn_from: Callable[[int, float], None], lacking: list[int]) -> str:
         """Returns why that cannot be done yet."""
         context, config, membership = self._context, self._config, self._membership
-        began, listened, tables = uptime(), self._has_listened(membership.present()), self._ask_for_records()
+        began, listened = uptime(), self._has_listened(membership.present())
+        tables = self._restorer.ask_for_records()
         missing = sorted(membership.peers.keys() - tables.keys())
         sure = [rank for rank, records in tables.items() if records.sure and uptime() < began + FRESH]
         if missing and not (listened and self._know_all(tables, sure)):
             self._note(config.name(missing, "or"))
             return f"{config.name(missing)}, did not answer"
+        self._restorer.doubt_if_old(tables)
         self._stored.cover([records.reservations for records in tables.values()])
         context.takeovers.cover(records.votes for records in tables.values())
         membership.state.sure = True
-        mirror = self._stored.by_rank[config.rank].mirror
-        holders = [rank for rank in missing if mirror in (rank, NO_MIRROR)]
-        inherited = self._inherited()
-        if holders and context.clients.keys() - inherited and not self._handed_over:
-            self._note(f"its mirror on {config.name(holders, 'or')}")
-            return (
-                f"this machine's disks may be old, and {config.name(holders, 'or')}, may hold their newest "
-                "mirror; start its host again, or an empty one in its place if that mirror is gone for good"
-            )
-        for lost in sorted({context.last_placement[site] for site in inherited}):
-            if (awaited := self._awaited_for(lost, tables)) is not None:
-                self._note(f"the ledgers that it takes over, from {config.name([awaited])}")
-                return (
-                    f"{config.name([awaited])}, may hold the newest ledgers of the sites that this machine takes "
-                    "over; start its host again, or an empty one in its place if it is gone for good"
-                )
         second_copy = SecondCopy(context, self._stored)
         if (holder := second_copy.holder()) is not None and holder in missing:
             self._note(f"the ledgers that it had, from {config.name([holder])}")
@@ -175,10 +165,9 @@ class Joining:
                 f"{config.name([holder])}, may hold the only copy of the ledgers that this machine had; "
                 "start its host again, or an empty one in its place if it is gone for good"
             )
-        everywhere = context.mirror_servers(own=bool(context.takeovers.past))
-        servers = {rank: address for rank, address in everywhere.items() if rank not in missing}
-        disks = {s: disk for s, disk in context.disks().items() if s in inherited or not self._handed_over}
-        self._restored |= bool(Mirrors(config.rank, disks, servers, config.key).restore() - inherited)
+        own = dict.fromkeys(lacking if self._handed_over else context.clients, config.rank)
+        inherited = {site: context.last_placement[site] for site in self._inherited()}
+        self._restored |= bool(self._restorer.restore(own | inherited, tables) - inherited.keys())
         for rank in tables:
             learn_from(rank, _TIMEOUT)
         second_copy.start()
@@ -201,26 +190,6 @@ class Joining:
         if self._stored.by_rank[rank].takeovers == len(context.takeovers.past):
             return set()
         return {site for site in context.clients if context.last_placement[site] != rank}
-
-    def _awaited_for(self, lost: int, tables: dict[int, Records]) -> int | None:
-        """A holder that has restarted since may have an old folder. The lost machine's own then is not old."""
-        holder, rank = self._stored.by_rank[lost].mirror, self._config.rank
-        vouches = {other: records.vouches for other, records in tables.items()} | {rank: self._config.vouches}
-        if holder not in (*vouches, NO_MIRROR):
-            return holder
-        return None if lost in (*vouches.get(holder, ()), *tables) else lost
-
-    def _ask_for_records(self) -> dict[int, Records]:
-        context, tables = self._context, {}
-
-        def fetch(rank: int) -> None:
-            with suppress(OSError):
-                address, key = context.hosts[rank], context.config.key
-                tables[rank] = ask(address, key, GetRecords(), Records, _TIMEOUT)
-
-        with ThreadPoolExecutor(8) as pool:
-            list(pool.map(fetch, self._membership.peers.keys() & self._membership.present()))
-        return tables
 
     def _await(self, enough: Callable[[set[int]], bool]) -> None:
         config, membership = self._config, self._membership

@@ -1,19 +1,22 @@
-"""Disks that are really lost, older or damaged. Each counts as a `rollback`, and its site restores from its peers."""
+"""Disks that are really lost, older or damaged. If no mirror has one, that counts as a `rollback`."""
 
 import secrets
 from collections.abc import Iterable
 from functools import partial
+from time import monotonic
 from typing import Final
 
 from swapchain.cluster.clock.latest_time import latest_time
 from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.real_faults import RealFaults
+from swapchain.cluster.host.restoring import NotYet
 from swapchain.cluster.host.write_log_service import WriteLogService
 from swapchain.cluster.host_context import HostContext
 from swapchain.files.space import announced_full, log, succeeds
 
 _MOST_SKIPPED: Final = 100_000  # microseconds
+_ASK_AGAIN_AFTER: Final = 0.5  # wall seconds
 
 
 class LostDisks:
@@ -23,13 +26,14 @@ class LostDisks:
     ) -> None:  # fmt: skip
         self.unmended: set[int] = set()  # these sites must stay dead
         # A copy of a folder that may have been up. Any of its disks may lack what some trace tells of.
-        self._torn = time.mark.copied and context.folder.facts() is None
+        self.torn = time.mark.copied and context.folder.facts() is None
         self.warnings: list[str] = []  # for whoever has started the host
         self._context = context
         self._processes = processes
         self._time = time
         self._write_log = write_log
         self._real = real
+        self._next_try = 0.0  # to reach a mirror
 
     def resume_clock(self, logged_times: Iterable[int]) -> bool:
         """Once the write log is recovered: go on after every time in the folder. True if its mark was older than that.
@@ -44,12 +48,15 @@ class LostDisks:
             time.origin += secrets.randbelow(_MOST_SKIPPED)
         return outdated
 
-    def note_earlier(self) -> None:
-        """Before any site starts: see to what has happened to the disks since the folder's last use."""
+    def note_earlier(self, unrestored: Iterable[int]) -> None:
+        """Before any site starts: see to what has happened to the disks since the folder's last use.
+
+        No whole copy was found of the `unrestored` sites' disks.
+        """
         lost, names = self._write_log.lost_meanwhile(), self._context.planner.network.names
         for site in lost:
             self._note(site)
-        for site in self._context.clients.keys() - lost if self._torn else ():
+        for site in {*(self._context.clients if self.torn else unrestored)} - {*lost}:
             self._real.note_lost_disk(site)
         if self._time.mark.copied:
             self.warnings.append(
@@ -70,7 +77,13 @@ class LostDisks:
             if site in self._processes.alive:
                 self._processes.kill([site])
                 self.stopped(site)
-        mended = [s for s in self.unmended if not announced_full() and succeeds(partial(self._mend, s))]
+        mended = []
+        for site in self.unmended if monotonic() > self._next_try and not announced_full() else ():
+            try:
+                mended += [site] * succeeds(partial(self._mend, site))
+            except NotYet:
+                self._next_try = monotonic() + _ASK_AGAIN_AFTER
+                break
         self.unmended.difference_update(mended)
         return mended
 

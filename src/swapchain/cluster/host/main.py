@@ -21,7 +21,9 @@ from swapchain.cluster.clock.timekeeper import Timekeeper
 from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Machine, Running, Starting
 from swapchain.cluster.control.child_messages import ForwardClients, KeepMirrors
 from swapchain.cluster.control.fork_server import ForkServer
-from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.heartbeat import STARTING, Membership
+from swapchain.cluster.handover import hand_over, outlasts
+from swapchain.cluster.host.ailing import Ailing
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.checkpointer import Checkpointer
@@ -31,9 +33,11 @@ from swapchain.cluster.host.fault_injector import FaultInjector
 from swapchain.cluster.host.grants import Grants
 from swapchain.cluster.host.join import Joining, RunIsOver, forget_the_end, identity, recover_folder
 from swapchain.cluster.host.leaving import Leaving
+from swapchain.cluster.host.lost_copies import LostCopies
 from swapchain.cluster.host.majority import Majority
 from swapchain.cluster.host.node_processes import NodeProcesses
 from swapchain.cluster.host.pulse import Pulse
+from swapchain.cluster.host.restoring import Restorer
 from swapchain.cluster.host.resume import go_back
 from swapchain.cluster.host.run_control import RunController
 from swapchain.cluster.host.set_aside import set_aside
@@ -77,9 +81,14 @@ class Host:
         announce(Starting())
         if config.generation:
             enter_generation(config.generation.number)
-        folder = occupy(config)
-        set_aside(folder, config.rank)
-        self._context = context = HostContext(folder, config, stopped)
+        try:
+            folder = occupy(config)
+            set_aside(folder, config.rank)
+            self._context = context = HostContext(folder, config, stopped)
+        except Exception as error:
+            if outlasts(config, error):
+                hand_over(config)
+            raise
         self._shared = len(context.hosts) > 1 and config.options.stay_up  # whether clients' sites are spread
         if self._shared:
             enter_generation(len(context.takeovers.past))
@@ -115,7 +124,9 @@ class Host:
         self._majority = majority = Majority(
             context.folder.path, config.rank, self._membership, context.mirror, context.takes_over
         )
-        self._joining = Joining(context, self._membership, majority, time)
+        self._lost_copies = LostCopies(context, self._membership, majority.stored)
+        self._restorer = Restorer(context, self._membership, majority.stored, self._lost_copies)
+        self._joining = Joining(context, self._membership, majority, time, self._restorer)
         self._takeover = TakeoverService(
             context, self._lock, self._membership, majority.stored, self._fork_server,
             lambda: self._joining.current, self._started,
@@ -149,6 +160,7 @@ class Host:
             self._bridge,
             self._checkpointer,
             self._takeover,
+            self._lost_copies,
         )
         self._pulse = Pulse(
             context, time, self._membership, self._checkpointer, announce, self._started + config.elapsed
@@ -185,6 +197,10 @@ class Host:
                 self._checkpointer.files.remove()
             self._control_server.wait_for_clients()
             self._announce(Finished(Raw(summary)))
+        except Exception as error:
+            if self._membership.state.phase in STARTING and outlasts(self._config, error):
+                self._takeover.try_again()
+            raise
         finally:
             with self._lock:
                 self._injector.active = False
@@ -206,7 +222,7 @@ class Host:
             Supervisor(self._fork_server, ForwardClients(), "the tunnel").start()
         if self._config.rank in self._context.spares:
             self._membership.state.phase = "running"
-            self._announce(Running(self._membership.run_id))
+            self._announce_running()
             return self._audit_coordinator.stand_by
         self._start(fresh)
         self._watch()
@@ -230,6 +246,8 @@ class Host:
             self._membership.start(context.bind(socket.SOCK_DGRAM, port))
             context.hosts.follow(config.machines, self._membership.present)
         if context.mirrored:
+            if self._injector.lost_disks.torn:
+                context.copies.doubt(range(len(context.hosts)))
             self._mirrors.start(must_succeed=config.handover is None)
             self._majority.start()
             self._takeover.start()
@@ -268,19 +286,19 @@ class Host:
             if fresh:
                 joining.begin_afresh()
             else:
-                outdated |= joining.catch_up(self._control_server.exchange_faults)
+                outdated |= joining.catch_up(self._control_server.exchange_faults, log.lacking())
             if self._config.rank in context.spares:  # whose reservation stays as it was, for the heirs
                 forget_the_end(context.folder)
                 return fresh
             log.last_times = last_times(context.disks())
-            time.reserve = self._majority.reserve
+            log.restore, time.reserve = self._restorer.restore_lost_file, self._majority.reserve
             Thread(target=self._inform_mirror, daemon=True).start()
         time.start_at((self._config.resume_at or 0) if fresh else joining.first_unused())
         membership.state.phase, membership.state.origin = "starting", time.origin
         if not fresh and (inherited := recover_folder(context, time, last_end, outdated)):
             self._injector.real.note_inherited(inherited, context.takeovers.past[-1].time)
         if not fresh:
-            injector.lost_disks.note_earlier()
+            injector.lost_disks.note_earlier(self._lost_copies.sites)
         if context.mirrored:
             joining.reserve(time.origin)
         return fresh
@@ -326,7 +344,19 @@ class Host:
         self._checkpointer.start(self._addresses)
         if self._config.generation:
             self._pulse.start()
-        self._announce(Running(self._membership.run_id, self._injector.lost_disks.warnings))
+        self._announce_running()
+
+    def _announce_running(self) -> None:
+        """The sites serve already. But the operator must not go on to the next machine before the mirrors are whole."""
+
+        def announce() -> None:
+            warnings = [*self._injector.lost_disks.warnings, *self._lost_copies.warnings()]
+            self._announce(Running(self._membership.run_id, warnings))
+
+        if self._shared and self._lost_copies.being_filled():
+            Thread(target=self._lost_copies.once_filled, args=(announce,), daemon=True).start()
+        else:
+            announce()
 
     def _poll(self, seconds: float) -> None:
         """Wait that long at most, and see to the nodes' reports and to the faults that are due."""
@@ -340,11 +370,11 @@ class Host:
         Thread(target=self._sample_memory, daemon=True).start()
         traces = [self._context.folder.trace(node) for node in self._context.places]
         Thread(target=keep_syncing, args=(traces,), daemon=True).start()
-        seconds = 0.0
+        seconds, ailing = 0.0, Ailing(self._membership)
         # A run that has no outside clients loses only wall time by waiting.
         with StuckWatch(self._membership.working if self._config.options.stay_up else Event()) as watch:
             while not self._membership.state.interrupted and not self._controller.over:
-                watch.turned()
+                watch.turned(self._shared and ailing.must_be_silent(self._time.still_for))
                 self._poll(seconds)
                 self._leaving.check()
                 self._checkpointer.check()
@@ -388,7 +418,7 @@ class Host:
 
     def _close(self) -> None:
         processes, facts, folder = self._processes, self._facts, self._context.folder
-        facts.interrupted = self._membership.state.interrupted
+        facts.interrupted, facts.losses = self._membership.state.interrupted, self._lost_copies.losses
         self._membership.state.phase = "auditing"
         self._membership.send_now()
         self._checkpointer.close()

@@ -9,11 +9,24 @@ from threading import Thread
 from time import sleep
 from typing import Final
 
+from swapchain.cluster.control.api import GetRecords, Records
 from swapchain.cluster.control.reservations import NO_MIRROR, Reservations
+from swapchain.cluster.host.records import is_whole
 from swapchain.cluster.host_context import HostContext
 from swapchain.cluster.mirror.restore import equalise
+from swapchain.cluster.mirror.server import TrustCopy
+from swapchain.cluster.net.rpc import ask
 
 _EVERY: Final = 1.0  # wall seconds
+_TIMEOUT: Final = 5.0
+
+
+def awaiting_a_mirror(context: HostContext, stored: Reservations, lost: int) -> list[int]:
+    """The sites that this machine has lost in the last takeover, and whose heirs have not mirrored them yet."""
+    moved = [
+        site for site in context.sites if context.last_placement[site] == lost != context.placement[site]
+    ]
+    return [s for s in moved if stored.by_rank[context.placement[s]].takeovers < len(context.takeovers.past)]
 
 
 class SecondCopy:
@@ -23,8 +36,11 @@ class SecondCopy:
 
     def holder(self) -> int | None:
         """Of the old mirror, if some ledger still depends on that."""
-        holder = self._stored.by_rank[self._context.config.rank].mirror
-        return holder if holder != NO_MIRROR and self._sites() else None
+        rank = self._context.config.rank
+        holder = self._stored.by_rank[rank].mirror
+        return (
+            holder if holder != NO_MIRROR and awaiting_a_mirror(self._context, self._stored, rank) else None
+        )
 
     def start(self) -> None:
         """Makes the copies, and raises `OSError` if it cannot. It makes them again if the holder loses its own."""
@@ -40,14 +56,14 @@ class SecondCopy:
 
     def _copy(self) -> bool:
         """False if there is no need any more."""
-        if (holder := self.holder()) is not None:
-            config, servers = self._context.config, self._context.mirror_servers(own=True)
-            equalise(config.rank, self._sites(), [servers[holder], servers[config.rank]], config.key)
-        return holder is not None
-
-    def _sites(self) -> list[int]:
-        context, by_rank = self._context, self._stored.by_rank
-        if (rank := context.config.rank) not in context.spares:
-            return []
-        lost = [site for site in context.sites if context.last_placement[site] == rank]
-        return [s for s in lost if by_rank[context.placement[s]].takeovers < len(context.takeovers.past)]
+        if (holder := self.holder()) is None:
+            return False
+        context, rank, key = self._context, self._context.config.rank, self._context.config.key
+        servers = context.mirror_servers(own=True)
+        equalise(rank, awaiting_a_mirror(context, self._stored, rank), [servers[holder], servers[rank]], key)
+        # Asked afterwards, since a copy may be lost while it is read.
+        here = rank not in context.copies.in_doubt()
+        there = is_whole(rank, ask(context.hosts[holder], key, GetRecords(), Records, _TIMEOUT))
+        if here != there:
+            ask(servers[holder if here else rank], key, TrustCopy(rank), None, _TIMEOUT)
+        return True

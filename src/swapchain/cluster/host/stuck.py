@@ -23,8 +23,9 @@ class StuckWatch:
     def __exit__(self, *_: object) -> None:
         self._watching = False
 
-    def turned(self) -> None:
-        self._looks = 0
+    def turned(self, in_vain: bool) -> None:
+        """A loop that turns `in_vain` is as good as stuck."""
+        self._looks = _MOST_LOOKS + 1 if in_vain else 0
 
     def _watch(self) -> None:
         while self._watching:

@@ -5,7 +5,7 @@ on it hears only hosts that have done the same, which fences the lost machine. `
 """
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from threading import RLock, Thread
@@ -82,7 +82,7 @@ class TakeoverService:
         own, peers = self._membership.state, self._membership.peers
         while True:
             own.silent = self._membership.silent_for(self._after)
-            own.vouches = [rank for rank in self._context.mirror.held() if peers[rank].mirrored]
+            own.vouches = [rank for rank in self._context.copies.held() if peers[rank].mirrored]
             sleep(_LOOK_EVERY)
 
     def _watch(self) -> None:
@@ -173,10 +173,20 @@ class TakeoverService:
         for rank in membership.peers.keys() & lost:
             sleep(max(self._after - (uptime() - membership.peers[rank].leased) / 1e9, 0.0))
         when_it_works(lambda: context.takeovers.take_up(takeovers))
-        if not membership.state.interrupted:
-            handover = Handover(
-                self._is_current(), context.mirror.held() if len(new) == 1 else [], self._modules
-            )
+        self._hand_over(lost if len(new) == 1 else [])
+
+    def try_again(self) -> None:
+        """For a host that could not start after a takeover. It returns only if that has been told to stop."""
+        with self._lock:
+            self._fork_server.close()
+            self._fork_server.await_descendants()
+            self._hand_over(self._context.spares)
+
+    def _hand_over(self, lost: Collection[int]) -> None:
+        config, copies = self._config, self._context.copies
+        if not self._membership.state.interrupted:
+            vouches = [rank for rank in copies.held() if rank in lost]
+            handover = Handover(self._is_current(), vouches, self._modules, copies.last_write)
             patience = _FOR_EVER if handover.current else config.join_timeout
             elapsed = monotonic() - self._started
             hand_over(replace(config, handover=handover, join_timeout=patience, elapsed=elapsed))

@@ -1,7 +1,7 @@
 """A host's part in the write log: it keeps the log and its two processes, and rolls back and mends disks."""
 
 import os
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
@@ -36,6 +36,7 @@ class WriteLogService:
         self._slots = slots
         self._mirror = mirror
         self.last_times: dict[int, int] = {}  # by site, of a write that is known to be on its disk
+        self.restore: Callable[[int], None] | None = None  # gets a site's file back from its mirror
         self._damaged: set[int] = set()  # at the start
         self._cuts: dict[int, int] = {}
         self._failing_since = 0.0
@@ -58,9 +59,13 @@ class WriteLogService:
             {s: disk for s in self._slots.of if (disk := self._folder.disk(s)).exists()}
         )
 
+    def lacking(self) -> list[int]:
+        """After `recover`: the sites whose disks hold less than they did."""
+        return [site for site in self._slots.of if self._lacks(site, site in self._damaged)]
+
     def lost_meanwhile(self) -> list[int]:
-        """After `recover`, and after the mirrors have been asked: the sites whose disks hold less than they did."""
-        lost = [site for site in self._slots.of if self._lacks(site, site in self._damaged)]
+        """Those that are still `lacking` once the mirrors have been asked."""
+        lost = self.lacking()
         intact = {site: self._folder.disk(site) for site in self._slots.of.keys() - lost}
         for site in lost:
             if has_forked(site, disk := self._folder.disk(site), intact):
@@ -111,16 +116,20 @@ class WriteLogService:
         return [site for site, why in self._slots.doubts().items() if why == UNUSABLE or site in alive]
 
     def mend(self, site: int, now: int) -> bool:
-        """Make a dead site's file sound, with all of the log that continues it. True if it holds less than it did."""
+        """Make a dead site's file sound, with what its mirror and the log have. True if it holds less than it did."""
         disk = self._folder.disk(site)
         self._folder.disks.mkdir(exist_ok=True)
         with self._changing(site) as last_time:
-            whole = write_log.mend(disk, write_log.LogReader(disk.parent, only=site).read_site(site))
+            logged = write_log.LogReader(disk.parent, only=site).read_site(site)
+            whole = write_log.mend(disk, logged)
             if last_times({site: disk})[site] >= now:
                 replace(
                     disk, "has writes of a time that is still to come, so it is from another copy of the run"
                 )
                 whole = False
+            if self.restore and self._lacks(site, not whole):
+                self.restore(site)
+                write_log.mend(disk, logged)
             write_log.cut(disk.parent, site, last_time)
             lacks = self._lacks(site, not whole)
             self._slots.trust(self._slots.of[site])

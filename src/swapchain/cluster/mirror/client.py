@@ -24,6 +24,7 @@ from swapchain.cluster.net.rpc import Address, RpcConnection
 from swapchain.files.space import announced_full
 from swapchain.formats.folder import RunFolder
 from swapchain.protocol.interfaces import NEVER
+from swapchain.storage.last_write import LastWrite
 from swapchain.storage.soundness import is_damage
 from swapchain.storage.store import NumberedWrite, Position, Store
 from swapchain.storage.write_log import LogReader
@@ -146,6 +147,7 @@ class MirrorClient:
         self._rollbacks = rollbacks
         with self._lock:
             self._unsent = list(self._newest)
+        written = {site: LastWrite(self._folder.disk(site)).read()[0] for site in self._slot_of}
         logged = LogReader(self._folder.disks).read()
         with ExitStack() as stack:
             stores = {
@@ -155,6 +157,9 @@ class MirrorClient:
                 for site in self._slot_of
             }
             counts = {site: store.following(logged.get(site, []))[0] for site, store in stores.items()}
+            if any(counts[site] < written[site] for site in counts):
+                self._check_rollbacks()
+                raise ConnectionAbortedError  # a file is lost, and the host must first restore it from the last mirror
             for site, (count, time) in connection.ask(
                 Attach(self._rank, counts), dict[int, Position]
             ).items():

@@ -78,4 +78,6 @@ class Mirrors:
             by_site[write[0]].append(write)
         for site, rows in by_site.items():
             with closing(Store(self._disks[site])) as store:
-                store.overwrite(rows[0][1] - 1, [row[2:] for row in rows])
+                # A disk keeps what it shares with the mirror, which may yet fail before the rest has come.
+                if not store.holds(rows[-1][1:3]):
+                    store.overwrite(rows[0][1] - 1, [row[2:] for row in rows])

@@ -5,20 +5,20 @@ Its table has no index, so that a commit only adds to the end of the file, howev
 
 import socket
 import sqlite3
-from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from threading import Lock
 from typing import Final
 
-from msgspec import Struct
+from msgspec import DecodeError, Raw, Struct, msgpack
 
+from swapchain.cluster.mirror.copies import Copies
 from swapchain.cluster.net.rpc import RpcConnection, serve
 from swapchain.errors import BadInput
 from swapchain.files.space import log
 from swapchain.storage.database import connect
 from swapchain.storage.salvage import beside, keep_aside
-from swapchain.storage.soundness import is_damage, with_sum, without_sum
+from swapchain.storage.soundness import Damaged, is_damage, with_sum, without_sum
 from swapchain.storage.store import FORMAT, NO_WRITE, Position, Store
 
 _FETCH: Final = 8 << 20  # bytes
@@ -69,7 +69,14 @@ class KeepCopy(Struct, tag=True):
     writes: list[MirroredWrite]
 
 
-Request = Attach | Append | GetLastWrites | FetchWrites | KeepCopy
+class TrustCopy(Struct, tag=True):
+    """The mirror of this lost machine has been brought up to a copy that is not in doubt. Answered with None."""
+
+    rank: int
+
+
+Question = Attach | GetLastWrites | FetchWrites | KeepCopy | TrustCopy
+Request = Append | Question
 
 
 def _open(path: Path) -> sqlite3.Connection:
@@ -83,16 +90,26 @@ def _open(path: Path) -> sqlite3.Connection:
     return db
 
 
-def _open_anew(path: Path, damage: Exception) -> sqlite3.Connection:
+def _open_anew(path: Path, why: str) -> sqlite3.Connection:
     """The other machines then send their disks again."""
     aside = keep_aside([beside(path, "-shm"), beside(path, "-wal"), path], path.parent)
-    log(f"{path}: is damaged ({damage}), and starts again empty. The file is kept in {aside}.")
+    log(f"{path}: {why}, and starts again empty. What is left of it is kept in {aside}.")
     return _open(path)
 
 
 def _row(write: MirroredWrite) -> MirroredWrite:
     site, number, time, frames = write
     return site, number - 1, time, with_sum(site + number + time, frames)
+
+
+def _frames_of(site: int, number: int, time: int, stored: bytes) -> bytes:
+    """A row that seems to be from before there were sums must at least be a list."""
+    try:
+        if (frames := without_sum(site + number + time, stored)) == stored:
+            msgpack.decode(frames, type=list[Raw])
+    except (DecodeError, TypeError) as error:
+        raise Damaged("a row holds no write") from error
+    return frames
 
 
 def hand_in(path: Path, disks: dict[int, Path]) -> None:
@@ -110,30 +127,20 @@ def hand_in(path: Path, disks: dict[int, Path]) -> None:
 
 
 class MirrorServer:
-    """`on_complete` is given the rank of each machine whose mirror here has become complete.
+    """It keeps `copies` informed of which mirrors are whole."""
 
-    `on_empty` is called if the file was missing or damaged, so that no mirror here is complete any longer.
-    """
-
-    def __init__(
-        self,
-        path: Path,
-        listener: socket.socket,
-        key: bytes,
-        on_complete: Callable[[int], None] = lambda rank: None,
-        on_empty: Callable[[], None] = lambda: None,
-    ) -> None:
+    def __init__(self, path: Path, listener: socket.socket, key: bytes, copies: Copies) -> None:
         self._path = path
-        self._on_empty = on_empty
+        self._copies = copies
         if not path.exists():
-            on_empty()
+            copies.lose_mirrors()
         try:
             self._db = _open(path)
         except sqlite3.DatabaseError as error:
             if not is_damage(error):
                 raise
-            self._start_again(error)
-        self._on_complete = on_complete
+            self._start_again(f"is damaged ({error})")
+        self._inode = self._find_file()
         self._lock = Lock()
         self._attached: dict[RpcConnection, int] = {}
         self._in_use: set[int] = set()  # the sites for which some machine has attached
@@ -148,27 +155,56 @@ class MirrorServer:
             appends.append(connection.receive(Append))
         with self._lock:
             try:
-                if not self._known:
-                    query = "SELECT site, max(place) + 1, time FROM writes GROUP BY site"
-                    self._positions = {site: (count, time) for site, count, time in self._db.execute(query)}
-                    self._known = True
+                self._check_file()
                 answer = self._append(connection, appends) if appends else self._answer(connection, request)
             except sqlite3.DatabaseError as error:  # such as a full disk: the caller tries another machine
                 self._known = False
                 if is_damage(error):
-                    self._attached.clear()
-                    self._db.close()
-                    self._start_again(error)
+                    self._drop_file(f"is damaged ({error})")
                 raise ConnectionAbortedError from error
         connection.send(answer)
 
-    def _start_again(self, damage: Exception) -> None:
-        self._on_empty()
-        self._db = _open_anew(self._path, damage)
+    def _check_file(self) -> None:
+        """Somebody may have deleted it, or put an older one in its place. A new server checks every row."""
+        if self._find_file() != self._inode:
+            self._drop_file("was deleted or replaced")
+        if not self._known:
+            self._positions = {}
+            with closing(
+                self._db.execute("SELECT site, place + 1, time, frames FROM writes ORDER BY rowid")
+            ) as rows:
+                for site, number, time, frames in rows:
+                    _frames_of(site, number, time, frames)
+                    self._positions[site] = number, time
+            site, time = self._copies.last_write
+            if self._positions.get(site, NO_WRITE)[1] < time:
+                log(
+                    f"{self._path}: is older than it was, so its mirrors count only once they are filled again."
+                )
+                self._attached.clear()
+                self._copies.lose_mirrors()
+            self._known = True
 
-    def _answer(
-        self, connection: RpcConnection, request: Attach | GetLastWrites | FetchWrites | KeepCopy
-    ) -> object:
+    def _find_file(self) -> int | None:
+        with suppress(FileNotFoundError):
+            return self._path.stat().st_ino
+        return None
+
+    def _drop_file(self, why: str) -> None:
+        self._known, self._inode = False, -1  # so that this is done again if it fails
+        self._attached.clear()
+        self._db.close()
+        self._start_again(why)
+        self._inode = self._find_file()
+
+    def _start_again(self, why: str) -> None:
+        self._copies.lose_mirrors()
+        self._db = _open_anew(self._path, why)
+
+    def _answer(self, connection: RpcConnection, request: Question) -> object:
+        if isinstance(request, TrustCopy):
+            self._copies.trust(request.rank)
+            return None
         if isinstance(request, KeepCopy):
             self._keep_copy(request.writes)
             return None
@@ -195,8 +231,10 @@ class MirrorServer:
                         )
                     self._db.execute("INSERT INTO writes VALUES (?, ?, ?, ?)", _row(write))
                     self._positions[site] = number, time
+        if writes := [write for append in appends for write in append.writes]:
+            self._copies.last_write = writes[-1][0], writes[-1][2]
         if any(append.complete for append in appends):
-            self._on_complete(self._attached[connection])
+            self._copies.hold(self._attached[connection])
         return len(appends)
 
     def _keep_copy(self, writes: list[MirroredWrite]) -> None:
@@ -220,8 +258,9 @@ class MirrorServer:
         query = "SELECT site, place + 1, time, frames, rowid FROM writes WHERE rowid > ? ORDER BY rowid"
         with closing(self._db.execute(query, (last,))) as rows:
             for row in rows:
+                frames = _frames_of(*row[:4])  # of every row, since the damage may be in its site
                 if row[0] in sites:
-                    writes.append((row[0], row[1], row[2], without_sum(sum(row[:3]), row[3])))
+                    writes.append((row[0], row[1], row[2], frames))
                     last, size = row[4], size + len(row[3])
                     if size >= _FETCH:
                         break

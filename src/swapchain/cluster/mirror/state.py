@@ -30,7 +30,7 @@ class MirrorState:
     """Make it before forking."""
 
     def __init__(self, sites: int, machines: int) -> None:
-        shared = SharedCells(_HEAD + _ROW * sites + 2 * machines)
+        shared = SharedCells(_HEAD + _ROW * sites + machines)
         self._cells = shared.cells
         self._address: i64 = shared.address
         self._sites: i64 = sites
@@ -38,7 +38,6 @@ class MirrorState:
         self._head: i64 = shared.first
         self._rows: i64 = shared.first + _HEAD
         self._present: i64 = shared.first + _HEAD + _ROW * sites
-        self._held: i64 = self._present + machines
         for slot in range(self._sites):
             shared.make_semaphore(self._rows + _ROW * slot)
 
@@ -105,22 +104,7 @@ class MirrorState:
         _fence()
         return [rank for rank in range(self._machines) if self._cells[self._present + rank]]
 
-    # What the mirror server does
-
-    def hold(self, rank: int) -> None:
-        """It has all of that machine's disks."""
-        self._cells[self._held + rank] = 1
-
-    def hold_none(self) -> None:
-        """Its file is new."""
-        for rank in range(self._machines):
-            self._cells[self._held + rank] = 0
-
     # What the host does
-
-    def held(self) -> list[int]:
-        """The machines whose mirrors have been complete here since this host started."""
-        return [rank for rank in range(self._machines) if self._cells[self._held + rank]]
 
     def begin_rollback(self, slot: i64, last_time: i64) -> None:
         self._cells[self._rows + _ROW * slot + _CUT] = last_time + 1

@@ -1,0 +1,33 @@
+"""Says when a host is to fall silent because its full or failing disk holds up the time of all machines."""
+
+from math import inf
+from time import monotonic
+from typing import Final
+
+from swapchain.cluster.control.heartbeat import Membership
+from swapchain.files.space import in_trouble, log
+
+_LASTING: Final = 10.0  # wall seconds for which time has stood still, as for a disk that hangs
+_OVER_AFTER: Final = 2.0  # wall seconds with no error
+
+
+class Ailing:
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        self._last_trouble = -inf
+        self._silent = False
+
+    def must_be_silent(self, still_for: float) -> bool:
+        """Only if the healthy are a majority. If all share one disk they stay in touch, so that `down` reaches them."""
+        membership, now = self._membership, monotonic()
+        if in_trouble():
+            self._last_trouble = now
+        membership.state.ailing = now < self._last_trouble + _OVER_AFTER
+        if not membership.state.ailing:
+            self._silent = False
+        elif not self._silent and still_for > _LASTING:
+            healthy = [state for state in membership.present().values() if not state.ailing]
+            if 2 * len(healthy) > len(membership.peers) + 1:
+                self._silent = True
+                log("This machine falls silent until its disk works again, so that the others can go on.")
+        return self._silent

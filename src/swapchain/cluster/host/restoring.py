@@ -1,0 +1,130 @@
+"""Gets sites' disks back from their mirrors, once the machines that answer are sure to have the newest copy.
+
+The *owner* of a disk is the machine that last wrote it: this one, or the lost one for an inherited site. There are two
+copies, in the owner's folder and on the *holder* of its mirror. If both are in doubt, the operator is told.
+"""
+
+from collections.abc import Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Final
+
+from swapchain.cluster.control.api import GetRecords, Records
+from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.control.reservations import NO_MIRROR, Reservations
+from swapchain.cluster.host.lost_copies import LostCopies
+from swapchain.cluster.host.records import is_whole, records_of
+from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.mirror.restore import Mirrors
+from swapchain.cluster.net.rpc import ask
+
+_TIMEOUT: Final = 5.0  # wall seconds
+
+
+class NotYet(Exception):
+    """`awaited` is for `status`, and `why` for a host that gives up."""
+
+    def __init__(self, awaited: str, why: str) -> None:
+        self.awaited = awaited
+        self.why = why
+
+
+class Restorer:
+    def __init__(
+        self, context: HostContext, membership: Membership, stored: Reservations, lost_copies: LostCopies
+    ) -> None:
+        self._context = context
+        self._config = context.config
+        self._membership = membership
+        self._stored = stored
+        self._lost_copies = lost_copies
+
+    def ask_for_records(self) -> dict[int, Records]:
+        """Of the other machines that answer."""
+        context, tables = self._context, {}
+
+        def fetch(rank: int) -> None:
+            with suppress(OSError):
+                address, key = context.hosts[rank], context.config.key
+                tables[rank] = ask(address, key, GetRecords(), Records, _TIMEOUT)
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(fetch, self._membership.peers.keys() & self._membership.present()))
+        return tables
+
+    def doubt_if_old(self, tables: dict[int, Records]) -> None:
+        """Before this folder takes in what it has missed. A spare reserves nothing, so it compares the others."""
+        context, rank, ours = self._context, self._config.rank, self._stored.by_rank
+        ranks = range(len(ours))
+        behind = [r for r in ranks if any(t.reservations[r].epoch > ours[r].epoch for t in tables.values())]
+        context.copies.doubt(ranks if rank in behind else behind if rank in context.spares else ())
+
+    def restore(self, owners: Mapping[int, int], tables: dict[int, Records]) -> set[int]:
+        """`owners` has each site's. Returns the sites for which a mirror was newer, or raises `NotYet` or `OSError`."""
+        context, config = self._context, self._config
+        tables = self._check(set(owners.values()), tables)
+        everywhere = context.mirror_servers(own=bool(context.takeovers.past))
+        servers = {rank: address for rank, address in everywhere.items() if rank in tables}
+        disks = {site: context.folder.disk(site) for site in owners}
+        restored = Mirrors(config.rank, disks, servers, config.key).restore()
+        if owners:  # damage to a mirror comes to light only when that is read
+            again = {rank: records for rank, records in self.ask_for_records().items() if rank in tables}
+            tables = self._check(set(owners.values()), again)
+        for owner in sorted(set(owners.values())):
+            if not self._has_whole_copy(owner, tables):
+                self._lost_copies.note(owner, [site for site in owners if owners[site] == owner])
+        if config.rank not in context.spares:
+            context.copies.trust(config.rank)
+        return restored
+
+    def restore_lost_file(self, site: int) -> None:
+        """Of a machine that runs. `status` says for whom it waits."""
+        rank = self._config.rank
+        self._context.copies.doubt([rank])
+        try:
+            self.restore({site: rank}, self.ask_for_records())
+        except NotYet as error:
+            self._membership.awaited = error.awaited
+            raise
+        except OSError as error:
+            raise NotYet("", str(error)) from error
+        self._membership.awaited = ""
+
+    def _check(self, owners: Collection[int], others: dict[int, Records]) -> dict[int, Records]:
+        """Returns the records with this machine's own."""
+        config = self._config
+        tables = others | {config.rank: records_of(self._context, self._membership, self._stored)}
+        for owner in sorted(owners):
+            if not (awaited := self._awaited_for(owner, tables)):
+                continue
+            name, advice = config.name(awaited, "or"), "start its host again, or an empty one in its place if"
+            if owner == config.rank:
+                raise NotYet(
+                    f"its mirror on {name}",
+                    f"this machine's disks may be old, and {name}, may hold their newest mirror; "
+                    f"{advice} that mirror is gone for good",
+                )
+            raise NotYet(
+                f"the ledgers that it takes over, from {name}",
+                f"{name}, may hold the newest ledgers of the sites that this machine takes over; "
+                f"{advice} it is gone for good",
+            )
+        return tables
+
+    def _awaited_for(self, owner: int, tables: dict[int, Records]) -> list[int]:
+        """A holder that does not vouch may have an old folder. The owner's own then is not old."""
+        holder = self._stored.by_rank[owner].mirror
+        if holder == NO_MIRROR and owner == self._config.rank:
+            return sorted(self._membership.peers.keys() - tables.keys())
+        if holder not in (*tables, NO_MIRROR):
+            return [holder]
+        if owner not in tables and not (holder in tables and owner in tables[holder].vouches):
+            return [owner]
+        return (
+            [] if self._has_whole_copy(owner, tables) else [r for r in (owner, holder) if not tables[r].sure]
+        )
+
+    def _has_whole_copy(self, owner: int, tables: dict[int, Records]) -> bool:
+        """A machine that has never had a mirror has confirmed nothing."""
+        holder = self._stored.by_rank[owner].mirror
+        return holder == NO_MIRROR or any(is_whole(owner, tables[r]) for r in (owner, holder) if r in tables)

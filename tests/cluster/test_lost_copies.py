@@ -1,0 +1,189 @@
+"""A ledger's two copies: no damaged one is relied on, and the operator is told of each that is lost."""
+
+import shutil
+import signal
+import sqlite3
+from contextlib import closing
+
+import pytest
+from cluster.rig import until
+from cluster.test_machines import Fleet, deliver_five, lose, pairs_of
+from cluster.test_surviving_a_takeover import ONE_HEIR
+from cluster.test_takeover import UP, all_run, attach, bring_up
+
+from swapchain.cluster.control.reservations import Reservations
+from swapchain.cluster.control.takeovers import Takeovers
+
+# The holder has vouched for the mirror by then.
+SPOILT_IN_THE_TAKEOVER = """
+import glob, os, shutil, sqlite3
+from swapchain.cluster.host import takeover
+
+def hand_over(config, usual=takeover.hand_over):
+    file = f"out/host-{config.rank}/mirrors.db"
+    how = open("how").read() if os.path.exists(f"spoil-{config.rank}") else ""
+    if how == "damaged":
+        db = sqlite3.connect(file, isolation_level=None)
+        db.execute("UPDATE writes SET frames = zeroblob(length(frames))")
+        db.close()
+    elif how == "disks":
+        shutil.rmtree(f"out/host-{config.rank}/disks")
+    elif how:
+        for each in glob.glob(f"{file}*"):
+            os.unlink(each)
+    if how == "older":
+        shutil.copy("older.db", file)
+    usual(config)
+
+takeover.hand_over = hand_over
+"""
+MIRRORS_FILL_SLOWLY = """
+import os, time
+from swapchain.cluster.mirror.client import MirrorClient
+
+def catch_up(self, connection, usual=MirrorClient._catch_up):
+    while os.path.exists(f"slow-{self._rank}"):
+        time.sleep(0.05)
+    usual(self, connection)
+
+MirrorClient._catch_up = catch_up
+"""
+LOSS = "may have lost confirmed requests"
+
+
+def holder_of(fleet, rank):
+    return Reservations(fleet.folder(rank), len(fleet.addresses)).by_rank[rank].mirror
+
+
+def back_up(fleet, rank):
+    fleet.rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    shutil.copytree(fleet.folder(rank), fleet.rig.path / "old")
+    fleet.rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
+
+
+def lose_with_a_spoilt_mirror(rig, how, folder):
+    """The lost machine's host then starts again, with that kind of folder."""
+    rig.run_first(SPOILT_IN_THE_TAKEOVER)
+    rig.run_first(ONE_HEIR)
+    fleet, _, a, b, lost, heir = bring_up(rig, 3)
+    (rig.path / "heir").write_text(str(heir))
+    for rank in {0, 1, 2} - {lost}:
+        file, older = fleet.folder(rank) / "mirrors.db", rig.path / f"older-{rank}.db"
+        with closing(sqlite3.connect(file)) as source, closing(sqlite3.connect(older)) as copy:
+            source.backup(copy)
+    told = deliver_five(fleet.folder(lost), a, b, "precious")
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(lost))
+    holder = holder_of(fleet, lost)
+    (rig.path / f"older-{holder}.db").rename(rig.path / "older.db")
+    (rig.path / "how").write_text(how)
+    (rig.path / f"spoil-{holder}").touch()
+    lose(fleet, lost, folder, None)
+    until(lambda: Takeovers(fleet.folder(heir)).past, "the takeover is decided")
+
+    def waits_or_serves(status):
+        return "ledgers that it takes over" in status["waiting_for"] or status["nodes"].get(a, {}).get("pid")
+
+    status = rig.wait_for(waits_or_serves, "the heir has decided", fleet.folder(heir))
+    assert "ledgers that it takes over" in status["waiting_for"]
+    fleet.start(lost, *UP)
+    all_run(fleet, heir)
+    return fleet, a, b, lost, heir, told
+
+
+def assert_said_aloud(fleet, rank, site):
+    (loss,) = [
+        text for text in fleet.rig.status(fleet.folder(rank))["warnings"] if LOSS in text and site in text
+    ]
+    assert loss in fleet.rig.do("status", fleet.folder(rank))
+    assert loss in " ".join(fleet.rig.do("down", fleet.folder(rank), status=1).split())
+    assert loss in fleet.rig.summary(fleet.folder(rank))["unchecked"]
+    assert loss in fleet.rig.finish(fleet.hosts[rank], status=1)
+
+
+@pytest.mark.parametrize("how", ["deleted", "damaged", "older"])
+def test_an_heir_waits_for_the_lost_machine_if_the_mirror_is_spoilt(rig, how):
+    fleet, a, b, _, heir, told = lose_with_a_spoilt_mirror(rig, how, "whole")
+    assert pairs_of(fleet, heir, b, a) == told
+    assert rig.status(fleet.folder(heir))["warnings"] == []
+    rig.do("down", fleet.folder(heir), status=None)
+    summary = rig.summary(fleet.folder(heir))
+    assert not any(summary["violations"].values()) and LOSS not in str(summary["unchecked"])
+
+
+def test_an_heir_that_finds_neither_copy_says_so(rig):
+    fleet, a, _, _, heir, _ = lose_with_a_spoilt_mirror(rig, "deleted", "empty")
+    assert_said_aloud(fleet, heir, a)
+
+
+@pytest.mark.parametrize("holders_folder", ["old", "empty", "whole"])
+def test_a_replaced_machine_says_so_if_the_holder_of_its_mirror_has_lost_that_too(rig, holders_folder):
+    options = (*UP, "--take-over-after", "1000")
+    fleet, _, a, b, rank, _ = bring_up(rig, 3, *options[-2:])
+    for other in {0, 1, 2} - {rank}:
+        back_up(fleet, other)
+        (rig.path / "old").rename(rig.path / f"old-{other}")
+    told = deliver_five(fleet.folder(rank), a, b, "precious")
+    rig.signal_all(signal.SIGSTOP)
+    holder = holder_of(fleet, rank)
+    rig.kill_all()
+    lose(fleet, rank, "empty", None)
+    lose(fleet, holder, holders_folder, rig.path / f"old-{holder}")
+    for each in range(3):
+        fleet.start(each, *options)
+    all_run(fleet, rank)
+    if holders_folder == "whole":
+        assert pairs_of(fleet, rank, b, a) == told and rig.status(fleet.folder(rank))["warnings"] == []
+        return
+    rig.kill_all(SLURM_PROCID=str(rank))  # which must not make it forget
+    fleet.start(rank, *options)
+    all_run(fleet, rank)
+    assert_said_aloud(fleet, rank, a)
+
+
+@pytest.mark.parametrize("after", ["1000", "never"])
+def test_files_that_are_deleted_under_a_running_host_come_back_from_its_mirror(rig, after):
+    fleet, nodes, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", after)
+    told = deliver_five(fleet.folder(rank), a, b, "precious")
+    rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
+    shutil.rmtree(fleet.folder(rank) / "disks")
+    rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
+    until(lambda: all(all_run(fleet)[s]["pid"] != nodes[s]["pid"] for s in (a, b)), "both have started again")
+    with attach(fleet.folder(rank), a) as site:
+        assert site.ask(b, "precious").delivered == 5
+    assert pairs_of(fleet, rank, b, a) == told
+    assert rig.status(fleet.folder(rank))["warnings"] == []
+
+
+def test_files_that_a_survivor_loses_during_a_takeover_come_back_from_its_mirror(rig):
+    rig.run_first(SPOILT_IN_THE_TAKEOVER)
+    fleet, _, a, b, rank, _ = bring_up(rig, 3)
+    told = deliver_five(fleet.folder(rank), a, b, "precious")
+    (lost,) = {0, 1, 2} - {rank, holder_of(fleet, rank)}
+    (rig.path / "how").write_text("disks")
+    (rig.path / f"spoil-{rank}").touch()
+    lose(fleet, lost, "whole", None)
+    until(lambda: Takeovers(fleet.folder(rank)).past, "the takeover is decided")
+    fleet.start(lost, *UP)
+    all_run(fleet, rank)
+    with attach(fleet.folder(rank), a) as site:
+        assert site.ask(b, "precious").delivered == 5
+    assert pairs_of(fleet, rank, b, a) == told
+
+
+def test_a_holder_is_not_said_to_run_until_its_mirror_is_filled_again(rig):
+    rig.run_first(MIRRORS_FILL_SLOWLY)
+    fleet = Fleet(rig, 2)
+    fleet.up()
+    (rig.path / "slow-0").touch()
+    lose(fleet, 1, "empty", None)
+    fleet.start(1, "--up", "--wait", "240", *UP[-4:])
+
+    def has_started(status):
+        return list(status["machines"].values())[1] == "running" or "to be filled" in status["waiting_for"]
+
+    status = rig.wait_for(has_started, "the holder has started", fleet.folder(0))
+    assert list(status["machines"].values()) == ["running", "ready"]
+    assert "only copy" in status["warnings"][0]
+    (rig.path / "slow-0").unlink()
+    all_run(fleet)
+    assert rig.status(fleet.folder(0))["warnings"] == []
