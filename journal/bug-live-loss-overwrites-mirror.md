@@ -1,6 +1,6 @@
 # A running host overwrote its mirror with empty files
 
-**Found by** a tester of the core, who deleted `disks/` under one of three hosts. Two sites of that machine lost their ledger for good.
+**Found by** a tester of the core and one of the operator's tools, who each deleted `disks/` under one of three hosts. Two sites of that machine lost their ledger for good.
 
 **Cause.** Only a host that started asked the mirrors. A running one treated a real loss like an injected `rollback`, and the site's next write replaced the mirror.
 A survivor that started again in a takeover did not ask either.

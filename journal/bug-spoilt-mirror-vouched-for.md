@@ -7,7 +7,8 @@ mirrored machine was only paused. Its heirs started with empty ledgers, and the 
 
 **Fix.** The word is now the live state of the mirror server, and the heir asks for it again after it has read. The server also notices a file that
 is deleted or replaced under it, and one that lacks its last write. It checks every row that it passes, since a wrong site number hid a row, and a
-wrong first byte made a row look as if it had no sum. A restore no longer cuts a disk back to the part of the mirror that has come so far.
+wrong first byte made a row look as if it had no sum. A file is put aside only if a plain copy of it is damaged too, since SQLite
+reports a failed read as damage. A restore no longer cuts a disk back to the part of the mirror that has come so far.
 
 **Cost.** The heir then waits for the lost machine. Each start asks the other hosts once more, and a mirror server reads its whole file when it starts. One bad row still puts the whole file aside.
 

@@ -80,3 +80,17 @@ def test_a_restore_that_meets_damage_leaves_the_disk_with_all_that_it_had(tmp_pa
         Mirrors(0, {0: disk}, {1: serve(file)[1]}, KEY).restore()
     with closing(Store(disk)) as store:
         assert store.last() == (3, 9)
+
+
+def test_a_read_that_fails_once_costs_no_mirror(tmp_path, monkeypatch):
+    hand_in(file := tmp_path / "mirrors.db", {0: disk_with(tmp_path / "old.db", [7])})
+    copies, address = serve(file)
+
+    def fetch(*_):
+        monkeypatch.undo()
+        raise sqlite3.DatabaseError("database disk image is malformed")  # as SQLite reports EIO
+
+    monkeypatch.setattr(MirrorServer, "_fetch", fetch)
+    with pytest.raises(OSError):
+        Mirrors(0, {0: tmp_path / "0.db"}, {1: address}, KEY).restore()
+    assert Mirrors(0, {0: tmp_path / "0.db"}, {1: address}, KEY).restore() == {0} and copies.held() == [0]

@@ -40,7 +40,7 @@ def salvage(disk: Path) -> bool:
     if _damage_in(disk) is None:
         return False
     # SQLite also calls a file malformed if a read fails. A plain copy raises the error, and so only that is judged.
-    with _plain_copy(disk) as copy:
+    with plain_copy(disk) as copy:
         if (why := _damage_in(copy)) is None:
             return False
         # SQLite's own log may be another file's, so the file is read both with and without that.
@@ -76,7 +76,7 @@ def _damage_in(disk: Path) -> Exception | None:
 
 
 @contextmanager
-def _plain_copy(disk: Path) -> Iterator[Path]:
+def plain_copy(disk: Path) -> Iterator[Path]:
     _remove(copy := beside(disk, ".read"))
     try:
         shutil.copyfile(disk, copy)

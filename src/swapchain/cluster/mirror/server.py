@@ -17,7 +17,7 @@ from swapchain.cluster.net.rpc import RpcConnection, serve
 from swapchain.errors import BadInput
 from swapchain.files.space import log
 from swapchain.storage.database import connect
-from swapchain.storage.salvage import beside, keep_aside
+from swapchain.storage.salvage import beside, keep_aside, plain_copy
 from swapchain.storage.soundness import Damaged, is_damage, with_sum, without_sum
 from swapchain.storage.store import FORMAT, NO_WRITE, Position, Store
 
@@ -112,6 +112,25 @@ def _frames_of(site: int, number: int, time: int, stored: bytes) -> bytes:
     return frames
 
 
+def _checked_positions(db: sqlite3.Connection) -> dict[int, Position]:
+    positions = {}
+    with closing(db.execute("SELECT site, place + 1, time, frames FROM writes ORDER BY rowid")) as rows:
+        for site, number, time, frames in rows:
+            _frames_of(site, number, time, frames)
+            positions[site] = number, time
+    return positions
+
+
+def _is_damaged(path: Path) -> bool:
+    """SQLite also calls a file malformed if a read fails. A plain copy raises that error, so only a copy is judged."""
+    try:
+        with plain_copy(path) as copy, closing(_open(copy)) as db:
+            _checked_positions(db)
+            return bool(db.execute("PRAGMA quick_check").fetchone() != ("ok",))
+    except sqlite3.DatabaseError as error:
+        return is_damage(error)
+
+
 def hand_in(path: Path, disks: dict[int, Path]) -> None:
     """While no server runs: make these sites' disks their mirrors here."""
     with closing(_open(path)) as db, db:
@@ -137,7 +156,7 @@ class MirrorServer:
         try:
             self._db = _open(path)
         except sqlite3.DatabaseError as error:
-            if not is_damage(error):
+            if not (is_damage(error) and _is_damaged(path)):
                 raise
             self._start_again(f"is damaged ({error})")
         self._inode = self._find_file()
@@ -159,8 +178,11 @@ class MirrorServer:
                 answer = self._append(connection, appends) if appends else self._answer(connection, request)
             except sqlite3.DatabaseError as error:  # such as a full disk: the caller tries another machine
                 self._known = False
-                if is_damage(error):
+                if is_damage(error) and _is_damaged(self._path):
                     self._drop_file(f"is damaged ({error})")
+                elif is_damage(error):
+                    self._db.close()
+                    self._db = _open(self._path)
                 raise ConnectionAbortedError from error
         connection.send(answer)
 
@@ -169,13 +191,7 @@ class MirrorServer:
         if self._find_file() != self._inode:
             self._drop_file("was deleted or replaced")
         if not self._known:
-            self._positions = {}
-            with closing(
-                self._db.execute("SELECT site, place + 1, time, frames FROM writes ORDER BY rowid")
-            ) as rows:
-                for site, number, time, frames in rows:
-                    _frames_of(site, number, time, frames)
-                    self._positions[site] = number, time
+            self._positions = _checked_positions(self._db)
             site, time = self._copies.last_write
             if self._positions.get(site, NO_WRITE)[1] < time:
                 log(
