@@ -3,9 +3,11 @@
 import pytest
 from faults.rig import SURE, line, network
 from faults.test_explore import assert_found
+from msgspec.structs import replace
 from planted import Bug, Edit
 
 from swapchain.client_protocol.messages import Submit
+from swapchain.explore import random_cases
 from swapchain.explore.plain_chain import plain_chance
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import judge
@@ -42,3 +44,17 @@ def test_it_finds_a_planner_that_refuses_what_a_plain_chain_would_serve(tmp_path
 def test_the_chance_of_a_plain_chain(setting, chance):
     probe = Submit("b", "k", deadline_ms=60_000, hold_ms=1, min_fidelity=0.5)
     assert plain_chance(network(line(2, 1), *SURE, setting), "a", probe) == pytest.approx(chance)
+
+
+def test_tight_circuits_keep_their_promises_with_a_disk_as_slow_as_any_other_cases(monkeypatch):
+    """The explorer gives them a quicker one, since some such cases last for millions of tries."""
+    aim, slower = random_cases._AIMED["tight circuits"], []
+
+    def prepare(rng, base):
+        tight = aim.prepare(rng, base)
+        slower.append(base.hardware.disk_ms > tight.hardware.disk_ms)
+        return replace(tight, hardware=replace(tight.hardware, disk_ms=base.hardware.disk_ms))
+
+    monkeypatch.setitem(random_cases._AIMED, "tight circuits", aim._replace(prepare=prepare))
+    monkeypatch.setattr(random_cases, "_KINDS", {"tight circuits": 1})
+    assert [judge(draw_case(seed)).failures for seed in range(30)] == [()] * 30 and sum(slower) >= 5

@@ -1,3 +1,5 @@
+import json
+
 import pytest
 
 import swapchain
@@ -15,3 +17,12 @@ def test_only_a_duration_that_was_left_out_follows_another_trace(tmp_path, writt
     loaded = swapchain.load(tmp_path)
     for source in (tmp_path, loaded, write_scenario(loaded, tmp_path / "copy")):
         assert swapchain.load(source, {"load.trace": tmp_path / "late.csv"}).duration_ms == expected
+
+
+@pytest.mark.xfail(reason="earlier releases did not record that it was written", raises=AssertionError)
+def test_an_earlier_releases_folder_keeps_a_written_duration(tmp_path):
+    folder = swapchain.simulate("line8", {"duration_ms": 10000}, out=tmp_path / "run").folder
+    stored = json.loads((file := folder.path / "scenario.json").read_text())
+    file.write_text(json.dumps({key: value for key, value in stored.items() if key != "pinned"}))
+    (tmp_path / "late.csv").write_text("at_ms,src,dst\n30500,west,east\n")
+    assert swapchain.load(folder.path, {"load.trace": tmp_path / "late.csv"}).duration_ms == 10000
