@@ -1,5 +1,7 @@
 """When a real site may answer, and when it must."""
 
+from itertools import count
+
 from client.bare import Bare
 from cluster.rig import until
 from cluster.test_machines import Fleet
@@ -39,6 +41,16 @@ def handle(*arguments, handle=RequestHandler.handle):
     handle(*arguments)
 
 EventPublisher.opened, RequestHandler.handle = opened, handle
+"""
+SLOW_USES = """
+import time
+from swapchain.gateway.pairs import OpenPairs
+
+def measure(*arguments, measure=OpenPairs.measure):
+    time.sleep(0.2)
+    return measure(*arguments)
+
+OpenPairs.measure = measure
 """
 
 
@@ -128,3 +140,26 @@ def test_a_use_that_was_sent_in_time_counts_however_busy_the_site_is_with_the_co
         )
         sent.touch()
         assert first.find(ref=1)["type"] == "measured"
+
+
+def test_a_program_has_its_time_for_the_next_pair_however_long_its_last_answer_took(cluster):
+    """The site holds each answer back until the other pairs' own share of wall time is long over."""
+    cluster.run_first(SLOW_USES)
+    cluster.up("--set", "fault=[]", "--speed", "auto")
+    with Bare(cluster.out, "aspen") as client:
+
+        def uses_three_that_opened_together():
+            client.heard.clear()
+            request = client.call("submit", peer="beech", key=str(next(keys)), pairs=3)["request"]
+            used = {}
+            while len(used) < 3:
+                unused = [m for m in client.heard if m["type"] == "opened" and m["request"] == request]
+                if event := next((m for m in unused if m["pair"] not in used), None):
+                    used[event["pair"]] = event, client.call("measure", pair=event["pair"], basis="Z")["type"]
+                else:
+                    client._read()
+            events, answers = zip(*used.values(), strict=True)
+            return events[-1]["at_ms"] < events[0]["closes_ms"] and set(answers) == {"measured"}
+
+        keys = count()
+        until(uses_three_that_opened_together, "a program that is prompt each time has used them all")

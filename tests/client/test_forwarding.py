@@ -1,5 +1,6 @@
 """Clients whose site is on another machine."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -14,7 +15,7 @@ from cluster.rig import HANG_TIMEOUT, state_of, until
 from cluster.test_machines import Fleet, deliver_five
 from cluster.test_takeover import attach, bring_up
 
-from swapchain.client_protocol.address import FORWARDED, read_address
+from swapchain.client_protocol.address import FORWARDED, address_file, read_address
 from swapchain.client_protocol.messages import MOST_CLIENTS
 
 STALL = """
@@ -115,14 +116,19 @@ def test_a_client_leaves_a_frozen_machine_for_its_sites_heir(cluster):
         assert site.ask(b, "k").request == request.request
 
 
-def test_the_launchers_tunnel_outlasts_a_silence_and_ends_with_the_hosts(two):
-    fleet, site, _, _ = two
-    rig, launcher = fleet.rig, fleet.rig.path / "launcher"
+def launchers_folder(fleet):
+    launcher = fleet.rig.path / "launcher"
     launcher.mkdir()
     for name in ("run.json", "scenario.json", "cluster.json", "key"):
         shutil.copy(fleet.folder(0) / name, launcher)
     info = json.loads((launcher / "cluster.json").read_text()) | {"rank": None, "place": None}
     (launcher / "cluster.json").write_text(json.dumps(info))  # or it would be refused as a copy
+    return launcher
+
+
+def test_the_launchers_tunnel_outlasts_a_silence_and_ends_with_the_hosts(two):
+    fleet, site, _, _ = two
+    rig, launcher = fleet.rig, launchers_folder(fleet)
     tunnel = rig.attach(sys.executable, "-c", IMPATIENT_TUNNEL, launcher)
     assert tunnel.stdout.readline() == "\n", tunnel.stderr.read()
     (launcher / "silent").touch()
@@ -132,3 +138,15 @@ def test_the_launchers_tunnel_outlasts_a_silence_and_ends_with_the_hosts(two):
         for rank in "01":
             rig.kill_all(SLURM_PROCID=rank)
     assert tunnel.communicate(timeout=HANG_TIMEOUT)[1] == "" and tunnel.returncode == 0
+
+
+def test_a_tunnel_takes_the_place_of_one_that_was_about_to_end(two):
+    fleet, site, _, _ = two
+    launcher = launchers_folder(fleet)
+    with (launcher / "scenario.json").open() as old:
+        fcntl.flock(old, fcntl.LOCK_EX)
+        tunnel = fleet.rig.attach(sys.executable, "-m", "swapchain.cluster.control.tunnel", launcher)
+        assert tunnel.stdout.readline() == "\n"
+    until(address_file(launcher, site).exists, "it listens")
+    with Bare(launcher, site) as client:
+        assert client.seen(type="welcome")

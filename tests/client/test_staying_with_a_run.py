@@ -45,8 +45,9 @@ def test_a_copy_of_a_live_folder_is_no_way_to_the_original(quiet):
         shutil.copy(quiet.out / name, copy)
     with pytest.raises(ConnectionError), attach(copy, reconnect_s=0):
         pass
-    (quiet.path / "link").symlink_to(quiet.out)
-    with attach(quiet.path / "link") as site:
+    shutil.rmtree(copy / "gateways")
+    (copy / "gateways").symlink_to(quiet.out / "gateways")
+    with attach(copy) as site:
         assert serve(site, "beech")
 
 

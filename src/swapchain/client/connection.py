@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from itertools import count
 from math import isfinite
 from numbers import Real
@@ -30,7 +30,7 @@ from swapchain.client_protocol.messages import (
 # All in wall seconds.
 _PING_S: Final = 1.0
 _EAGER_PING_S: Final = 0.02  # until the history has come
-_SILENT_S: Final = 5.0  # after which the site is looked for elsewhere
+_SILENT_S: Final = 5.0  # after which the site is dialled again
 _RECONCILE_S: Final = (
     5.0  # for which `accept` waits for a ledger that its site has yet to agree with the peer
 )
@@ -113,7 +113,7 @@ class ReconnectingConnection:
             self._fail(error)
 
     async def _use(self, link: Link) -> Link | None:
-        """Until it breaks, or is silent while the site answers elsewhere. Returns the link that leads there."""
+        """Until it breaks, or is silent while the site answers on a new link, which is returned."""
         self.peers, self._writer, self.caught_up = link.welcome.peers, link.writer, False
         self._patient_until = asyncio.get_running_loop().time() + _RECONCILE_S
         self._inbox.on_connected(link.welcome.run)
@@ -134,11 +134,15 @@ class ReconnectingConnection:
                     silent_s + pause_s if still_silent() else 0.0
                 )  # not the time that this program was away
                 if silent_s >= _SILENT_S:
-                    if other := await self._dialler.dial(
-                        self._reconnect_s - silent_s, still_silent, link.address
-                    ):
-                        return other
-                    if still_silent():
+                    if other := await self._dialler.dial(self._reconnect_s - silent_s, still_silent):
+                        with ExitStack() as unless_taken:
+                            unless_taken.callback(other.writer.transport.abort)
+                            if other.address == link.address:  # a site that has woken answers on both
+                                await asyncio.wait([reading], timeout=_PING_S)
+                            if heard == self._heard or reading.done():
+                                unless_taken.pop_all()
+                                return other
+                    elif still_silent():
                         raise self._out_of_reach()
                     silent_s = 0.0
             return reading.result()

@@ -16,6 +16,7 @@ from swapchain.client_protocol.messages import MOST_UNREAD, Answer, Event, Hello
 
 _PAUSE_S: Final = 0.05  # between tries to connect
 _HEAD_START_S: Final = 1.0  # of each address over the next, which is less direct
+_ALONE_S: Final = 5.0  # at least, for a try of an address
 
 encode_lines: Final = msgspec.json.Encoder(enc_hook=lambda scalar: scalar.item()).encode_lines  # NumPy's
 decode: Final[Callable[[bytes], Answer | Event]] = msgspec.json.Decoder(Answer | Event).decode
@@ -35,19 +36,23 @@ class Dialler:
         self._inbox = inbox
         self._again = False
 
-    async def dial(
-        self, within_s: float, wanted: Callable[[], bool] = lambda: True, but: Address | None = None
-    ) -> Link | None:
-        """None if the time is up, or it is no longer `wanted`. An address that is silent holds up no other."""
+    async def dial(self, within_s: float, wanted: Callable[[], bool] = lambda: True) -> Link | None:
+        """None if the time is up, or it is no longer `wanted`.
+
+        A try that is silent holds up no other. It may be dead, so its address is tried again, ever more rarely.
+        """
         clock = asyncio.get_running_loop().time
-        give_up_at, self.unproved = clock() + within_s, ""
-        tries: dict[asyncio.Task[Link | None], Address] = {}
+        began, self.unproved = clock(), ""
+        give_up_at = began + within_s
+        tries: dict[asyncio.Task[Link | None], tuple[Address, float]] = {}  # and until when each stands alone
         failed: list[Address] = []  # in this round
         try:
             while True:
                 found = find_addresses(self._folder, self._site, self._inbox.run)
-                if address := next((a for a in found if a not in (but, *failed, *tries.values())), None):
-                    tries[asyncio.create_task(self._try(address))] = address
+                busy = [address for address, until in tries.values() if clock() < until]
+                if address := next((a for a in found if a not in (*failed, *busy)), None):
+                    until = clock() + max(_ALONE_S, clock() - began)
+                    tries[asyncio.create_task(self._try(address))] = address, until
                     await asyncio.wait(tries, timeout=_HEAD_START_S, return_when=asyncio.FIRST_COMPLETED)
                 else:
                     failed.clear()
@@ -55,7 +60,7 @@ class Dialler:
                 if not wanted():
                     return None
                 for done in [each for each in tries if each.done()]:
-                    failed.append(tries.pop(done))
+                    failed.append(tries.pop(done)[0])
                     if link := done.result():
                         self._again = True
                         return link

@@ -68,8 +68,8 @@ def _addresses_in(home: Path, site: str) -> Iterator[Address]:
     """A copy of a run's folder has the original's addresses, until its own sites have started."""
     for folder in (home, home / FORWARDED):
         with suppress(OSError, msgspec.DecodeError):
-            address = read_address(folder, site)
-            if not (address.place and _run_of(home)) or address.place.matches(Place.of(folder)):
+            address, here = read_address(folder, site), Place.of(address_file(folder, site).resolve().parent)
+            if not (address.place and _run_of(home)) or address.place.matches(here):
                 yield address
 
 
@@ -92,7 +92,7 @@ def listen(folder: Path, site: str) -> tuple[socket.socket, Address]:
         server = on_failure.enter_context(socket.create_server((LOOPBACK, 0)))
         token, proof, file = secrets.token_hex(16), secrets.token_hex(16), address_file(folder, site)
         file.parent.mkdir(mode=0o700, exist_ok=True)
-        address = Address(LOOPBACK, server.getsockname()[1], token, proof, boot_id(), Place.of(folder))
+        address = Address(LOOPBACK, server.getsockname()[1], token, proof, boot_id(), Place.of(file.parent))
         write_durably(file, msgspec.json.encode(address) + b"\n", 0o600)
         on_failure.pop_all()
     return server, address

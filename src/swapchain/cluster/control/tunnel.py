@@ -5,7 +5,7 @@ were here, and forwards each client over a TLS connection to the site's host. Ea
 one behind on the launcher's machine.
 """
 
-import fcntl
+import os
 import socket
 import subprocess
 import sys
@@ -37,9 +37,11 @@ from swapchain.failures import describe
 from swapchain.files.descriptors import allow_most_files
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
+from swapchain.storage.write_log import try_lock
 
 _FOLLOW_EVERY: Final = 1.0  # wall seconds
 _LOOK_EVERY: Final = 2.0
+_STANDING_BY: Final = 40
 _GONE: Final = 20.0  # no host listens while they all start again, after a takeover
 _Placement = tuple[int, list[int]]
 
@@ -179,9 +181,22 @@ def start_tunnel(path: Path) -> None:
 def main(path: Path) -> None:
     """Prints a line once every site has its file, or says why not. It ends with the cluster."""
     allow_most_files()
-    with (path / "scenario.json").open("r+b") as lock, suppress(BlockingIOError):  # one is there already
-        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        _forward(path)
+    with (path / "scenario.json").open("r+b") as lock:
+        if try_lock(lock.fileno()) or _stand_by(path, lock.fileno()):
+            _forward(path)
+
+
+def _stand_by(path: Path, lock: int) -> bool:
+    """Another tunnel is there. It may be that of the folder's last cluster, which has yet to notice its end."""
+    print(flush=True)
+    os.dup2(2, 1)  # nobody reads a second line
+    for _ in range(_STANDING_BY):
+        sleep(1)
+        if (path / "summary.json").exists():
+            break
+        if try_lock(lock):
+            return True
+    return False
 
 
 def _forward(path: Path) -> None:

@@ -81,6 +81,7 @@ class OutsideClients(Timer):
         if self._held_back:
             return
         self._gateway.serve(now)
+        self._note_uses(now)
         self._overdue = False
         self._have_served()
 
@@ -104,9 +105,8 @@ class OutsideClients(Timer):
             runtime.cancel(refusal)
             del self._refusals[refusal]
             refusal.refuse()
-            for chance in self._last_chances if refusal.has_waited else ():
-                if chance.app == refusal.app and chance.until:
-                    chance.until = max(chance.until, monotonic() + _HOLD)
+            if refusal.has_waited:
+                self._give_time(refusal.app)
         else:
             refusal.has_waited = True
             runtime.set_timer(refusal, int(runtime.clock()) + max(late // 4, _LOOK_AGAIN))
@@ -116,30 +116,45 @@ class OutsideClients(Timer):
 
         A program that waits for a refusal is not charged for that. One late use would make all its next ones late.
         """
-        del self._last_chances[chance]
-        until, latest = chance.until, monotonic() + _FOR_REFUSAL
-        while until and self._endpoint.usable(now, chance.chain):
+        latest = monotonic() + _FOR_REFUSAL
+        while chance.until and self._endpoint.usable(now, chance.chain):
             owed = [
                 each for each in self._refusals if each.app == chance.app and each.over < self._runtime.now
             ]
             if owed and monotonic() < latest:
-                until = max(until, monotonic() + _HOLD)
+                chance.until = max(chance.until, monotonic() + _HOLD)
             self._runtime.stand_still()
-            readable = self._poll(_LOOK_SOON if owed else max(until - monotonic(), 0.0))
+            readable = self._poll(_LOOK_SOON if owed else max(chance.until - monotonic(), 0.0))
             self._runtime.go_on()
             for refusal in owed:
                 self.refuse_if_over(refusal)
-            if monotonic() >= until:
+            if monotonic() >= chance.until:
                 # A use may have come in time while the site was busy. A flood must not prolong the wait.
                 self._gateway.receive_all()
                 if self._may_serve(now, [chance.peer]):
                     self._gateway.serve_uses(now)
-                return
-            if readable:
+                    self._note_uses(now)
+                if monotonic() >= chance.until:
+                    break
+            elif readable:
                 if not self._may_serve(now, [chance.peer]):
-                    return
+                    break
                 self._gateway.serve(now)
+                self._note_uses(now)
                 self._endpoint.flush(now)
+        del self._last_chances[chance]
+
+    def _note_uses(self, now: int) -> None:
+        """A program that has just had an answer may have waited long for it, and could use no other pair meanwhile."""
+        for chance in self._last_chances if self._hold else ():
+            if chance.until and not self._endpoint.usable(now, chance.chain):
+                chance.until = 0.0
+                self._give_time(chance.app)
+
+    def _give_time(self, app: str) -> None:
+        for chance in self._last_chances:
+            if chance.app == app and chance.until:
+                chance.until = max(chance.until, monotonic() + _HOLD)
 
     def may_speak(self) -> bool:
         return self._right.allows(self._runtime.now, [])
