@@ -32,7 +32,7 @@ The tests are in `tests/cluster/test_limits_of_clusters.py` and `tests/faults/te
 | 5 | A crash can void a pair that opened at both ends. | Only by a sync before each opening, within the window. Not tried. |
 | New | Bytes that go bad in a `.history` file under a running site give wrong answers (`test_damaged_history.py`). | Yes, with a checksum on each page. Not tried. |
 | New | A cursor that is kept as a bare number can skip events (`test_history.py`). | [Not without breaking programs](bug-stale-cursor.md). |
-| New | `--resume` misses an edit to a file that a policy reads only when called (`test_stale_results.py`). | Yes, if each node saved what it has read. Not tried. |
+| New | `--resume` misses an edit to a file that a policy reads through a native library (`test_late_reads.py`). | Python does not hear of such reads. Its own are now recorded. |
 | New | A takeover has the user's modules read their data files again. | Yes, if the handover held those files. Not tried. |
 | New | `--resume` of a finished run passes with a trace that is damaged in its middle, if no machine sees all the folders. | Yes, by auditing again. Not tried. |
 | New | A block-level snapshot on another machine passes for the live folder. | Not by looking at the folder, since NFS looks the same. |
@@ -44,7 +44,7 @@ The tests are in `tests/cluster/test_limits_of_clusters.py` and `tests/faults/te
 | 55 | A loop in C code hangs the user's own Python process (`test_mistakes_in_own_code.py`). | Only by ending that process. |
 | 16 | A takeover skips simulated time, which counts against deadlines. | No. The lost machine may have used that time. |
 | New | A replacement with a new address never joins a `run`. | Yes, as [under `up`](bug-replacement-new-address.md). Not tried. |
-| 43 | Under tenfold overload, some clients are refused for 20 s on end. | Probably. Not tried. |
+| 43 | Under tenfold overload, some clients are refused for 20 s on end. At swap success 0.5, some of `continental`'s get nothing in 10 s, which takes three minutes to run and so has no test of its own. | Probably. Not tried. |
 
 ## Not reproduced
 

@@ -20,9 +20,9 @@ from swapchain.sim.simulation import resume
 ENDLESS = [*SWAPCHAIN, "sim", "demo", "--set", "duration_ms=1e7", "--checkpoint-s", "0.1", "--out"]
 
 
-def stop_after_a_checkpoint(out, *words, **options):
+def stop_after_a_checkpoint(out, **options):
     with subprocess.Popen(
-        [*ENDLESS, out, *words], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **options
+        [*ENDLESS, out], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **options
     ) as run:
         until(lambda: (out / "checkpoints" / "kept").exists() or run.poll() is not None, "one is saved")
         run.terminate()

@@ -10,7 +10,6 @@ import networkx as nx
 import numpy as np
 import polars as pl
 import pytest
-from faults.test_untrusted_checkpoints import stop_after_a_checkpoint
 
 import swapchain
 from swapchain.errors import RunFailed
@@ -85,26 +84,6 @@ def test_and_so_does_a_checkpoint(way):
     assert python(code) == before
     write(way, SHORT)
     assert python(code) != before
-
-
-@pytest.mark.xfail(
-    reason="a checkpoint does not record what a function reads only once it is called", strict=True
-)
-@pytest.mark.parametrize("way", LATE)
-def test_a_resumed_run_notices_an_edit_to_what_its_policy_loads_late(way):
-    write(way, LONG)
-    stop_after_a_checkpoint(Path("run"), "--set", KEYS[0])
-    write(way, SHORT)
-    code = """
-from pathlib import Path
-from swapchain.formats.folder import RunFolder
-from swapchain.sim.simulation import resume
-try:
-    resume(RunFolder(Path("run")), lambda *_: exit())
-except swapchain.BadInput:
-    print("refused")
-"""
-    assert python(code) == "refused\n"
 
 
 def test_a_large_sweep_stops_if_its_files_are_edited():
