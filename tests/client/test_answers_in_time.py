@@ -1,5 +1,6 @@
 """When a real site may answer, and when it must."""
 
+import time
 from itertools import count
 
 from client.bare import Bare
@@ -151,15 +152,17 @@ def test_a_program_has_its_time_for_the_next_pair_however_long_its_last_answer_t
         def uses_three_that_opened_together():
             client.heard.clear()
             request = client.call("submit", peer="beech", key=str(next(keys)), pairs=3)["request"]
-            used = {}
-            while len(used) < 3:
-                unused = [m for m in client.heard if m["type"] == "opened" and m["request"] == request]
-                if event := next((m for m in unused if m["pair"] not in used), None):
-                    used[event["pair"]] = event, client.call("measure", pair=event["pair"], basis="Z")["type"]
-                else:
-                    client._read()
-            events, answers = zip(*used.values(), strict=True)
-            return events[-1]["at_ms"] < events[0]["closes_ms"] and set(answers) == {"measured"}
+            while (
+                len(opened := [m for m in client.heard if m["type"] == "opened" and m["request"] == request])
+                < 3
+            ):
+                client._read()
+            answers = []
+            for ref, event in enumerate(opened):
+                time.sleep(0.01)
+                client.send({"type": "measure", "ref": ref, "pair": event["pair"], "basis": "Z"})
+                answers.append(client.find(ref=ref)["type"])
+            return answers == ["measured"] * 3
 
         keys = count()
         until(uses_three_that_opened_together, "a program that is prompt each time has used them all")
