@@ -177,18 +177,25 @@ A note in italics names the later entries that replace one, wholly or in part.
 Each says who found the bug, how it showed, its cause, the fix and its cost, and the test.
 
 - [accept-not-oldest](bug-accept-not-oldest.md): `accept` did not give the oldest request.
+- [arrivals-dropped](bug-arrivals-dropped.md): Arrivals that found no room were dropped in silence.
 - [back-to-back-faults](bug-back-to-back-faults.md): `run` and `sim` differed where one fault began as another ended.
 - [bare-except-hangs](bug-bare-except-hangs.md): A policy that swallowed every exception was never stopped.
 - [batch-host-wipes-ledgers](bug-batch-host-wipes-ledgers.md): `host` without `--up` deleted a crashed cluster's ledgers.
+- [both-copies-lost-in-silence](bug-both-copies-lost-in-silence.md): Sites started from an old or empty mirror without a word.
+- [c-loop-hangs-sim](bug-c-loop-hangs-sim.md): A policy that looped within C code hung `sim` and sweeps.
 - [check-overwrites-summary](bug-check-overwrites-summary.md): `check` replaced the summary of several machines with an empty one.
 - [checkpoint-foreign-classes](bug-checkpoint-foreign-classes.md): A checkpoint could load foreign classes.
 - [client-in-another-cluster](bug-client-in-another-cluster.md): The Python client moved to another cluster.
+- [client-of-a-copy](bug-client-of-a-copy.md): A client of a copied folder acted on the original cluster.
 - [commands-on-a-copy](bug-commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
 - [comments-totals-and-matrices](bug-comments-totals-and-matrices.md): Comments, totals and matrices were read as fibres.
 - [cut-off-site-answers](bug-cut-off-site-answers.md): A cut-off site answered after its heir.
 - [damaged-ledger-file](bug-damaged-ledger-file.md): A damaged ledger file crashed its site for good.
 - [damaged-manifest](bug-damaged-manifest.md): A damaged manifest was believed.
+- [dead-connection](bug-dead-connection.md): The Python client never dialled a silent address again.
+- [dead-disk-freezes-all](bug-dead-disk-freezes-all.md): One machine's dead disk stopped every machine.
 - [deadline-moved-by-reconciling](bug-deadline-moved-by-reconciling.md): A request that waited for its ledger got a later deadline.
+- [deleted-sqlite-log](bug-deleted-sqlite-log.md): A deleted `-wal` stopped every site of its machine.
 - [down-during-a-takeover](bug-down-during-a-takeover.md): `down` was lost during a takeover, or ended one survivor.
 - [down-on-an-older-cluster](bug-down-on-an-older-cluster.md): `down` gave a traceback for a cluster that 0.1.0 had started.
 - [down-under-load](bug-down-under-load.md): `down` under a client's load left a request half accepted.
@@ -217,20 +224,26 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [history-lost-for-a-fresh-cursor](bug-history-lost-for-a-fresh-cursor.md): A site refused a cursor that the other had just given out.
 - [history-pace](bug-history-pace.md): History was sent too fast or too slowly.
 - [hung-disk-stops-every-machine](bug-hung-disk-stops-every-machine.md): One machine's hung disk stopped the whole cluster.
+- [ids-and-units-of-imports](bug-ids-and-units-of-imports.md): `from_id` matched a point's name, and `(meter)` was read as kilometres.
 - [import-past-the-limit](bug-import-past-the-limit.md): `import` built a network far past its limit before it refused it.
 - [interrupted-run-cluster](bug-interrupted-run-cluster.md): An interrupted `run_cluster` left its cluster running.
+- [io-error-ends-survivor](bug-io-error-ends-survivor.md): Two seconds of I/O errors ended a survivor of a takeover.
 - [io-errors](bug-io-errors.md): A passing I/O error ended the cluster, or went unsaid.
 - [kill-with-when-ends-early](bug-kill-with-when-ends-early.md): A kill with `when` sometimes lasted one microsecond.
+- [large-sweep-mixes-edits](bug-large-sweep-mixes-edits.md): A large sweep mixed two versions of its scenario.
 - [late-policy-mistakes](bug-late-policy-mistakes.md): Two late mistakes of a policy ended a run without a summary.
+- [late-reads-of-a-policy](bug-late-reads-of-a-policy.md): A sweep or a resumed run missed an edit to what a policy reads when it is called.
 - [launcher-writes-too-soon](bug-launcher-writes-too-soon.md): A launcher that was refused had already overwritten the key.
 - [lease-over-too-early](bug-lease-over-too-early.md): One end heard that a lease was over, and the other then used the pair.
 - [live-fault-lost-on-other-machines](bug-live-fault-lost-on-other-machines.md): A live fault was left out when a run was resumed on other machines.
 - [live-faults-missing-from-pages](bug-live-faults-missing-from-pages.md): A comparison missed live faults, and the command to repeat a run left them out.
 - [live-ledger-read-as-immutable](bug-live-ledger-read-as-immutable.md): A live ledger was opened as immutable.
+- [live-loss-overwrites-mirror](bug-live-loss-overwrites-mirror.md): A running host overwrote its mirror with empty files.
 - [long-mirror-never-attached](bug-long-mirror-never-attached.md): A mirror that was slow to go through its file never counted.
 - [long-names-share-an-address](bug-long-names-share-an-address.md): Two sites with long names shared an address file.
 - [long-pause-drops-messages](bug-long-pause-drops-messages.md): A long pause dropped messages under `run`.
 - [long-run-on-more-machines](bug-long-run-on-more-machines.md): A run that had dropped traces could not move to several machines.
+- [lost-confirm-not-drawn](bug-lost-confirm-not-drawn.md): A circuit's diagram left out the confirm that was lost.
 - [lost-connection-changes-results](bug-lost-connection-changes-results.md): One TCP reset changed a run's results.
 - [names-became-emoji](bug-names-became-emoji.md): `plan` put emoji in names, and cut off numbers.
 - [new-run-gives-old-results](bug-new-run-gives-old-results.md): A new run printed an earlier run's figures.
@@ -239,8 +252,11 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [old-clusters](bug-old-clusters.md): A very old cluster killed its sites.
 - [old-code-logged-as-new](bug-old-code-logged-as-new.md): A sweep logged the old code's results under the edited file.
 - [old-folder-on-resume](bug-old-folder-on-resume.md): A machine with an old folder was thrown out of a resumed run.
+- [old-tunnel-blocks-the-new](bug-old-tunnel-blocks-the-new.md): `up` just after `down --now` could leave no tunnel.
+- [one-comma-multiplied](bug-one-comma-multiplied.md): One decimal comma made 1.125 run as 1,125.
 - [one-command-wipes-twice](bug-one-command-wipes-twice.md): One `fault wipe` wiped a site twice.
 - [open-requests-left-out-of-waits](bug-open-requests-left-out-of-waits.md): Requests that were open at the end were left out of the waits.
+- [ordinary-lists-misread](bug-ordinary-lists-misread.md): The fixes for misread files misread some ordinary ones.
 - [pair-the-other-end-never-received](bug-pair-the-other-end-never-received.md): An application used a pair that the other end never received.
 - [parameter-became-text](bug-parameter-became-text.md): A parameter of `None` or `False` arrived as text.
 - [partial-cuts](bug-partial-cuts.md): A broken wire froze the cluster, or blocked a takeover.
@@ -261,6 +277,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [refused-then-accepted](bug-refused-then-accepted.md): A refused key was accepted later.
 - [replacement-new-address](bug-replacement-new-address.md): A replacement machine with a new address never joined.
 - [requests-in-step](bug-requests-in-step.md): Two requests kept each other out until both expired.
+- [restart-reads-the-history](bug-restart-reads-the-history.md): Each restart of a site stopped the cluster while it checked its history.
 - [resume-deletes-other-ranks](bug-resume-deletes-other-ranks.md): Resuming a finished run on fewer machines deleted results.
 - [resume-passes-without-files](bug-resume-passes-without-files.md): `--resume` of a finished run passed without its files.
 - [resume-without-keepers](bug-resume-without-keepers.md): `--resume` wiped a run that had no keepers.
@@ -270,8 +287,11 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [simulations-stay-in-memory](bug-simulations-stay-in-memory.md): Every simulation stayed in memory.
 - [site-names-became-numbers](bug-site-names-became-numbers.md): A sweep turned sites' names into numbers.
 - [sites-at-other-nodes](bug-sites-at-other-nodes.md): `--sites` chose other nodes than those named.
+- [slow-answer-costs-pairs](bug-slow-answer-costs-pairs.md): A program lost its pairs while its site kept it waiting.
+- [slow-machine-not-relieved](bug-slow-machine-not-relieved.md): A slow machine among 16 was never relieved.
 - [slurm-and-ssh-options](bug-slurm-and-ssh-options.md): The Slurm recipe and the launcher's ssh lacked options.
 - [small-untruths-on-pages](bug-small-untruths-on-pages.md): Smaller wrong statements on the pages.
+- [spoilt-mirror-vouched-for](bug-spoilt-mirror-vouched-for.md): An heir trusted a mirror that was gone or damaged.
 - [stale-cursor](bug-stale-cursor.md): A cursor from another history skipped deliveries.
 - [stale-vote](bug-stale-vote.md): A vote that had failed took over a healthy machine.
 - [stopped-audit](bug-stopped-audit.md): A run never ended if its last audit was stopped.
@@ -291,6 +311,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [up-ends-the-cluster](bug-up-ends-the-cluster.md): `up` ended a live cluster if it could not reach one lost machine.
 - [use-refused-while-busy](bug-use-refused-while-busy.md): A use that was sent in time was refused.
 - [void-pairs-of-a-fault](bug-void-pairs-of-a-fault.md): A fault's count of void pairs contradicted the explanations.
+- [waiting-host-mutes-others](bug-waiting-host-mutes-others.md): A host that waited to join silenced healthy machines.
 - [waiting-policy-in-a-thread](bug-waiting-policy-in-a-thread.md): Outside the main thread, a policy that waits was never stopped.
 - [wall-time-sets-the-end](bug-wall-time-sets-the-end.md): Wall time set the end of a run on several machines.
 - [workbook-cells](bug-workbook-cells.md): A workbook's percent cells, errors and stray cells were misread.
