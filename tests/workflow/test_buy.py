@@ -1,6 +1,7 @@
 """`swapchain buy`: the search against a model of a network, and then the whole command."""
 
 import re
+from dataclasses import replace
 from math import inf
 from types import SimpleNamespace
 
@@ -54,6 +55,27 @@ def test_a_check_that_fails_raises_the_purchase_or_gives_up(needs):
     assert Search(Model([4, 4], needs, [20, 9]), 1).run().check.met
     with pytest.raises(OutOfReach, match="With 1,024 at every node, it is 195"):
         Search(Model([4, 4], needs, [2000, 4]), 1).run()
+
+
+class Crowded(Model):
+    """The wait is longer again where the first node has more than six memories."""
+
+    def attempt(self, memories, is_check=False):
+        trial = super().attempt(memories, is_check)
+        return replace(trial, wait_ms=200, met=False) if memories[0] > 6 else trial
+
+
+def test_the_most_memories_need_not_give_the_least_wait():
+    assert Search(Crowded([2, 2], [5, 3]), 1).run().check.memories.tolist() == [5, 3]
+
+
+def test_it_finds_a_purchase_where_the_most_memories_would_miss():
+    """With them, `auto` runs timetables, whose failed swaps double the longest waits."""
+    keys = "hardware.swap_success=0.5", "hardware.relay_memories=2", "duration_ms=15000"
+    scenario = network(line(1, 5), *keys, clients=[(Ask(A, B, "measure"), 0, 0, None, 20)])
+    most = swapchain.simulate(scenario, {"hardware.relay_memories": 1024, "hardware.endpoint_memories": 1024})
+    found = swapchain.buy(scenario, wait_ms=125, effort=0.05)
+    assert found.wait_ms <= 125 < min(most.summary.wait_ms.p99, found.wait_before_ms) and found.added <= 6
 
 
 def test_a_relay_gets_pairs_and_an_idle_node_nothing():

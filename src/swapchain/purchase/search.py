@@ -21,11 +21,14 @@ _RUNS: Final = 150
 _CLOSE: Final = 0.1  # of the purchase; a narrower bracket is within the noise of a run
 _BOOKED: Final = 1.2  # a node's load, for each half that it holds, since bookings take more than is used
 _LEAST_FULL: Final = 0.25  # the share of its time in which a node that is too small holds halves
+# The most memories need not give the least wait, because the planner then chooses otherwise.
+_LEVELS: Final = (MOST, 2, 4, 6, 8, 16, 32, 64, 128, 256)
+_LUCK: Final = 1.5  # times the goal. A purchase whose wait on another seed is longer will miss on its own too
 _RAISE: Final = 0.1  # of the purchase, after a first check that fails
 
 
 class OutOfReach(RunFailed):
-    """The wait is missed even with the most memories that a node can have."""
+    """The wait is missed at every level of memories, up to the most that a node can have."""
 
 
 @dataclass(frozen=True)
@@ -38,7 +41,6 @@ class Found:
 class Search:
     def __init__(self, trials: Trials, effort: float) -> None:
         self._trials, self._effort = trials, effort
-        self._most: Memories = np.full_like(trials.owned, MOST)
         self._relays = np.array([not node.endpoint for node in trials.scenario.nodes])
 
     def run(self) -> Found:
@@ -48,7 +50,7 @@ class Search:
             before = trials.check(trials.owned)
             if before.met:
                 return Found(before, before, False)
-        ample = self._reachable(trials.check(self._most) if before.is_check else trials.attempt(self._most))
+        ample = self._ample(before.is_check)
         trials.leave_margin(ample.wait_ms)
         best, exhausted = self._trim(self._narrow(before, ample))
         return Found(before, self._confirm(best, ample), exhausted)
@@ -56,17 +58,41 @@ class Search:
     def _spent(self) -> bool:
         return self._trials.records >= self._effort * _RECORDS or self._trials.runs >= self._effort * _RUNS
 
-    def _reachable(self, ample: Trial) -> Trial:
-        if ample.met:
-            return ample
+    def _ample(self, checked: bool) -> Trial:
+        """A purchase that meets the goal, in the check if it is to be `checked`."""
+        trials, missed = self._trials, list[Trial]()
+        for memories in self._levels():
+            missed.append(trials.check(memories) if checked else trials.attempt(memories))
+            if missed[-1].met:
+                return missed[-1]
+        for at, trial in enumerate(missed):
+            if not trial.is_check and trial.wait_ms < _LUCK * trials.goal.wait_ms:
+                missed[at] = trials.check(trial.memories)
+                if missed[at].met:
+                    return missed[at]
+        raise self._out_of_reach(missed)
+
+    def _levels(self) -> list[Memories]:
+        """Every node is brought up to each level. Then the relays are alone, and the sites."""
+        owned, found = self._trials.owned, dict[bytes, Memories]()
+        for chosen in (np.ones_like(self._relays), self._relays, ~self._relays):
+            for level in _LEVELS:
+                memories = np.where(chosen, np.maximum(owned, level), owned)
+                if level == MOST or (memories > owned).any():
+                    found.setdefault(memories.tobytes(), memories)
+        return list(found.values())
+
+    def _out_of_reach(self, missed: list[Trial]) -> OutOfReach:
+        ample, least = missed[0], min(trial.wait_ms for trial in missed)
         goal = self._trials.goal
         if ample.wait_ms == inf:
             cause = f"of {ample.requests:,} requests, these are not delivered: {ample.undelivered}"
         else:
             cause = f"it is {ample.wait_ms:,.1f} ms, which delays, failed tries, writes and any faults take"
-        raise OutOfReach(
+        fewer = f"at best {least:,.1f} ms" if least < ample.wait_ms else "no better"
+        return OutOfReach(
             f"no purchase of memories reaches a p{goal.percentile:g} wait of {goal.wait_ms:g} ms. "
-            f"With {MOST:,} at every node, {cause}"
+            f"With {MOST:,} at every node, {cause}. {len(missed) - 1} smaller purchases gave {fewer}"
         )
 
     def _narrow(self, missed: Trial, ample: Trial) -> Trial:
@@ -74,17 +100,19 @@ class Search:
         owned, best = self._trials.owned, ample
         full = max(float((missed.held / owned).max()), _LEAST_FULL)
         count, held = max(ceil(np.maximum(ample.held / full - owned, 0).sum()), 1), ample.held
-        while best is ample or not (
-            self._spent() or best.added - missed.added <= max(_CLOSE * best.added, 1)
-        ):
+        grows = True  # until a purchase meets the goal, or is as large as one that does
+        while grows or not (self._spent() or best.added - missed.added <= max(_CLOSE * best.added, 1)):
+            if grows and count >= ample.added:
+                grows, count = False, self._between(missed, best)
+                continue
             trial = self._trials.attempt(allot(owned, self._relays, held, count))
             if trial.met:
-                best, held = trial, trial.held
+                best, held, grows = trial, trial.held, False
             elif trial.added < count:  # every node that is used has all that it can
                 return best
             else:
                 missed = trial
-            if best is ample:  # a node that no route can use yet must get its share too
+            if grows:  # a node that no route can use yet must get its share too
                 excess = (trial.wait_ms - ample.wait_ms) / max(self._trials.aim_ms - ample.wait_ms, 1e-9)
                 count, held = ceil(count * min(max(excess, 1.25), 4)), (trial.held + ample.held) / 2
             else:
@@ -122,11 +150,13 @@ class Search:
         failures = 0
         while not check.met:
             failures += 1
-            if failures == 3:
-                ample = self._reachable(ample if ample.is_check else trials.check(self._most))
+            if failures == 3 and not ample.is_check:
+                ample = self._ample(True)
             more = allot(check.memories, self._relays, (check.held + ample.held) / 2, step)
-            if (more == check.memories).all():
-                return self._reachable(trials.check(self._most))
+            if (more == check.memories).all() or (more - trials.owned).sum() >= ample.added:
+                if not ample.is_check and (same := trials.check(ample.memories)).met:
+                    return same
+                return ample if ample.is_check else self._ample(True)
             check, step = trials.check(more), 2 * step
         return check
 
