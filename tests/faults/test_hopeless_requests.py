@@ -68,3 +68,10 @@ def test_a_cut_off_before_the_herald_needs_no_rehearsal():
 def test_two_circuits_do_not_push_each_other_past_their_deadlines(seed):
     """Each was declined for the start that a node held for the other."""
     assert judge(draw_case(seed)).failures == ()
+
+
+def test_a_link_with_no_delay_does_not_try_each_microsecond_beside_a_slow_one(tmp_path):
+    settings = "protocol.scheduler=greedy", "hardware.clock_error_ms=0", "hardware.link_success=0.6"
+    run = audited(network(["a r1 0", "r1 b 10"], *settings, "duration_ms=20", requests=one()), tmp_path)
+    assert run.summary.delivered == 1
+    assert len(run.records("a", records.LOAD)) < 5000

@@ -7,7 +7,7 @@ from lines import KEEP, run
 
 from swapchain.audit.check import audit
 from swapchain.formats.scenario_model import Ask, Demand, Hardware, Link, Node, Protocol, Scenario
-from swapchain.planning.deadlines import within
+from swapchain.planning.deadlines import offer_for
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.scenario.load import load_scenario
@@ -61,7 +61,7 @@ def test_a_hopeless_route_is_refused_once(hops, success, scheduler, tmp_path):
 def test_a_long_shot_is_not_refused(scheduler):
     """A try takes 1 ms, so a pair comes in the first 10 s about once in 10,000 times."""
     network = Network(lone_client(1, 1, 1e-8, scheduler, 1000))
-    assert within(network, Planner(network).offer(0, 1, KEEP), 10_000_000).plans
+    assert offer_for(Planner(network), 0, 1, KEEP, 10_000_000).plans
 
 
 def test_memories_that_last_longer_give_no_fewer_pairs(tmp_path):

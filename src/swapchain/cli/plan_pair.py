@@ -10,7 +10,7 @@ from swapchain.formats.entries import CONFIRMED, GRADES, LEASED, MEASURED, REASO
 from swapchain.formats.scenario_model import micros
 from swapchain.planning.capacity.demand import between
 from swapchain.planning.circuits.choice import MANY
-from swapchain.planning.deadlines import within
+from swapchain.planning.deadlines import offer_for
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
 from swapchain.planning.refusals import decimals_to_tell_apart
@@ -52,8 +52,8 @@ def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allow
         if (
             offer.reason == TOO_FAR
             and not need.measure
-            and within(
-                planner.network, planner.offer(src, dst, need._replace(measure=True)), allowed
+            and offer_for(
+                planner, src, dst, Need(True, need.hold, False, need.min_fidelity), allowed
             ).serves()
         ):
             message += " A measure request would be served."
@@ -64,9 +64,7 @@ def _why(planner: Planner, src: int, dst: int, need: Need, offer: PlanSet, allow
     if grade == CONFIRMED:
         return "The route leaves time for each end to tell the other that it has the commit."
     assert grade == LEASED
-    confirmed = within(
-        planner.network, planner.offer(src, dst, need._replace(confirmed=True, leased=False)), allowed
-    )
+    confirmed = offer_for(planner, src, dst, Need(False, need.hold, True, need.min_fidelity), allowed)
     if not confirmed.serves():
         return f"It cannot be confirmed as well: for that, {confirmed.note}."
     if confirmed.purifies():

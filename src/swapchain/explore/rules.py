@@ -20,7 +20,7 @@ from swapchain.formats import records
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import micros
-from swapchain.planning.deadlines import within
+from swapchain.planning.deadlines import offer_for
 from swapchain.planning.planner import Need, Planner
 from swapchain.protocol.identities import MAX_STAMP_LEAD, stamp_of
 from swapchain.protocol.interfaces import NEVER
@@ -98,8 +98,8 @@ class Rules:
             return asked.confirmed or commit == "confirmed"
         sites = (asked.peer, line.site) if asked.incoming else (line.site, asked.peer)
         src, dst = map(self._network.names.index, sites)
-        offer = self._planner.offer(src, dst, Need(False, micros(asked.hold_ms), True, asked.min_fidelity))
-        return within(self._network, offer, micros(asked.deadline_ms)).serves()
+        need = Need(False, micros(asked.hold_ms), True, asked.min_fidelity)
+        return offer_for(self._planner, src, dst, need, micros(asked.deadline_ms)).serves()
 
     def every_pair_has_a_verdict(self) -> Iterator[str]:
         """Both ends give a verdict on a pair that either saw: `delivered` if both did, unless one crashed."""

@@ -1,54 +1,97 @@
-"""Finds the requests that have a route, but that not even an idle network could give a pair by their deadline."""
+"""Fits an offer to a request's deadline, and finds the requests that not even an idle network could serve in time."""
 
 from math import inf
 from typing import Final
 
 from swapchain.formats.entries import TOO_FAR
+from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet
-from swapchain.planning.timetables.plan import Plan
 
-HOPELESS: Final = 1e-6  # a chance of a pair. It is so small that no error in an estimate can matter
-
-
-def last_moments(network: Network) -> int:
-    """A pair that opened so shortly before its deadline might open at one end only, as its lease ends."""
-    return 3 * network.clock_error + network.margin
-
-
-def too_soon(network: Network, offer: PlanSet, plans: list[Plan], allowed: int) -> str:
-    """Why no pair can come in the time allowed, or nothing. `plans` are the timetables now in use."""
-    times = [plan.lead + plan.table.opens + plan.table.hold for plan in plans]
-    for circuits in offer.circuits:
-        table = circuits.plan(1).table
-        times.append(
-            table.lead
-            + max(network.crossing(table.nodes), circuits.timing.oldest * bool(table.stages))
-            + table.hold
-        )
-    nodes = offer.nodes()
-    least = min(times) + max(network.disks[nodes[0]], network.disks[nodes[-1]]) + last_moments(network)
-    deadline = f"and the deadline allows {allowed / 1000:,.2f} ms"
-    likely = offer.plans and offer.plans[0].chance >= HOPELESS
-    if not likely and allowed * (rate := offer.rough_rate(network)) < HOPELESS:
-        mean = min(1 / rate if rate else inf, 1e303) / 1000
-        return f"a pair takes about {mean:.2g} ms or more, {deadline}"
-    return "" if allowed > least else f"a pair takes at least {least / 1000:,.2f} ms, {deadline}"
-
-
-def within(network: Network, offer: PlanSet, allowed: int) -> PlanSet:
-    """The offer, or the refusal that a site gives a request with so much time."""
-    note = too_soon(network, offer, offer.plans, allowed) if offer.serves() else ""
-    return PlanSet([], TOO_FAR, note) if note else offer
+_DIGITS: Final = 7  # binary ones. Deadlines that agree in so many share their plans
 
 
 def graded_for(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> Need:
-    """As `Planner.graded`, but also `leased` if no confirmed pair could come in the time allowed."""
-    graded, network = planner.graded(src, dst, need), planner.network
-    if need.confirmed or not graded.confirmed or network.scenario.protocol.commit == "confirmed":
-        return graded
-    offer = planner.offer(src, dst, graded)
-    if allowed < offer.ample and offer.serves() and too_soon(network, offer, offer.plans, allowed):
-        return Need(False, need.hold, False, need.min_fidelity, True)
-    offer.ample = min(offer.ample, float(allowed))
-    return graded
+    """As `Planner.graded`, but with quicker plans or, failing that, `leased` pairs if the time allowed needs them.
+
+    If even those are too slow, it is the need with the quickest plan of all.
+    """
+    graded = planner.graded(src, dst, need)
+    timely = _timely(planner, src, dst, graded, allowed)
+    insists = need.confirmed or planner.network.scenario.protocol.commit == "confirmed"
+    if timely is None and graded.confirmed and not insists:
+        graded = Need(False, need.hold, False, need.min_fidelity, True, 0, -1)
+        timely = _timely(planner, src, dst, graded, allowed)
+    return _quickest(planner, src, dst, graded, allowed) if timely is None else timely
+
+
+def offer_for(planner: Planner, src: int, dst: int, need: Need, allowed: int, pairs: int = 1) -> PlanSet:
+    """The offer or the refusal that a site gives a request with so much time."""
+    need = graded_for(planner, src, dst, need, allowed)
+    offer = planner.offer(src, dst, need, pairs)
+    if not is_ample(planner.network, offer, src, allowed):
+        offer = planner.offer(src, dst, need)
+    note = too_soon(planner.network, offer, src, allowed)
+    return PlanSet([], TOO_FAR, note) if note else offer
+
+
+def is_ample(network: Network, offer: PlanSet, asker: int, allowed: int) -> bool:
+    """Whether each of its routes can give a pair in time."""
+    if allowed >= offer.ample.get(asker, FOREVER) or not offer.serves():
+        return True
+    if allowed <= max(offer.times(network, asker)) or offer.hopeless(network, allowed):
+        return False
+    offer.ample[asker] = allowed
+    return True
+
+
+def too_soon(network: Network, offer: PlanSet, asker: int, allowed: int) -> str:
+    """Why no pair can come in the time allowed, or nothing. The offer is for a need from `graded_for`."""
+    if is_ample(network, offer, asker, allowed):
+        return ""
+    deadline = f"and the deadline allows {allowed / 1000:,.2f} ms"
+    if offer.hopeless(network, allowed):
+        rate = offer.rough_rate(network)
+        return f"a pair takes about {min(1 / rate if rate else inf, 1e303) / 1000:.2g} ms or more, {deadline}"
+    least = min(offer.times(network, asker))
+    return "" if allowed > least else f"a pair takes at least {least / 1000:,.2f} ms, {deadline}"
+
+
+def _quickest(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> Need:
+    """It tries by turns to beat the best plan so far, and bisects."""
+    network, offer = planner.network, planner.offer(src, dst, need)
+    if not offer.serves() or offer.hopeless(network, allowed):
+        return need
+    if src not in offer.quickest:
+        least = min(offer.times(network, src))
+        refused, within, halves, best = 0, least, True, need
+        while refused < least:
+            hurried = _hurried(need, src, within)
+            quicker = planner.hurried(src, dst, hurried)
+            if quicker.serves():
+                least, best = min(min(quicker.times(network, src)), within - 1), hurried
+            else:
+                refused = within
+            within, halves = (refused + least + 1) // 2 if halves else least, not halves
+        offer.quickest[src] = best
+    return offer.quickest[src]
+
+
+def _timely(planner: Planner, src: int, dst: int, need: Need, allowed: int) -> Need | None:
+    """None if no plan of its grade can give a pair in time. A refusal for another reason stands."""
+    network, offer = planner.network, planner.offer(src, dst, need)
+    if is_ample(network, offer, src, allowed):
+        return need
+    shift = max(allowed.bit_length() - _DIGITS, 0)
+    for within in (allowed >> shift << shift, allowed):
+        hurried = _hurried(need, src, within)
+        quicker = planner.offer(src, dst, hurried)
+        if quicker.serves() and is_ample(network, quicker, src, allowed):
+            return hurried
+    return None if too_soon(network, offer, src, allowed) else need
+
+
+def _hurried(need: Need, asker: int, within: int) -> Need:
+    return Need(
+        need.measure, need.hold, need.confirmed, need.min_fidelity, need.leased, max(within, 1), asker
+    )

@@ -134,6 +134,17 @@ class Network:
             delay += self.spans[path[i]][path[i + 1]].out + self.jitter
         return delay
 
+    def least_loss(self, span: DirectedLink) -> float:
+        """What a link takes from the logarithm of any pair's Werner value. It bears half of each node's swap."""
+        near, far = self.noise[span.near], self.noise[span.far]
+        heralds = span.back * near.decay_rate(span.state) + span.out * far.decay_rate(span.state)
+        swaps = log(max(near.swap.werner() * far.swap.werner(), 1e-18)) / 2
+        return heralds - log(max(span.state.werner(), 1e-9)) - swaps
+
+    def last_moments(self) -> int:
+        """A pair that opened so shortly before its deadline might open at one end only, as its lease ends."""
+        return 3 * self.clock_error + self.margin
+
     def widest(self, node: int) -> int:
         """The most memories that one link of a chain may load here. A relay has two links to serve."""
         return self.memories[node] if self.no_transit[node] else self.memories[node] // 2

@@ -1,17 +1,20 @@
 """The planner, which finds the routes and timetables that can serve a request, or says why there are none."""
 
-from math import fsum, inf
+from math import fsum
 from typing import Final, NamedTuple
 
 from swapchain.formats.entries import CONFIRMED, LEASED, LOW_FIDELITY, MEASURED, NO_ROUTE, TOO_FAR
 from swapchain.formats.scenario_model import MIN_FIDELITY, Ask, micros
+from swapchain.planning.circuits import soonest
 from swapchain.planning.circuits.choice import MANY, Choice, keeps_to_cutoff
 from swapchain.planning.circuits.plan import is_prescribed
 from swapchain.planning.circuits.route import CircuitRoute
+from swapchain.planning.circuits.timing import FOREVER
 from swapchain.planning.network import Avoid, Network, Path
 from swapchain.planning.orders import ORDERS, Order
 from swapchain.planning.prices import Prices
-from swapchain.planning.purification.route import PurifiedRoute, Trial, best_trial, may_purify
+from swapchain.planning.purification.route import PurifiedRoute, Trial
+from swapchain.planning.purification.search import SchemeSearch, has_circuits, may_purify
 from swapchain.planning.refusals import (
     no_circuit,
     no_route_note,
@@ -33,7 +36,9 @@ from swapchain.policies.loading import find_policy
 _SPARE_OFFERS: Final = 512  # for outside clients, who may ask for other terms each time
 _OFFERS_AN_ASK: Final = 4  # two grades, from either end
 _MOST_TRIALS: Final = 1000
+HOPELESS: Final = 1e-6  # a chance of a pair. It is so small that no error in an estimate can matter
 NO_CIRCUITS: Final = 1 << 62
+_MOST_ROUTES: Final = 4  # of timetables. Circuits may have the quickest route as well
 _DEAREST: Final = 1.6  # a further route may cost so many times the best one, for the same utility
 
 
@@ -45,6 +50,8 @@ class Need(NamedTuple):
     confirmed: bool = False
     min_fidelity: float = MIN_FIDELITY
     leased: bool = False  # once the planner has `graded` a need to keep, either this or `confirmed` is set
+    within: int = 0  # the time until the deadline, if the cheapest plans are too slow for that
+    asker: int = -1  # with `within`, the site that takes the request
 
 
 def need_of(ask: Ask) -> Need:
@@ -66,7 +73,10 @@ class PlanSet:
         self.reason = reason
         self.note = note
         self.nearest = nearest
-        self.ample = inf  # the least time before a deadline that has been found to be enough for a pair
+        self.ample: dict[
+            int, int
+        ] = {}  # by asker: the least time that has been found enough for all its plans
+        self.quickest: dict[int, Need] = {}  # by asker: the need that has the quickest plan of all
         self._rough_rate = -1.0
 
     def serves(self) -> bool:
@@ -75,6 +85,17 @@ class PlanSet:
 
     def purifies(self) -> bool:
         return bool(self.circuits and self.circuits[0].timing.stages)
+
+    def times(self, network: Network, asker: int) -> list[int]:
+        """For each of its routes, a request needs more time than this."""
+        return [soonest.by_circuit(network, route, asker) for route in self.circuits] or [
+            plan.soonest for plan in self.plans
+        ]
+
+    def hopeless(self, network: Network, allowed: int) -> bool:
+        """Whether its pairs are too rare for one to come in so much time."""
+        likely = bool(self.plans) and self.plans[0].chance >= HOPELESS
+        return not likely and allowed * self.rough_rate(network) < HOPELESS
 
     def nodes(self) -> Path:
         """Of its first route."""
@@ -107,6 +128,13 @@ def _grade(need: Need) -> int:
     return MEASURED if need.measure else LEASED if need.leased else CONFIRMED
 
 
+def _only(circuits: list[CircuitRoute], nearest: Plan | None) -> PlanSet:
+    """An offer that has no timetables."""
+    offer = PlanSet([], nearest=nearest)
+    offer.circuits, offer.circuits_from = circuits, 0
+    return offer
+
+
 def _circuits_from(choice: Choice) -> int:
     return choice.fewest if choice.fewest <= MANY else NO_CIRCUITS
 
@@ -126,20 +154,19 @@ class Planner:
         asks = {row.ask for row in network.scenario.demand} | {row.ask for row in network.scenario.arrivals}
         self.most_offers = _SPARE_OFFERS + _OFFERS_AN_ASK * len(asks)  # that are remembered
         # Loss looks like ever new damage, most of which leaves the same routes to rehearse.
-        self._trials: dict[
-            tuple[tuple[Path, ...], Need, tuple[int, int], float], tuple[Trial | None, float]
-        ] = {}
+        self._trials: dict[tuple[tuple[Path, ...], Need, tuple[int, int], float], tuple[Trial | None, float]]
+        self._trials = {}
 
     def graded(self, src: int, dst: int, need: Need) -> Need:
         """The need, with its pairs' grade. Neither cost nor damage lowers that: only the lack of any confirmed plan."""
         if need.measure or need.confirmed or need.leased:
             return need
         if self._commit != "leased":
-            confirmed = Need(False, need.hold, True, need.min_fidelity, False)
+            confirmed = Need(False, need.hold, True, need.min_fidelity, False, 0, -1)
             reason = self.offer(src, dst, confirmed, 0).reason
             if self._commit == "confirmed" or reason not in (TOO_FAR, LOW_FIDELITY):
                 return confirmed
-        return Need(False, need.hold, False, need.min_fidelity, True)
+        return Need(False, need.hold, False, need.min_fidelity, True, 0, -1)
 
     def offer(self, src: int, dst: int, need: Need, pairs: int = 1) -> PlanSet:
         """The plans for so many pairs, in a network in which every link works."""
@@ -148,7 +175,8 @@ class Planner:
         if offer is None:
             if len(self._offers) >= self.most_offers:
                 self._offers.clear()
-            offer = self._offers[src, dst, need] = self._first_offer(src, dst, need)
+            offer = self.hurried(src, dst, need) if need.within else self._first_offer(src, dst, need)
+            self._offers[src, dst, need] = offer
         if pairs < offer.circuits_from:
             return offer
         if offer.choice is not None:
@@ -165,7 +193,9 @@ class Planner:
         offer = self._timetables(src, dst, need, avoid)
         if not by_circuit:
             return offer
-        circuits = self._with_circuits(offer, self._circuits(offer, need, avoid)) if offer.plans else offer
+        if need.within:
+            return self._hurried_circuits(src, dst, need, avoid)
+        circuits = self._any_circuits(offer, need, avoid) if offer.plans else offer
         return self._purified(circuits, offer, need, avoid)
 
     def _first_offer(self, src: int, dst: int, need: Need) -> PlanSet:
@@ -185,11 +215,55 @@ class Planner:
                 return theirs
             circuits = self._with_circuits(offer, theirs.circuits) if theirs.circuits else offer
         else:
-            circuits = self._with_circuits(offer, self._circuits(offer, need, frozenset()))
+            circuits = self._any_circuits(offer, need, frozenset())
         if circuits.circuits:
             offer.circuits_from, offer.by_circuit = 1, circuits
         must = network.greedy or not keeps_to_cutoff(network, offer.plans[0])
         return self._purified(circuits, offer, need, frozenset()) if circuits.reason and must else offer
+
+    def hurried(self, src: int, dst: int, need: Need) -> PlanSet:
+        """Timetables that meet the deadline or, failing that, circuits. Only the asker books such timetables."""
+        network, nothing = self.network, frozenset[tuple[int, int]]()
+        if src != need.asker:
+            theirs = self.offer(dst, src, need)
+            return theirs if theirs.circuits else PlanSet([], TOO_FAR)
+        if sum(self.router.round_trip(src, dst, nothing)) >= need.within:
+            return PlanSet([], TOO_FAR)
+        timetables, circuits = self._timetables(src, dst, need, nothing), PlanSet([], TOO_FAR)
+        usable = not network.greedy and timetables.serves() and not timetables.hopeless(network, need.within)
+        if has_circuits(network) and (not usable or is_prescribed(network)):
+            circuits = self._hurried_circuits(min(src, dst), max(src, dst), need, nothing)
+        if circuits.serves():
+            return circuits
+        if usable and keeps_to_cutoff(network, timetables.plans[0]):
+            return timetables
+        return circuits
+
+    def _hurried_circuits(self, src: int, dst: int, need: Need, avoid: Avoid) -> PlanSet:
+        network, requirements = self.network, self._requirements(src, dst, need, avoid, 0)
+        routes, noisy = list[CircuitRoute](), list[Path]()
+        for path in self._possible(src, dst, requirements, avoid):
+            if soonest.after_agreeing(network, path, requirements, need.asker) >= need.within:
+                continue
+            route = CircuitRoute(network, path, requirements)
+            if soonest.by_circuit(network, route, need.asker) >= need.within:
+                continue
+            if route.works and not _only([route], None).hopeless(network, need.within):
+                routes.append(route)
+            elif not route.works and route.timing.slack >= 0 and may_purify(network):
+                noisy.append(path)
+        routes.sort(key=lambda route: route.cost_per_utility())
+        circuits = self._with_circuits(PlanSet([]), routes).circuits if routes else []
+        for path in noisy:
+            trial = (
+                None if circuits else self._trial([path], [path], need, requirements, need.min_fidelity)[0]
+            )
+            if trial is not None:
+                purified: CircuitRoute = PurifiedRoute(trial)
+                circuits = (
+                    [purified] if soonest.by_circuit(network, purified, need.asker) < need.within else []
+                )
+        return _only(circuits, None) if circuits else PlanSet([], TOO_FAR)
 
     def _purified(self, offer: PlanSet, timetables: PlanSet, need: Need, avoid: Avoid) -> PlanSet:
         """The offer or, in place of a refusal for its fidelity, circuits that purify."""
@@ -204,19 +278,26 @@ class Planner:
         if self._custom_route is None:
             paths += [self.router.cleanest(src, dst, avoid), self.router.shortest(src, dst, avoid)]
         paths = [path for path in dict.fromkeys(paths) if path]
-        requirements = self._circuit_requirements(src, dst, need, avoid)
-        key = tuple(paths), need, requirements.confirms, nearest.fidelity
-        if key not in self._trials:
-            if len(self._trials) >= _MOST_TRIALS:
-                self._trials.clear()
-            self._trials[key] = best_trial(self.network, paths, requirements, nearest.fidelity)
-        trial, reaches = self._trials[key]
+        requirements = self._requirements(src, dst, need, avoid, 0)
+        possible = self._possible(src, dst, requirements, avoid)
+        trial, reaches = self._trial(paths, possible, need, requirements, nearest.fidelity)
         if trial is None:
             offer.note = with_purification(offer.note, reaches, nearest.fidelity)
             return offer
-        purified = PlanSet([], nearest=nearest)
-        purified.circuits, purified.circuits_from = [PurifiedRoute(trial)], 0
-        return purified
+        return _only([PurifiedRoute(trial)], nearest)
+
+    def _trial(
+        self, likely: list[Path], possible: list[Path], need: Need, requirements: Requirements, unpurified: float
+    ) -> tuple[Trial | None, float]:  # fmt: skip
+        """One that works, or else the highest `min_fidelity` for which one would."""
+        key = tuple(likely + possible), need, requirements.confirms, unpurified
+        if key not in self._trials:
+            if len(self._trials) >= _MOST_TRIALS:
+                self._trials.clear()
+            search = SchemeSearch(self.network, requirements, unpurified)
+            trial = search.quickest(likely) or search.any(list(dict.fromkeys(likely + possible)))
+            self._trials[key] = trial, search.reaches
+        return self._trials[key]
 
     def _chosen_circuits(self, offer: PlanSet, choice: Choice, need: Need, pairs: int) -> list[CircuitRoute]:
         src, dst = offer.plans[0].table.nodes[0], offer.plans[0].table.nodes[-1]
@@ -235,14 +316,47 @@ class Planner:
         src, dst = paths[0][0], paths[0][-1]
         if self._custom_route is None:
             paths.append(self.router.shortest(src, dst, avoid))
-        requirements = self._circuit_requirements(src, dst, need, avoid)
+        return self._circuits_on(paths, self._requirements(src, dst, need, avoid, 0))
+
+    def _circuits_on(self, paths: list[Path], requirements: Requirements) -> list[CircuitRoute]:
         routes = [CircuitRoute(self.network, path, requirements) for path in dict.fromkeys(paths) if path]
         routes.sort(key=lambda route: route.cost_per_utility())
         return routes
 
-    def _circuit_requirements(self, src: int, dst: int, need: Need, avoid: Avoid) -> Requirements:
-        confirms = (0, 0) if need.measure else self.router.round_trip(src, dst, avoid)
-        return Requirements(_grade(need), need.hold, confirms, 0, need.min_fidelity)
+    def _any_circuits(self, offer: PlanSet, need: Need, avoid: Avoid) -> PlanSet:
+        """On the likely routes or, if none of those works, on any other."""
+        likely = self._circuits(offer, need, avoid)
+        circuits, requirements, nodes = (
+            self._with_circuits(offer, likely),
+            likely[0].timing.requirements,
+            offer.nodes(),
+        )
+        if circuits.serves():
+            return circuits
+        tried = [route.nodes for route in likely]
+        paths = [
+            path for path in self._possible(nodes[0], nodes[-1], requirements, avoid) if path not in tried
+        ]
+        others = self._with_circuits(offer, self._circuits_on(paths, requirements)) if paths else circuits
+        return others if others.serves() else circuits
+
+    def _requirements(self, src: int, dst: int, need: Need, avoid: Avoid, slack: int) -> Requirements:
+        messages = self.router.round_trip(src, dst, avoid)
+        return Requirements(_grade(need), need.hold, messages, slack, need.min_fidelity, need.within)
+
+    def _possible(self, src: int, dst: int, requirements: Requirements, avoid: Avoid) -> list[Path]:
+        """Each end's lease has to cross the route, and the other end's confirm to come back, before the hold."""
+        if self._custom_route is not None:
+            return self._custom_route.paths(src, dst, avoid)
+        network, first, last = self.network, FOREVER, FOREVER
+        if requirements.grade != MEASURED:
+            first, last = network.lifetimes[src], network.lifetimes[dst]
+        held = requirements.hold + 5 * network.clock_error
+        out, back = first - held - requirements.confirms[1], last - held - requirements.confirms[0]
+        if requirements.within:  # the booking goes one way, and then a lease the other
+            time = requirements.within - held - min(requirements.confirms)
+            out, back = min(out, time - requirements.messages[1]), min(back, time - requirements.messages[0])
+        return self.router.possible(src, dst, (out, back), avoid)
 
     def _with_circuits(self, offer: PlanSet, routes: list[CircuitRoute]) -> PlanSet:
         rehearsed: CircuitRoute | None = None  # the first that works
@@ -256,14 +370,16 @@ class Planner:
         if not routes[0].works:
             return PlanSet([], *no_circuit(self.network, routes[0]))
         circuits, dearest = PlanSet(offer.plans), _DEAREST * routes[0].cost_per_utility()
-        circuits.circuits = [route for route in routes if route.cost_per_utility() <= dearest]
+        circuits.circuits = [
+            route for route in routes[: _MOST_ROUTES + 1] if route.cost_per_utility() <= dearest
+        ]
         return circuits
 
     def cheaper_circuit(
         self, best: CircuitRoute, known: list[Path], prices: Prices, avoid: Avoid
     ) -> CircuitRoute | None:
         """One on the route that seems cheapest at these prices, if that is new and does cost less."""
-        if best.timing.stages:
+        if best.timing.stages or best.timing.requirements.within:
             return None
         cost = best.cost_at(prices)
         # Each node has about an even part of the cost, as it has of a timetable's.
@@ -296,8 +412,7 @@ class Planner:
             return PlanSet(
                 [], NO_ROUTE, "every route is broken" if avoid else no_route_note(network, src, dst)
             )
-        confirms = (0, 0) if need.measure else router.round_trip(src, dst, avoid)
-        requirements = Requirements(_grade(need), need.hold, confirms, network.margin, need.min_fidelity)
+        requirements = self._requirements(src, dst, need, avoid, network.margin)
         timings = self._timings(paths, requirements)
         plans = self._cheapest(timings)
         if plans:
@@ -309,10 +424,15 @@ class Planner:
         others = [path for path in dict.fromkeys(others) if path and path not in paths and custom is None]
         timings += self._timings(others, requirements)
         plans = self._cheapest(timings)
+        tight = self._requirements(src, dst, need, avoid, 0)
         if not plans and any([timing.slack >= 0 for timing in timings]):
-            tight = Requirements(requirements.grade, need.hold, confirms, 0, need.min_fidelity)
             timings = self._timings(paths + others, tight)
             plans = self._cheapest(timings)
+        if not plans and custom is None:  # a refusal is final, so no route may be left untried
+            rest = [path for path in self._possible(src, dst, tight, avoid) if path not in paths + others]
+            timings += self._timings(rest, tight)
+            fitting = [path for i, path in enumerate(rest) if timings[i - len(rest)].fits]
+            plans = self._cheapest(self._timings(fitting, requirements)) or self._cheapest(timings)
         return PlanSet(plans) if plans else self._refusal(timings)
 
     def replan(self, plan: Plan, prices: Prices, avoid: Avoid) -> list[Plan]:
@@ -344,7 +464,11 @@ class Planner:
         fitting = [timing for timing in timings if timing.fits]
         fitting.sort(key=lambda timing: timing.cost_per_utility())
         dearest = _DEAREST * fitting[0].cost_per_utility() if fitting else 0.0
-        return [Plan(self.network, timing) for timing in fitting if timing.cost_per_utility() <= dearest]
+        return [
+            Plan(self.network, timing)
+            for timing in fitting[:_MOST_ROUTES]
+            if timing.cost_per_utility() <= dearest
+        ]
 
     def _refusal(self, timings: list[Timing]) -> PlanSet:
         nearest = timings[0]

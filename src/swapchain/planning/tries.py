@@ -10,12 +10,13 @@ from typing import Final
 
 from mypy_extensions import mypyc_attr
 
-from swapchain.planning.network import DirectedLink, Network
+from swapchain.planning.network import DirectedLink, Network, Path
 
 MOST_TRIES: Final = 65_535  # on one link of one chain: a trace numbers them in 16 bits
 _FIRM_SHARE: Final = 0.85  # the booked tries alone keep at least this much of a link's chance
 _PACKING: Final = 4  # a booking as wide as a node's memories would waste so many times its own memory time
 _POOR_LINK: Final = 0.4  # a chance of success
+_QUICKER: Final = 128  # pairs that a link of a circuit need make, at most, in one period of the slowest
 _GUESSES: Final = (1, 2, 4, 16, 64, 1024)  # at a chain's cost, as multiples of its cost with single tries
 
 
@@ -68,6 +69,17 @@ def circuit_hop(network: Network, span: DirectedLink) -> Hop:
     # If tries worked more often than heralds come, each side could wait through all that the other makes.
     apart = int(2 * span.success * _period(network, span))
     return Hop(network, span, 1, 1, span.on_tick(max(max(span.out, span.back) + network.jitter, apart, 1)))
+
+
+def circuit_hops(network: Network, path: Path) -> list[Hop]:
+    """A link that is far quicker than the slowest only waits for it, while one of its sides tries in vain."""
+    hops = [circuit_hop(network, span) for span in network.along(path)]
+    slowest = min(max([hop.period for hop in hops]), network.shortest_lifetime(path))
+    for i, hop in enumerate(hops):
+        period = int(slowest * hop.span.success) // _QUICKER
+        if hop.period < period:
+            hops[i] = Hop(network, hop.span, 1, 1, hop.span.on_tick(period))
+    return hops
 
 
 def link_chance(span: DirectedLink, tries: int) -> float:

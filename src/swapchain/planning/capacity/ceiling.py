@@ -11,7 +11,7 @@ its time is up.
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import takewhile
-from math import sqrt
+from math import exp, sqrt
 from time import process_time
 from typing import Any, Final
 
@@ -24,9 +24,11 @@ from swapchain.errors import RunFailed
 from swapchain.formats.scenario_model import Ask, Scenario
 from swapchain.planning.capacity.demand import DemandClass, others_open
 from swapchain.planning.circuits.plan import is_prescribed
+from swapchain.planning.circuits.route import MOST_PAIRS
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.planning.prices import Prices
+from swapchain.planning.timetables.expected import timetable_rate
 from swapchain.planning.timetables.plan import Plan
 
 Vector = NDArray[np.float64]
@@ -96,7 +98,7 @@ class _Programme:
     """It is solved at once for the most requests a second."""
 
     def __init__(self, planner: Planner, demand_classes: list[DemandClass], plans: list[list[Plan]]) -> None:
-        self._scenario, self._demand_classes = planner.network.scenario, demand_classes
+        self._network, self._demand_classes = planner.network, demand_classes
         self._load, self._owner = _matrices(planner, demand_classes, plans)
         most = np.array([_most_asked(planner, *each) for each in zip(demand_classes, plans, strict=True)])
         memories = np.array(planner.network.memories, float)
@@ -104,8 +106,9 @@ class _Programme:
         self.unlimited, self.worth = float(most.sum()), prices / memories
 
     def served(self) -> float:
-        needed = np.array([_least_needed(self._scenario, demand) for demand in self._demand_classes])
-        return self._solve(needed, np.array([each.weight for each in self._demand_classes]))[0]
+        network, demands = self._network, self._demand_classes
+        needed = np.array([_least_needed(network.scenario, demand) for demand in demands])
+        return self._solve(needed, np.array([_served_alone(network, each) for each in demands]))[0]
 
     def _solve(self, rates: Vector, values: Vector) -> tuple[float, Vector, Vector]:
         """A demand class has its value if it gets its whole rate. Returns the total, and each node's use and price."""
@@ -167,6 +170,28 @@ def _least_needed(scenario: Scenario, demand: DemandClass) -> float:
     return demand.rate_per_s + 1000 * (
         demand.clients * each_client + demand.arrivals / (scenario.duration_ms + ask.deadline_ms)
     )
+
+
+def _served_alone(network: Network, demand: DemandClass) -> float:
+    """The clients and arrivals that would have a request in time if each had the routes to itself."""
+    ask, offer, scenario = demand.ask, demand.offer, network.scenario
+    left = max(
+        1000 * ask.deadline_ms - min(offer.times(network, ask.src)), 0.0
+    )  # after a pair's first chance
+    if offer.circuits:
+        rate = sum(route.plan(MOST_PAIRS).rate for route in offer.circuits)
+        at_once = min(network.memories[node] for node in offer.nodes()) // 2  # its links load side by side
+        misses = exp(-rate * (left + max(hop.period for hop in offer.circuits[0].timing.hops)))
+    else:
+        rate, at_once = sum(timetable_rate(network, plan) for plan in offer.plans) if ask.pairs > 1 else 0, 0
+        misses = min(
+            (1 - plan.chance) ** (ask.pairs * (1 + left // max(plan.lead, 1))) for plan in offer.plans
+        )
+    further = ask.pairs - 1
+    if further + 2 * sqrt(further) > at_once + rate * left:
+        return 0.0
+    tries = max((scenario.duration_ms - scenario.warmup_ms) / ask.deadline_ms, 1)  # of a closed-loop client
+    return float(demand.clients * (1 - misses**tries) + (demand.weight - demand.clients) * (1 - misses))
 
 
 def _most_asked(planner: Planner, demand: DemandClass, plans: list[Plan]) -> float:

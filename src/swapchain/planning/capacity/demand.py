@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from swapchain.errors import BadInput
 from swapchain.formats.entries import GRADES, REASONS
 from swapchain.formats.scenario_model import Ask, micros
-from swapchain.planning.deadlines import graded_for, within
+from swapchain.planning.deadlines import graded_for, offer_for
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Need, Planner, PlanSet, need_of
 from swapchain.scenario.rules import suggest, tidy
@@ -56,10 +56,8 @@ def between(planner: Planner, a: str, b: str, need: Need) -> Between:
     pairs = max((ask.pairs for ask in asks), default=scenario.load.pairs)
     pairs += others_open(network, sum(row.clients for row in rows), rate)
     allowed = micros(max((ask.deadline_ms for ask in asks), default=scenario.load.deadline_ms))
-    need = graded_for(planner, src, dst, need, allowed)
-    return Between(
-        src, dst, pairs, allowed, need, within(network, planner.offer(src, dst, need, pairs), allowed)
-    )
+    offer = offer_for(planner, src, dst, need, allowed, pairs)
+    return Between(src, dst, pairs, allowed, graded_for(planner, src, dst, need, allowed), offer)
 
 
 def _site(network: Network, name: str) -> int:
@@ -91,10 +89,7 @@ def demand_classes(planner: Planner) -> list[DemandClass]:
         if not (weight := clients[ask] + arrivals[ask] + expected[ask]):
             continue
         rate = expected[ask] * 1000 / scenario.duration_ms
-        need = graded_for(planner, ask.src, ask.dst, need_of(ask), micros(ask.deadline_ms))
-        offer = planner.offer(
-            ask.src, ask.dst, need, ask.pairs + others_open(planner.network, clients[ask], rate)
-        )
-        offer = within(planner.network, offer, micros(ask.deadline_ms))
+        pairs = ask.pairs + others_open(planner.network, clients[ask], rate)
+        offer = offer_for(planner, ask.src, ask.dst, need_of(ask), micros(ask.deadline_ms), pairs)
         found.append(DemandClass(ask, clients[ask], arrivals[ask], offer, rate, weight))
     return found

@@ -146,7 +146,7 @@ def _cutoff(timing: CircuitTiming) -> int:
         return micros(protocol.cutoff_ms)
     if timing.stages and not protocol.policy:
         return timing.stages_cutoff
-    spare = timing.spare_storage / (2 * sqrt(max(len(timing.hops) - 1, 1)))
+    spare = timing.patience * timing.spare_storage / (2 * sqrt(max(len(timing.hops) - 1, 1)))
     return FOREVER if protocol.policy or spare >= FOREVER else timing.oldest + int(max(spare, 0.0))
 
 

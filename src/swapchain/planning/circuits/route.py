@@ -13,7 +13,7 @@ from swapchain.planning.estimate import Estimate
 from swapchain.planning.network import Network, Path
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.timing import Requirements
-from swapchain.planning.tries import Hop, circuit_hop
+from swapchain.planning.tries import Hop, circuit_hops
 
 MOST_PAIRS: Final = 1 << 16  # any larger demand gets the same circuit
 # Of its fullest node. Above 1 that node has no more to give, but more memories at the others spare it waits.
@@ -31,13 +31,15 @@ _MOST_EVENTS: Final = 200_000
 _MOST_KNOWN: Final = 4096  # rehearsals that are remembered
 _TRUST: Final = 2.0  # the formula counts as so many rehearsed pairs
 _SURE: Final = 20.0  # a rehearsal that has none of so many expected pairs shows that there will be none
+_CHOKED: Final = 0.5  # of the expected pairs. If fewer come, shorter cut-offs are tried
+_PATIENCES: Final = (1.0, 0.5, 0.25, 0.125)
 _TAKES: Final = 8  # for `estimate`, each with its own clocks
 
 
 class CircuitRoute:
     def __init__(self, network: Network, path: Path, requirements: Requirements) -> None:
         self.nodes: Final = path
-        hops = [circuit_hop(network, span) for span in network.along(path)]
+        hops = circuit_hops(network, path)
         in_turn = network.scenario.protocol.order == "sequential" and not network.scenario.protocol.policy
         timings = [
             CircuitTiming(network, requirements, hops, nest, in_turn) for nest in _nests(network, hops)
@@ -81,14 +83,40 @@ class CircuitRoute:
             return
         self._rehearsed, self.works = True, False
         for size in self._trees:
-            pairs, time, werners = self._short_rehearsal(size)
-            filling = size.timing.opens - max([hop.period for hop in size.timing.hops])
-            expected = size.rate * max(time - filling, 0)
-            if pairs or expected < _SURE:
-                self._settle(size, (pairs + _TRUST) / (expected + _TRUST))
+            if self._corrected(size):
+                if self._chokes():
+                    self._shorten_cutoff(size)
                 self.works = True
-                self.fidelity = _mean_fidelity(size, pairs, werners)
                 return
+
+    def _corrected(self, size: CircuitSize) -> bool:
+        """Settle on this tree, unless its rehearsal shows that it gives no pair."""
+        pairs, time, werners = self._short_rehearsal(size)
+        expected = _expected(size, time)
+        if not pairs and expected >= _SURE:
+            return False
+        self._settle(size, (pairs + _TRUST) / (expected + _TRUST))
+        self.fidelity = _mean_fidelity(size, pairs, werners)
+        return True
+
+    def _chokes(self) -> bool:
+        """Relays swap their oldest segments first. Where many pile up, all those may be too old for a pair."""
+        if self.usual.cutoff >= self.timing.lifetime or is_prescribed(self.timing.network):
+            return False
+        largest = self._size_for(MOST_PAIRS, inf)
+        pairs, time, _ = self._short_rehearsal(largest)
+        return pairs + _TRUST < _CHOKED * _expected(largest, time) / min(self.correction, 1.0)
+
+    def _shorten_cutoff(self, tree: CircuitSize) -> None:
+        """To what suits the largest circuit best, if the usual one works with that too."""
+        timing, memories, rates = self.timing, self._size_for(MOST_PAIRS, inf).memories, list[float]()
+        for patience in _PATIENCES:
+            timing.patience = patience
+            pairs, time, _ = self._short_rehearsal(CircuitSize(timing, memories))
+            rates.append(pairs / max(time, 1))
+        timing.patience = _PATIENCES[rates.index(max(rates))]
+        if not self._corrected(CircuitSize(timing, tree.memories)):
+            timing.patience = 1.0
 
     def _short_rehearsal(self, size: CircuitSize) -> tuple[int, int, float]:
         plan, known = CircuitPlan(self.nodes, size, size, 1), self.timing.network.rehearsals
@@ -105,7 +133,7 @@ class CircuitRoute:
     def trust(self, other: "CircuitRoute") -> None:
         """Take over the correction of a route between the same sites, in place of a rehearsal."""
         if not self._rehearsed and self.works:
-            self._rehearsed = True
+            self._rehearsed, self.timing.patience = True, other.timing.patience
             self._settle(self.usual, other.correction)
 
     def _settle(self, tree: CircuitSize, correction: float) -> None:
@@ -185,6 +213,11 @@ def _outlasts_heralds(size: CircuitSize) -> bool:
     hops = size.timing.hops
     heralds = [hop.span.out for hop in hops[:-1]] + [hop.span.back for hop in hops[1:]]
     return max(heralds, default=0) - 2 * size.timing.network.clock_error <= size.cutoff
+
+
+def _expected(size: CircuitSize, time: int) -> float:
+    filling = size.timing.opens - max([hop.period for hop in size.timing.hops])
+    return size.rate * max(time - filling, 0)
 
 
 def _mean_fidelity(size: CircuitSize, pairs: int, werners: float) -> float:

@@ -52,7 +52,7 @@ class SchemeRehearsal:
         self.lowest: Final[
             list[float]
         ] = []  # at the end of the hold, which is what `min_fidelity` is held against
-        self._oldest = scheme.latency  # the greatest age of a segment's oldest link, at a step or a swap
+        self.age = scheme.latency  # the greatest age of a segment's oldest link, at a step or a swap
         self._scheme: Final = scheme
         self._tree: Final = scheme.tree
         self._cutoff: Final = cutoff
@@ -86,7 +86,7 @@ class SchemeRehearsal:
         """The greatest age to expect in a run. There a segment may miss more ticks, and is timed by two clocks."""
         network, period = self._tree.network, max([hop.period for hop in self._tree.hops])
         # A link's repair of a lost message needs time too.
-        return max(self._oldest + 2 * period + 4 * network.clock_error, network.base_timeout)
+        return max(self.age + 2 * period + 4 * network.clock_error, network.base_timeout)
 
     def play(self, pairs: int, most_events: int) -> None:
         while len(self.times) < pairs and len(self._events) < most_events and self._order.size:
@@ -140,20 +140,28 @@ class SchemeRehearsal:
         """To the node that makes its next step or swap."""
         segments = self._tree.segments
         segment, done = segments[piece.at], piece.rounds == self._scheme.rounds[piece.at]
+        if self._gives_up(piece, piece.left, piece.left.knows) or self._gives_up(
+            piece, piece.right, piece.right.knows
+        ):
+            heard = max(piece.left.knows, piece.right.knows)
+            self._lose(piece, heard, heard)
+            return
         if done:
             for end in (piece.left, piece.right):
                 self._lease(piece, end)
         on_left = done and segment.parent >= 0 and segments[segment.parent].low == segment.low
         self._at(piece.right.knows if on_left else piece.left.knows, _ARRIVE, 0, piece)
 
+    def _gives_up(self, piece: _Piece, end: _End, time: int) -> bool:
+        """Whether the half's node has discarded it by the time that it hears of a step or a swap."""
+        last = min(piece.oldest + self._cutoff, end.loaded + self._lasts[(end.side + 1) // 2])
+        return end.leased < 0 and time >= last
+
     def _lease(self, piece: _Piece, end: _End) -> None:
         """An end of the route leases or measures its half once that has made all its steps."""
         if end.leased >= 0 or 0 < end.side < len(self._free) - 1:
             return
-        at = self._tree.segments[piece.at].parent
-        while at >= 0 and not self._scheme.rounds[at]:
-            at = self._tree.segments[at].parent
-        if at < 0:
+        if not self._scheme.purified_from(self._tree.segments[piece.at].parent):
             end.leased = end.knows
             if self._tree.requirements.grade == MEASURED:
                 self._store(piece, end, end.knows)
@@ -184,13 +192,13 @@ class SchemeRehearsal:
     def _purify(self, kept: _Piece, spent: _Piece) -> None:
         segment, noise = self._tree.segments[kept.at], self._tree.noise
         there = self._now + segment.out
-        self._oldest = max(self._oldest, there + segment.back - min(kept.oldest, spent.oldest))
+        self.age = max(self.age, there + segment.back - min(kept.oldest, spent.oldest))
         for piece in (kept, spent):
             self._store(piece, piece.left, self._now)
             self._store(piece, piece.right, there)
         self._lose(spent, self._now, there)
         kept.state, chance = purified(kept.state, spent.state, noise[segment.low], noise[segment.high])
-        if self._draws.next() < chance:
+        if self._draws.next() < chance and not self._gives_up(spent, spent.right, there):
             kept.rounds, kept.left.knows, kept.right.knows = kept.rounds + 1, there + segment.back, there
             self._send(kept)
         else:
@@ -204,7 +212,7 @@ class SchemeRehearsal:
             self._release(end, now)
         state = left.state.times(right.state).times(relay.swap)
         joined = _Piece(parent, state, left.left, right.right, min(left.oldest, right.oldest))
-        self._oldest = max(self._oldest, now - joined.oldest)
+        self.age = max(self.age, now - joined.oldest)
         joined.left.knows = max(joined.left.knows, now + segments[left.at].back)
         joined.right.knows = max(joined.right.knows, now + segments[right.at].out)
         if self._draws.next() < relay.swap_success:
@@ -230,7 +238,7 @@ class SchemeRehearsal:
             # For the last crossing and the hold, the ends reckon with the fastest decay that either has.
             sure = heard - max(route.out, route.back) - 4 * error
             rest = MARGIN * (needed - piece.oldest) + (needed - sure if left.held else 0)
-            fastest = min([min(noise.t1, noise.t2) for noise in (self._tree.noise[0], self._tree.noise[-1])])
+            fastest = self._tree.fastest_decay
             self.lowest.append(fidelity_of(self._state_at(piece, sure).werner() * exp(-2 * rest / fastest)))
         self._lose(piece, opens, opens)
 

@@ -6,15 +6,15 @@ Link i has the halves 2i, at its left node, and 2i + 1.
 """
 
 from itertools import accumulate
-from math import ceil, fsum
+from math import ceil, exp, fsum
 from typing import Final, TypeVar
 
 from swapchain.formats.entries import MEASURED
-from swapchain.noise import PairState, purified
+from swapchain.noise import PairState, fidelity_of, purified
 from swapchain.planning.circuits.nesting import Nest
-from swapchain.planning.network import DirectedLink, Network, Path
+from swapchain.planning.network import Network, Path
 from swapchain.planning.timetables.timing import Requirements
-from swapchain.planning.tries import Hop, circuit_hop
+from swapchain.planning.tries import Hop, circuit_hops
 
 _T = TypeVar("_T")
 
@@ -27,11 +27,16 @@ _HEADROOM: Final = 2.0  # times the memories that a half would need if it never 
 _MOST_MEMORIES: Final = 1024  # for one half, as in any circuit
 
 
-def _hop(network: Network, span: DirectedLink) -> Hop:
+def _hop(network: Network, hop: Hop) -> Hop:
     """A side remembers only one herald that comes before its own load. With quicker ticks, the side whose clock is
     ahead would keep halves that the other has given up. A swap shows that at once, but a wait for a partner does not.
+
+    A try that the other side did not make keeps its memory until the herald is overdue. If that were at the very next
+    tick, the two sides could try at alternate ticks for ever.
     """
-    period = max(circuit_hop(network, span).period, span.on_tick(2 * network.clock_error + 1))
+    span = hop.span
+    period = max(hop.period, span.on_tick(2 * network.clock_error + 1))
+    period += span.tick if period == max(hop.left, hop.right) else 0
     return Hop(network, span, 1, 1, period)
 
 
@@ -56,11 +61,13 @@ class Tree:
         self.path: Final = path
         self.requirements: Final = requirements
         self.nest: Final = nest
-        self.hops: Final = [_hop(network, span) for span in network.along(path)]
+        self.hops: Final = [_hop(network, hop) for hop in circuit_hops(network, path)]
         self.noise: Final = [network.noise[node] for node in path]
         self.lifetimes: Final = [
             int((1 - MARGIN) * network.lifetimes[node]) - 4 * network.clock_error for node in path
         ]
+        ends = self.noise[0], self.noise[-1]
+        self.fastest_decay: Final = min([min(noise.t1, noise.t2) for noise in ends])  # that either end has
         self.segments: Final[list[TreeSegment]] = []
         self._out: Final = [0, *accumulate([hop.forward for hop in self.hops])]
         self._back: Final = [0, *accumulate([hop.backward for hop in self.hops])]
@@ -80,15 +87,22 @@ class Tree:
             self.noise[segment.high].storage(right)
         )
 
-    def made(self, segment: TreeSegment, states: list[PairState], wait: float) -> PairState:
-        """Once both its nodes know of it. `states` are those of the earlier segments."""
+    def made(
+        self, segment: TreeSegment, states: list[PairState], wait: float, measured: bool = False
+    ) -> PairState:
+        """Once both its nodes know of it. `states` are those of the earlier segments.
+
+        If it is `measured`, the route's ends no longer store the halves of its parts.
+        """
         if not segment.parts:
             hop = self.hops[segment.low]
             return self.stored(segment, hop.span.state, hop.left, hop.right)
         left, right = segment.parts
         relay = self.noise[self.segments[left].high]
         state = states[left].times(states[right]).times(relay.swap).times(relay.storage(2 * wait))
-        return self.stored(segment, state, wait + self.segments[left].back, wait + self.segments[right].out)
+        at_low = 0.0 if measured and segment.low == 0 else wait + self.segments[left].back
+        at_high = 0.0 if measured and segment.high == len(self.hops) else wait + self.segments[right].out
+        return self.stored(segment, state, at_low, at_high)
 
     def after_round(self, segment: TreeSegment, state: PairState, wait: float) -> tuple[PairState, float]:
         state = self.stored(segment, state, wait, wait + segment.out)
@@ -126,11 +140,33 @@ class Scheme:
         self._count()
         self.gap = max([fsum(_at(self._times, place)) / self._size(place) for place in range(len(tree.path))])
         self.state: Final = self._state()
+        self._at_best = -1.0
 
-    def fits(self) -> bool:
-        return all(
-            [sum(_at(self.fewest, place)) <= self._size(place) for place in range(len(self.tree.path))]
-        )
+    def fits(self, times: int = 1) -> bool:
+        """Whether the nodes have so many times the fewest memories."""
+        places = range(len(self.tree.path))
+        return all([times * sum(_at(self.fewest, place)) <= self._size(place) for place in places])
+
+    def at_best(self) -> float:
+        """No rehearsal finds a higher `min_fidelity` to work: nothing waits, but the ends keep and hold the pair."""
+        if self._at_best < 0:
+            tree, states = self.tree, list[PairState]()
+            measured = tree.requirements.grade == MEASURED
+            for i, segment in enumerate(tree.segments):
+                state = tree.made(segment, states, 0.0, measured and not self.purified_from(i))
+                for _ in range(self.rounds[i]):
+                    state = tree.after_round(segment, state, 0.0)[0]
+                states.append(state)
+            kept = 0 if measured else max(tree.requirements.confirms) + tree.requirements.hold
+            rest = MARGIN * (self.latency + kept) + kept
+            self._at_best = fidelity_of(states[-1].werner() * exp(-2 * rest / tree.fastest_decay))
+        return self._at_best
+
+    def purified_from(self, at: int) -> bool:
+        """Whether this segment has rounds, or a longer one of which it is a part. -1 is none."""
+        while at >= 0 and not self.rounds[at]:
+            at = self.tree.segments[at].parent
+        return at >= 0
 
     def stages(self) -> tuple[tuple[int, int, int], ...]:
         """The two places and the rounds of each segment that has any, shorter ones first."""
@@ -203,7 +239,8 @@ def schemes(tree: Tree, between: bool) -> list[Scheme]:
     found = _from_level(
         tree, 0, between, [0] * count, [PairState(1.0, 1.0, 1.0)] * count, [0] * count, _MOST_ROUNDS
     )
-    return [scheme for scheme in found if any(scheme.rounds) and scheme.fits()]
+    found = [scheme for scheme in found if any(scheme.rounds) and scheme.fits()]
+    return [scheme for scheme in found if scheme.latency < (tree.requirements.within or scheme.latency + 1)]
 
 
 def _from_level(

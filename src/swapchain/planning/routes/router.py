@@ -6,6 +6,7 @@ from typing import Final
 
 from swapchain.planning.network import UTILITY_EXPONENT, Avoid, DirectedLink, Network, Path
 from swapchain.planning.routes import shortest_paths
+from swapchain.planning.routes.possible_routes import PossibleRoutes
 from swapchain.planning.routes.shortest_paths import AStar, Graph, Tree
 from swapchain.planning.tries import Hop, choose_hop, choose_hops
 
@@ -21,6 +22,7 @@ _CHAIN_OUT: Final = 5  # the first two again, but only of links that a chain can
 _CHAIN_BACK: Final = 6
 _COST_OUT: Final = 7  # the cost, weighted towards the delay away from the site, for which it keeps its half
 _COST_BACK: Final = 8  # and towards that back to it, for which the far end does
+_LEAST_LOSS: Final = 9  # what it takes from the fidelity even if the ends store nothing
 _REVERSE: Final = {_OUT: _BACK, _BACK: _OUT, _COST_OUT: _COST_BACK, _COST_BACK: _COST_OUT}
 
 _DIVERSE_ROUTES: Final = 4
@@ -118,6 +120,14 @@ class Router:
         """The path with the highest fidelity."""
         return self._find_path(src, dst, _NOISE, avoid)
 
+    def possible(self, src: int, dst: int, longest: tuple[int, int], avoid: Avoid) -> list[Path]:
+        """All that could serve a request, if the delays out and back may be at most so long."""
+        out, back = self._tree(src, _OUT), self._tree(src, _BACK)
+        if int(out.reach(dst)) > longest[0] or int(back.reach(dst)) > longest[1]:
+            return []
+        trees = out, back, self._tree(src, _LEAST_LOSS)
+        return PossibleRoutes(self._network, trees, dst, longest, avoid).find()
+
     def _find_path(self, src: int, dst: int, metric: int, avoid: Avoid) -> Path:
         tree = self._tree(src, metric)
         reverse = self._graph(_REVERSE.get(metric, metric))
@@ -152,6 +162,8 @@ class Router:
             return (span.out if metric == _OUT else span.back) + network.jitter + _PER_HOP
         if metric in (_CHAIN_OUT, _CHAIN_BACK):
             return float((span.out if metric == _CHAIN_OUT else span.back) + network.jitter)
+        if metric == _LEAST_LOSS:
+            return network.least_loss(span)
         round_trip = span.out + span.back + 2 * network.jitter
         if metric == _TRIP:
             return round_trip + _PER_HOP

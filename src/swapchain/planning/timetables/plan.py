@@ -6,7 +6,7 @@ from librt.vecs import vec
 
 from swapchain.formats.entries import MEASURED
 from swapchain.noise import unweighed, weighed
-from swapchain.planning.network import UTILITY_EXPONENT, WRITE_GAP, Network
+from swapchain.planning.network import UTILITY_EXPONENT, Network
 from swapchain.planning.prices import Prices
 from swapchain.planning.timetables.late_rounds import with_late_rounds
 from swapchain.planning.timetables.stays import booked_time, links_chance
@@ -33,15 +33,11 @@ class Plan:
             )
             tail = max(expires - timing.opens - requirements.hold - network.clock_error, 0)
             leeway = (spare - weighed(tail, ends)) // max(len(hops) - 1, 1)
-        self.lead = 0  # a booking must leave this long before the start
-        arrival = 0
-        for i, hop in enumerate(hops):
-            arrival += hop.forward
-            self.lead = max(self.lead, arrival + 2 * network.clock_error + network.margin - loads[i])
-        # A request often travels with its first booking, and the far end leases only once it is on its disk.
-        self.lead = max(self.lead, arrival + (WRITE_GAP + 1) * network.disks[nodes[-1]] - timing.ready[-1])
-        self.lead = max(self.lead, (WRITE_GAP + 1) * network.disks[nodes[0]] - timing.ready[0])
+        self.lead = timing.lead(network)
+        self.soonest = timing.soonest(network)
         unneeded = expires - timing.opens - requirements.hold - network.clock_error - network.margin
+        if requirements.within:
+            unneeded = min(unneeded, requirements.within - self.soonest)
         tries, delay = with_late_rounds(network, timing, unneeded, leeway)
         self.table = Timetable(
             nodes, tuple(tries), tuple(loads), tuple(timing.ready),

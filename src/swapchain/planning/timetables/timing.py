@@ -4,23 +4,27 @@ from typing import Final
 
 from swapchain.formats.entries import CONFIRMED, MEASURED
 from swapchain.noise import RouteNoise, fidelity_of, werner_of
-from swapchain.planning.network import UTILITY_EXPONENT, Network
+from swapchain.planning.network import UTILITY_EXPONENT, WRITE_GAP, Network
 from swapchain.planning.orders import Schedule
 from swapchain.planning.tries import Hop
 
 _TURN: Final = 3  # round trips that a failed chain costs its client: the booking, a decline, and the abort
+_LAST_TURN: Final = 64  # times that, where the deadline leaves no time for another chain
 _NOISIEST: Final = 0.1  # a Werner value. All pairs below it are alike, so that their rate still counts
 
 
 class Requirements:
-    """What a chain must give. `confirms` are the delays of a confirm from node 0 and to it."""
+    """What a chain must give. `messages` are the delays of the quickest one from node 0 and to it."""
 
     def __init__(
-        self, grade: int, hold: int, confirms: tuple[int, int], slack: int = 0, min_fidelity: float = 0.0
-    ) -> None:
+        self, grade: int, hold: int, messages: tuple[int, int], slack: int = 0, min_fidelity: float = 0.0,
+        within: int = 0,
+    ) -> None:  # fmt: skip
         self.grade = grade
         self.hold = 0 if grade == MEASURED else hold
-        self.confirms = confirms if grade == CONFIRMED else (0, 0)
+        self.messages = messages
+        self.confirms = messages if grade == CONFIRMED else (0, 0)
+        self.within = within  # if not 0, the time from the request's submission until its deadline
         self.slack = slack  # of a memory's lifetime, to be left unused
         self.min_fidelity = min_fidelity  # a pair's must be above it
         self.min_werner = werner_of(min_fidelity) + 1e-9  # and by more than a rounding error
@@ -83,6 +87,9 @@ class Timing:
                 self.slack, self.needed = spare, near if spare == span.near_lifetime - near else far
             round_trip += hop.forward + hop.backward
             tries_cost, tries_burden = tries_cost + hop.cost, tries_burden + hop.burden
+        if requirements.within:  # the deadline limits every link's rounds, as a fade would
+            spare = requirements.within - 1 - self.soonest(network) + requirements.slack
+            self.spares, self.slack = [min(each, spare) for each in self.spares], min(self.slack, spare)
         self.decay = noise.decay(stored)
         werner = noise.state.werner() * self.decay
         self.fidelity = fidelity_of(werner)  # the lowest, at the end of the hold
@@ -92,9 +99,26 @@ class Timing:
         self.fits = self.slack >= requirements.slack and self.clean
         # A chain also takes up a client's time, which counts as much as one of its end's memories would.
         turn = _TURN * round_trip / network.memories[hops[0].span.near]
+        turn *= _LAST_TURN if requirements.within else 1
         self.overhead = self.cost - tries_cost + turn  # all but the tries
         self.burden = self.overhead + tries_burden
         self.price = self.burden / max(self.chance * self.utility, 1e-300)  # what the planner minimises
+
+    def lead(self, network: Network) -> int:
+        """A booking must leave this long before the start."""
+        lead = arrival = 0
+        for i, hop in enumerate(self.hops):
+            arrival += hop.forward
+            lead = max(lead, arrival + 2 * network.clock_error + network.margin - self.loads[i])
+        # A request often travels with its first booking, and the far end leases only once it is on its disk.
+        first, last = network.disks[self.hops[0].span.near], network.disks[self.hops[-1].span.far]
+        lead = max(lead, arrival + (WRITE_GAP + 1) * last - self.ready[-1])
+        return max(lead, (WRITE_GAP + 1) * first - self.ready[0])
+
+    def soonest(self, network: Network) -> int:
+        """A request must have more time than this from its submission until its deadline."""
+        write = max(network.disks[self.hops[0].span.near], network.disks[self.hops[-1].span.far])
+        return write + self.lead(network) + self.opens + self.requirements.hold + network.last_moments()
 
     def cost_per_utility(self) -> float:
         """What routes are ranked by."""

@@ -76,7 +76,7 @@ class SequencerEnd(CircuitEnd):
             joined = half.known.lease is not None
             if now < self._identities.available_at():
                 return self._identities.available_at()
-            if not (self._queue.ready() > (0 if joined else self._kept_back()) and self._lease(now, half)):
+            if not (self._queue.ready() > (0 if joined else self._kept_back(now)) and self._lease(now, half)):
                 if not self.plan.has_time and not joined:
                     self.discard(now, half, records.UNWANTED)
                 elif half.attempt in self.unleased:
@@ -94,8 +94,13 @@ class SequencerEnd(CircuitEnd):
         others = [half for half in self.unleased.values() if half.known.lease is None]
         return joined + sorted(others, key=lambda half: -half.known.far)
 
-    def _kept_back(self) -> int:
-        return len(self._awaiting) + 1 if self.plan.has_time and self.sides[0].quota > 1 else 0
+    def _kept_back(self, now: int) -> int:
+        """None, if the next pair's deadline leaves no time to wait for a far lease and then to cross the route."""
+        plan, first = self.plan, self._queue.first()
+        if not plan.has_time or self.sides[0].quota <= 1:
+            return 0
+        pressed = first is not None and first.job.deadline - now < plan.drain + plan.notice + plan.to_follower
+        return 0 if pressed else len(self._awaiting) + 1
 
     def _lease(self, now: int, half: EndHalf) -> bool:
         """Returns whether the half is dealt with."""

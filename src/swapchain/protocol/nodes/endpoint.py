@@ -425,6 +425,8 @@ class Endpoint(RelayNode):
         me, peer = self._context.me, peer_state.peer
         if route_set.by_circuit:
             return min(me, peer)
+        if route_set.need.within:  # the time has been reckoned for this end's timetables
+            return me
         backlog = self.scheduler.backlog(now, peer)
         if not self.scheduler.booking_end.gives_way(now, peer, backlog, peer_state.ledger.peer_backlog):
             return me

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from swapchain.formats.entries import CONFIRMED, ID_NODES, Request
 from swapchain.hardware.rng import hash_wide
-from swapchain.planning.deadlines import HOPELESS, graded_for, last_moments, too_soon
+from swapchain.planning.deadlines import graded_for, is_ample, too_soon
 from swapchain.planning.planner import NO_CIRCUITS, Need, Planner
 from swapchain.protocol.context import NodeContext
 from swapchain.protocol.identities import Identities, stamp_of
@@ -97,7 +97,10 @@ class ChainScheduler(Timer):
         pairs = request.pairs + self._open_requests(peer)
         if pairs < chains.offer.circuits_from:
             return chains
-        offer = self._planner.offer(self._context.me, peer, chains.need, pairs)
+        me, allowed = self._context.me, request.deadline - stamp_of(request.id)
+        offer = self._planner.offer(me, peer, chains.need, pairs)
+        if not is_ample(self._context.network, offer, peer if request.id % ID_NODES == peer else me, allowed):
+            offer = self._planner.offer(me, peer, chains.need)
         if offer.circuits and chains.circuits is None:
             alone = all(key[0] == peer for key in self._route_sets)
             chains.circuits = CircuitRouteSet(self._context, self._planner, self.prices, chains, offer, alone)
@@ -107,7 +110,9 @@ class ChainScheduler(Timer):
         """Either end may plan a request, so both work out its grade from the site where it was submitted."""
         me, stamp = self._context.me, stamp_of(request.id)
         src, dst = (peer, me) if request.id % ID_NODES == peer else (me, peer)
-        need = Need(request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False)
+        need = Need(
+            request.measure, max(request.hold, 1), request.confirmed, request.min_fidelity, False, 0, -1
+        )
         need = graded_for(self._planner, src, dst, need, request.deadline - stamp)
         route_set = self._route_sets.get((peer, need))
         if route_set is None:
@@ -134,13 +139,8 @@ class ChainScheduler(Timer):
 
     def too_soon(self, now: int, route_set: RouteSet, request: Request) -> str:
         """Why not even an idle network could give a pair in the time that the request allows, or nothing."""
-        allowed, usual = request.deadline - min(now, stamp_of(request.id)), route_set.usual_route()
-        network = self._context.network
-        offer = route_set.offer
-        least = usual.lead + usual.takes + network.disk + last_moments(network)
-        if allowed > least and offer.plans and offer.plans[0].chance >= HOPELESS:
-            return ""
-        return too_soon(network, offer, [route.plan for route in route_set.usual], allowed)
+        allowed = request.deadline - min(now, stamp_of(request.id))
+        return too_soon(self._context.network, route_set.offer, self._context.me, allowed)
 
     def top_up(self, now: int, job: Job) -> None:
         """Queue as many chains as the request may have: never more than the pairs still owed."""
@@ -327,7 +327,7 @@ class ChainScheduler(Timer):
         return job.route_set
 
     def _latest_opening(self, booking: Booking) -> int:
-        return booking.job.deadline - last_moments(self._context.network)
+        return booking.job.deadline - self._context.network.last_moments()
 
     def _usable_from(self, route_state: Route) -> int:
         """No chain may start sooner: a restarted end's memories may hold halves that its last incarnation leased."""

@@ -1,0 +1,117 @@
+"""Finds the routes that must all have failed before a request is refused for good.
+
+A route is left out if a herald outlasts a memory on it, or if an end's lease could not cross it in time. Where few
+ways remain, all are returned. Otherwise a route is also left out if another is at least as good in every respect.
+"""
+
+from typing import Final
+
+from mypy_extensions import mypyc_attr
+
+from swapchain.planning.heap import Heap
+from swapchain.planning.network import Avoid, DirectedLink, Network, Path
+from swapchain.planning.routes.shortest_paths import Tree
+
+_FEW: Final = 400  # beginnings of routes
+_AMPLE: Final = 16  # memories, which are enough for any scheme of purification
+
+
+@mypyc_attr(acyclic=True)
+class _Way:
+    """From its first node to the target. It has the delays, the noise, and what its worst relays have."""
+
+    def __init__(
+        self, path: Path, out: float, back: float, loss: float, lifetime: int, memories: int
+    ) -> None:
+        self.path: Final = path
+        self.out: Final = out
+        self.back: Final = back
+        self.loss: Final = loss
+        self.lifetime: Final = lifetime  # in binary digits, as is the next, so that few ways differ in them
+        self.memories: Final = memories
+
+    def covers(self, other: "_Way") -> bool:
+        return (
+            self.out <= other.out
+            and self.back <= other.back
+            and self.loss <= other.loss + 1e-12
+            and self.lifetime >= other.lifetime
+            and self.memories >= other.memories
+        )
+
+
+class PossibleRoutes:
+    """`trees` bound the two delays and the loss from the source. `longest` limits the delays, out and back."""
+
+    def __init__(
+        self, network: Network, trees: tuple[Tree, Tree, Tree], target: int, longest: tuple[int, int], avoid: Avoid
+    ) -> None:  # fmt: skip
+        self._network: Final = network
+        self._trees: Final = trees
+        self._source: Final = int(trees[0].root)
+        self._target: Final = target
+        self._longest: Final = longest
+        self._avoid: Final = avoid
+        self._suspects: Final = {far for _, far in avoid} - {self._source}
+        self._reached: Final = [tree.reach(target) for tree in trees]
+
+    def find(self) -> list[Path]:
+        """The cleanest come first."""
+        every = self._search(False)
+        return (self._search(True) or []) if every is None else every
+
+    def _search(self, only_best: bool) -> list[Path] | None:
+        """None if there are too many."""
+        ways, frontier = [_Way((self._target,), 0.0, 0.0, 0.0, 64, 64)], Heap()
+        settled: dict[int, list[_Way]] = {self._source: []}
+        frontier.push(0.0, 0)
+        while frontier.size:
+            way = ways[frontier.pop()]
+            rivals = settled.setdefault(way.path[0], [])
+            if not only_best and len(ways) > _FEW:
+                return None
+            if only_best and (_covered(way, rivals) or _covered(self._at_best(way), settled[self._source])):
+                continue
+            rivals.append(way)
+            if way.path[0] == self._source:
+                continue
+            for span in self._network.spans[way.path[0]].values():
+                if self._usable(span) and span.far not in way.path:
+                    longer = self._extended(way, span)
+                    best = self._at_best(longer)
+                    if best.out <= self._longest[0] and best.back <= self._longest[1]:
+                        frontier.push(best.loss, len(ways))
+                        ways.append(longer)
+        return [way.path for way in settled[self._source]]
+
+    def _usable(self, span: DirectedLink) -> bool:
+        network, far = self._network, span.far
+        if (network.no_transit[far] and far != self._source) or far in self._suspects:
+            return False
+        if span.success <= 0 or not network.widest(far) or not network.widest(span.near):
+            return False
+        if self._avoid and ((span.near, far) in self._avoid or (far, span.near) in self._avoid):
+            return False
+        margin = network.jitter + 2 * network.clock_error
+        return span.back + margin < span.near_lifetime and span.out + margin < span.far_lifetime
+
+    def _extended(self, way: _Way, span: DirectedLink) -> _Way:
+        network, far, lifetime, memories = self._network, span.far, way.lifetime, way.memories
+        if far != self._source:
+            lifetime = min(lifetime, span.far_lifetime.bit_length())
+            memories = min(memories, min(network.memories[far], _AMPLE).bit_length())
+        out, back = way.out + span.back + network.jitter, way.back + span.out + network.jitter
+        return _Way((far, *way.path), out, back, way.loss + network.least_loss(span), lifetime, memories)
+
+    def _at_best(self, way: _Way) -> _Way:
+        """What no whole route that ends in this way can beat. The trees' delays have a fraction for each hop."""
+        node, reached = way.path[0], self._reached
+        out, back, loss = self._trees
+        return _Way(
+            (), way.out + int(out.at_least(node, reached[0])), way.back + int(back.at_least(node, reached[1])),
+            way.loss + loss.at_least(node, reached[2]), way.lifetime, way.memories,
+        )  # fmt: skip
+
+
+def _covered(way: _Way, rivals: list[_Way]) -> bool:
+    return any(rival.covers(way) for rival in rivals)

@@ -1,0 +1,88 @@
+"""A request that is accepted can be served, and `plan` counts only such clients."""
+
+import pytest
+from faults.rig import A, B, audited, line, network
+from msgspec.structs import replace
+from planning.drawn_networks import answer, asking, drawn
+from planning.test_final_refusals import asked, changed
+
+import swapchain
+from swapchain.formats.scenario_model import Ask
+from swapchain.planning.network import Network
+from swapchain.protocol.rehearsal.estimate import estimate
+
+
+def expected_pairs(scenario):
+    offer, allowed = answer(scenario), 1000 * scenario.arrivals[0].ask.deadline_ms
+    return estimate(Network(scenario), offer).rate * allowed if offer.serves() else 0
+
+
+@pytest.mark.parametrize("first", range(200, 280, 10))
+def test_a_request_on_an_idle_network_gets_one_of_many_expected_pairs(tmp_path, first):
+    scenarios = {seed: asking(drawn(seed), deadline_ms=60_000) for seed in range(first, first + 10)}
+    hopeful = {seed: scenario for seed, scenario in scenarios.items() if expected_pairs(scenario) > 100}
+    assert len(hopeful) >= 5
+    assert [seed for seed, each in hopeful.items() if not audited(each, tmp_path).summary.delivered] == []
+
+
+def a_partner_gives_up_before_the_step_comes():
+    settings = "relay_memories=4", "swap_success=0.9", "link_fidelity=0.95", "coherence_ms=10000"
+    links = ["a r1 1.88 3.69", "b r1 3.93 5.43"]
+    return asked(links, *(f"hardware.{each}" for each in settings), min_fidelity=0.95, deadline_ms=20_000)
+
+
+def two_sides_try_at_alternate_ticks():
+    settings = (
+        "relay_memories=4", "fade_ms=1.11", "fade_spread_ms=0.002", "link_success=1", "link_fidelity=0.9",
+        "coherence_ms=33.3", "clock_error_ms=0", "disk_ms=0.004", "attempt_ms=0.002",
+    )  # fmt: skip
+    scenario = asked(
+        ["a r1 0", "r1 r2 0.006", "r2 r3 0", "r3 b 0.011 0.007"], *(f"hardware.{each}" for each in settings),
+        "node.a.memories=5", min_fidelity=0.93, hold_ms=0.022, deadline_ms=300,
+    )  # fmt: skip
+    return changed(scenario, "a", "r1", success=0.4)
+
+
+@pytest.mark.parametrize("made", [a_partner_gives_up_before_the_step_comes, two_sides_try_at_alternate_ticks])
+def test_a_purified_route_gives_a_pair_or_is_refused(tmp_path, made):
+    summary = audited(made(), tmp_path).summary
+    assert summary.delivered + summary.refused == 1
+
+
+@pytest.mark.parametrize("asker", [(A, B), (B, A)])
+@pytest.mark.parametrize("kind", ["keep", "measure"])
+@pytest.mark.parametrize("setting", ["scheduler=auto", "scheduler=greedy", "cutoff_ms=40"])
+def test_the_shortest_deadline_that_is_accepted_can_be_met(tmp_path, setting, kind, asker):
+    settings = f"protocol.{setting}", "hardware.link_success=1", "hardware.swap_success=1"
+    scenario = asking(asked(line(3), *settings, kind=kind), src=asker[0], dst=asker[1])
+    least = next(ms for ms in range(1, 100) if answer(asking(scenario, deadline_ms=ms)).serves())
+    refused, met = (
+        audited(asking(scenario, deadline_ms=ms), tmp_path).summary for ms in (least - 1, least + 1)
+    )
+    assert (refused.reasons, met.delivered) == ({"too_far": 1}, 1)
+
+
+@pytest.mark.parametrize(("deadline_ms", "share"), [(60, 0), (600, 1)])
+def test_plan_leaves_no_pairs_to_the_time_before_the_first(deadline_ms, share):
+    keys = {"demand.*.*.clients": 1, "load.pairs": 50, "load.deadline_ms": deadline_ms, "duration_ms": 3000}
+    assert swapchain.plan("line8", keys).served_share == share
+    assert swapchain.simulate("line8", keys).summary.starved_clients == 1 - share
+
+
+def test_plan_counts_a_long_shot_by_its_chance(tmp_path):
+    scenario = asked(line(3), "hardware.swap_success=0.6", "protocol.scheduler=calendar", deadline_ms=32)
+    arrivals = tuple(replace(scenario.arrivals[0], at_ms=at_ms) for at_ms in range(0, 30_000, 100))
+    scenario = replace(scenario, arrivals=arrivals, duration_ms=30_000)
+    delivered = audited(scenario, tmp_path).summary.delivered
+    assert 0.1 < swapchain.plan(scenario).served_share == pytest.approx(delivered / 300, abs=0.07)
+
+
+def test_old_segments_do_not_choke_a_large_circuit(tmp_path):
+    """The ends have few memories, so segments pile up in the middle."""
+    settings = "fade_ms=90", "swap_success=1", "coherence_ms=290", "link_success=0.2", "endpoint_memories=2"
+    scenario = network(
+        ["a r1 1.7", "r1 r2 1", "r2 r3 2.3", "r3 r4 1", "r4 b 1.7"], *(f"hardware.{each}" for each in settings),
+        "protocol.order=nested", "duration_ms=8000", clients=[(Ask(A, B, pairs=60_000, deadline_ms=8000), 1)],
+    )  # fmt: skip
+    rate = audited(scenario, tmp_path).summary.pairs_per_sim_s
+    assert 20 < rate == pytest.approx(swapchain.plan(scenario).between("a", "b").pairs_per_s, rel=0.3)

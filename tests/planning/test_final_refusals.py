@@ -1,0 +1,99 @@
+"""A request is refused for good only if no plan could serve it."""
+
+from itertools import pairwise
+
+import pytest
+from faults.rig import A, B, audited, line, network
+from msgspec.structs import replace
+from planning.drawn_networks import IMPROVEMENTS, answer, asking, drawn, improved
+
+from swapchain.formats.scenario_model import Ask
+
+
+def asked(links, *settings, **terms):
+    """One request between the sites a and b."""
+    return network(links, "duration_ms=20", "warmup_ms=0", *settings, requests=[(Ask(A, B, **terms), 10)])
+
+
+def changed(scenario, a, b, **values):
+    ends = {number for number, node in enumerate(scenario.nodes) if node.name in (a, b)}
+    links = (replace(link, **values) if {link.a, link.b} == ends else link for link in scenario.links)
+    return replace(scenario, links=tuple(links))
+
+
+def route(scenario):
+    offer = answer(scenario)
+    assert offer.serves(), offer.note
+    return [scenario.nodes[node].name for node in offer.nodes()]
+
+
+@pytest.mark.parametrize("first", range(0, 120, 10))
+def test_no_improvement_turns_a_served_request_into_a_refused_one(first):
+    served = {seed: each for seed in range(first, first + 10) if answer(each := drawn(seed)).serves()}
+    assert len(served) >= 5
+    for seed, scenario in served.items():
+        for improve in IMPROVEMENTS:
+            offer = answer(improved(scenario, improve, seed))
+            assert offer.serves(), (seed, improve.__name__, offer.note)
+
+
+def mesh(size):
+    """Relays beside the routes that matter, among which there are too many ways to try them all."""
+    rows = [[f"rx{i}{j}" for j in range(size)] for i in range(size)]
+    links = [f"{a} {b} 0.1" for row in (*rows, *zip(*rows, strict=True)) for a, b in pairwise(row)]
+    return [*links, "a rx00 0.1", "rx00 rweak 8"] if size else []
+
+
+@pytest.mark.parametrize("size", [0, 6])
+def test_a_short_lived_relay_on_the_quickest_way_hides_no_route(tmp_path, size):
+    slow = [f"{a} {b} 9" for a, b in pairwise(["a", "r1", "r2", "r3", "r4", "b"])]
+    links = [*slow, "a rc 1 25", "rc b 1 25", "a rweak 8", "rweak b 8", *mesh(size)]
+    scenario = asked(links, "node.rweak.fade_ms=5")
+    assert route(scenario) == ["a", "r1", "r2", "r3", "r4", "b"]
+    assert audited(scenario, tmp_path).summary.delivered == 1
+
+
+def test_measured_pairs_take_the_longer_route_that_has_better_links(tmp_path):
+    links = ["a rlong 10", "rlong b 10", "a rshort 2", "rshort b 2"]
+    scenario = asked(links, "protocol.purify=never", kind="measure", min_fidelity=0.94)
+    scenario = changed(scenario, "a", "rshort", fidelity=0.95)
+    assert route(scenario) == ["a", "rlong", "b"]
+    assert audited(scenario, tmp_path).summary.delivered == 1
+
+
+@pytest.mark.parametrize("scheduler", ["auto", "calendar", "greedy"])
+def test_a_dearer_route_serves_a_deadline_that_the_cheapest_would_miss(tmp_path, scheduler):
+    links = ["a rquick 2", "rquick b 2", "a rslow 15", "rslow b 15"]
+    scenario = asked(links, f"protocol.scheduler={scheduler}", kind="measure", deadline_ms=45)
+    scenario = changed(changed(scenario, "a", "rquick", success=0.05), "rquick", "b", success=0.05)
+    assert route(scenario) == ["a", "rquick", "b"]
+    arrivals = tuple(replace(scenario.arrivals[0], at_ms=at_ms) for at_ms in range(0, 2000, 100))
+    assert audited(replace(scenario, arrivals=arrivals, duration_ms=2000), tmp_path).summary.delivered >= 15
+
+
+def purified(relays, least, *settings):
+    return asked(line(relays, 1), "hardware.link_fidelity=0.95", *settings, min_fidelity=least)
+
+
+@pytest.mark.parametrize("memories", [16, 128, 1024])
+def test_many_memories_purify_too(tmp_path, memories):
+    settings = [f"hardware.{role}_memories={memories}" for role in ("relay", "endpoint")]
+    scenario = purified(11, 0.8, "hardware.coherence_ms=10000", "hardware.fade_ms=2000", *settings)
+    assert audited(scenario, tmp_path).summary.delivered == 1
+
+
+@pytest.mark.parametrize("fade_ms", [50, 200, 5000])
+def test_lasting_memories_purify_with_a_cut_off(tmp_path, fade_ms):
+    settings = "hardware.link_success=0.2", f"hardware.fade_ms={fade_ms}", "protocol.commit=leased"
+    assert audited(purified(3, 0.955, *settings), tmp_path).summary.delivered == 1
+
+
+@pytest.mark.xfail(
+    reason="the margin for late hosts grows with the fade, and counts against a deadline", strict=True
+)
+def test_a_later_fade_refuses_no_deadline():
+    short, long = (
+        asked(line(2), f"hardware.fade_ms={fade_ms}", "protocol.scheduler=calendar") for fade_ms in (30, 100)
+    )
+    least = next(ms for ms in range(1, 100) if answer(asking(short, deadline_ms=ms)).serves())
+    assert answer(asking(long, deadline_ms=least)).serves()
