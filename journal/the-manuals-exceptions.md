@@ -17,6 +17,7 @@ The numbers only count the rows of that review.
 | 38 | A backup could lack the latest writes. | [The whole folder is backed up](bug-writes-skipped-after-a-restore.md). |
 | 54 | A large sweep's files must not be edited. | [It stops](bug-large-sweep-mixes-edits.md). |
 | 55 | `sim` had to be killed if a policy looped in C code. | [The kernel ends it](bug-c-loop-hangs-sim.md). |
+| New | A write to a `.history` file under a running site gave wrong answers. | [Fixed](bug-torn-history.md). |
 | New | A gateway's last pairs kept their plans. | [Fixed](bug-plans-fill-memory.md). |
 
 ## Open, each with a test that is expected to fail
@@ -30,7 +31,6 @@ The tests are in `tests/cluster/test_limits_of_clusters.py` and `tests/faults/te
 | 2 | On a route too long for a confirm, an end can use a pair whose result never reaches the other. | No, except by refusing the route. See [the grades](../docs/protocol.md#grades). |
 | 1, 57 | A `confirmed` pair can open at one end only. | No. The last message can always be lost. |
 | 5 | A crash can void a pair that opened at both ends. | Only by a sync before each opening, within the window. Not tried. |
-| New | Bytes that go bad in a `.history` file under a running site give wrong answers (`test_damaged_history.py`). | Yes, with a checksum on each page. Not tried. |
 | New | A cursor that is kept as a bare number can skip events (`test_history.py`). | [Not without breaking programs](bug-stale-cursor.md). |
 | New | `--resume` misses an edit to a file that a policy reads through a native library (`test_late_reads.py`). | Python does not hear of such reads. Its own are now recorded. |
 | New | A takeover has the user's modules read their data files again. | Yes, if the handover held those files. Not tried. |

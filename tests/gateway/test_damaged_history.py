@@ -63,9 +63,6 @@ def test_a_key_that_the_file_has_lost_still_gives_its_request(make_lab, damage):
     )
 
 
-@pytest.mark.xfail(
-    reason="the sum over the rows is worked out only when the file is opened", raises=AssertionError
-)
 def test_bytes_that_go_bad_under_a_running_site_change_no_answer(tmp_path):
     path, count = tmp_path / "index", 30_000  # more than SQLite keeps in memory
     content = extend(path, 1, count)

@@ -60,8 +60,7 @@ def test_so_is_a_write_between_two_of_the_sites_own(path, checks):
     with closing(RequestIndex(path, True)) as index:
         os.truncate(path, path.stat().st_size + 4096)
         add_one(index)
-    is_believed(path)
-    assert len(checks) == 1
+    assert is_believed(path) and len(checks) == 1
 
 
 def test_and_a_power_cut(path, checks, monkeypatch):

@@ -2,13 +2,13 @@
 
 It is only a view of the ledgers. A power cut may take its last changes, and a file that is damaged is thrown away.
 SQLite does not notice pages of different ages, or changed bytes in a row. So each write also keeps a sum over all the
-rows and the file's owner, which is worked out afresh when the file is opened. Simulated time waits for that, so a large
-file is spared it if nothing but the site has written to it since the machine started. `N.history-seal` tells.
+rows and the file's owner, which is worked out afresh when the file is opened or something else has written to it.
+Simulated time waits for that, so a large file is spared it at a restart if `N.history-seal` shows that it is untouched.
 """
 
 import sqlite3
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any, Final
 from zlib import crc32
@@ -48,9 +48,12 @@ class IndexFile:
         self._seed = crc32(owner.encode())
         self._db: sqlite3.Connection | None = None
         self._seal = path.with_name(f"{path.name}-seal")
-        self._sealed: bytes | None = None  # the files' state, while all changes have been this site's
+        self._sealed = b""  # the files' state after this site's last change
+        self._total: object = None  # and their sum then
+        self._boot = boot_id()
         try:
-            if keep and path.exists() and self._open_whole():
+            if keep and path.exists():
+                self._reopen()
                 return
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # SQLite's message may quote the damage
             if is_no_room(error):
@@ -58,41 +61,53 @@ class IndexFile:
                 raise
         self.close()
         self._remove()
-        self._renew_seal()
+        self._total = None
 
     def read(self, query: str, *values: object) -> list[Any]:
         with self._minding_damage():
+            self._check_if_touched()
             return self._db.execute(query, values).fetchall() if self._db else []
 
     def write(self, changes: list[Change]) -> bool:
         """All or none. False if the disk does not take them."""
         try:
-            with self._own_change(), self._minding_damage(), self._db or self._open() as db:
-                db.execute("BEGIN")
-                for statement, rows in changes:
-                    db.executemany(statement, rows)
+            with self._minding_damage():
+                self._check_if_touched()
+                with self._own_change(), self._db or self._open() as db:
+                    db.execute("BEGIN")
+                    for statement, rows in changes:
+                        db.executemany(statement, rows)
+                    total = _total(db)
+                self._total = total
         except sqlite3.OperationalError:
             return False
         return True
 
     def close(self) -> None:
         if self._db:
-            with self._own_change():
+            with self._own_change() if self._sealed == self._state() else nullcontext():
                 self._db.close()
             self._db = None
 
-    def _open_whole(self) -> bool:
+    def _reopen(self) -> None:
         untouched = False
         with suppress(OSError):
             untouched = self._path.stat().st_size >= _LARGE and self._seal.read_bytes() == self._state()
-        db = self._open()
-        if whole := untouched or _is_whole(db):
+        self._total = _total(self._open())
+        if untouched:
             self._renew_seal()
-        return whole
+        self._check_if_touched()
+
+    def _check_if_touched(self) -> None:
+        if self._db and self._sealed != self._state():
+            self._db.execute("PRAGMA shrink_memory")  # what it has kept may hide the change
+            if not _is_whole(self._db) or self._total not in (None, _total(self._db)):
+                raise sqlite3.DatabaseError(f"{self._path}: is not as its site wrote it")
+            self._renew_seal()
 
     def _state(self) -> bytes:
         """Any write changes it, and so does a power cut."""
-        state: list[object] = [boot_id(), self._seed]
+        state: list[object] = [self._boot, self._seed]
         for file in self._files():
             with suppress(OSError):
                 found = file.stat()
@@ -101,9 +116,9 @@ class IndexFile:
 
     @contextmanager
     def _own_change(self) -> Iterator[None]:
-        self._sealed = self._sealed if self._sealed == self._state() else None
-        yield
-        if self._sealed is not None:
+        try:
+            yield
+        finally:
             self._renew_seal()
 
     def _renew_seal(self) -> None:
@@ -153,6 +168,10 @@ class IndexFile:
 
 def _digest(table: str, row: str) -> str:
     return f"digest({', '.join(f'{row}.{column}' for column in _COLUMNS[table])})"
+
+
+def _total(db: sqlite3.Connection) -> object:
+    return db.execute("SELECT max(checksum) FROM total").fetchone()[0]
 
 
 def _is_whole(db: sqlite3.Connection) -> bool:
