@@ -15,7 +15,7 @@ Its traces get a gap unless the folder had been shut down. So does a missing tra
 disks that must be lost. So that loss is now said by `up`, `host.log` and the audit, and all that is confirmed afterwards is kept.
 
 **Cost.** A copy of a crashed folder cannot be told from a copy of a live one, so its audit lists a gap. If swapchain itself ever lost a write,
-the audit would now report a lost disk and not a violation. Where both sites lack the write, it still does not pass.
+the audit would now report a lost disk and not a violation. It [does not pass](bug-lost-write-could-pass.md).
 
 **Tests.** The last three of `tests/cluster/test_real_disks.py`.
 

@@ -4,11 +4,12 @@ import shutil
 
 import numpy as np
 import pytest
-from audit.forging import Run, blocks, change, flip, remove, repeat, result, void_pair
+from audit.forging import Run, audit_both_ways, blocks, change, flip, remove, repeat, result, void_pair
 
 from swapchain.audit import live
 from swapchain.audit.check import audit, audit_tables
 from swapchain.audit.checks.segments import segment_numbers
+from swapchain.audit.pipeline.contents import list_contents
 from swapchain.audit.rows import ACT
 from swapchain.audit.traces import chain_records
 from swapchain.formats import entries as e
@@ -49,7 +50,7 @@ def forge_pair(run, pair, node, kind, forge):
     run.write(name, forge(records, at))
 
 
-def says(run, heading, words):
+def says(run, heading, words, audit=audit_both_ways):
     findings = audit(run).findings
     assert any(words in finding for finding in findings.get(heading, [])), findings
 
@@ -212,7 +213,7 @@ def test_a_circuit_that_outlasts_the_horizon_waits_for_its_end(run):
         each.write("beech", trace)
         live.advance(each, 20_000_000)
         live.advance(each, 40_000_000)
-    says(run, "memory", "reuses the identity")
+    says(run, "memory", "reuses the identity", audit)
     assert any("went on after they had been audited" in line for line in audit(early).unchecked)
 
 
@@ -227,5 +228,6 @@ def test_a_waiting_circuit_is_audited_even_if_its_booked_end_is_lost(run):
         acts = np.fromfile(file, ACT)
         lost += np.count_nonzero(acts["kind"] == r.CIRCUIT)
         acts[acts["kind"] != r.CIRCUIT].tofile(file)
+    list_contents(run.path, 1, 20_000_000, "rows")
     summary = audit(run)
     assert lost and not any(summary.violations.values()) and not summary.unchecked

@@ -4,8 +4,7 @@ from shutil import rmtree
 
 import numpy as np
 import pytest
-from audit.forging import void_pair
-from msgspec import json
+from audit.forging import audit_both_ways, void_pair
 from msgspec.structs import replace
 
 from swapchain.audit import live
@@ -23,11 +22,9 @@ def show_all(monkeypatch):
 
 
 def says(run, words):
-    return any(words in finding for findings in audit(run).findings.values() for finding in findings)
-
-
-def set_scenario(run, **changes):
-    (run.path / "scenario.json").write_bytes(json.encode(replace(run.scenario(), **changes)))
+    return any(
+        words in finding for findings in audit_both_ways(run).findings.values() for finding in findings
+    )
 
 
 def hold(run, do, name, start, stop, number=0):
@@ -55,8 +52,7 @@ def test_only_a_fault_near_the_pair_in_space_and_time_excuses_it(demo, commit):
     hold(run, "kill", "fern", at - 1000, at, 2)  # a site carries no transit
     # A lease keeps to the chain, and a confirm to routes that are quick enough.
     far = run.number("s3")
-    set_scenario(
-        run,
+    run.set_scenario(
         links=tuple(
             replace(k, delay_ab_ms=20, delay_ba_ms=20) if far in (k.a, k.b) else k
             for k in run.scenario().links
@@ -148,7 +144,7 @@ def lossy(demo):
 
 def test_the_pairs_that_loss_splits_are_violations_without_the_loss(lossy):
     assert audit(lossy).exit_status == 0
-    set_scenario(lossy, channel=replace(lossy.scenario().channel, loss=0.0))
+    lossy.set_scenario(channel=replace(lossy.scenario().channel, loss=0.0))
     found = audit(lossy).findings["use"]
     assert sum(" opened at " in words for words in found) == audit(lossy).pairs_one_sided
     assert any("is void, and had its commit at" in words for words in found)
@@ -203,7 +199,7 @@ def test_the_whole_hold_is_owed_where_nothing_was_late(run):
 
 def test_a_delivered_pair_meets_the_scenarios_min_fidelity(run):
     demand = run.scenario().demand
-    set_scenario(run, demand=tuple(replace(row, ask=replace(row.ask, min_fidelity=0.97)) for row in demand))
+    run.set_scenario(demand=tuple(replace(row, ask=replace(row.ask, min_fidelity=0.97)) for row in demand))
     assert says(run, "0.97000 asked for")
 
 

@@ -4,8 +4,7 @@ from contextlib import closing
 
 import numpy as np
 import pytest
-from audit.forging import change, flip, remove, repeat
-from msgspec import json
+from audit.forging import audit_both_ways, change, flip, forged_stream, remove, repeat
 from msgspec.structs import replace
 
 from swapchain.audit.check import audit
@@ -62,17 +61,15 @@ def of_a_delivered_pair(run, records, kind):
 def test_a_forged_record_is_noticed(run, node, kind, forge, heading, words):
     records = run.read(node)
     run.write(node, forge(records, of_a_delivered_pair(run, records, kind)))
-    findings = audit(run).findings
+    findings = audit_both_ways(run).findings
     assert any(words in finding for finding in findings.get(heading, [])), findings
 
 
 def test_a_link_pair_between_the_hardwares_ticks_is_noticed(demo):
     run = demo("hardware.attempt_ms=0.7")
     assert audit(run).exit_status == 0
-    scenario = run.scenario()
-    slower = replace(scenario, hardware=replace(scenario.hardware, attempt_ms=1.4))
-    (run.path / "scenario.json").write_bytes(json.encode(slower))
-    assert "away from the hardware's tick" in audit(run).findings["physics"][0]
+    run.set_scenario(hardware=replace(run.scenario().hardware, attempt_ms=1.4))
+    assert "away from the hardware's tick" in audit_both_ways(run).findings["physics"][0]
 
 
 def test_a_finding_names_the_pair_the_nodes_and_the_time(run):
@@ -90,10 +87,8 @@ def rewrite(run, names, forge):
     """Forge stream 0 of beech's ledger with the last site named, on these ends' disks."""
     for name in names:
         peer = run.number("beech") + run.number(names[-1]) - run.number(name)
-        with closing(Store(run.disk(run.number(name)))) as store:
-            stream = fold(store.frames())[peer][0]
+        with forged_stream(run.disk(run.number(name)), peer) as stream:
             forge(stream, [i for i, entry in enumerate(stream) if isinstance(entry, e.Delivered)])
-            store.append(1 << 40, [e.Frame(peer, 0, 0, stream)])
 
 
 def exchange_two_pairs(stream, pairs):
@@ -156,7 +151,9 @@ def enter_a_request_twice(stream, pairs):
 def test_a_forged_ledger_is_noticed(run, monkeypatch, disks, forge, heading, words):
     monkeypatch.setattr("swapchain.audit.findings.SHOWN", 100)
     rewrite(run, disks, forge)
-    findings = audit(run).findings
+    # Rounds have other words for an entry that names a request which they have let go.
+    late = forge in (void_a_delivered_pair, deliver_one_too_many, enter_a_request_twice)
+    findings = audit_both_ways(run, bool if late else dict).findings
     assert any(words in finding for finding in findings.get(heading, [])), findings
 
 
@@ -178,4 +175,4 @@ def test_an_identity_in_two_ledgers_is_noticed_without_any_trace(run):
 
 def test_a_clock_that_went_back_across_a_restart_is_noticed(run):
     rewrite(run, ["beech", "clover"], lambda stream, _: stream.extend([e.Epoch(900_000), e.Epoch(800_000)]))
-    assert "its clock went back" in audit(run).findings["memory"][0]
+    assert "its clock went back" in audit_both_ways(run).findings["memory"][0]

@@ -6,7 +6,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from swapchain.audit.check import audit
+from swapchain.audit.check import audit, audit_tables
 from swapchain.formats import records as r
 from swapchain.storage.store import Store
 
@@ -109,6 +109,24 @@ def test_a_ledger_that_lost_both_disks_is_reported_as_gone(demo):
     assert summary.unsettled <= 6 < summary.delivered  # those that had ended before still count
 
 
+@pytest.mark.parametrize("peer", ["clover", "dogwood"])
+def test_what_was_delivered_still_counts_once_both_disks_are_gone(run, peer):
+    """Clover's pairs are kept, and dogwood's measured. Only the times of delivery are a few milliseconds off."""
+    before = audit_tables(run)
+    for name in ("beech", peer):
+        run.disk(run.number(name)).unlink()
+    after = audit_tables(run)
+    assert "lost with both" in only_unchecked(run)
+    for key in ("delivered", "pairs_delivered", "pairs_confirmed", "pairs_leased", "wait_ms"):
+        assert getattr(after.summary, key) == getattr(before.summary, key)
+    for table, fields in (
+        ("requests", ["pairs", "hops"]),
+        ("pairs", ["position", "request", "grade", "hops"]),
+    ):
+        assert getattr(after, table)[fields].tolist() == getattr(before, table)[fields].tolist()
+    assert after.summary.pairs_per_sim_s == pytest.approx(before.summary.pairs_per_sim_s, rel=0.02)
+
+
 def test_two_wipes_with_a_recovery_between_lose_nothing(demo):
     wipe = '{{at_ms = {}, do = "wipe", nodes = ["{}"], for_ms = 10}}'
     run = demo(f"fault=[{wipe.format(100, 'beech')}, {wipe.format(500, 'clover')}]")
@@ -122,5 +140,5 @@ def test_a_fault_that_is_never_undone_leaves_requests_unsettled(demo, action):
     assert summary.exit_status == 0
     assert summary.unsettled > 0
 
-    (run.path / "faults" / "0.jsonl").unlink()
+    run.forget_faults()
     assert audit(run).violations["outcome"] > 0

@@ -1,6 +1,7 @@
 """Every promise's check is seen to fail, on a protocol that really breaks it."""
 
 import pytest
+from audit.forging import audit_both_ways
 from planted import BUGS, SHORT, simulate_with
 
 from swapchain.audit.check import audit
@@ -14,7 +15,9 @@ from swapchain.sim.simulation import simulate
 def test_a_planted_bug_is_caught_under_its_own_heading(name, tmp_path, monkeypatch):
     monkeypatch.setattr("swapchain.audit.findings.SHOWN", 10_000)
     bug = BUGS[name]
-    summary = audit(RunFolder(simulate_with(bug, tmp_path)))
+    summary = audit_both_ways(
+        RunFolder(simulate_with(bug, tmp_path)), lambda findings: bug.heading in findings
+    )
     assert summary.exit_status == 1
     assert any(bug.text in finding for finding in summary.findings.get(bug.heading, [])), summary.findings
 

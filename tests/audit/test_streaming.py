@@ -14,6 +14,7 @@ from swapchain.audit.check import audit, audit_tables, last_round
 from swapchain.audit.context import RunContext
 from swapchain.audit.pipeline import waits
 from swapchain.audit.pipeline.checkpoint import checkpoint_of
+from swapchain.audit.pipeline.contents import list_contents
 from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.rows import ACT, HALF, REQUEST
 from swapchain.audit.saved import conclude
@@ -288,6 +289,7 @@ def replace_machine(run, site, time):
             rows[rows["node"] != node].tofile(file)
         elif node < run.number("clover"):  # shelves are at the ledger's first site
             file.unlink()
+    list_contents(run.path, checkpoint.rounds, checkpoint.until, "rows")
 
 
 @pytest.mark.parametrize(("site", "forged"), [("beech", False), ("clover", False), ("clover", True)])

@@ -2,7 +2,7 @@
 
 import fcntl
 import os
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import numpy as np
 import pytest
@@ -10,7 +10,12 @@ from cluster.rig import FOREVER, Rig
 from typer.testing import CliRunner
 
 from swapchain.audit.check import audit
+from swapchain.audit.traces import read_chunks
+from swapchain.checkpoints.folder import occupied
 from swapchain.cli.main import app
+from swapchain.cluster.admission import lock_folder
+from swapchain.errors import BadInput
+from swapchain.files import folder_lock
 from swapchain.formats import records as r
 from swapchain.formats.folder import FaultEvent
 from swapchain.report.run import Run
@@ -39,7 +44,7 @@ def engine_running(run):
 def stuck(demo):
     """Requests that never end, with nothing in the folder to say why."""
     run = demo(CUT_OFF)
-    run.fault_log(0).unlink()
+    run.forget_faults()
     run.set_header(format=1)  # so that only the stuck requests are judged, not the pairs that the cut split
     return run
 
@@ -76,6 +81,12 @@ def test_an_overloaded_or_interrupted_run_is_unchecked(stuck, facts, words):
     assert words in verdict(stuck)
 
 
+@pytest.mark.parametrize("do", ["pause", "kill"])
+def test_requests_that_a_real_stop_or_crash_leaves_open_are_unchecked(stuck, do):
+    stuck.log_faults([FaultEvent(300_000, -1, do, False, (stuck.number("clover"),))])
+    assert "really crashed or stopped" in verdict(stuck)
+
+
 def test_a_drain_that_gives_up_on_a_slowed_link_is_unchecked(stuck):
     stuck.log_faults([FaultEvent(1, 0, "slow", False, (), ((0, 6),))])
     assert "still slowed" in verdict(stuck)
@@ -83,7 +94,7 @@ def test_a_drain_that_gives_up_on_a_slowed_link_is_unchecked(stuck):
 
 def test_a_drain_that_gives_up_on_a_lossy_channel_is_unchecked(demo):
     run = demo("channel.loss=0.01", CUT_OFF)
-    run.fault_log(0).unlink()
+    run.forget_faults()
     assert "the channel loses messages" in verdict(run)
 
 
@@ -151,3 +162,39 @@ def test_the_window_of_a_killed_run_ends_with_its_last_record(run):
     (run.path / "engine.json").unlink()
     start, stop = audit(run).window_ms
     assert start == 100 and 390 < stop <= 400
+
+
+def test_no_engine_starts_in_a_folder_that_is_being_audited(run, monkeypatch):
+    monkeypatch.setattr(folder_lock, "_LONGEST_AUDIT", 0)
+    tries = []
+
+    def start_engine(*arguments):
+        for start in (lambda: lock_folder(run.path), lambda: occupied(run).__enter__()):
+            with pytest.raises(BadInput, match="is being audited"):
+                start()
+        tries.append(arguments)
+        return iter(())
+
+    monkeypatch.setattr("swapchain.audit.pipeline.phases.read_chunks", start_engine)
+    monkeypatch.setattr("swapchain.cli.summary.write_summary", start_engine)
+    assert CliRunner().invoke(app, ["check", str(run.path)]).exit_code == 1
+    assert len(tries) == len(run.scenario().nodes) + 1
+    os.close(lock_folder(run.path))
+
+
+def test_an_engine_waits_for_an_audit(run, monkeypatch):
+    with ExitStack() as audit_reads:
+        audit_reads.enter_context(folder_lock.reading([run.path]))
+        monkeypatch.setattr(folder_lock, "sleep", lambda _: audit_reads.close())
+        os.close(lock_folder(run.path))
+
+
+def test_an_audit_starts_again_if_an_engine_that_was_there_first_takes_the_folder_up(run, monkeypatch):
+    def take_up(*arguments):
+        (run.path / "engine.json").unlink(missing_ok=True)
+        return read_chunks(*arguments)
+
+    run.set_header(engine="run")
+    monkeypatch.setattr("swapchain.audit.pipeline.phases.read_chunks", take_up)
+    with occupied(run):
+        assert "still going" in verdict(run)

@@ -5,8 +5,8 @@ from contextlib import suppress
 
 import pytest
 from cluster.rig import open_files, until
-from cluster.test_machines import Fleet, deliver_five, lose
-from cluster.test_takeover import UP, all_run, bring_up
+from cluster.test_machines import Fleet, lose
+from cluster.test_takeover import UP, all_run
 from cluster.test_takeover_rules import OF_1, OF_2, Host
 
 from swapchain.cluster.control.api import AcceptTakeover
@@ -123,17 +123,6 @@ def test_a_takeover_leaves_no_shared_memory_or_event_open(rig):
             name = os.readlink(f"/proc/{pid}/fd/{file}")
             assert flags & os.O_CLOEXEC or not ("memfd" in name or "eventfd" in name), name
     assert any("eventfd" in str(name) for name in until(lambda: open_files(pid), "its files are read"))
-
-
-@pytest.mark.xfail(reason="no audit reads the traces that a returned machine has set aside", strict=True)
-def test_everything_is_checked_if_a_lost_machine_is_back_with_its_traces(rig):
-    fleet, _, a, b, lost, other = bring_up(rig, 3)
-    deliver_five(fleet.folder(lost), a, b, "before")
-    lose(fleet, lost, "whole", None)
-    all_run(fleet, other, but=[lost])
-    fleet.start(lost, *UP)
-    all_run(fleet, other)
-    rig.do("down", fleet.folder(other))
 
 
 @pytest.mark.xfail(reason="a holder that has restarted cannot tell whether its folder is old", strict=True)

@@ -6,6 +6,9 @@ import pytest
 from cluster.lab import Lab
 from cluster.rig import until
 
+# The audit cannot tell this from a write that swapchain itself has lost, so it must not pass.
+LOST = "whether {} had stored all that it confirmed: its disk was found lost, damaged or older"
+
 
 @pytest.fixture
 def lab(tmp_path):
@@ -94,7 +97,7 @@ def test_a_site_restores_a_file_that_is_really_lost(lab, site, how, when):
     elif when == "down":
         lab.up()
     until(lambda: lab.losses(site), "the host has noticed")
-    assert lab.assert_keeps_all() == []
+    assert lab.assert_keeps_all() == [LOST.format(site)]
     assert bool(list(lab.out.glob("damaged/*/*.db"))) == (how == "damaged")
 
 
@@ -108,7 +111,7 @@ def test_a_file_from_before_a_wipe_is_not_joined_to_the_write_log(lab):
     lab.put_back("b", backup)
     lab.up()
     assert lab.losses("b") == 1
-    assert lab.assert_keeps_all() == []
+    assert lab.assert_keeps_all() == [LOST.format("b")]
 
 
 @pytest.mark.parametrize("how", ["deleted", "older"])

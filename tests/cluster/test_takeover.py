@@ -53,10 +53,15 @@ def endless(site, peer):
 
 
 def assert_audited(fleet, rank, *lost):
-    fleet.rig.do("down", fleet.folder(rank), status=1)
+    """The traces of the `lost` machines are gone. A request that no site had accepted may have been lost with one."""
+    fleet.rig.do("down", fleet.folder(rank), status=int(bool(lost)))
     summary = fleet.rig.summary(fleet.folder(rank))
     assert not any(summary["violations"].values()), summary["findings"]
-    assert summary["unsettled"] == 0 and not summary["node_errors"]
+    assert summary["accepted"] == summary["delivered"] + summary["expired"] + summary["failed"]
+    came_back = any(
+        fleet.rig.out.glob("host-*/taken-over/*/traces/*.trace")
+    )  # only these tell of such requests
+    assert (came_back or summary["unsettled"] == 0) and not summary["node_errors"]
     for each in lost:
         assert any(text.startswith(f"what machine {each}, ") for text in summary["unchecked"])
     return summary
@@ -133,8 +138,8 @@ def test_a_machine_that_was_only_paused_gives_no_answer_from_before_the_takeover
         rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(paused))
         assert asked.result().delivered == 5
     all_run(fleet, other)
-    assert_audited(fleet, paused, paused)
-    assert [host.wait(HANG_TIMEOUT) for host in fleet.hosts.values()] == [1, 1, 1]
+    assert_audited(fleet, paused)
+    assert [host.wait(HANG_TIMEOUT) for host in fleet.hosts.values()] == [0, 0, 0]
 
 
 def test_a_client_on_the_launchers_machine_leaves_a_machine_that_hangs(rig):

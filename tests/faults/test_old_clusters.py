@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from audit.forging import write_trace
 from faults.rig import SURE, A, B, audited, line, network
 from gateway.conftest import make_lab  # noqa: F401
 
@@ -51,5 +52,5 @@ def test_the_audit_follows_positions_that_start_again(tmp_path, monkeypatch, sli
         told = np.flatnonzero(trace["kind"] == records.DELIVER)
         trace["a"][told] %= 16
         trace["a"][told[16]] += slip
-        trace.tofile(run.folder.trace(node))
+        write_trace(run.folder.trace(node), trace)
     assert bool(audit(run.folder).violations["order"]) == broken

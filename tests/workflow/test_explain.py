@@ -5,6 +5,7 @@ import re
 import numpy as np
 import polars as pl
 import pytest
+from audit.forging import write_trace
 
 import swapchain
 from swapchain.audit.rows import RECORD
@@ -112,7 +113,7 @@ def test_a_pair_has_one_status_in_the_list_and_in_its_explanation(command, copy,
     for node in range(len(rough.scenario.nodes)):
         rows = np.fromfile(folder.trace(node), RECORD)
         seen = (rows["id"] == pair) & np.isin(rows["kind"], [records.OPEN, records.VOID])
-        rows[~seen].tofile(folder.trace(node))
+        write_trace(folder.trace(node), rows[~seen])
     assert PairTimeline.read(folder, pair).status == "never opened"
     assert swapchain.Run(copy).pairs.filter(pair=pair)["status"][0] == "void"
     assert f"Pair {pair}: void" in command("explain", copy, pair)[1]

@@ -95,3 +95,20 @@ def test_a_report_says_when_rows_are_missing(dropped, monkeypatch):
     run = swapchain.Run(dropped.path)
     with pytest.warns(UserWarning, match="requests are missing from its tables"):
         assert run.held and run.requests.height < run.summary.submitted
+
+
+@pytest.mark.parametrize("large", [False, True])
+def test_a_fault_hits_sites_whose_last_pairs_were_audited_long_before_it(tmp_path, monkeypatch, large):
+    (tmp_path / "demand.csv").write_text(
+        "src,dst,clients,start_ms,stop_ms\nbeech,clover,2,0,500\nbeech,clover,2,20100,\n"
+    )
+    fault = {"at_ms": 20_000, "do": "kill", "nodes": ["n3"], "for_ms": 500}
+    settings = {"duration_ms": 21_000, "load.demand": str(tmp_path / "demand.csv"), "fault": [fault]}
+    run = swapchain.simulate("demo", settings, out=tmp_path / "run")
+    expected = run.faults
+    assert expected["site_pairs_hit"].item() == 1
+    with monkeypatch.context() as before_the_fault:
+        before_the_fault.setattr("swapchain.formats.folder.RunFolder.faults", lambda *_: [])
+        live.advance(run.folder, 19_000_000)
+    monkeypatch.setattr(results.RunResults, "large", large)
+    assert swapchain.Run(run.path).faults.equals(expected)

@@ -5,6 +5,7 @@ from pathlib import Path
 import networkx as nx
 import numpy as np
 import pytest
+from audit.forging import write_trace
 from msgspec.structs import replace
 
 import swapchain
@@ -57,7 +58,7 @@ def test_a_broken_or_unchecked_promise_is_the_headline(command, copy, view):
     trace = swapchain.Run(copy).folder.trace(0)
     rows = np.fromfile(trace, RECORD)
     rows["id"][np.flatnonzero(rows["kind"] == records.OPEN)[0]] += 1
-    rows.tofile(trace)
+    write_trace(trace, rows)
     assert command("report", copy)[0] == 1
     page = view(copy / "report.html")
     assert page.locator("h2").first.inner_text() == "A promise was broken"

@@ -19,6 +19,8 @@ from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.routes import RouteCounts
 from swapchain.audit.rows import PAIR, REQUEST, Rows, join
 from swapchain.audit.summary import Summary, summarise
+from swapchain.audit.traces import TraceState, is_as_read
+from swapchain.files.folder_lock import reading
 from swapchain.formats.folder import RunFolder
 
 _IN_MEMORY: Final = 2_000_000  # records
@@ -75,8 +77,9 @@ def last_round(
     folder: RunFolder, workers: int | None, keep_rows: bool, meanwhile: Callable[[], object] = lambda: None
 ) -> LastRound:
     """It goes on from the live audit's checkpoint, if there is one, and changes nothing in the folder."""
-    started, context = monotonic(), RunContext(folder)
+    started = monotonic()
     with ExitStack() as stack:
+        at_rest, context = stack.enter_context(reading(folder.homes)), RunContext(folder)
         earlier = stack.enter_context(checkpoint_of(context))
         trace_states, totals = earlier.trace_states, earlier.totals
         records = sum(unread(folder, trace_state) for trace_state in trace_states)
@@ -97,8 +100,10 @@ def last_round(
         trace_states = stack.enter_context(Workers(auditor, totals, workers, meanwhile)).run_phases(
             trace_states
         )
-    if context.live and RunContext(folder).disk_faults != context.disk_faults:
-        return last_round(folder, workers, keep_rows)  # a disk changed under the reader
+        # No round drops a trace while the checkpoint is open.
+        changed = not at_rest and _has_changed(context, trace_states)
+    if changed:
+        return last_round(folder, workers, keep_rows)
     summary = summarise(context, trace_states, totals, monotonic() - started)
     summary.audited_live_until_ms = earlier.dropped_until_ms
     return LastRound(
@@ -110,6 +115,14 @@ def last_round(
         earlier.rounds,
         totals.routes,
         context.end(trace_states),
+    )
+
+
+def _has_changed(context: RunContext, trace_states: list[TraceState]) -> bool:
+    """Whether its engine has done more under the reader than to append: started, ended, or set some file back."""
+    now = RunContext(context.folder)
+    return (now.facts, now.disk_faults) != (context.facts, context.disk_faults) or (
+        now.live and not all(is_as_read(now.folder.trace(state.node), state) for state in trace_states)
     )
 
 

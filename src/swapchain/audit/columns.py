@@ -78,7 +78,7 @@ def write_part(folder: Path, name: str, *tables: list[bytes]) -> list[Path]:
 
 
 def scan(files: Sequence[Path], table: Table) -> pl.LazyFrame:
-    """The rounds of earlier releases have no `voided`."""
+    """The rounds of earlier releases have no `voided` and no `route`."""
     schema = pl.DataFrame(_stored(np.zeros(0, KINDS[table]))).schema
     frame = pl.scan_parquet(
         list(files), glob=False, hive_partitioning=False, schema=schema, missing_columns="insert"

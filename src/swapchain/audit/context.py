@@ -1,6 +1,6 @@
 """What the auditor knows apart from traces and disks: the network, the faults and how the run ended."""
 
-import fcntl
+from collections.abc import Callable
 from functools import cached_property
 from typing import Final, TypeVar
 
@@ -10,25 +10,19 @@ import rustworkx
 from swapchain.audit.noise import Noise
 from swapchain.audit.rows import NEVER, RowIndex, Rows
 from swapchain.audit.traces import TraceState
+from swapchain.errors import BadInput
+from swapchain.files.folder_lock import in_use
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import FaultEvent, RunFolder
+from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.records import FIRST_ARRIVAL, OUTSIDE
 from swapchain.formats.scenario_model import micros
 
 _DEADLY: Final = ("kill", "wipe", "rollback")
 _STAMP_LEAD: Final = 1000  # the most by which the stamp in an identity can be ahead of its node's clock
 
+_T = TypeVar("_T")
 _Identities = TypeVar("_Identities", int, Rows)
-
-
-def in_use(folder: RunFolder) -> bool:
-    """Whether an engine is still running in the folder. It holds a lock on scenario.json for that long."""
-    with (folder.path / "scenario.json").open("rb") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return True
-    return False
 
 
 class RunContext:
@@ -44,8 +38,17 @@ class RunContext:
         self.may_fall_back, self.must_fall_back = first_format <= 5, self.header.format <= 5
         self.claims_for_both = first_format > 5  # a delivered pair's fidelity was once only the sequencer's
         self.scenario = scenario = folder.scenario()
-        self.facts = folder.facts()
-        self.faults = folder.faults()
+        # Without these files, the audit cannot tell what the faults excuse.
+        self.unreadable: set[str] = set()
+        self.facts = self._read(folder.facts, None, "engine.json")
+        changed = folder.changed_since(self.facts) if self.facts else []
+        if "scenario.json" in changed:
+            raise BadInput(f"{folder.path / 'scenario.json'}: is damaged, or has been edited since the run")
+        self.unreadable.update(changed)
+        self.live_faults = self._read(
+            lambda: LiveFaults.read(folder), LiveFaults(), "faults/live.json"
+        ).faults
+        self.faults: list[FaultEvent] = [] if changed else self._read(folder.faults, [], "a log in faults/")
         self.disk_faults = [e for e in self.faults if e.do in ("wipe", "rollback") and not e.undone]
         self._disk_losses: dict[int, list[int]] = {}
         for event in self.disk_faults:
@@ -59,7 +62,7 @@ class RunContext:
         self.fade = micros(max(hardware.fade_ms + hardware.fade_spread_ms for hardware in kinds))
         self.disk = micros(max(hardware.disk_ms for hardware in kinds))
         self.noise = Noise(scenario)
-        self.live = self.facts is None and in_use(folder)
+        self.live = self.facts is None and in_use(folder.homes)
         self.drained = self.facts is not None and not self.facts.interrupted
 
         # Link i has two sides: 2i at its node `a`, and 2i + 1 at its node `b`.
@@ -71,6 +74,13 @@ class RunContext:
         keys = self._here * ID_NODES + self._there
         self._side_index, self._sides = RowIndex(np.sort(keys)), np.append(np.argsort(keys), -1)
         self._parts: dict[frozenset[int], list[set[int]]] = {}
+
+    def _read(self, read: Callable[[], _T], otherwise: _T, name: str) -> _T:
+        try:
+            return read()
+        except BadInput:
+            self.unreadable.add(name)
+            return otherwise
 
     def name(self, node: int) -> str:
         return self.names[node] if node < len(self.names) else f"node {node}"
@@ -173,7 +183,8 @@ class RunContext:
 
     @cached_property
     def _blocking(self) -> list[FaultEvent]:
-        return [event for event in self.lasting if event.do != "slow"]
+        """Only an injected fault is meant to leave requests open. What a real one leaves is unchecked."""
+        return [event for event in self.lasting if event.do != "slow" and event.fault >= 0]
 
     def separated(self, a: int, b: int, vanished: frozenset[int]) -> bool:
         """Did the run end with no working route between these endpoints? `vanished` nodes count as dead."""

@@ -1,23 +1,23 @@
 """Reads an endpoint's disk, for the audit of its ledgers."""
 
-import sqlite3
-import zlib
 from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import lru_cache
 from pathlib import Path
 from shutil import copyfile
+from sqlite3 import DatabaseError
 from tempfile import TemporaryDirectory
 from typing import Final
 
-import msgspec
 import numpy as np
 
 from swapchain.audit.entry_rows import entry_rows
 from swapchain.audit.rows import COPY, CUT, NEVER, Rows, join
 from swapchain.audit.traces import TraceState
+from swapchain.errors import BadInput
 from swapchain.storage.last_write import LastWrite
 from swapchain.storage.packing import Run
+from swapchain.storage.soundness import expect, is_damage
 from swapchain.storage.store import Store
 from swapchain.storage.write_log import LogReader
 
@@ -43,9 +43,10 @@ def read_disk(
             copy = _copy_if_closed(path, stack) if live and until == NEVER else None
             store = Store(copy or path, read_only=True, logged=logged, live=live and not copy)
             stack.callback(store.close)
-            if until == NEVER and not store.holds(last_write):
-                trace_state.disk = False
-                return
+            if until == NEVER:
+                store.check()
+                expect(bool(logged or path.stat().st_size), "it has been emptied")
+                expect(store.holds(last_write), "it is older than its site left it")
             if not count or store.time_of(count) != time:
                 count, trace_state.reading = 0, reading
             batch, size = list[Run](), 0
@@ -57,7 +58,9 @@ def read_disk(
                     batch, size = [], 0
             yield _rows(batch, trace_state)
             trace_state.last_write = count, store.time_of(count)
-    except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error):
+    except Exception as error:
+        if not (is_damage(error) or isinstance(error, DatabaseError | BadInput)):
+            raise
         trace_state.disk = False
 
 

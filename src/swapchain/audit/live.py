@@ -8,11 +8,10 @@ from importlib import import_module
 from itertools import product
 from pathlib import Path
 from shutil import rmtree
+from tempfile import mkdtemp
 from typing import Final
 
-import msgspec
-
-from swapchain.audit.context import RunContext, in_use
+from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings
 from swapchain.audit.pipeline.checkpoint import (
     Checkpoint,
@@ -22,12 +21,14 @@ from swapchain.audit.pipeline.checkpoint import (
     checkpoint_of,
     pack,
 )
+from swapchain.audit.pipeline.contents import list_contents
 from swapchain.audit.pipeline.exchange import FileExchange
 from swapchain.audit.pipeline.ledger_bucket import SHELVES
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.traces import TraceState, count_before
 from swapchain.files.durable import sync, write_durably
+from swapchain.files.folder_lock import in_use
 from swapchain.files.holes import free_starts, shed
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
@@ -58,7 +59,7 @@ def finish(folder: RunFolder) -> None:
     if context.facts is None or not context.drained or not (audit_folder(context) / "checkpoint").exists():
         return
     with checkpoint_of(context, exclusive=True) as checkpoint:
-        if checkpoint.shared or checkpoint.until > context.facts.end:
+        if not checkpoint.rounds or checkpoint.shared or checkpoint.until > context.facts.end:
             return
         earlier = max(checkpoint.until, context.window(checkpoint.trace_states)[1] - 20 * context.fade)
         _round(context, checkpoint, context.facts.end + 1, None, stopped=True, traces_from=earlier)
@@ -95,14 +96,14 @@ def _round(
 ) -> None:
     folder, nodes, totals = context.folder, list(range(len(context.names))), checkpoint.totals
     workers = workers or default_workers(sum(trace_state.read for trace_state in checkpoint.trace_states))
-    with next_round(context, checkpoint, "rows", nodes) as path:
+    with next_round(context, checkpoint, until, "rows", nodes) as path:
         this_round = Round(
             context, checkpoint, RoundExchange(folder, path, checkpoint, last=False), until, stopped
         )
         with Workers(this_round, totals, workers, load_columns) as pool:
             checkpoint.trace_states = pool.run_phases(checkpoint.trace_states)
         write_results(folder, totals, checkpoint.rounds, 0)
-    checkpoint.end_round(context, until, stopped)
+    checkpoint.end_round(context, until, 1, stopped)
     checkpoint.traces_from = traces_from
     save(folder, checkpoint)
 
@@ -117,25 +118,33 @@ def write_results(folder: RunFolder, totals: PartialResult, number: int, rank: i
     from swapchain.audit.columns import write_part
 
     home = folder.path / "results"
+    if not number and any(home.glob("*-[1-9]*-*")):  # of rounds whose checkpoint has been lost
+        (folder.path / "damaged").mkdir(exist_ok=True)
+        home.rename(mkdtemp(prefix="results-", dir=folder.path / "damaged"))
     files = write_part(home, f"{number}-{rank}", totals.requests, totals.pairs, totals.crossings)
     _sync_all([*files, home, folder.path])
     totals.requests, totals.pairs, totals.crossings = [], [], []
 
 
 @contextmanager
-def next_round(context: RunContext, checkpoint: Checkpoint, source: str, nodes: list[int]) -> Iterator[Path]:
+def next_round(
+    context: RunContext, checkpoint: Checkpoint, until: int, source: str, nodes: list[int]
+) -> Iterator[Path]:
     """An empty folder for the round's rows. Afterwards it has only those that wait or are shelved.
 
     They and the nodes' traces are on the disk before the checkpoint is, and that before any trace is dropped.
     """
     path = audit_folder(context) / str(checkpoint.rounds)
     rmtree(path, ignore_errors=True)
+    if not checkpoint.rounds:  # any others are from before a checkpoint was given up
+        _remove(list(path.parent.glob("[0-9]*/")))
     path.mkdir(parents=True)
     try:
         yield path
         for name, bucket in product(SHELVES, range(checkpoint.buckets.ledgers)):
             pack(FileExchange(path), name, bucket, source)
         _remove([table for table in path.glob("*/") if not table.name.endswith(("-packed", "-waiting"))])
+        list_contents(context.folder.path, checkpoint.rounds + 1, until, source)
         traces = filter(Path.exists, map(context.folder.trace, nodes))
         _sync_all([*traces, *path.rglob("*"), path, path.parent, path.parent.parent])
     except OSError:  # such as a full disk, which needs the room back
@@ -159,7 +168,7 @@ def _remove(parts: list[Path]) -> None:
 
 def save(folder: RunFolder, checkpoint: Checkpoint) -> None:
     (folder.path / "audit").mkdir(exist_ok=True)
-    write_durably(folder.path / "audit" / "checkpoint", msgspec.msgpack.encode(checkpoint))
+    write_durably(folder.path / "audit" / "checkpoint", checkpoint.encode())
 
 
 def let_go(folder: RunFolder, rounds: int, trace_states: list[TraceState]) -> dict[int, int]:
@@ -174,7 +183,7 @@ def let_go(folder: RunFolder, rounds: int, trace_states: list[TraceState]) -> di
             if not any(home.iterdir()):
                 home.rmdir()
     lengths = {state.node: (state.read - 1) * SIZE // mmap.PAGESIZE * mmap.PAGESIZE for state in trace_states}
-    running, lost = in_use(folder), {node: length for node, length in lengths.items() if length > 0}
+    running, lost = in_use(folder.homes), {node: length for node, length in lengths.items() if length > 0}
     free_starts({folder.trace(node): length for node, length in lost.items()})
     for node in () if running else lost:
         shed(folder.trace(node))

@@ -164,8 +164,8 @@ PAIR: Final = np.dtype(
     ]
 )
 
-# A try that could succeed, for this chain or circuit's pair, at a fault's target. It shows whose routes the fault hit.
-CROSSING: Final = np.dtype([("chain", "<i8"), ("node", "<u2"), ("peer", "<u2")])
+# A pair's route, or a link of a route: see `crossings.py`.
+CROSSING: Final = np.dtype([("chain", "<i8"), ("node", "<u2"), ("peer", "<u2"), ("route", "<i8")])
 
 
 def one_of(*kinds: int) -> Rows:

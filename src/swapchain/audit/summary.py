@@ -18,8 +18,8 @@ from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.waits import EXPIRED, condensed, percentile
 from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
-from swapchain.errors import RunFailed
-from swapchain.files.durable import sync
+from swapchain.errors import BadInput, RunFailed
+from swapchain.files.durable import read_json, sync
 from swapchain.formats.folder import DrainCounts, EngineFacts, RunFolder, Setback
 from swapchain.formats.scenario_model import micros
 from swapchain.plugins.mistakes import describe_mistakes
@@ -139,6 +139,11 @@ class Summary(Struct, kw_only=True):
             raise RunFailed(describe_mistakes(self.policy_errors, self.first_policy_error))
 
 
+class _WallTimes(Struct):
+    wall_s: float
+    audit_wall_s: float
+
+
 def write_summary(folder: RunFolder, summary: Summary, started: float | None = None) -> None:
     """`started` is `time.monotonic()` at the start of the command.
 
@@ -148,9 +153,9 @@ def write_summary(folder: RunFolder, summary: Summary, started: float | None = N
     if started is not None:
         summary.wall_s = round(monotonic() - started, 3)
     else:
-        with suppress(FileNotFoundError, msgspec.DecodeError):  # a power cut can leave it empty
-            earlier = msgspec.json.decode(file.read_bytes())
-            summary.wall_s, summary.audit_wall_s = earlier["wall_s"], earlier["audit_wall_s"]
+        with suppress(FileNotFoundError, BadInput):  # a power cut can leave it empty
+            earlier = read_json(file, _WallTimes)
+            summary.wall_s, summary.audit_wall_s = earlier.wall_s, earlier.audit_wall_s
     draft = file.with_suffix(f".{os.getpid()}")  # a launcher and `down` may both be writing
     try:
         draft.write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")
@@ -180,6 +185,12 @@ def summarise(
     findings.merge(totals.findings)
     settle(context, trace_states, totals.provisional, findings)
     check_faults_fired_once(context, findings)
+    if context.unreadable:
+        files, count = " and ".join(sorted(context.unreadable)), sum(findings.counts.values())
+        findings = Findings(unchecked=findings.unchecked)
+        findings.skip(
+            f"all that a fault or the run's end could explain: {files} is missing or damaged", count or 1
+        )
     real_faults = len({event.fault for event in context.faults if event.fault < 0})
     # A pause makes messages late, and the count does not say which. So any pause excuses all lateness.
     # Under `sim` nothing else can make one late.
@@ -234,6 +245,7 @@ def summarise(
         },
         unchecked=facts.losses
         + _unfinished(context, counts["unsettled"])
+        + _real_losses(context)
         + ([] if context.live else _gaps(context, trace_states))
         + [f"{what} ({n})" for what, n in sorted(findings.unchecked.items())],
         trace_gaps={
@@ -351,6 +363,15 @@ def _unfinished(context: RunContext, unsettled: int) -> list[str]:
     return []
 
 
+def _real_losses(context: RunContext) -> list[str]:
+    """A disk that somebody has set back looks just like one to which its site failed to write."""
+    sites = sorted({node for event in context.disk_faults if event.fault < 0 for node in event.nodes})
+    return [
+        f"whether {context.name(site)} had stored all that it confirmed: its disk was found lost, damaged or older"
+        for site in sites
+    ]
+
+
 def _gaps(context: RunContext, trace_states: list[TraceState]) -> list[str]:
     lines = []
     for trace_state in trace_states:
@@ -361,7 +382,9 @@ def _gaps(context: RunContext, trace_states: list[TraceState]) -> list[str]:
         for start, stop in trace_state.gaps:
             span = "" if start == -NEVER else f" after {ms(start)}"
             span += "" if stop == NEVER else f" until {ms(stop)}"
-            lines.append(f"{subject}{span}: its trace is {'cut short' if span else 'missing'}")
+            lines.append(
+                f"{subject}{span}: its trace is {'cut short or damaged' if span else 'missing or damaged'}"
+            )
         if not trace_state.disk and trace_state.synced:
             lines.append(f"{name}'s copies of its ledgers: its disk is missing, damaged, older or unsaved")
     return lines

@@ -4,6 +4,7 @@ import os
 from bisect import bisect_left
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import Final
 
@@ -15,8 +16,13 @@ from swapchain.audit.rows import ACT, NEVER, RECORD, Rows, as_acts, join, one_of
 from swapchain.formats import records as r
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.trace_sums import PAGE, damaged_pages
 
 CHUNK: Final = 1 << 18  # records
+_TAIL: Final = 2048
+_A_PAGE: Final = PAGE // r.SIZE
+_TIME_BITS: Final = 50
+_KINDS: Final = one_of(*range(r.BOOT, r.BOOKED + 1))
 _NAMES_A_CHAIN: Final = one_of(*range(r.LOAD, r.OPEN + 1), r.DELIVER, r.VOID, r.PAIR, r.CIRCUIT, r.PURIFY)
 
 
@@ -37,9 +43,13 @@ class TraceState(Struct):
     busy: int = 0  # memory-microseconds for which it held live halves
     memories: bytes = b""  # the last LOAD of each memory
 
+    def note_gap(self, since: int, until: int) -> None:
+        if (since, until) not in self.gaps:
+            self.gaps.append((since, until))
+
     def note_hole(self, until: int) -> None:
         """Records are missing. The node may have restarted among them, so this counts as a new incarnation."""
-        self.gaps.append((self.last_time, until))
+        self.note_gap(self.last_time, until)
         self.boots.append(until)
         self.memories = b""
 
@@ -49,33 +59,79 @@ class TraceState(Struct):
         for at in np.flatnonzero(kinds == r.SEAL):
             self.seals.append(int(times[at]))
             if chunk["flags"][at]:  # sealed after a power cut, or on a machine that replaced a lost one
-                self.gaps.append((int(times[at - 1]) if at else self.last_time, int(times[at])))
+                self.note_gap(int(times[at - 1]) if at else self.last_time, int(times[at]))
         self.synced |= bool((kinds == r.SYNC).any())
         self.last_time, self.sealed = int(times[-1]), bool(kinds[-1] == r.SEAL)
 
 
-def read_chunks(path: Path, first: int = 0, until: int = NEVER) -> Iterator[tuple[int, Rows]]:
-    """Unbroken runs of whole records, each with its first record's number.
+def read_chunks(path: Path, first: int = 0, until: int = NEVER, size: int = 0) -> Iterator[tuple[int, Rows]]:
+    """Unbroken runs of sound records from before `until`, each with its first record's number.
 
-    `until` is for a trace that is still being written: reading stops at that time, or at the first blank.
+    The trace may be growing. Records are written in order, so a blank before the last one is a real hole.
     """
     if not path.exists():
         return
     with path.open("rb", buffering=0) as file:
-        while len(chunk := _read(file.fileno(), first, CHUNK)):
-            if until < NEVER:
-                ends = np.flatnonzero((chunk["kind"] == 0) | (chunk["time"] >= until))
-                if len(ends):
-                    # Read again: a record that was written during the first read may have come out torn.
-                    yield from [(first, _read(file.fileno(), first, int(ends[0])))] if ends[0] else []
-                    return
-            edges = np.flatnonzero(np.diff(chunk["kind"].copy() > 0, prepend=False, append=False))
+        end = _written(file.fileno())
+        while first < end:
+            chunk, sound = _read_checked(path, file.fileno(), first, min(size or CHUNK, end - first))
+            late = np.flatnonzero(sound & (chunk["time"] >= until))[:1].tolist() if until < NEVER else []
+            edges = np.flatnonzero(np.diff(sound[: min(late, default=None)], prepend=False, append=False))
             for start, stop in edges.reshape(-1, 2).tolist():
                 yield first + start, chunk[start:stop]
+            if late or not len(chunk):
+                return
             first += len(chunk)
             if not len(edges):
                 with suppress(OSError):  # if only a hole is left, it is read through
                     first = os.lseek(file.fileno(), first * r.SIZE, os.SEEK_DATA) // r.SIZE
+
+
+def _written(file: int) -> int:
+    """The number of records up to the last. A mapped trace has unused room after that."""
+    for first in reversed(range(0, os.fstat(file).st_size // r.SIZE, _TAIL)):
+        if len(used := np.flatnonzero(_read(file, first, _TAIL)["kind"])):
+            return first + int(used[-1]) + 1
+    return 0
+
+
+def _read_checked(path: Path, file: int, first: int, count: int) -> tuple[Rows, Rows]:
+    """The records, and whether each is sound. Where a page has no sum, at least nonsense is noticed."""
+    page, skipped = divmod(first, _A_PAGE)
+    data = os.pread(file, -(-(skipped + count) // _A_PAGE) * PAGE, page * PAGE)
+    records = np.frombuffer(data, RECORD, len(data) // r.SIZE)
+    sound = _KINDS.take(records["kind"]) & (records["time"] >> _TIME_BITS == 0)
+    for offset in damaged_pages(path, page, data):
+        sound[offset // r.SIZE :][:_A_PAGE] = False
+    return records[skipped : skipped + count], sound[skipped : skipped + count]
+
+
+def note_gap_ahead(path: Path, trace_state: TraceState) -> None:
+    """A round must know if it ends within a gap."""
+    for first, (record,) in islice(read_chunks(path, trace_state.read, size=1), 1):
+        if first > trace_state.read or (record["kind"] == r.SEAL and record["flags"]):
+            trace_state.note_gap(trace_state.last_time, int(record["time"]))
+
+
+def is_as_read(path: Path, trace_state: TraceState) -> bool:
+    """Whether the trace still has the last record that was read of it."""
+    skipped = any(since == trace_state.last_time and until < NEVER for since, until in trace_state.gaps)
+    if not trace_state.read or skipped:
+        return True
+    found = [
+        (first, chunk["time"][0])
+        for first, chunk in islice(read_chunks(path, trace_state.read - 1, size=1), 1)
+    ]
+    return found == [(trace_state.read - 1, trace_state.last_time)]
+
+
+def skip_to(path: Path, trace_state: TraceState, time: int) -> None:
+    """Go on from this time, whatever has been read."""
+    trace_state.read, trace_state.sealed = 0, False
+    for first, chunk in read_chunks(path, until=time):
+        trace_state.read = first + len(chunk)
+    if trace_state.read or trace_state.last_time > -NEVER:
+        trace_state.note_hole(time)
 
 
 def count_before(path: Path, time: int, records: int) -> int:

@@ -23,9 +23,11 @@ from msgspec import Struct, json
 import swapchain
 from swapchain.compiled import is_compiled
 from swapchain.errors import BadInput
+from swapchain.files import folder_lock
 from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Scenario
+from swapchain.formats.trace_sums import cut_sums
 from swapchain.plugins.plugin import own_code
 from swapchain.plugins.reads import digest_of
 from swapchain.storage import write_log
@@ -190,6 +192,7 @@ class Checkpoints:
 
     def _cut(self, time: int, node: int, files: NodeFiles) -> None:
         folder = self._folder
+        cut_sums(folder.trace(node), files.trace)
         with suppress(FileNotFoundError):
             os.truncate(folder.trace(node), files.trace)
         folder.clients(node).unlink(missing_ok=True)
@@ -248,7 +251,7 @@ def occupied(folder: RunFolder) -> Iterator[None]:
     """Keeps other runs out, and tells `check` that this one is live. A killed run's last processes are waited for."""
     with (folder.path / "scenario.json").open("rb+") as lock:
         deadline = monotonic() + _DYING
-        while not write_log.try_lock(lock.fileno()):
+        while not folder_lock.take(folder.path, lock.fileno()):
             if monotonic() > deadline:
                 raise BadInput(f"{folder.path}: is in use by a run that is still going")
             sleep(0.05)

@@ -10,11 +10,11 @@ from swapchain.cli.options import RunFolderArgument
 def check(folder: RunFolderArgument) -> None:
     """Audit a run folder from its files alone."""
     from swapchain.audit.check import audit
-    from swapchain.audit.context import in_use
     from swapchain.audit.summary import write_summary
     from swapchain.cli.console import plain_console
     from swapchain.cli.summary import finish, show
     from swapchain.cluster.run_dir import is_used, read_cluster_info
+    from swapchain.files.folder_lock import reading
     from swapchain.formats.folder import RunFolder
     from swapchain.formats.hosts_folders import host_folders, open_run
 
@@ -22,14 +22,14 @@ def check(folder: RunFolderArgument) -> None:
     of_launcher = info is not None and info.rank is None
     run = open_run(folder) if of_launcher or host_folders(folder) else RunFolder(folder)
     run.header()
-    # A run writes its own summary.json when it ends, and no audit of a part of its files may replace that.
-    live = any(in_use(RunFolder(home)) for home in run.homes)
     of_one_host = info is not None and info.machines[1:] and folder.resolve().name == f"host-{info.rank}"
-    if run.path == folder and not live and not of_one_host:
-        raise typer.Exit(finish(run, started=None))
-    summary = audit(run)
-    show(summary, plain_console())
-    whole = all(run.trace(node).exists() for node in range(len(run.scenario().nodes)))
-    if of_launcher and whole and not live and os.access(folder, os.W_OK):
-        write_summary(RunFolder(folder), summary)
+    # A run writes its own summary.json when it ends, and no audit of a part of its files may replace that.
+    with reading(run.homes) as at_rest:
+        if run.path == folder and at_rest and not of_one_host:
+            raise typer.Exit(finish(run, started=None))
+        summary = audit(run)
+        show(summary, plain_console())
+        whole = all(run.trace(node).exists() for node in range(len(run.scenario().nodes)))
+        if of_launcher and whole and at_rest and os.access(folder, os.W_OK):
+            write_summary(RunFolder(folder), summary)
     raise typer.Exit(summary.exit_status)

@@ -1,6 +1,5 @@
 """What state a folder is in, and which commands may use it. Nothing is written in a used one before that is settled."""
 
-import fcntl
 import os
 from collections.abc import Callable
 from enum import Enum, auto
@@ -14,6 +13,7 @@ from swapchain.cluster.config import Failed, HostConfig, HostEvent
 from swapchain.cluster.run_dir import fingerprint, is_used, make_folder, read_cluster_info
 from swapchain.errors import BadInput, RunFailed
 from swapchain.failures import describe
+from swapchain.files import folder_lock
 from swapchain.files.held_folder import hold, is_gone, reach
 from swapchain.formats.folder import RunFolder, new_run_id
 
@@ -114,10 +114,11 @@ def lock_folder(path: Path) -> int:
     """Keep every other host out of it for as long as some process has the descriptor that this returns."""
     lock = os.open(path / "scenario.json", os.O_RDWR)
     try:
-        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
+        if not folder_lock.take(path, lock):
+            raise BadInput(f"{path}: is in use by a cluster that is up")
+    except BadInput:
         os.close(lock)
-        raise BadInput(f"{path}: is in use by a cluster that is up") from None
+        raise
     return lock
 
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
+from zlib import crc32
 
 import msgspec
 from msgspec import Struct
@@ -100,6 +101,8 @@ class EngineFacts(Struct):
     losses: list[str] = []  # of ledgers whose two copies were both lost, in words
     disk_full: bool = False  # when the nodes were stopped
     compiled: bool | None = None  # the hot modules of the engine that ran; None if the folder does not say
+    # For the scenario and each fault log, its length and its CRC-32 at that time. A log may have grown since.
+    inputs: dict[str, tuple[int, int]] = {}
 
 
 class _Result(Struct):
@@ -174,11 +177,13 @@ class RunFolder:
         append_lines(self.fault_log(host), msgspec.json.Encoder().encode_lines(events))
 
     def faults(self, host: int | None = None) -> list[FaultEvent]:
-        decoder = msgspec.json.Decoder(FaultEvent)
-        logs = sorted((self.path / "faults").glob(f"{'*' if host is None else host}.jsonl"))
-        return sorted(
-            (e for log in logs for e in decoder.decode_lines(whole_lines(log))), key=lambda e: e.time
-        )
+        events: list[FaultEvent] = []
+        for log in sorted((self.path / "faults").glob(f"{'*' if host is None else host}.jsonl")):
+            try:
+                events += msgspec.json.Decoder(FaultEvent).decode_lines(whole_lines(log))
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise BadInput(f"{log}: is damaged: {error}") from None
+        return sorted(events, key=lambda event: event.time)
 
     def audit_rows(self, scratch: Path, table: str, bucket: int, rounds: list[int]) -> list[bytes]:
         """The files of one bucket that these rounds of the live audit have left or, with none, that `scratch` has."""
@@ -207,7 +212,21 @@ class RunFolder:
         return sorted(file for home in self.homes for file in home.glob(pattern))
 
     def write_facts(self, facts: EngineFacts) -> None:
-        write_durably(self.path / "engine.json", msgspec.json.encode(facts))
+        """`faults/live.json` may yet be rewritten, so it only has to be there."""
+        files = [self.path / "scenario.json", *self.path.glob("faults/*.jsonl")]
+        contents = {str(file.relative_to(self.path)): file.read_bytes() for file in sorted(files)}
+        if (self.path / "faults/live.json").exists():
+            contents["faults/live.json"] = b""
+        inputs = {name: (len(content), crc32(content)) for name, content in contents.items()}
+        write_durably(self.path / "engine.json", msgspec.json.encode(replace(facts, inputs=inputs)))
+
+    def changed_since(self, facts: EngineFacts) -> list[str]:
+        """Those of its `inputs` that are missing or damaged."""
+        return [
+            name
+            for name, (length, crc) in facts.inputs.items()
+            if not (file := self.path / name).is_file() or crc32(file.read_bytes()[:length]) != crc
+        ]
 
     def facts(self) -> EngineFacts | None:
         file = self.path / "engine.json"

@@ -2,12 +2,15 @@
 
 import re
 from pathlib import Path
+from typing import Final
 
 from msgspec import Struct
 
 from swapchain.errors import BadInput
 from swapchain.files.durable import read_json
 from swapchain.formats.folder import RunFolder
+
+_OF_THE_END: Final = "engine.json", "summary.json"
 
 
 class _Plan(Struct):
@@ -16,6 +19,15 @@ class _Plan(Struct):
 
 class _Votes(Struct):
     plan: _Plan | None = None
+
+
+class _Takeovers(Struct):
+    takeovers: list[object] = []
+
+
+def _takeovers(host: Path) -> int:
+    file = host / "takeovers.json"
+    return len(read_json(file, _Takeovers).takeovers) if file.exists() else 0
 
 
 def host_folders(path: Path) -> dict[int, Path]:
@@ -55,9 +67,13 @@ class MergedFolder(RunFolder):
         runs = {RunFolder(host).run_id(): host for host in hosts if RunFolder(host).run_id()}
         if len(runs) > 1:
             raise BadInput(f"{' and '.join(map(str, runs.values()))}: are the folders of different runs")
-        super().__init__(next((host for host in hosts if (host / "summary.json").exists()), hosts[0]))
+        # A machine whose nodes were taken over still has their old files, and a spare has only the summary.
+        hosts = sorted(hosts, key=_takeovers, reverse=True)
+        super().__init__(
+            max(hosts, key=lambda host: (_takeovers(host), *((host / name).exists() for name in _OF_THE_END)))
+        )
         self.homes = hosts
-        self._homes = {trace.stem: host for host in hosts for trace in host.glob("traces/*.trace")}
+        self._homes = {trace.stem: host for host in hosts[::-1] for trace in host.glob("traces/*.trace")}
 
     def trace(self, node: int) -> Path:
         return self._home(node).trace(node)

@@ -1,7 +1,8 @@
 """`faults/live.json`, as the auditor and the reports read it: what was given to the live cluster."""
 
-from msgspec import Struct, json
+from msgspec import Struct
 
+from swapchain.files.durable import read_json
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Fault
 
@@ -14,7 +15,7 @@ class LiveFaults(Struct):
     @classmethod
     def read(cls, folder: RunFolder) -> "LiveFaults":
         file = folder.path / "faults" / "live.json"
-        return json.decode(file.read_bytes(), type=cls) if file.exists() else cls()
+        return read_json(file, cls) if file.exists() else cls()
 
     def heals(self) -> list[int]:
         """Their times."""

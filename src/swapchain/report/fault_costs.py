@@ -8,13 +8,12 @@ does not count.
 
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
-from itertools import groupby
+from itertools import groupby, pairwise
 from typing import Any, Final
 
 import numpy as np
 import polars as pl
 
-from swapchain.audit.pipeline.checkpoint import NEAR_FAULT
 from swapchain.formats.entries import DELIVERED as ALL_DELIVERED
 from swapchain.formats.entries import ID_NODES, PERMANENT
 from swapchain.report.fault_intervals import FaultInterval
@@ -23,7 +22,7 @@ from swapchain.report.results import RunResults
 from swapchain.report.tallies import collected
 
 USUAL_PAIRS: Final = 5  # the routes of two sites' last so many pairs are their usual ones
-_NEAR_MS: Final = NEAR_FAULT / 1000  # how far from a fault a large run's rows are read at first
+_NEAR_MS: Final = 10_000  # how far from a fault a large run's rows are read at first
 _SCHEMA: Final = {
     "fault": pl.Int64,
     "kind": pl.String,
@@ -89,20 +88,32 @@ def _costs(run: RunResults, faults: list[FaultInterval]) -> Iterator[dict[str, A
         return
     waited = run.tally.select(pl.max("wait_ms").fill_null(0)).item()
     longest_ms = run.end_ms if run.summary.unsettled else 1.01 * waited  # the tally's waits are rounded
+    earlier, read_until = run.rows("pairs").clear().collect(), 0.0
     for _, group in groupby(faults, lambda interval: interval.start_ms // (6 * _NEAR_MS)):
         some = list(group)
         since, ahead = min(interval.start_ms for interval in some) - _NEAR_MS, _NEAR_MS
+        earlier, read_until = _last_pairs(run, earlier, read_until, since), since
         found: dict[int, dict[str, Any]] = {}
         left = dict(enumerate(some))
         while left:
             until = max(interval.stop_ms for interval in left.values()) + ahead
-            costs = _Costs(run, list(left.values()), since, until, longest_ms)
+            costs = _Costs(run, list(left.values()), since, until, longest_ms, earlier)
             found |= {place: costs.of(interval) for place, interval in left.items()}
             left = {
                 n: each for n, each in left.items() if found[n]["never_served_again"] and until < run.end_ms
             }
             ahead *= 8
         yield from found.values()
+
+
+def _last_pairs(run: RunResults, earlier: pl.DataFrame, since_ms: float, until_ms: float) -> pl.DataFrame:
+    """Those that show each two sites' usual routes at `until_ms`. The `earlier` ones did so at `since_ms`."""
+    last = pl.min_horizontal("loaded_a", "loaded_b").rank("ordinal", descending=True) <= USUAL_PAIRS
+    for start, stop in pairwise([*np.arange(since_ms, until_ms, 6 * _NEAR_MS), until_ms]):
+        made = _made_within("chain", start, stop) & ~_made_within("chain", stop, np.inf)
+        rows = pl.concat([earlier.lazy(), run.rows("pairs").filter(made, DELIVERED)])
+        earlier = collected(rows.filter(last.over(_sites("ends_a", "ends_b"))))
+    return earlier
 
 
 def _made_within(identity: str, since_ms: float, until_ms: float) -> pl.Expr:
@@ -134,7 +145,7 @@ def _in_ms(*columns: str) -> list[pl.Expr]:
 
 
 class _Costs:
-    """It holds what happened in that time to the sites that these faults may have hit."""
+    """It holds what happened in that time to the sites that these faults may have hit, and their `earlier` pairs."""
 
     def __init__(
         self,
@@ -143,13 +154,28 @@ class _Costs:
         since_ms: float,
         until_ms: float,
         longest_ms: float,
+        earlier: pl.DataFrame | None = None,
     ) -> None:
         in_time = _made_within("chain", since_ms, until_ms)
-        self._crossings = collected(
-            run.rows("crossings").filter(in_time, pl.any_horizontal(map(_at_target, faults)))
+        rows, crossings = run.rows("pairs").filter(in_time), run.rows("crossings")
+        if earlier is not None:
+            rows, in_time = (
+                pl.concat([earlier.lazy(), rows]),
+                in_time | pl.col("chain").is_in(earlier["chain"].implode()),
+            )
+        # Earlier releases kept no routes, but each pair's own crossings near a fault.
+        at_targets = crossings.filter(
+            (pl.col("chain") == 0) | pl.col("route").is_null(), pl.any_horizontal(map(_at_target, faults))
         )
-        rows = run.rows("pairs").filter(in_time).with_columns(_sites("ends_a", "ends_b"))
-        crossed = rows.filter(pl.col("chain").is_in(self._crossings["chain"].implode())).select("sites")
+        key = pl.coalesce("route", "chain").alias("key")
+        self._crossings = collected(at_targets.select(key, "node", "peer").unique())
+        self._routes = collected(
+            crossings.filter(
+                in_time, pl.col("chain") != 0, key.is_in(self._crossings["key"].implode())
+            ).select("chain", key)
+        )
+        rows = rows.with_columns(_sites("ends_a", "ends_b"))
+        crossed = rows.filter(pl.col("chain").is_in(self._routes["chain"].implode())).select("sites")
         near = pl.col("sites").is_in(collected(crossed.unique())["sites"].implode()) | _include(
             [node for interval in faults if not interval.event.links for node in interval.event.nodes]
         )
@@ -231,6 +257,7 @@ class _Costs:
         # Sites that had no pair yet show their usual routes once the fault is over.
         after = self._delivered.filter(pl.col("first_ms") >= start, begun >= interval.stop_ms)
         usual = pl.concat([before, after.group_by("sites").head(USUAL_PAIRS)])
-        through = self._crossings.filter(_at_target(interval))["chain"]
+        routes = self._crossings.filter(_at_target(interval))["key"]
+        through = self._routes.filter(pl.col("key").is_in(routes.implode()))["chain"]
         crossed = usual.filter(pl.col("pair").is_in(through.implode()))["sites"].unique()
         return pl.col("sites").is_in(crossed.implode()) | _include(() if event.links else event.nodes)

@@ -13,6 +13,7 @@ from swapchain.compiled import is_compiled
 from swapchain.files.held_folder import held
 from swapchain.formats.folder import EngineFacts, FaultEvent, RunFolder
 from swapchain.formats.scenario_model import Fault, Scenario, micros
+from swapchain.formats.trace_sums import add_sums
 from swapchain.planning.network import Network
 from swapchain.planning.planner import Planner
 from swapchain.protocol.interfaces import NEVER
@@ -326,6 +327,7 @@ class Simulation:
         for node in range(len(self._traces)):
             self._kill(node)
             seal(self._folder.trace(node), facts.end)
+            add_sums(self._folder.trace(node))
         facts.policy_errors = self._planner.mistakes.count
         facts.first_policy_error = self._planner.mistakes.first
         facts.wall_s = time.monotonic() - self._began

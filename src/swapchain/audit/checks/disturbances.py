@@ -8,14 +8,12 @@ import numpy as np
 from swapchain.audit.checks.min_delays import delays_from, delays_to
 from swapchain.audit.context import RunContext
 from swapchain.audit.findings import Findings, Provisional, ms
-from swapchain.audit.rows import CROSSING, NEVER, Rows, pick
+from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.audit.traces import TraceState
-from swapchain.formats.live_faults import LiveFaults
 from swapchain.formats.scenario_model import Fault, micros
 
 # When a fault held a directed link. A node that it held is a link from that node to itself.
 _HOLD: Final = np.dtype([("start", "<i8"), ("stop", "<i8"), ("tail", "<i8"), ("head", "<i8")])
-_TIME_BITS: Final = 47
 _AFTERMATH: Final = 10  # times the lesser of `fade_ms` and 50 link delays
 
 
@@ -107,29 +105,6 @@ class FaultMap:
         in_time = self._from[source][tail] + self._to[target][head] <= due - sent
         return bool((in_time & transit[tail] & transit[head]).any())
 
-    def crossings(self, halves: Rows, near: int) -> Rows:
-        """Of the halves that were loaded at a fault's relay or link, so near to when it began or ended."""
-        if not len(edges := self._edges):
-            return np.zeros(0, CROSSING)
-        struck = np.zeros(len(self._context.names), bool)
-        struck[edges >> _TIME_BITS] = True
-        halves = pick(halves, struck.take(halves["node"]) & (halves["flags"] & 1 > 0))
-        nodes, times = halves["node"].astype(np.int64) << _TIME_BITS, halves["loaded"]
-        first, last = (nodes + np.clip(times + gap, 0, (1 << _TIME_BITS) - 1) for gap in (-near, near))
-        halves = pick(halves, edges.searchsorted(first) < edges.searchsorted(last, "right"))
-        return halves[list(CROSSING.names or ())].astype(CROSSING)
-
-    @cached_property
-    def _edges(self) -> Rows:
-        """When faults took hold of a relay or of a link's first node, or let go, in order of node and time."""
-        edges = {
-            node << _TIME_BITS | event.time
-            for event in self._context.faults
-            for node in [a for a, _ in event.links] or event.nodes
-            if event.links or self._context.carries[node]
-        }
-        return np.array(sorted(edges), np.int64)
-
     def _during(self, start: int, stop: int) -> Rows:
         holds, error = self._holds, self._log_error + self._context.clock_error
         starts, stopped_by = self._bounds
@@ -160,5 +135,4 @@ class FaultMap:
         )
 
     def _given(self) -> dict[int, Fault]:
-        live = LiveFaults.read(self._context.folder).faults
-        return dict(enumerate(self._context.scenario.faults)) | live
+        return dict(enumerate(self._context.scenario.faults)) | self._context.live_faults

@@ -13,8 +13,27 @@ from swapchain.audit.groups import most
 from swapchain.audit.rows import NEVER, RowIndex, Rows, distinct, find, firsts, one_of, pick, stable_order
 from swapchain.audit.traces import TraceState
 from swapchain.formats import records as r
+from swapchain.formats.entries import ID_NODES
 
 _CONSUMES: Final = one_of(r.SWAP, r.MEASURE, r.TELEPORT, r.PURIFY)
+
+
+def check_made_in_this_life(
+    context: RunContext, halves: Rows, trace_states: list[TraceState], findings: Findings
+) -> None:
+    """For halves whose chains an earlier round has let go. A site that restarts forgets the chains that it has made."""
+    own = pick(halves, halves["chain"] % ID_NODES == halves["node"])
+    for chain, node, loaded in own[["chain", "node", "loaded"]].tolist():
+        state, made = trace_states[node], chain // ID_NODES + context.clock_error
+        if not state.gaps and any(made < boot <= loaded for boot in state.boots[1:]):
+            what = f"{context.name(node)}'s half of chain {chain}, loaded at {ms(loaded)},"
+            findings.add("memory", loaded, f"{what} reuses the identity of one from before its restart")
+
+
+def _at_node(nodes: Rows, times: Rows) -> Rows:
+    """Numbers that are in order of node and then of time."""
+    keys: Rows = (nodes << 47) + np.clip(times, 0, (1 << 47) - 1)
+    return keys
 
 
 @dataclass
@@ -112,20 +131,19 @@ class Chains:
     def has_trace_gap(self, trace_states: list[TraceState], acts: Rows) -> Rows:
         """For each chain: did it touch a node at a time that the node's trace leaves out?"""
         gapped = np.zeros(len(self.ids), bool)
-        gaps = [(trace_state.node, *gap) for trace_state in trace_states for gap in trace_state.gaps]
-        nodes, starts, stops = np.array(gaps, np.int64).reshape(-1, 3).T
-        # A node's gaps are taken as one, which can only leave more unchecked.
-        start, stop = np.full(len(trace_states), NEVER), np.full(len(trace_states), -NEVER)
-        np.minimum.at(start, nodes, starts - 2 * self.context.fade)
-        np.maximum.at(stop, nodes, stops + self.context.fade)
+        gaps = sorted((state.node, *gap) for state in trace_states for gap in state.gaps)
+        nodes, starts, stops = np.array([(-1, 0, 0), *gaps], np.int64).T
+        starts = _at_node(nodes, starts - 2 * self.context.fade)
+        stopped_by = np.maximum.accumulate(_at_node(nodes, stops + self.context.fade))
         until = loaded = self._loaded
         if gaps and self.of_circuits:  # a measured half may be leased any time later
             last_acts = np.full(len(self.ids), -NEVER)
             np.maximum.at(last_acts, self.ranks.find(acts["id"].copy()), acts["time"])
             until = np.maximum(loaded, last_acts.take(self.rank))
         for who in ("node", "peer") if gaps else ():
-            node = self.halves[who]
-            gapped[self.rank[(start[node] <= until) & (loaded <= stop[node])]] = True
+            node = self.halves[who].astype(np.int64)
+            last_begun = starts.searchsorted(_at_node(node, until), "right") - 1
+            gapped[self.rank[_at_node(node, loaded) <= stopped_by.take(last_begun)]] = True
         return gapped
 
     def check_tries(self) -> None:

@@ -7,7 +7,7 @@ from swapchain.audit.checks.ledger_set import Ledgers
 from swapchain.audit.checks.request_history import RequestHistories, outcome_text
 from swapchain.audit.findings import ms
 from swapchain.audit.groups import Numbering, at, count, first_of, last_of, least, most, running_count
-from swapchain.audit.rows import NEVER, Rows
+from swapchain.audit.rows import NEVER, Rows, pick
 from swapchain.formats import entries as e
 from swapchain.formats import records as r
 
@@ -158,6 +158,9 @@ class Notifications:
         h, acts = self._histories, Deliveries(self._ledgers, self._told, r.DELIVER)
         named, flags = acts.rows["value"], acts.rows["flags"]
         request, (held, entry) = h.find(acts.ledger, named), h.delivered.find(acts.ledger, acts.id)
+        # Of a pair whose entry was lost with both disks, what the applications were told is all that is left.
+        gone = acts.before_loss & ~held & ~h.voided.find(acts.ledger, acts.id)[0]
+        self.gone = Deliveries(self._ledgers, pick(acts.rows, gone), r.DELIVER)
         self._heard_of = np.zeros((h.delivered.pairs.size, 2), bool)
         self._heard_of[h.delivered.pairs.find(acts.ledger, acts.id), acts.end] = True
         ended = (

@@ -11,7 +11,7 @@ from swapchain.audit.checks.notifications import Notifications, corrected
 from swapchain.audit.checks.request_history import RequestHistories, or_none
 from swapchain.audit.entry_rows import describe
 from swapchain.audit.findings import ms
-from swapchain.audit.groups import Numbering, at, last_of
+from swapchain.audit.groups import Numbering, at, count, last_of, least
 from swapchain.audit.rows import END, JOINED, NEVER, NONE, PAIR, Rows, blank, join
 from swapchain.formats import entries as e
 
@@ -31,14 +31,16 @@ class Pairs:
         self._histories, self._ledgers = histories, histories.ledgers
         of_ends, sides = self._ledgers.of(ends, "far")
         opened, named = ends["opened"] < NEVER, (histories.delivered, histories.voided)
-        ledger = np.concatenate([of_ends[opened], *(each.ledger for each in named)])
-        chains = np.concatenate([ends["chain"][opened], *(each.entries["chain"] for each in named)])
+        self._gone = gone = notifications.gone
+        ledger = np.concatenate([of_ends[opened], gone.ledger, *(each.ledger for each in named)])
+        chains = np.concatenate([ends["chain"][opened], gone.id, *(each.entries["chain"] for each in named)])
         pairs = Numbering(ledger, chains)
         first = np.flatnonzero(pairs.is_first())
         first = first.take(np.lexsort((chains.take(first), ledger.take(first))))
         self.ledger, self.chain = ledger.take(first), chains.take(first)
         found, numbers = pairs.find(of_ends, ends["chain"]), pairs.numbers.take(first)
         rows = [last_of(np.where(sides == side, found, -1), pairs.size).take(numbers) for side in (0, 1)]
+        self._of_gone, self._numbers = pairs.find(gone.ledger, gone.id), numbers
         ends = join([ends, _UNSEEN])
         self.seen, self.ends = [each >= 0 for each in rows], [ends.take(each) for each in rows]
         self.delivered, self._delivery = histories.delivered.find(self.ledger, self.chain)
@@ -208,10 +210,20 @@ class Pairs:
             rows["bases"][:, side] = np.where(measured, entry["bases"][:, side], end["basis"])
             rows["bits"][:, side] = np.where(measured, entry["bits"][:, side], end["bit"])
         rows["bits"][:, 1] = corrected(rows["bits"][:, 1], rows["bases"][:, 1], rows["correction"])
-        self._histories.hops = at(
-            rows["hops"], last_of(np.where(counts, self._request, -1), self._histories.size)
-        )
+        h = self._histories
+        h.hops = at(rows["hops"], last_of(np.where(counts, self._request, self._add_gone(rows)), h.size))
         return rows
+
+    def _add_gone(self, rows: Rows) -> Rows:
+        """Each was delivered when an end was first told so. Returns their requests, and -1 for other pairs."""
+        h, gone, size = self._histories, self._gone, len(rows) + 1
+        act = last_of(self._of_gone, size).take(self._numbers)
+        told, time = act >= 0, least(self._of_gone, gone.time, size).take(self._numbers)
+        rows["delivered"][told], rows["position"][told] = time[told], gone.positions.take(act[told])
+        rows["request"][told] = gone.rows["value"].take(act[told])
+        requests = np.where(told, h.find(self.ledger, rows["request"]), -1)
+        h.pairs = h.pairs + count(requests, h.size)
+        return requests
 
 
 def _joined(what: Message, but: Message) -> Message:

@@ -5,7 +5,7 @@ wait for the next round, and so do the whole of a circuit and the rows of a requ
 and entries of outside clients' requests, and all rows of a ledger that has lost both disks, are *shelved* for later.
 
     audit/checkpoint   where each trace and disk has been read to, each ledger's state, and what was found so far
-    audit/N/           what round N has shelved, packed, and, for the latest round, its waiting rows
+    audit/N/           what round N has shelved, packed, and, for the latest round, its waiting rows and `contents`
 
 On many machines the checkpoint is *shared*. Each machine has the same one, and the rows of its own nodes. Their
 trace states are in the latest round's `surveys-RANK`, so the machines' folders can be copied into one.
@@ -14,22 +14,25 @@ trace states are in the latest round's `surveys-RANK`, so the machines' folders 
 import fcntl
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
 import msgspec
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 
+from swapchain.audit.checks.entanglement import check_made_in_this_life
 from swapchain.audit.checks.ledger_state import LedgerState
 from swapchain.audit.context import RunContext
+from swapchain.audit.pipeline import contents
 from swapchain.audit.pipeline.exchange import FileExchange, Spool
 from swapchain.audit.pipeline.ledger_bucket import SHELVES, TABLES, LedgerBucket
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.pipeline.phases import Auditor, Buckets
 from swapchain.audit.rows import ACT, BIAS_BYTES, IDENTITY, NEVER, Rows, find, pick
-from swapchain.audit.traces import TraceState, read_chunks
+from swapchain.audit.traces import TraceState, skip_to
 from swapchain.errors import BadInput
 from swapchain.formats.entries import ID_NODES
 from swapchain.formats.folder import RunFolder
@@ -39,9 +42,6 @@ from swapchain.formats.scenario_model import micros
 # Up to format 3, which was the shared one, every ledger was shelved. Format 1 has no `misses`, and needs none.
 FORMAT: Final = 4
 _PATIENCE: Final = 100
-NEAR_FAULT: Final = (
-    10_000_000  # microseconds around a fault, for which rounds keep the pairs that crossed its targets
-)
 WAITING: Final = ("halves", "acts", *TABLES)
 
 
@@ -58,6 +58,8 @@ class Checkpoint(Struct):
     shelves_all: bool = False
     traces_from: int | None = None  # if they have been dropped only until then, and not `until`
     werner_rounds: int = 0  # the first so many are from before format 4, and their `ends` have no biases
+    shares: int | None = None  # as `contents.lacking` takes them
+    checksum: bytes = b""  # of all that precedes it in the file, so it must stay the last field
 
     def __post_init__(self) -> None:
         if self.format < FORMAT:
@@ -72,12 +74,39 @@ class Checkpoint(Struct):
         trace_states = [] if shared else [TraceState(node) for node in range(nodes)]
         return cls(FORMAT, 0, -NEVER, buckets, trace_states, PartialResult(), shared)
 
+    def encode(self) -> bytes:
+        body = msgspec.msgpack.encode(replace(self, checksum=bytes(4)))[:-4]
+        return body + zlib.crc32(body).to_bytes(4)
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Checkpoint | None":
+        """None if it is damaged. Those of earlier releases have no checksum."""
+        with suppress(msgspec.DecodeError, UnicodeError):
+            checkpoint = msgspec.msgpack.decode(data, type=cls)
+            if not checkpoint.checksum or zlib.crc32(data[:-4]).to_bytes(4) == data[-4:]:
+                return checkpoint
+        return None
+
+    def lacking(self, folder: RunFolder) -> list[str]:
+        return contents.lacking(folder.homes, self.rounds, self.until, self.shares)
+
+    def given_up(self, context: RunContext, files: list[str]) -> "Checkpoint":
+        """An empty one, for an audit of what the traces and disks still have. Violations are not forgotten."""
+        first = Checkpoint.first(context)
+        first.totals.findings = self.totals.findings
+        lost = f"{', '.join(files)} is missing or damaged"
+        first.totals.findings.skip(
+            f"what was audited during the run, as far as its traces were dropped: {lost}"
+        )
+        return first
+
     @property
     def dropped_until_ms(self) -> float | None:
         return (self.until if self.traces_from is None else self.traces_from) / 1000 if self.rounds else None
 
-    def end_round(self, context: RunContext, until: int, stopped: bool = False) -> None:
+    def end_round(self, context: RunContext, until: int, shares: int, stopped: bool = False) -> None:
         """Once the round's results are in `totals`."""
+        self.shares = shares
         states = self.totals.ledgers.values()
         if any(state.shelved or state.outside_until == until for state in states):
             self.shelves.append(self.rounds)
@@ -102,26 +131,28 @@ def audit_folder(context: RunContext) -> Path:
 
 
 @contextmanager
-def checkpoint_of(context: RunContext, exclusive: bool = False) -> Iterator[Checkpoint]:
-    """The latest checkpoint, or an empty one. No other process starts a round while this is open."""
+def checkpoint_of(context: RunContext, exclusive: bool = False, whole: bool = True) -> Iterator[Checkpoint]:
+    """The latest checkpoint, or an empty one. No other process starts a round while this is open.
+
+    It is given up if the folder should have the `whole` of what the rounds have left, and lacks some.
+    """
     file = audit_folder(context) / "checkpoint"
     with (context.folder.path / "run.json").open("rb+" if exclusive else "rb") as lock:  # as NFS requires
         fcntl.flock(lock, fcntl.LOCK_EX if exclusive else fcntl.LOCK_SH)
-        if file.exists():
-            checkpoint = msgspec.msgpack.decode(file.read_bytes(), type=Checkpoint)
-            if checkpoint.format > FORMAT:
-                raise BadInput(
-                    f"{file}: has format {checkpoint.format}, newer than this swapchain's; upgrade"
-                )
-            if checkpoint.shared:
-                kept = kept_trace_states(context.folder, checkpoint)
-                nodes = range(len(context.names))
-                checkpoint.trace_states = [
-                    kept.get(n) or _lost_trace_state(context, n, checkpoint.until) for n in nodes
-                ]
-            yield checkpoint
-        else:
-            yield Checkpoint.first(context)
+        if not file.exists():
+            checkpoint = Checkpoint.first(context)
+        elif (found := Checkpoint.decode(file.read_bytes())) is None:
+            checkpoint = Checkpoint.first(context).given_up(context, ["audit/checkpoint"])
+        elif (checkpoint := found).format > FORMAT:
+            raise BadInput(f"{file}: has format {checkpoint.format}, newer than this swapchain's; upgrade")
+        elif whole and (files := checkpoint.lacking(context.folder)):
+            checkpoint = checkpoint.given_up(context, files)
+        elif checkpoint.shared:
+            kept, nodes = kept_trace_states(context.folder, checkpoint), range(len(context.names))
+            checkpoint.trace_states = [kept.get(node) or TraceState(node) for node in nodes]
+            for node in nodes - kept.keys():  # its machine has lost its part of the audit so far
+                skip_to(context.folder.trace(node), checkpoint.trace_states[node], checkpoint.until)
+        yield checkpoint
 
 
 def save_trace_states(path: Path, rank: int, until: int, trace_states: list[TraceState]) -> None:
@@ -132,25 +163,12 @@ def save_trace_states(path: Path, rank: int, until: int, trace_states: list[Trac
 def kept_trace_states(folder: RunFolder, checkpoint: Checkpoint) -> dict[int, TraceState]:
     """By node, those that this folder has of a shared checkpoint."""
     files = folder.glob(f"audit/{checkpoint.rounds - 1}/surveys-*")
-    parts = [msgspec.msgpack.decode(file.read_bytes(), type=tuple[int, list[TraceState]]) for file in files]
-    return {
-        trace_state.node: trace_state
-        for until, trace_states in parts
-        if until == checkpoint.until
-        for trace_state in trace_states
-    }
-
-
-def _lost_trace_state(context: RunContext, node: int, until: int) -> TraceState:
-    """The node's machine has lost its part of the audit so far. What its trace has of that time is left out."""
-    trace_state = TraceState(node)
-    for first, chunk in read_chunks(context.folder.trace(node)):
-        if chunk["time"][0] >= until:
-            break
-        trace_state.read = first + int(np.searchsorted(chunk["time"], until))
-    if trace_state.read:
-        trace_state.note_hole(until)
-    return trace_state
+    kept: dict[int, TraceState] = {}
+    for file in files:
+        with suppress(msgspec.DecodeError, UnicodeError):
+            until, trace_states = msgspec.msgpack.decode(file.read_bytes(), type=tuple[int, list[TraceState]])
+            kept |= {state.node: state for state in trace_states if until == checkpoint.until}
+    return kept
 
 
 def pack(exchange: FileExchange, table: str, bucket: int, source: str) -> None:
@@ -234,9 +252,9 @@ class Round(Auditor):
     ) -> None:
         super().__init__(context, exchange, checkpoint.buckets)
         self.until, self.number, self.keep_rows = until, checkpoint.rounds, until < NEVER
-        self.near_fault = NEAR_FAULT
         self.faded_by = NEVER if stopped else until - context.fade
         self._settled_before, self._settled_now = _settled(context, checkpoint, until, stopped)
+        self.since = checkpoint.until
         self._read_before = checkpoint.until - context.fade  # every half loaded by then has been seen
         self._shelves_all, states = checkpoint.shelves_all, checkpoint.totals.ledgers
         self._states: list[dict[int, LedgerState]] = [{} for _ in range(self.buckets.ledgers)]
@@ -260,14 +278,19 @@ class Round(Auditor):
                 if len(rows):
                     self.exchange.write(f"{table}-{suffix}", bucket, "rows", rows.tobytes())
 
-    def chain_rows(self, bucket: int, totals: PartialResult) -> tuple[Rows, Rows]:
-        halves, acts = super().chain_rows(bucket, totals)
+    def chain_rows(
+        self, bucket: int, trace_states: list[TraceState], totals: PartialResult
+    ) -> tuple[Rows, Rows]:
+        halves, acts = super().chain_rows(bucket, trace_states, totals)
         circuits, last = self._circuits(halves, acts, totals)
         of_halves, of_acts = _last(halves["chain"], circuits, last), _last(acts["id"], circuits, last)
         made_late = (acts["kind"] == IDENTITY) & (of_acts < self._settled_before)
         totals.findings.skip(
             "chains that loaded a memory after they had been audited",
             len(np.union1d(halves["chain"][of_halves < self._settled_before], acts["id"][made_late])),
+        )
+        check_made_in_this_life(
+            self.context, pick(halves, of_halves < self._settled_before), trace_states, totals.findings
         )
         # Either end's records of a waiting circuit hold up its ledger, since the other's machine may be lost.
         of_ends = (acts["kind"] == CIRCUIT) | (acts["kind"] == PAIR)

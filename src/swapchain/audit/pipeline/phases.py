@@ -27,6 +27,7 @@ from swapchain.audit.checks.memories import TraceChunk, names_no_memory
 from swapchain.audit.checks.min_delays import MIN_DELAY, MinDelays, delays_near
 from swapchain.audit.checks.segments import check_pair_identities, pair_identities, split
 from swapchain.audit.context import RunContext
+from swapchain.audit.crossings import crossings, once_each
 from swapchain.audit.disks import read_disk
 from swapchain.audit.findings import Findings
 from swapchain.audit.pipeline.exchange import Exchange, Scatter
@@ -34,6 +35,7 @@ from swapchain.audit.pipeline.ledger_bucket import TABLES, LedgerBucket
 from swapchain.audit.pipeline.partial_result import PartialResult
 from swapchain.audit.rows import (
     ACT,
+    CROSSING,
     HALF,
     IDENTITY,
     NEVER,
@@ -45,9 +47,10 @@ from swapchain.audit.rows import (
     one_of,
     pick,
 )
-from swapchain.audit.traces import TraceState, read_chunks
+from swapchain.audit.traces import TraceState, is_as_read, note_gap_ahead, read_chunks, skip_to
 from swapchain.formats import records as r
 from swapchain.formats.entries import DELIVERED_TAG, ID_NODES
+from swapchain.formats.trace_sums import summed_length
 
 _TOLD: Final = one_of(r.SYNC, r.SUBMIT, r.REFUSE, r.ACCEPT, r.DELIVER, r.VOID, r.OUTCOME, r.PAIR, r.CANCEL)
 _OF_CIRCUITS: Final = one_of(r.PAIR, r.CIRCUIT, IDENTITY)
@@ -111,11 +114,11 @@ class Auditor:
     def __init__(self, context: RunContext, exchange: Exchange, buckets: Buckets) -> None:
         self.context, self.exchange, self.buckets = context, exchange, buckets
         self._faults = FaultMap(context)
+        self.since = -NEVER  # earlier rounds have read up to then
         self.until = NEVER  # no later record is read; only the audit of a live run sets it
         self.faded_by = NEVER  # a half that nothing has ended is over if it fades before then
         self.number = 0  # of its round
         self.keep_rows = False  # whether partial results carry the tables of requests, pairs and crossings
-        self.near_fault = NEVER  # crossings are kept for so long before and after a fault's start or end
 
     def map_nodes(self, trace_states: list[TraceState]) -> tuple[list[TraceState], PartialResult]:
         """Read on from where each trace state stands; `TraceState(node)` starts at the beginning."""
@@ -143,9 +146,10 @@ class Auditor:
             out["acts"].add(claims, self.buckets.of_chains(claims["id"]))
             out["halves"].add(halves, self.buckets.of_chains(halves["chain"]))
 
-        last = np.zeros(0, RECORD)
-        until = min(self.until, NEVER - 1) if self.context.live else self.until
-        for first, chunk in read_chunks(self.context.folder.trace(trace_state.node), trace_state.read, until):
+        last, path = np.zeros(0, RECORD), self.context.folder.trace(trace_state.node)
+        if not is_as_read(path, trace_state):
+            skip_to(path, trace_state, self.since)
+        for first, chunk in read_chunks(path, trace_state.read, self.until):
             if first > trace_state.read:
                 follow(last, NEVER)
                 trace_state.note_hole(int(chunk["time"][0]))
@@ -158,8 +162,11 @@ class Auditor:
             trace_state.note(chunk)
             trace_state.read = first + len(chunk)
         follow(last, self.faded_by)
-        if self.until == NEVER and not trace_state.sealed:
-            trace_state.gaps.append((trace_state.last_time, NEVER))
+        if self.until < NEVER:
+            note_gap_ahead(path, trace_state)
+        elif not trace_state.sealed or trace_state.read * r.SIZE < summed_length(path):
+            trace_state.sealed = False
+            trace_state.note_gap(trace_state.last_time, NEVER)
         return peers
 
     def _map_endpoint_records(
@@ -204,12 +211,14 @@ class Auditor:
     def _min_delays(self) -> MinDelays:
         return MinDelays(self.context, self.exchange.rows("min-delays", 0, MIN_DELAY))
 
-    def chain_rows(self, bucket: int, totals: PartialResult) -> tuple[Rows, Rows]:
+    def chain_rows(
+        self, bucket: int, trace_states: list[TraceState], totals: PartialResult
+    ) -> tuple[Rows, Rows]:
         return self.exchange.rows("halves", bucket, HALF), self.exchange.rows("acts", bucket, ACT)
 
     def reduce_chains(self, bucket: int, trace_states: list[TraceState]) -> PartialResult:
         totals = PartialResult()
-        halves, acts = self.chain_rows(bucket, totals)
+        halves, acts = self.chain_rows(bucket, trace_states, totals)
         in_circuit = halves["flags"] & r.IN_CIRCUIT > 0
         if in_circuit.any() or _OF_CIRCUITS.take(acts["kind"]).any():
             totals.routes.count_circuits(halves, acts)
@@ -240,11 +249,18 @@ class Auditor:
         totals.add("uses_before_result", before)
         totals.add("uses_without_result", without)
         totals.stranded += chains.stranded(ends.spread(ends.commit["time"] < NEVER, False))
-        self._to_ledgers("ends", ends.truth())
+        self._to_ledgers("ends", truth := ends.truth())
         if self.context.strict:
             self._to_ledgers("misses", ends.misses(self._faults))
-        if self.keep_rows and self.context.faults:
-            self._to_ledgers("crossings", self._faults.crossings(chains.halves, self.near_fault), "peer")
+        if self._keeps_crossings:
+            of_pairs, of_routes = crossings(chains.halves, distinct(truth["chain"].copy()))
+            totals.crossings.append(of_pairs.tobytes())
+            self._to_ledgers("crossings", of_routes, "peer")
+
+    @property
+    def _keeps_crossings(self) -> bool:
+        """A round cannot know which faults are to come."""
+        return self.keep_rows and (self.until < NEVER or bool(self.context.faults))
 
     def _to_ledgers(self, table: str, rows: Rows, peer: str = "far") -> None:
         out = Scatter(self.exchange, table, str(os.getpid()))  # making a file costs more than adding to one
@@ -265,6 +281,8 @@ class Auditor:
         self.check_ledgers(ledgers, bucket)
         if not self.keep_rows:
             ledgers.totals.requests, ledgers.totals.pairs = [], []
-        elif self.context.faults:
-            ledgers.totals.crossings = [self.exchange.read("crossings", bucket)]
+        elif self._keeps_crossings:
+            ledgers.totals.crossings = [
+                once_each(self.exchange.rows("crossings", bucket, CROSSING)).tobytes()
+            ]
         return ledgers.totals

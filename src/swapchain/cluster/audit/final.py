@@ -32,6 +32,7 @@ from swapchain.audit.pipeline.workers import Workers, default_workers, unread
 from swapchain.audit.saved import conclude
 from swapchain.audit.summary import Summary, summarise
 from swapchain.audit.traces import TraceState
+from swapchain.cluster.audit import returned
 from swapchain.cluster.control.api import (
     AuditInput,
     GetAuditInput,
@@ -67,9 +68,18 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
     facts = _combine([of_host.facts for of_host in inputs], len(context.placement), len(context.ranks))
     faults = {rank: of_host.faults for rank, of_host in zip(ranks, inputs, strict=True)}
     earlier = latest_checkpoint([of_host.checkpoint for of_host in inputs])
-    checkpoint, totals = (squeezed(earlier), earlier.totals) if earlier else (b"", PartialResult())
+    checkpoint, totals = (squeezed_checkpoint(earlier), earlier.totals) if earlier else (b"", PartialResult())
+    back, logs = ([], {}) if earlier else returned.earlier_faults(context)
     request = PhaseRequest(
-        "map", token_hex(8), ranks, msgpack.encode(buckets), facts, faults, b"", checkpoint
+        "map",
+        token_hex(8),
+        ranks,
+        msgpack.encode(buckets),
+        facts,
+        faults | logs,
+        b"",
+        checkpoint,
+        returned=back,
     )
     trace_states = run_phase(context, request, totals)
     request = replace(request, faults={}, trace_states=squeezed(trace_states), checkpoint=b"")
@@ -85,6 +95,7 @@ def _lead(context: HostContext, ranks: list[int]) -> Summary:
         f"what machine {rank}, {context.config.machines[rank]}, had recorded when it was lost at about "
         f"{ms(takeover.time)}: the others took over its nodes and ledgers, but not its traces"
         for takeover in context.takeovers.past
+        if any(takeover.time <= stop for state in trace_states for _, stop in state.gaps)
         for rank in takeover.lost
     ]
     return summary
@@ -95,8 +106,12 @@ def squeezed(message: object) -> bytes:
     return zlib.compress(msgpack.encode(message), 1)
 
 
+def squeezed_checkpoint(checkpoint: Checkpoint) -> bytes:
+    return zlib.compress(checkpoint.encode(), 1)
+
+
 def latest_checkpoint(files: list[bytes]) -> Checkpoint | None:
-    checkpoints = [msgpack.decode(zlib.decompress(f), type=Checkpoint) for f in dict.fromkeys(files) if f]
+    checkpoints = filter(None, [Checkpoint.decode(zlib.decompress(f)) for f in dict.fromkeys(files) if f])
     return max(checkpoints, key=lambda checkpoint: checkpoint.rounds, default=None)
 
 
@@ -152,8 +167,9 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     folder, place, totals = context.folder, request.ranks.index(context.config.rank), PartialResult()
     if request.phase == "map":
         store_shared_inputs(context, request)
+        returned.fetch_earlier_traces(context, request.returned)
     run_context = RunContext(folder)
-    with checkpoint_of(run_context) as earlier:
+    with checkpoint_of(run_context, whole=False) as earlier:
         exchange = RemoteExchange(context, request, earlier)
     auditor = (
         Round(run_context, earlier, exchange)
@@ -190,17 +206,17 @@ def reduce(
 def store_shared_inputs(context: HostContext, request: PhaseRequest) -> None:
     """The folder gets the whole run's facts and faults, which every check needs, and its latest checkpoint."""
     folder = context.folder
-    if request.facts is not None:
-        folder.write_facts(request.facts)
     for rank, events in request.faults.items():
         if rank != context.config.rank:
             folder.fault_log(rank).unlink(missing_ok=True)
             folder.log_faults(events, rank)
+    if request.facts is not None:
+        folder.write_facts(request.facts)
     if checkpoint := latest_checkpoint([request.checkpoint]):
-        if not kept_trace_states(
-            folder, checkpoint
-        ):  # this machine has lost rounds, so its earlier ones must go too
-            rmtree(folder.path / "audit", ignore_errors=True)
+        if not kept_trace_states(folder, checkpoint) or (
+            checkpoint.shares == 0 and checkpoint.lacking(folder)
+        ):
+            rmtree(folder.path / "audit", ignore_errors=True)  # what is left of its share must go too
         live.save(folder, checkpoint)
 
 

@@ -30,6 +30,7 @@ from swapchain.cluster.audit.final import (
     reduce,
     run_phase,
     squeezed,
+    squeezed_checkpoint,
     store_shared_inputs,
 )
 from swapchain.cluster.control.api import AuditProgress, GetProgress, PhaseRequest
@@ -65,14 +66,18 @@ def _lead(context: HostContext) -> None:
     if until <= max(checkpoint.until, *(of_host.origin for of_host in progress)):
         return
     faults = {rank: of_host.faults for rank, of_host in zip(ranks, progress, strict=True)}
-    request = PhaseRequest("map", token_hex(8), ranks, b"", None, faults, b"", squeezed(checkpoint), until)
+    request = PhaseRequest(
+        "map", token_hex(8), ranks, b"", None, faults, b"", squeezed_checkpoint(checkpoint), until
+    )
     trace_states = run_phase(context, request, checkpoint.totals)
     request, states = replace(request, faults={}, checkpoint=b""), squeezed(trace_states)
     for phase in ("chains", "ledgers"):
         run_phase(context, replace(request, phase=phase, trace_states=states), checkpoint.totals)
     run_phase(context, replace(request, phase="keep"), checkpoint.totals)
-    checkpoint.end_round(RunContext(context.folder), until)
-    run_phase(context, replace(request, phase="commit", checkpoint=squeezed(checkpoint)), PartialResult())
+    checkpoint.end_round(RunContext(context.folder), until, len(ranks) if context.config.generation else 0)
+    run_phase(
+        context, replace(request, phase="commit", checkpoint=squeezed_checkpoint(checkpoint)), PartialResult()
+    )
 
 
 def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
@@ -81,7 +86,7 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
     if request.checkpoint:
         store_shared_inputs(context, request)
     run_context = RunContext(folder)
-    with checkpoint_of(run_context, exclusive=True) as checkpoint:
+    with checkpoint_of(run_context, exclusive=True, whole=False) as checkpoint:
         mine = [checkpoint.trace_states[node] for node in context.places]
         exchange = (RemoteExchange if context.config.generation else _RankExchange)(
             context, request, checkpoint
@@ -95,10 +100,17 @@ def _do_phase(context: HostContext, request: PhaseRequest) -> Result:
             return mine, totals
         if request.phase in ("chains", "ledgers"):
             reduce(this_round, exchange, request, request.ranks.index(rank), totals)
-            if request.phase == "ledgers":
+            # Each phase has a process of its own, and the leader needs no rows.
+            if request.phase == "chains":
+                (scratch / "crossings-of-pairs").write_bytes(b"".join(totals.crossings))
+                totals.crossings = []
+            else:
+                totals.crossings.append((scratch / "crossings-of-pairs").read_bytes())
                 live.write_results(folder, totals, checkpoint.rounds, rank)
         elif request.phase == "keep":
-            with live.next_round(run_context, checkpoint, str(rank), list(context.places)) as path:
+            with live.next_round(
+                run_context, checkpoint, request.until, str(rank), list(context.places)
+            ) as path:
                 if isinstance(exchange, _RankExchange):
                     _gather(exchange, checkpoint, path, rank)
                 for made in filter(Path.exists, [*scratch.glob("surveys-*"), *map(scratch.joinpath, _LEFT)]):

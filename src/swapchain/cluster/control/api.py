@@ -133,6 +133,7 @@ class PhaseRequest(Struct, tag=True):
     trace_states: bytes
     checkpoint: bytes
     until: int = 0  # only for a round of the live audit
+    returned: list[int] = []  # the lost machines that are back, and whose fault logs are among `faults`
 
 
 class PhaseResult(Struct):
@@ -155,6 +156,24 @@ class GetIndex(Struct, tag=True):
     """Answered with the host's `RunFolder.audit_index`, so that it is asked only for rows that it has."""
 
     attempt: Name
+
+
+class GetEarlierFaults(Struct, tag=True):
+    """Answered with the fault logs that the host has set aside after takeovers: see `audit.returned`."""
+
+
+class GetEarlierTrace(Struct, tag=True):
+    """Answered with `EarlierTrace`, or None if the host has not kept the trace that it lost in this takeover."""
+
+    node: int
+    takeovers: int
+    offset: int
+
+
+class EarlierTrace(Struct):
+    data: bytes  # some from that offset on
+    whole: bool  # it has all that the node did there
+    origin: tuple[int, int] | None  # the rank and the takeover from which that host had the node in turn
 
 
 class AuditDone(Struct, tag=True):
@@ -233,6 +252,8 @@ Request = (
     | PhaseRequest
     | GetRows
     | GetIndex
+    | GetEarlierFaults
+    | GetEarlierTrace
     | AuditDone
     | Tunnel
 )

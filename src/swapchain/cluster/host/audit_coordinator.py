@@ -16,12 +16,15 @@ from msgspec import json
 
 from swapchain.audit.schedule import RoundSchedule
 from swapchain.checkpoints.folder import Checkpoints
+from swapchain.cluster.audit import returned
 from swapchain.cluster.config import Failed
 from swapchain.cluster.control.api import (
     AuditDone,
     AuditInput,
     AuditProgress,
     GetAuditInput,
+    GetEarlierFaults,
+    GetEarlierTrace,
     GetIndex,
     GetProgress,
     GetRows,
@@ -48,6 +51,7 @@ from swapchain.files.held_folder import with_names
 from swapchain.files.space import announced_full, drop_reserve, log
 from swapchain.formats.folder import EngineFacts
 from swapchain.formats.records import SIZE
+from swapchain.formats.trace_sums import add_sums
 
 # All in wall seconds.
 _GONE: Final = 15.0  # of silence, after which a machine is left out of the audit
@@ -130,6 +134,8 @@ class AuditCoordinator:
             facts.messages += before.messages
             facts.late_messages += before.late_messages
             facts.speed = facts.speed or before.speed
+        for node in self._context.places:
+            add_sums(folder.trace(node))
         folder.sync_evidence()
         write_durably(file, json.encode(facts))
         folder.write_facts(facts)
@@ -182,8 +188,18 @@ class AuditCoordinator:
         return self._summary
 
     def answer(
-        self, request: GetAuditInput | GetProgress | PhaseRequest | GetIndex | GetRows | AuditDone
+        self,
+        request: GetAuditInput
+        | GetProgress
+        | PhaseRequest
+        | GetIndex
+        | GetRows
+        | GetEarlierFaults
+        | GetEarlierTrace
+        | AuditDone,
     ) -> object:
+        if isinstance(request, GetEarlierFaults | GetEarlierTrace):
+            return returned.answer(self._context, request)
         if isinstance(request, GetProgress):
             faults, origin = self._folder.faults(self._context.config.rank), self._membership.state.origin
             return AuditProgress(self._complete_until, faults, self._checkpoint(), origin)

@@ -1,14 +1,16 @@
 """What a machine that comes back does with the files of the nodes that others have taken over."""
 
+from swapchain.cluster.audit.returned import WHOLE_UNTIL
+from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.control.takeovers import Takeovers
 from swapchain.cluster.mirror.server import hand_in
-from swapchain.files.durable import sync
+from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
 
 
 def set_aside(folder: RunFolder, rank: int) -> None:
-    """They go to `taken-over/N`, where no audit reads them. This can be interrupted and done again.
+    """They go to `taken-over/N`, from where the last audit fetches the traces. This can be interrupted and done again.
 
     The disks become mirrors here, for an heir that finds no other that it can trust.
     """
@@ -17,6 +19,8 @@ def set_aside(folder: RunFolder, rank: int) -> None:
         return
     aside = RunFolder(folder.path / "taken-over" / str(len(takeovers.past)))
     aside.path.mkdir(parents=True, exist_ok=True)
+    if (mark := HighWaterMark(folder.path)).cache_survived and not (aside.path / "traces").exists():
+        write_durably(aside.path / WHOLE_UNTIL, b"%d" % mark.time)
     for name in ("traces", "disks", "faults", "audit"):
         (folder.path / name).mkdir(exist_ok=True)
         if not (aside.path / name).exists():

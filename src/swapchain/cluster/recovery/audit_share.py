@@ -39,7 +39,7 @@ def for_parcel(folder: RunFolder) -> tuple[int, dict[str, bytes]]:
 
     alone = msgpack.decode(content, type=Checkpoint)
     return rounds, {
-        CHECKPOINT: msgpack.encode(replace(alone, shared=True, trace_states=[])),
+        CHECKPOINT: replace(alone, shared=True, trace_states=[]).encode(),
         f"audit/{rounds - 1}/surveys-0": msgpack.encode((alone.until, alone.trace_states)),
     }
 

@@ -1,0 +1,135 @@
+"""What a machine had recorded before its nodes were taken over. Once it is back, the last audit fetches that.
+
+The machine keeps it in `taken-over/N`. An heir notes in `traces/NODE.from` where a node has come from, and puts the
+earlier trace before its own. That moves every record, so it cannot be done once the live audit has held a round.
+"""
+
+import os
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+from typing import Final
+
+from msgspec import json
+from msgspec.structs import replace
+
+from swapchain.cluster.control.api import EarlierTrace, GetEarlierFaults, GetEarlierTrace
+from swapchain.cluster.host_context import HostContext
+from swapchain.cluster.net.rpc import RpcConnection, ask
+from swapchain.errors import BadInput
+from swapchain.files.durable import read_json, sync, write_durably
+from swapchain.formats.folder import FaultEvent, RunFolder
+from swapchain.formats.records import RECORD, SEAL, SIZE
+from swapchain.formats.trace_sums import PAGE, add_sums, cut_sums, sound_pages
+from swapchain.runtime.trace_files import trace_length
+
+WHOLE_UNTIL: Final = (
+    "whole-until"  # in `taken-over/N`, if no power cut or copying can have cost its traces' ends
+)
+_PIECE: Final = 1024 * PAGE
+_TIMEOUT: Final = 5.0  # wall seconds
+
+Origin = tuple[int, int]  # a rank, and how many takeovers there had been once the node had left it
+Logs = dict[int, list[FaultEvent]]
+
+
+def note_origin(trace: Path, origin: Origin | None) -> None:
+    """None if the node may have done something since, which the trace lacks."""
+    if origin:
+        write_durably(trace.with_suffix(".from"), json.encode(origin))
+    else:
+        trace.with_suffix(".from").unlink(missing_ok=True)
+
+
+def _origin(trace: Path) -> Origin | None:
+    with suppress(FileNotFoundError, BadInput):
+        return read_json(trace.with_suffix(".from"), tuple[int, int])
+    return None
+
+
+def _set_aside(folder: RunFolder) -> dict[int, RunFolder]:
+    """By the number of takeovers that the machine knew of then, in order."""
+    numbers = sorted(int(path.name) for path in folder.path.glob("taken-over/*/") if path.name.isdecimal())
+    return {number: RunFolder(folder.path / "taken-over" / str(number)) for number in numbers}
+
+
+def answer(context: HostContext, request: GetEarlierFaults | GetEarlierTrace) -> Logs | EarlierTrace | None:
+    asides, past = _set_aside(context.folder), context.takeovers.past
+    if isinstance(request, GetEarlierFaults):
+        with suppress(BadInput):
+            return {
+                n: _ended(aside.faults(context.config.rank), past[n - 1].time) for n, aside in asides.items()
+            }
+        return None
+    aside = next((aside for number, aside in asides.items() if number >= request.takeovers), None)
+    if aside is None or not (length := trace_length(trace := aside.trace(request.node))):
+        return None
+    whole = False
+    with suppress(FileNotFoundError, BadInput):  # an older folder has not got as far
+        whole = read_json(aside.path / WHOLE_UNTIL, int) >= past[request.takeovers - 1].time
+    data = sound_pages(trace, request.offset, _PIECE)[: max(length - request.offset, 0)]
+    return EarlierTrace(data, whole, _origin(trace))
+
+
+def _ended(events: list[FaultEvent], time: int) -> list[FaultEvent]:
+    """The real faults that were in force ended with the machine."""
+    undone = {event.fault for event in events if event.undone}
+    lasting = [event for event in events if event.fault < 0 and event.fault not in undone]
+    return events + [replace(event, time=max(time, event.time), undone=True) for event in lasting]
+
+
+def earlier_faults(context: HostContext) -> tuple[list[int], Logs]:
+    """For the leader: the machines that are back, and their old fault logs, under numbers that no rank has."""
+    back, logs = [], {}
+    for rank in sorted({rank for takeover in context.takeovers.past for rank in takeover.lost}):
+        with suppress(OSError):
+            found = ask(context.hosts[rank], context.config.key, GetEarlierFaults(), Logs | None, _TIMEOUT)
+            known = context.folder.faults(rank)  # from an earlier audit
+            back += [rank] * bool(found)
+            for number, events in (found or {}).items():
+                logs[-number * len(context.hosts) - rank] = [event for event in events if event not in known]
+    return back, logs
+
+
+def fetch_earlier_traces(context: HostContext, back: list[int]) -> None:
+    """For an heir whose nodes have stopped. A trace that cannot be had stays a gap."""
+    silent: set[int] = set()
+    for node in context.places:
+        trace = context.folder.trace(node)
+        while (origin := _origin(trace)) and origin[0] in set(back) - silent:
+            try:
+                with closing(
+                    RpcConnection.call(context.hosts[origin[0]], context.config.key, _TIMEOUT)
+                ) as rpc:
+                    if not _put_before(trace, partial(GetEarlierTrace, node, origin[1]), rpc):
+                        break
+            except OSError:
+                silent.add(origin[0])
+
+
+def _put_before(trace: Path, request: partial[GetEarlierTrace], rpc: RpcConnection) -> bool:
+    """The heir's trace starts with a seal that says that records are lost. If none are, it no longer does."""
+    own, draft = sound_pages(trace, 0, PAGE), trace.with_suffix(".joined")
+    start, *_, lost, kind = RECORD.unpack_from(own.ljust(SIZE))
+    try:
+        with draft.open("wb") as file:
+            last = b""
+            while (piece := rpc.ask(request(file.tell()), EarlierTrace | None)) and piece.data:
+                file.write(last := piece.data)
+                if len(last) < _PIECE:
+                    break
+            if not (piece and last and lost and kind == SEAL and RECORD.unpack(last[-SIZE:])[0] <= start):
+                return False
+            file.write(RECORD.pack(start, 0, 0, 0, 0, 0, int(not piece.whole), SEAL) + own[SIZE:])
+            for offset in range(PAGE, trace.stat().st_size, _PIECE):
+                file.write(sound_pages(trace, offset, _PIECE))
+            file.flush()
+            os.fsync(file.fileno())
+        cut_sums(trace, 0)
+        draft.replace(trace)
+    finally:
+        draft.unlink(missing_ok=True)
+    sync(trace.parent)
+    note_origin(trace, piece.origin)
+    add_sums(trace)
+    return True
