@@ -164,9 +164,12 @@ class _Episode:
 
 
 def draw(seed: int, count: int, hosts: int, cuts: bool) -> list[list[Step]]:
-    """Every second one has mishaps."""
-    episodes = [_Episode(random.Random(f"{seed} episode {n}"), hosts, cuts) for n in range(count)]
-    return [episode.draw_mishaps() if n % 2 else episode.draw() for n, episode in enumerate(episodes)]
+    """Half as many with mishaps follow."""
+
+    def episode(number: int) -> _Episode:
+        return _Episode(random.Random(f"{seed} episode {number}"), hosts, cuts)
+
+    return [episode(n).draw() for n in range(count)] + [episode(n).draw_mishaps() for n in range(1, count, 2)]
 
 
 def _stale_mirror(home: int, others: list[int]) -> list[list[Step]]:

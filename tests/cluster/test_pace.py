@@ -1,5 +1,7 @@
 """A given speed, against a wall clock of the test's own, so that a busy machine changes nothing."""
 
+from unittest.mock import Mock
+
 import pytest
 from cluster.rig import FOREVER
 
@@ -98,3 +100,35 @@ def test_a_step_in_the_middle_of_a_stall_is_not_taken_for_the_steady_speed(tmp_p
         wall += 0.01
     assert min(speed for speed in steady[150:] if speed) > 0.15
     assert steady[-1] == pytest.approx(0.2, rel=0.02)
+
+
+def test_a_machine_whose_clock_is_ahead_of_its_neighbours_gives_up_that_lead(tmp_path, monkeypatch):
+    """Commands take effect at the limit, so they would wait for as long as it is ahead of the nodes."""
+    wall, limits = 0.0, [0]
+    monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
+    monkeypatch.setattr(timekeeper, "_dispatch", Mock())  # which needs real bounds
+    bounds = Mock(
+        set_limit=limits.append, limit=lambda: limits[-1], highest=lambda: max(limits),
+        floor=lambda: int(wall * 1e5), complete=lambda: wall * 1e5 > limits[-1], earliest=lambda: 0,
+    )  # fmt: skip
+    time = timekeeper.Timekeeper(tmp_path, bounds, 50_000, (NEVER, NEVER), True)
+    time.start_at(0)
+    time.skip_to(40_000)
+    while wall < 3:
+        time.step(NEVER, 0.1)
+        wall += 0.001
+    assert abs(limits[-1] - wall * 1e5) < 1000
+
+
+def test_a_live_host_whose_time_stands_still_goes_on_trying_its_disk(tmp_path, monkeypatch):
+    """A disk that hangs then holds up its main loop too, and the host falls silent."""
+    wall = 0.0
+    monkeypatch.setattr(timekeeper, "monotonic", lambda: wall)
+    time = started_timekeeper(tmp_path, (NEVER, NEVER), True)
+    time.mark.write = write = Mock(wraps=time.mark.write)
+    while wall < 20:
+        time.step(1, 0.02)
+        wall += 0.1
+        if wall < 10:
+            write.reset_mock()
+    assert write.called

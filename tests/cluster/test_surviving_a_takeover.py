@@ -9,6 +9,7 @@ from cluster.test_io_errors import _FAIL, ALL
 from cluster.test_machines import Fleet, deliver_five, lose, pairs_of
 from cluster.test_takeover import UP, all_run, attach, bring_up
 
+from swapchain.cluster.control.client import ControlClient
 from swapchain.cluster.control.reservations import Reservations
 from swapchain.cluster.control.takeovers import Takeovers
 
@@ -52,6 +53,29 @@ def failing(name, usual):
 
 for name in ("fsync", "pwrite", "posix_fallocate"):
     setattr(os, name, failing(name, getattr(os, name)))
+"""
+TOLD_TO_STOP_IN_THE_TAKEOVER = """
+import os, signal, time
+from swapchain.cluster.host.takeover import TakeoverService
+
+def take_up(self, takeovers, usual=TakeoverService._take_up):
+    while self._config.rank == 1 and not self._membership.state.leaving:
+        os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(0.1)
+    usual(self, takeovers)
+
+TakeoverService._take_up = take_up
+"""
+DISK_HANGS_IN_THE_START = """
+import os, threading
+from swapchain.cluster.host import ailing, main
+
+def open_and_hang(self, usual=main.Host._open):
+    usual(self)
+    if self._config.handover and os.path.exists(f"hangs-{self._config.rank}"):
+        ailing.TemporaryFile = self._write_log.recover = lambda **_: threading.Event().wait()
+
+main.Host._open = open_and_hang
 """
 DIES_IN_THE_TAKEOVER = """
 import os
@@ -157,6 +181,33 @@ def test_a_machine_whose_disk_has_died_is_taken_over_and_returns_as_a_spare(rig)
     goes_on_without_the_last(fleet)
     control.unlink()
     all_run(fleet)
+
+
+def test_a_host_that_is_told_to_stop_just_before_a_takeover_does_not_start_again(rig):
+    rig.run_first(TOLD_TO_STOP_IN_THE_TAKEOVER)
+    start(fleet := Fleet(rig))
+    rig.kill_all(SLURM_PROCID="2")
+    assert "told to stop" in rig.finish(fleet.hosts[1], status=3)
+
+
+def test_a_survivor_whose_disk_hangs_as_it_starts_again_holds_up_no_other(rig):
+    rig.run_first(DISK_HANGS_IN_THE_START)
+    fleet, _, a, b, lost, _ = bring_up(rig, 5)
+    deliver_five(fleet.folder(lost), a, b, "so that it has a mirror")
+    holder = Reservations(fleet.folder(lost), 5).by_rank[lost].mirror
+    hung, *others = (rank for rank in range(5) if rank not in (lost, holder))
+    (rig.path / f"hangs-{hung}").touch()
+    rig.kill_all(SLURM_PROCID=str(lost))
+    until(lambda: all(Takeovers(fleet.folder(rank)).past for rank in others), "the takeover is decided")
+    control = ControlClient(fleet.folder(holder))
+
+    def the_others_run():
+        statuses = control.fetch_statuses(False)
+        return all(
+            r in statuses and (statuses[r].takeovers, statuses[r].phase) == (1, "running") for r in others
+        )
+
+    until(the_others_run, "the others run")
 
 
 @pytest.mark.parametrize("edit", ["renamed", "deleted"])

@@ -24,6 +24,8 @@ _LEAD: Final = 0.04  # how far the limit is ahead of the nodes, without outside 
 _SLIP: Final = 0.1  # with outside clients, the most time that is made up for after a delay
 _SPEED_OVER: Final = 1.0
 _STALL: Final = 0.2
+_LAG_OVER: Final = 0.5
+_HARMLESS_LAG: Final = 0.005
 
 
 def rate_over(readings: deque[tuple[float, int]]) -> float:
@@ -61,6 +63,7 @@ class Timekeeper:
         self._skip_to = 0
         self._rescued = 0.0
         self._stalled_at = 0.0
+        self._least_lag, self._lag_since = NEVER, monotonic()
         self._marked_at = monotonic()
 
     def start_at(self, origin: int) -> None:
@@ -141,7 +144,22 @@ class Timekeeper:
             return 0.0
         if speed is not None and self._live and clock - limit > _SLIP * speed * 1e6:
             self._pace = speed, limit + int(_SLIP * speed * 1e6), wall
+        if self._live and bounds.leaving:
+            self._give_up_lead(wall, clock - reached)
         return self._until_next_step(speed, clock, edge)
+
+    def _give_up_lead(self, wall: float, lag: int) -> None:
+        """Nodes cannot pass another machine's, and commands wait for the clock. So a lasting lag sets it back."""
+        self._least_lag = min(self._least_lag, lag) if self._pace else 0
+        if wall > self._lag_since + _LAG_OVER:
+            if self._pace and self._least_lag > _HARMLESS_LAG * self._pace[0] * 1e6:
+                speed, time, then = self._pace
+                self._pace = (
+                    speed,
+                    time - min(self._least_lag, self._clock(wall, speed) - self._reached),
+                    then,
+                )
+            self._least_lag, self._lag_since = NEVER, wall
 
     def _until_next_step(self, speed: float | None, clock: int, edge: int) -> float:
         bounds = self._bounds
@@ -194,6 +212,9 @@ class Timekeeper:
         if limit + self.margin >= self.mark.time or too_far:
             self._marked_at = wall
             succeeds(lambda: self.mark.write(ahead))
+        elif self._live and min(self.still_for, wall - self._marked_at) > _MARK_AHEAD:
+            self._marked_at = wall  # if the nodes wait for a disk that hangs or fails, this shows the host so
+            succeeds(lambda: self.mark.write(self.mark.time))
 
     def _note_progress(self, wall: float, reached: int) -> None:
         readings = self._readings

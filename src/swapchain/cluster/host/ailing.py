@@ -1,14 +1,21 @@
 """Says when a host is to fall silent because its full or failing disk holds up the time of all machines."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from math import inf
+from pathlib import Path
+from tempfile import TemporaryFile
+from threading import Event, Thread
 from time import monotonic
 from typing import Final
 
 from swapchain.cluster.control.heartbeat import Membership
+from swapchain.cluster.host.stuck import StuckWatch
 from swapchain.files.space import in_trouble, log
 
 _LASTING: Final = 10.0  # wall seconds for which time has stood still, as for a disk that hangs
 _OVER_AFTER: Final = 2.0  # wall seconds with no error
+_TRY_EVERY: Final = 0.5
 
 
 class Ailing:
@@ -31,3 +38,22 @@ class Ailing:
                 self._silent = True
                 log("This machine falls silent until its disk works again, so that the others can go on.")
         return self._silent
+
+
+@contextmanager
+def watching_the_disk(folder: Path, membership: Membership) -> Iterator[None]:
+    """For a host's start, which the others wait for. That has long steps, so a thread tries the disk meanwhile."""
+    over, ailing, began = Event(), Ailing(membership), monotonic()
+
+    def try_the_disk() -> None:
+        while not over.wait(_TRY_EVERY):
+            with suppress(OSError), TemporaryFile(dir=f"{folder}/.", buffering=0) as file:
+                file.write(b"0")
+            watch.turned(ailing.must_be_silent(monotonic() - began))
+
+    with StuckWatch(membership.working) as watch:
+        Thread(target=try_the_disk, daemon=True).start()
+        try:
+            yield
+        finally:
+            over.set()

@@ -6,6 +6,7 @@ import socket
 import sqlite3
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from pathlib import Path
 from threading import Event, RLock, Thread
@@ -23,7 +24,7 @@ from swapchain.cluster.control.child_messages import ForwardClients, KeepMirrors
 from swapchain.cluster.control.fork_server import ForkServer
 from swapchain.cluster.control.heartbeat import STARTING, Membership
 from swapchain.cluster.handover import hand_over, outlasts
-from swapchain.cluster.host.ailing import Ailing
+from swapchain.cluster.host.ailing import Ailing, watching_the_disk
 from swapchain.cluster.host.audit_coordinator import AuditCoordinator
 from swapchain.cluster.host.bridge_service import BridgeService
 from swapchain.cluster.host.checkpointer import Checkpointer
@@ -209,7 +210,8 @@ class Host:
     def _take_part(self) -> Callable[[], None]:
         """Until the audit. Returns what makes this machine ready for that."""
         try:
-            fresh = self._join()
+            with self._starting():
+                fresh = self._join()
         except RunIsOver:
             if (
                 self._config.rank in self._context.spares
@@ -224,9 +226,15 @@ class Host:
             self._membership.state.phase = "running"
             self._announce_running()
             return self._audit_coordinator.stand_by
-        self._start(fresh)
+        with self._starting():
+            self._start(fresh)
         self._watch()
         return self._close
+
+    def _starting(self) -> AbstractContextManager[None]:
+        return (
+            watching_the_disk(self._context.folder.path, self._membership) if self._shared else nullcontext()
+        )
 
     def _publish_earlier_input(self) -> None:
         """The others are auditing already. They get this machine's files as they are, unless those are an old copy."""

@@ -180,11 +180,15 @@ class TakeoverService:
         with self._lock:
             self._fork_server.close()
             self._fork_server.await_descendants()
+            self._membership.working.clear()
+            sleep(1.5 * FRESH / 1e9)  # for the others to stop waiting for its start
             self._hand_over(self._context.spares)
 
     def _hand_over(self, lost: Collection[int]) -> None:
         config, copies = self._config, self._context.copies
-        if not self._membership.state.interrupted:
+        if self._membership.state.leaving:
+            log("This machine was told to stop, so it does not start again.")
+        elif not self._membership.state.interrupted:
             vouches = [rank for rank in copies.held() if rank in lost]
             handover = Handover(self._is_current(), vouches, self._modules, copies.last_write)
             patience = _FOR_EVER if handover.current else config.join_timeout
