@@ -16,6 +16,7 @@ from swapchain.audit import live
 from swapchain.audit.summary import write_summary
 from swapchain.errors import BadInput, RunFailed
 from swapchain.report.run import Run
+from swapchain.scenario.session_code import with_session_code
 from swapchain.scenario.settings import Overrides, Where, as_texts, load
 from swapchain.scenario.write import write_scenario
 from swapchain.sim import simulation
@@ -64,7 +65,7 @@ def run_cluster(
     Args:
         speed: Simulated seconds per wall second. "auto" finds the fastest pace that the machine holds.
     """
-    loaded, place = load(scenario, overrides), _Place(out)
+    loaded, place = with_session_code(load(scenario, overrides)), _Place(out)
     # A fresh interpreter, because each node is a fork, and would inherit a notebook's memory and threads.
     with TemporaryDirectory(prefix="swapchain-") as files:
         arguments = [str(write_scenario(loaded, files)), "--out", str(place.path), "--speed", str(speed)]

@@ -16,7 +16,7 @@ from swapchain.formats.folder import RunFolder
 
 SWAPCHAIN = [sys.executable, "-c", "from swapchain.cli.main import main; main()"]
 FOREVER = ["--set", "duration_ms=1e7", "--set", "fault=[]"]  # the demo, asking until it is taken down
-# Under `run`, a killed site's last write always reaches the disk. This makes `sim amnesia` do the same.
+# Its kills let a write that is under way reach the disk.
 AMNESIA = ["amnesia", "--set", "fault.0.write_survives=true", "--set", "fault.8.write_survives=true"]
 HANG_TIMEOUT = 240  # wall seconds: only a hang gets there, however busy the machine
 EAGER_ROUNDS = "import swapchain.audit.schedule as schedule; schedule._ROUND_EVERY = schedule._REST = 0.1"

@@ -19,11 +19,7 @@ DURATION_MS = 1200
 
 
 def draw_scenario(seed):
-    """The faults go on into the drain and beyond its end.
-
-    They leave out what running.md excepts: `write_survives` makes `sim` keep a write that is under way, as `run` does,
-    and a fault on a link outlasts the link's delay.
-    """
+    """The faults go on into the drain and beyond its end."""
     draw, demo = Random(seed), load_scenario("demo")
     names = [node.name for node in demo.nodes]
     sites = [node.name for node in demo.nodes if node.endpoint]

@@ -48,7 +48,6 @@ def test_three_hosts_end_when_sim_does_and_fire_no_later_fault(rig):
 
 
 def held(do, node, at_ms):
-    """Under `run`, a write that is under way always survives a kill."""
     return f'{{at_ms={at_ms}, for_ms=200, do="{do}", nodes=["{node}"]{", write_survives=true" * (do == "kill")}}}'
 
 

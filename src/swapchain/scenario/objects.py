@@ -2,7 +2,9 @@
 
 import sys
 from collections import ChainMap
-from contextlib import suppress
+from collections.abc import Collection
+from contextlib import ExitStack, suppress
+from dis import opmap
 from functools import cache, lru_cache, partial
 from hashlib import sha256
 from importlib import invalidate_caches
@@ -10,6 +12,7 @@ from io import BytesIO
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Lock
+from types import CodeType, ModuleType
 from typing import Any, ClassVar, Final
 
 from swapchain.errors import BadInput
@@ -42,15 +45,21 @@ def name_of(function: Any) -> str:
         name = str(FunctionName.parse(name_of(function.func))._replace(parameters=function.keywords))
         with suppress(ValueError):  # a parameter cannot be written out
             return str(FunctionName.parse(name))
-    module, own = getattr(function, "__module__", ""), getattr(function, "__name__", "")
     if _is_importable(function):
-        return f"{module}:{own}"
+        return f"{function.__module__}:{function.__name__}"
+    return name_of_copy(function)
+
+
+def name_of_copy(function: Any, modules: Collection[str] = ()) -> str:
+    """What it refers to in these loaded modules is copied too, and not imported anew."""
+    own = getattr(function, "__name__", "")
     try:
-        copy = _copy_of(function)
+        copy = _copy_of(function, modules)
     except Exception as error:
         raise BadInput(f"{own or function} cannot be copied to the nodes: {error}") from error
     own = own if own.isidentifier() else "function"
-    file = _kept("copy_{}.py", f"from pickle import loads\n\n{own} = loads({copy!r})\n".encode())
+    text = f"from pickle import loads\nimport sys\n\n{own}, _modules = loads({copy!r})\nsys.modules.update(_modules)\n"
+    file = _kept("copy_{}.py", text.encode())
     if str(file.parent) not in sys.path:
         sys.path.append(str(file.parent))
     invalidate_caches()
@@ -67,14 +76,20 @@ def _cached(function: Any, parameters: dict[str, Any]) -> Any:
     return lru_cache(**parameters)(function)
 
 
-def _copy_of(function: Any) -> bytes:
-    """A notebook's cached helpers are copied too. Left to itself, cloudpickle would only name them."""
+def _copy_of(function: Any, modules: Collection[str]) -> bytes:
+    """Of the function and, if any of its code has an `import` statement, of the whole modules by their names.
+
+    A notebook's cached helpers are copied too. Left to itself, cloudpickle would only name them.
+    """
     import cloudpickle
+
+    loaded = {name: sys.modules[name] for name in modules}
+    imported: dict[str, ModuleType] = {}
 
     def reduce_cached(helper: Any) -> Any:
         return (
             helper.__name__
-            if _is_importable(helper)
+            if _is_importable(helper) and helper.__module__ not in loaded
             else (_cached, (helper.__wrapped__, helper.cache_parameters()))
         )
 
@@ -83,8 +98,16 @@ def _copy_of(function: Any) -> bytes:
             {type(_folder): reduce_cached}, cloudpickle.Pickler.dispatch_table
         )
 
-    pickler = Pickler(copy := BytesIO())
-    pickler.dump(function)
+        def reducer_override(self, value: object) -> Any:
+            if isinstance(value, CodeType) and opmap["IMPORT_NAME"] in value.co_code[::2]:
+                imported.update(loaded)
+            return super().reducer_override(value)
+
+    with ExitStack() as undo:
+        for name in loaded.keys() - cloudpickle.list_registry_pickle_by_value():
+            cloudpickle.register_pickle_by_value(loaded[name])
+            undo.callback(cloudpickle.unregister_pickle_by_value, loaded[name])
+        Pickler(copy := BytesIO()).dump((function, imported))  # which is full by the time that its turn comes
     return copy.getvalue()
 
 

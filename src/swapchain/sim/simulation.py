@@ -4,7 +4,7 @@ import gc
 import resource
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
@@ -123,8 +123,8 @@ class Simulation:
         self._armed: dict[int, dict[int, Fault]] = defaultdict(dict)
         self._events: list[FaultEvent] = []
         self._schedule = FaultSchedule(scenario.faults)
-        for node in range(len(scenario.nodes)):
-            self._boot(node, 0)
+        self._released: set[int] = set()  # the dead nodes that no fault holds any longer
+        self._boot_all(range(len(scenario.nodes)), 0)
 
     def run(self, progress: Progress | None, drop_traces: bool | None = False, durable: bool = False) -> None:
         scenario, facts, checkpoints = self._scenario, self._facts, self._checkpoints
@@ -210,6 +210,8 @@ class Simulation:
         while self._now < end:
             while self._schedule.next_time() <= self._now:
                 self._apply(*self._schedule.pop()[1:])
+            self._boot_all(sorted(self._released), max(self._now, 1))
+            self._released.clear()
             until = self._before_next_fault(min(end, self._step(2 * self._network.base_timeout, end)))
             while (died := self._scheduler.run(until, self._shortest_death())) >= 0:
                 number = fired_in(self._runtime(died))
@@ -279,7 +281,7 @@ class Simulation:
             elif scheduler.paused[node]:
                 continue
             elif scheduler.runtimes[node] is None:
-                self._boot(node, max(self._now, 1))
+                self._released.add(node)
             elif event.do == "pause":
                 self._runtime(node).move_to(self._now)
                 scheduler.wake(node, self._now)
@@ -293,21 +295,30 @@ class Simulation:
         assert runtime is not None
         return runtime
 
+    def _boot_all(self, nodes: Sequence[int], boot: int) -> None:
+        """A site sends as it starts. So all these are there first, and every other fault of this time is done."""
+        for node in nodes:
+            self._make_runtime(node, boot)
+        for node in nodes:
+            self._boot(node, boot)
+
     def _boot(self, node: int, boot: int) -> None:
         self._restarts += boot > 0
         if boot and self._restarts % max(len(self._traces) // _NODES_A_DEATH, _NODES_A_DEATH) == 0:
             gc.collect()  # what the dead have left
-        trace = self._traces[node]
+        runtime = self._runtime(node)
+        if node in self._disks:
+            workload = Workload(self._clients[node], self._client_states[node], runtime.skew)
+            runtime.make_endpoint(self._disks[node], SiteApplications(node, runtime.trace, workload))
+        arm(runtime, self._armed[node])
+        self._scheduler.wake(node, runtime.next_due())
+
+    def _make_runtime(self, node: int, boot: int) -> None:
         runtime = self._scheduler.runtimes[node] = SimRuntime(
-            self._scheduler, self._planner, node, boot, trace
+            self._scheduler, self._planner, node, boot, self._traces[node]
         )
         for neighbour in self._network.spans[node]:
             runtime.set_link(neighbour, *self._active_faults.link(node, neighbour))
-        if node in self._disks:
-            workload = Workload(self._clients[node], self._client_states[node], runtime.skew)
-            runtime.make_endpoint(self._disks[node], SiteApplications(node, trace, workload))
-        arm(runtime, self._armed[node])
-        self._scheduler.wake(node, runtime.next_due())
 
     def _kill(self, node: int) -> None:
         runtime = self._scheduler.runtimes[node]

@@ -209,7 +209,8 @@ class ControlServer:
             return [rank for rank, failed in zip(ranks, pool.map(fails, ranks), strict=True) if failed]
 
     def _soon(self) -> int:
-        return self._time.unused() + int(_NOTICE * self._time.speed() * 1e6 * bool(self._membership.peers))
+        notice = int(_NOTICE * self._time.speed() * 1e6 * bool(self._membership.peers))
+        return self._controller.first_open() + notice
 
     def _keep_faults_in_step(self) -> None:
         mine = self._membership.state

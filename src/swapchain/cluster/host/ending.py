@@ -43,7 +43,7 @@ class Ending:
                 self._note_answered(stand.answered)
         now = max([self.stand.at, *(stand.at for stand in stands)])
         self._stand_at(now)
-        if not self._time.has_passed(now) or self._processes.answers_due():
+        if not self._time.has_passed(now) or self._processes.answers_due() or self._injector.holds_time():
             return False
 
         settled, healing = not self._processes.unsettled(), self._note_changes(now, others)
@@ -88,5 +88,5 @@ class Ending:
         """It skips the times at which nothing can have changed here, or at which a fault is still to end."""
         schedule, step = self._injector.schedule, self._context.planner.network.base_timeout
         idle_until = min(self._context.bounds.earliest(), schedule.next_time(), self.drain.deadline())
-        until = max(idle_until, min(schedule.last_undo, now + _MOST_STEPS * step))
+        until = max(idle_until, min(schedule.last_undo, self._injector.next_heal(), now + _MOST_STEPS * step))
         return now + max((until - now) // step, 1) * step

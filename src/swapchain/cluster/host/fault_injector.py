@@ -25,6 +25,7 @@ from swapchain.errors import RunFailed
 from swapchain.files.space import announced_full, succeeds
 from swapchain.formats.folder import FaultEvent
 from swapchain.formats.scenario_model import Fault, micros
+from swapchain.protocol.interfaces import NEVER
 from swapchain.runtime.faults import ActiveFaults, FaultSchedule, disk_kept_until, on_links, span_of
 
 _LINKS = -1  # stands for the nodes of a fault on links, which takes hold and lets go as a whole
@@ -101,6 +102,17 @@ class FaultInjector:
 
     def rolling_back(self) -> bool:
         return bool(self._rollbacks or self.lost_disks.unmended)
+
+    def holds_time(self) -> bool:
+        """Without outside clients, time waits for a rollback that a failing disk keeps waiting."""
+        return bool(self._rollbacks) and not self._context.config.options.stay_up
+
+    def next_stop(self) -> int:
+        """The nodes may go on until just before this time."""
+        return self._time.now() if self.holds_time() else self.schedule.next_time()
+
+    def next_heal(self) -> int:
+        return min((time for time in self._scheduled_heals if time > self.healed), default=NEVER)
 
     def seconds_until_due(self) -> float:
         """Of wall time, until a crashed node is to be restarted."""
@@ -187,7 +199,7 @@ class FaultInjector:
             self.schedule.fired(time, number, self.faults[number], nodes)
 
     def _plan(self, number: int) -> set[int]:
-        """Schedule what is still to come of a fault. Returns the nodes that must carry it out themselves."""
+        """Schedule what is still to come of a fault. Returns the nodes that must know of it."""
         fault = self.faults[number]
         start, end = span_of(fault)
         targets = (_LINKS,) if on_links(fault) else [n for n in fault.nodes if n in self._local_faults]
@@ -204,7 +216,7 @@ class FaultInjector:
                 node for link in self._active.links_of(fault) for node in link
             } & self._local_faults.keys()
         else:
-            runners = set(nodes if fault.when else ())
+            runners = {node for node in nodes if fault.when or node in self._context.clients}
         for node in runners:
             self._local_faults[node][number] = fault
         return runners
@@ -217,8 +229,9 @@ class FaultInjector:
         self.schedule.forget(over, time)
         runners = {node for node, local_faults in self._local_faults.items() if over & local_faults.keys()}
         for node in runners:
-            self._local_faults[node] = {
-                n: fault for n, fault in self._local_faults[node].items() if n not in over
+            its = self._local_faults[node]
+            self._local_faults[node] = {n: fault for n, fault in its.items() if n not in over} | {
+                n: _ended(its[n], min(time, self._time.now())) for n in over & its.keys() if on_links(its[n])
             }
         self._tell(runners)
         for number in sorted(over):
@@ -238,7 +251,11 @@ class FaultInjector:
         context, processes, fault = self._context, self._processes, self.faults[number]
         event = self._hold(self._time.now() if time is None else time, number, undo, nodes)
         if not on_links(fault):
-            processes.kill([node for node in nodes if self._active.dead(node) and node in processes.alive])
+            killed = [node for node in nodes if self._active.dead(node) and node in processes.alive]
+            processes.kill(killed)
+            if fault.write_survives and not undo:
+                for site in context.clients.keys() & (nodes if fault.when else killed):
+                    context.slots.hand_over(context.slots.of[site])
             for node in nodes:
                 self._enforce(node)
         if not undo:
@@ -247,7 +264,7 @@ class FaultInjector:
             self.schedule.fired(event.time, number, fault, nodes)
         kept = None if undo else disk_kept_until(fault)
         self.log.append(event)
-        if kept is not None and not self.log.flush():
+        if kept is not None and context.config.options.stay_up and not self.log.flush():
             event.do = (
                 "kill"  # one that is not in the log could be carried out again, so the disk is left alone
             )
@@ -258,7 +275,7 @@ class FaultInjector:
 
     def _roll_back(self) -> None:
         """On a full or failing disk the rollbacks wait, in order, and their sites stay dead meanwhile."""
-        while self._rollbacks and not announced_full():
+        while self._rollbacks and not announced_full() and self.log.flush():
             site, kept, time = self._rollbacks[0]
             if not succeeds(partial(self._write_log.roll_back, site, kept, time)):
                 return
@@ -274,6 +291,8 @@ class FaultInjector:
         processes = self._processes
         if node not in processes.alive:
             if self.active and self._may_run(node):
+                if (slot := self._context.slots.of.get(node)) is not None:
+                    self._context.slots.empty(slot)
                 try:
                     processes.start({node: self._local_faults[node]}, False)
                 except (RunFailed, OSError) as error:
@@ -282,6 +301,12 @@ class FaultInjector:
             processes.pause([node])
         else:
             processes.resume(node)
+
+
+def _ended(fault: Fault, time: int) -> Fault:
+    """A healed fault on a link stays known, since a node that is paused has yet to lose what it took."""
+    start, end = span_of(fault)
+    return replace(fault, for_ms=max(min(end, time) - start, 0) / 1000)
 
 
 def _without_lasting_harm(fault: Fault, now: int) -> Fault:

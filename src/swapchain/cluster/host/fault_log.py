@@ -8,6 +8,7 @@ from msgspec import json
 
 from swapchain.cluster.control.api import FaultSet
 from swapchain.files.durable import sync, write_durably
+from swapchain.files.space import succeeds
 from swapchain.formats.folder import FaultEvent, RunFolder
 
 
@@ -29,12 +30,13 @@ class FaultLog:
     def flush(self) -> bool:
         """Whether all is durable."""
         with suppress(OSError):
-            if not self._synced:
-                self._write()
-                sync(path := self._folder.fault_log(self._rank))
-                sync(path.parent)
-                self._synced = True
+            self._synced = self._synced or succeeds(self._sync)
         return self._synced
+
+    def _sync(self) -> None:
+        self._write()
+        sync(path := self._folder.fault_log(self._rank))
+        sync(path.parent)
 
     def _write(self) -> None:
         if self._unwritten:

@@ -90,6 +90,16 @@ class RunController:
             return f"open requests or chains at {_some([names[node] for node in unsettled])}"
         return "other machines"
 
+    def first_open(self) -> int:
+        """The earliest time for a live fault or heal at which it has the effect that it would have in a scenario.
+
+        No write that it catches has begun yet, and the drain has skipped no look after it.
+        """
+        if self._options.stay_up:
+            return self._time.unused()
+        stands = [state.stand.at for state in self._present().values()] if self.ending else []
+        return max([self._time.unused() + self._network.disk + 1, *stands])
+
     def step(self) -> float:
         """Returns the wall seconds until the next step is needed, unless the nodes reach their limit first."""
         own, present, time = self._membership.state, self._present(), self._time
@@ -122,7 +132,7 @@ class RunController:
         if self._context.mirrored:
             speed = min(own.usual_speed or _GUESSED_SPEED, self._options.speed or self._options.fastest)
             time.margin = int(self._options.reserved_ahead * speed * 1e6)
-        seconds = 0.0 if self.over else time.step(self._injector.schedule.next_time(), self._speed())
+        seconds = 0.0 if self.over else time.step(self._injector.next_stop(), self._speed())
         return min(seconds, _LOOK_AGAIN) if self.ending is not None else seconds
 
     def _present(self) -> dict[int, HostState]:

@@ -47,6 +47,8 @@ class RealDisk(Disk):
         self._probe = Probe(path.parent)
         self._noted = True
         self.count, self._time = 0, -1  # of the last write
+        self.holds_back = False  # whether the next write waits in the slot for `release`
+        self.held: tuple[int, bytes] | None = None  # the time and frames of one that does
         slots.trust(self._slot)
         self._moved: i64 = 0
         while not slots.durable(self._slot):  # the previous incarnation's last write
@@ -92,13 +94,23 @@ class RealDisk(Disk):
         self.count += 1
         write = NumberedWrite(self._site, self.count, time, frames, self._time)
         self._time, self._noted = time, False
-        self._slots.hand_over(self._slot, time, _encode(write))
+        self._slots.fill(self._slot, time, _encode(write))
+        if self.holds_back:
+            self.held = time, frames
+        else:
+            self._slots.hand_over(self._slot)
         self._unmoved.append(write)
         moved = self._slots.moved(self._slot)
         if moved != self._moved:
             self._moved = moved
             while self._unmoved and self._unmoved[0][1] <= moved:
                 self._unmoved.popleft()
+
+    def release(self) -> None:
+        """It must come before the write is asked about."""
+        if self.held is not None:
+            self.held = None
+            self._slots.hand_over(self._slot)
 
     def done(self) -> bool:
         durable = self._slots.durable(self._slot)

@@ -19,6 +19,7 @@ def take_turns(runtime: SocketRuntime, host: HostLink, clients: OutsideClients |
         since = bounds.present_from(place)
         if since <= safe:
             runtime.move_to(since)  # what fell due during a pause is done late
+            host.local_faults.catch_up()
             runtime.advance(safe)
         runtime.send_all()
         host.report()

@@ -51,6 +51,12 @@ class SocketRuntime(NodeRuntime):
         self._filling: i64 = -1  # the links whose batches have been begun, as a linked list that ends at -1
         self._reader = BatchReader()
         self._boot: i64 = boot
+        # For each link, what was sent before this time is lost: this node was dead, or a cut has begun since.
+        self._lost_before = vec[i64]([boot] * len(neighbours))
+        self._next_fault: i64 = NEVER
+        self._threatened_from: i64 = NEVER
+        # A neighbour may be ahead. What it has sent after our next fault waits here, since a cut must not take it.
+        self._early: list[tuple[int, int, int, LinkMessage, int]] = []
         super().__init__(planner, me, boot, trace)
 
     def rewire(self, place: int, inbox: int, neighbours: list[Neighbour]) -> None:
@@ -87,13 +93,42 @@ class SocketRuntime(NodeRuntime):
     def take_batches(self, batches: list[bytes]) -> None:
         reader = self._reader
         for batch in batches:
-            neighbour = self._neighbours[reader.start(batch)]
+            link = reader.start(batch)
             while (message := reader.next()) is not None:
-                if reader.sent >= self._boot:  # what was sent to a dead node is lost
-                    self.deliver(neighbour.node, reader.due, message, reader.tag)
+                self._take(link, reader.sent, reader.due, message, reader.tag)
+
+    def _take(self, link: i64, sent: i64, due: i64, message: LinkMessage, tag: i64) -> None:
+        if sent >= self._next_fault:
+            self._early.append((link, sent, due, message, tag))
+        elif sent >= self._lost_before[link]:
+            self.deliver(self._neighbours[link].node, due, message, tag)
+
+    def lose_from(self, neighbour: int, before: int) -> None:
+        """A cut began then. It takes all that was in flight, whether or not that has reached this process yet."""
+        link = self.channels[neighbour].number
+        self._lost_before[link] = max(self._lost_before[link], i64(before))
+        self._events.cancel_from(neighbour)
+
+    def expect_faults(self, next_fault: int, threatened_from: int) -> None:
+        """When one next begins or ends, and from when this node may be killed or paused."""
+        self._next_fault, self._threatened_from = next_fault, threatened_from
+        early, self._early = self._early, []
+        for link, sent, due, message, tag in early:
+            self._take(link, sent, due, message, tag)
+
+    def write(self, frames: bytes) -> None:
+        """A write that a fault may catch is held back until it is due, so that a kill can lose it."""
+        assert self.disk is not None
+        starting = self.now == self._boot  # and not yet told of the faults with a `when`
+        self.disk.holds_back = (
+            starting or self.now + self._planner.network.disks[self.me] >= self._threatened_from
+        )
+        super().write(frames)
 
     def await_write(self) -> None:
-        if self.disk is not None and not self.disk.done() and not self.disk.failing():
+        assert self.disk is not None
+        self.disk.release()
+        if not self.disk.done() and not self.disk.failing():
             self.stand_still()
             self.disk.wait()
             self.go_on()

@@ -27,19 +27,23 @@ def save_node(
 ) -> Saved:
     """Between two events, once all that was sent to it before this time is in its inbox."""
     runtime.receive_all()
+    held = files.disk.held if files.disk else None
     try:
-        saved = objects.save((runtime, faults), _names(context, files))
+        saved = objects.save((runtime, faults, held), _names(context, files))
         checksum = Checkpoints(context.folder).write(time, node_file(runtime.me), saved)
     except Exception as error:  # it costs the checkpoint, and not the node
         return Saved(time, failure=describe(error))
-    writes = files.disk.count if files.disk else None
+    writes = files.disk.count - (held is not None) if files.disk else None
     return Saved(time, checksum, files.trace.length(), writes, own_files=read_in_calls())
 
 
 def load_node(context: HostContext, files: OwnFiles, me: int, time: int) -> tuple[SocketRuntime, LocalFaults]:
     """It has yet to be wired to its neighbours. The host has its counts so far."""
     saved = Checkpoints(context.folder).saved(time, node_file(me)).read_bytes()
-    runtime, faults = objects.load(saved, _names(context, files))
+    runtime, faults, held = objects.load(saved, _names(context, files))
+    if files.disk is not None and held is not None:
+        files.disk.holds_back = True
+        files.disk.write(*held)
     files.trace.now, files.trace.observer = runtime.now, runtime.crash_point
     runtime.messages = runtime.late_messages = 0
     if runtime.site is not None:

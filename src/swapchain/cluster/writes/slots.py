@@ -39,6 +39,8 @@ _TIME: Final = SEMAPHORE + 2  # of its last write
 _MOVED: Final = SEMAPHORE + 3  # how many writes the site's own file holds, at least
 _INODE: Final = SEMAPHORE + 4  # of the file that it has open, or 0
 _DOUBT: Final = SEMAPHORE + 5  # why the host must mend that file, or 0. Whoever has a reason writes it
+_FILLED: Final = SEMAPHORE + 6  # the count of handed writes, once the one in the slot is among them
+_FILLED_TIME: Final = SEMAPHORE + 7  # of that one
 _ROW: Final = 16
 
 CHANGED: Final = 1  # somebody has touched it, which matters only while the site runs
@@ -76,20 +78,32 @@ class Slots:
             if slot != own:
                 os.close(self._long[slot])
 
-    def hand_over(self, slot: i64, time: i64, write: bytes) -> None:
+    def fill(self, slot: i64, time: i64, write: bytes) -> None:
         """Its last write must be `durable`."""
         cells, row = self._cells, self._rows + _ROW * slot
         size: i64 = len(write)
         if cells[row + _SIZE] > _ROOM:
             os.ftruncate(self._long[slot], 0)
-        cells[row + _SIZE], cells[row + _TIME] = size, time
+        cells[row + _SIZE], cells[row + _FILLED_TIME] = size, time
         if size <= _ROOM:
             self._bytes[_ROOM * slot : _ROOM * slot + size] = write
         else:
             _fill(self._long[slot], write)
         _fence()
-        cells[self._handed + slot] += 1
-        self.wake_appender()
+        cells[row + _FILLED] = cells[self._handed + slot] + 1
+
+    def hand_over(self, slot: i64) -> None:
+        """The write that the slot was filled with, if it still waits. The host may do this for a dead site."""
+        cells, row = self._cells, self._rows + _ROW * slot
+        if cells[row + _FILLED] > cells[self._handed + slot]:
+            cells[row + _TIME] = cells[row + _FILLED_TIME]
+            _fence()
+            cells[self._handed + slot] += 1
+            self.wake_appender()
+
+    def empty(self, slot: i64) -> None:
+        """For the host, before it starts a site again. A write that has not been handed over is lost."""
+        self._cells[self._rows + _ROW * slot + _FILLED] = 0
 
     def durable(self, slot: i64) -> bool:
         return self._cells[self._durable + slot] == self._cells[self._handed + slot]
