@@ -13,3 +13,6 @@ own seed. The message says how many were tried. That is a search and no proof: a
 **Cost.** A wait that is out of reach takes up to 30 trials where it took two.
 
 **Test.** `tests/workflow/test_buy.py`.
+
+**What is left.** A purchase can miss on another seed, because the search stops at the edge, and the p99 of a few hundred requests varies. Six purchases for one small network were each run on ten
+new seeds, and one of them missed on three. Searching with ten seeds in place of three took twice the runs, and bought the very same memories there. A test that is expected to fail shows it.

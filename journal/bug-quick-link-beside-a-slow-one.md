@@ -10,4 +10,7 @@
 
 **Cost.** A segment may wait for under a hundredth of that period more.
 
+**What is left.** The case now ends with no failure, but takes 62 CPU seconds with its audit, which is close to the limit. A smaller figure than 128 would cut that, but would
+change ordinary routes too, and was not tried.
+
 **Test.** `tests/faults/test_hopeless_requests.py`.

@@ -139,3 +139,9 @@ def test_booking_pays_in_a_crowd_of_long_routes(tmp_path):
         for name in ("auto", "greedy")
     )
     assert auto > 1.2 * greedy
+
+
+@pytest.mark.xfail(reason="one client gets nothing in 10 s, as do 1,301 of continental's 5,000")
+def test_poor_swaps_starve_no_client_of_a_long_route(tmp_path):
+    settings = ["hardware.swap_success=0.5", "duration_ms=12000", "warmup_ms=2000"]
+    assert run(load_scenario("crowd300", settings), tmp_path).summary.starved_clients == 0

@@ -152,3 +152,15 @@ def test_only_a_steady_load_is_shortened():
 def test_bad_input_is_named(keys, options, cause):
     with pytest.raises(swapchain.BadInput, match=cause):
         swapchain.buy("line8", keys, **options)
+
+
+@pytest.mark.xfail(
+    reason="a purchase has no margin, and the p99 of 650 requests varies: 3 of these seeds miss"
+)
+def test_a_purchase_holds_on_other_seeds():
+    keys = *SMALL, "duration_ms=1500", "warmup_ms=200", "seed=50"
+    scenario = network(line(1), *keys, clients=[(Ask(A, B), 0, 0, None, 500)])
+    bought = swapchain.buy(scenario, wait_ms=110, effort=0.5).scenario
+    assert (
+        max(swapchain.simulate(bought, {"seed": seed}).summary.wait_ms.p99 for seed in range(100, 110)) <= 110
+    )
