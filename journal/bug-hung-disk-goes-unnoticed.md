@@ -10,3 +10,5 @@ The same thread makes a starting host fall silent on a disk that stays full.
 **Cost.** The others still wait for 10 seconds.
 
 **Test.** The last in `tests/cluster/test_pace.py`, and `test_a_survivor_whose_disk_hangs_as_it_starts_again_holds_up_no_other`.
+
+**What failed.** The first fix began to watch only once the host had opened its ports, and the tester's case hung before that.

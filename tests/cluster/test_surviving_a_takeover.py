@@ -74,6 +74,8 @@ def open_and_hang(self, usual=main.Host._open):
     usual(self)
     if self._config.handover and os.path.exists(f"hangs-{self._config.rank}"):
         ailing.TemporaryFile = self._write_log.recover = lambda **_: threading.Event().wait()
+        if open(f"hangs-{self._config.rank}").read() == "opening":
+            threading.Event().wait()
 
 main.Host._open = open_and_hang
 """
@@ -190,13 +192,14 @@ def test_a_host_that_is_told_to_stop_just_before_a_takeover_does_not_start_again
     assert "told to stop" in rig.finish(fleet.hosts[1], status=3)
 
 
-def test_a_survivor_whose_disk_hangs_as_it_starts_again_holds_up_no_other(rig):
+@pytest.mark.parametrize("step", ["opening", "joining"])
+def test_a_survivor_whose_disk_hangs_as_it_starts_again_holds_up_no_other(rig, step):
     rig.run_first(DISK_HANGS_IN_THE_START)
     fleet, _, a, b, lost, _ = bring_up(rig, 5)
     deliver_five(fleet.folder(lost), a, b, "so that it has a mirror")
     holder = Reservations(fleet.folder(lost), 5).by_rank[lost].mirror
     hung, *others = (rank for rank in range(5) if rank not in (lost, holder))
-    (rig.path / f"hangs-{hung}").touch()
+    (rig.path / f"hangs-{hung}").write_text(step)
     rig.kill_all(SLURM_PROCID=str(lost))
     until(lambda: all(Takeovers(fleet.folder(rank)).past for rank in others), "the takeover is decided")
     control = ControlClient(fleet.folder(holder))

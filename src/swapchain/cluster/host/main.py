@@ -182,7 +182,8 @@ class Host:
         if not self._config.generation:  # whose keeper watches the folder
             stop_without_folder(self._config, self._announce)
         try:
-            self._open()
+            with self._starting():
+                self._open()
             end = self._take_part()
             if self._leaving.alone:
                 raise RunFailed(
