@@ -41,7 +41,10 @@ class ControlClient:
 
     def ask_any(self, request: object, kind: Any, timeout: float | None = _TIMEOUT) -> Any:
         """The answer of the first host that gives one, to a request that does no harm if several get it."""
-        for rank in self._preferred():
+        return self._ask_first(self._preferred(), request, kind, timeout)
+
+    def _ask_first(self, ranks: list[int], request: object, kind: Any, timeout: float | None) -> Any:
+        for rank in ranks:
             with suppress(OSError):
                 return self.ask(rank, request, kind, timeout)
         raise self._nobody_could()
@@ -71,7 +74,8 @@ class ControlClient:
         while True:
             began = monotonic()
             try:
-                summary: bytes = self.ask_any(Close(at_once), bytes, None)
+                ranks = self._with_nodes() if restarts else self._preferred()
+                summary: bytes = self._ask_first(ranks, Close(at_once), bytes, None)
                 return summary
             except RunFailed:
                 deadline += monotonic() - began if self._answered_at > began else 0.0
@@ -111,6 +115,15 @@ class ControlClient:
     def _preferred(self) -> list[int]:
         statuses = self.answering()
         return sorted(statuses, key=lambda rank: (statuses[rank].stuck, not statuses[rank].nodes))
+
+    def _with_nodes(self) -> list[int]:
+        """A spare can stop only itself, so it comes in only if no other host is back in time."""
+        deadline = monotonic() + _RESTART_WITHIN
+        while monotonic() < deadline:
+            if ranks := [rank for rank, s in self.answering().items() if s.nodes and not s.stuck]:
+                return ranks
+            sleep(0.1)
+        return self._preferred()
 
     def _nobody_could(self) -> RunFailed:
         return RunFailed(

@@ -150,9 +150,10 @@ class Joining:
         """Returns why that cannot be done yet."""
         context, config, membership = self._context, self._config, self._membership
         began, listened = uptime(), self._has_listened(membership.present())
-        tables = self._restorer.ask_for_records()
+        answers = self._restorer.timed_records()
+        tables = {rank: records for rank, (records, _) in answers.items()}
         missing = sorted(membership.peers.keys() - tables.keys())
-        sure = [rank for rank, records in tables.items() if records.sure and uptime() < began + FRESH]
+        sure = [rank for rank, (records, came) in answers.items() if records.sure and came < began + FRESH]
         if missing and not (listened and self._know_all(tables, sure)):
             self._note(config.name(missing, "or"))
             return f"{config.name(missing)}, did not answer"

@@ -40,8 +40,11 @@ class Leaving:
         if self._by is None:
             return
         membership, present = self._membership, self._membership.present()
-        staying = {rank for rank, state in present.items() if not state.leaving} - self._context.spares
-        if not staying and membership.is_majority(present.keys() & membership.peers):
+        spares, others = self._context.spares, present.keys() & membership.peers
+        staying = {rank for rank, state in present.items() if not state.leaving} - spares
+        if membership.peers.keys() - others - spares:  # a spare cannot speak for a machine that is away
+            others -= spares
+        if not staying and membership.is_majority(others):
             self._by = None
             self._stop_run()
         elif monotonic() > self._by:

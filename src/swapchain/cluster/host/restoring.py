@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Final
 
+from swapchain.cluster.clock.right_to_serve import uptime
 from swapchain.cluster.control.api import GetRecords, Records
 from swapchain.cluster.control.heartbeat import Membership
 from swapchain.cluster.control.reservations import NO_MIRROR, Reservations
@@ -41,12 +42,16 @@ class Restorer:
 
     def ask_for_records(self) -> dict[int, Records]:
         """Of the other machines that answer."""
+        return {rank: records for rank, (records, _) in self.timed_records().items()}
+
+    def timed_records(self) -> dict[int, tuple[Records, int]]:
+        """The same, each with the `uptime` at which it came."""
         context, tables = self._context, {}
 
         def fetch(rank: int) -> None:
             with suppress(OSError):
                 address, key = context.hosts[rank], context.config.key
-                tables[rank] = ask(address, key, GetRecords(), Records, _TIMEOUT)
+                tables[rank] = ask(address, key, GetRecords(), Records, _TIMEOUT), uptime()
 
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(fetch, self._membership.peers.keys() & self._membership.present()))

@@ -6,7 +6,7 @@ on it hears only hosts that have done the same, which fences the lost machine. `
 
 import os
 from collections.abc import Callable, Collection
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from threading import RLock, Thread
 from time import monotonic, sleep
@@ -112,13 +112,14 @@ class TakeoverService:
         present = self._membership.present()
         return [rank for rank, state in present.items() if votes(state) and state.has_majority]
 
-    def _due(self) -> Takeover | None:
+    def _due(self, without: Collection[int] = ()) -> Takeover | None:
         context, membership = self._context, self._membership
         if self._config.rank not in self._voters():
             return None
         holders = [reservation.mirror for reservation in self._reservations.by_rank]
         with_sites = {context.placement[site] for site in context.sites}
-        if not (due := lost_and_absent(membership.present(), holders, {*context.placement}, with_sites)):
+        present = {rank: state for rank, state in membership.present().items() if rank not in without}
+        if not (due := lost_and_absent(present, holders, {*context.placement}, with_sites)):
             return None
         lost, absent = due
         beats = filter(None, (membership.peers[rank].heartbeat for rank in lost))
@@ -131,26 +132,43 @@ class TakeoverService:
             return
         self._count = max(self._count, self._context.takeovers.votes.promised[0]) + 1
         ballot = self._count, self._config.rank
-        promises: list[Votes] = self._ask_all(voters, PromiseBallot(ballot), Votes | None)
+        answers: dict[int, Votes] = self._poll(voters, PromiseBallot(ballot), Votes | None)
+        promises, mute = answers.values(), {*voters} - answers.keys()
         earlier = latest(promises).takeover
-        takeover = earlier or takeover
+        # A voter that does not answer could not start as an heir, nor give out a mirror.
+        if (proposal := earlier or (self._due(without=mute) if mute else takeover)) is None:
+            return
         try:
-            self._ask_all(voters, AcceptTakeover(ballot, takeover), bool)
+            self._poll(sorted({*voters} - mute), AcceptTakeover(ballot, proposal), bool)
         except OSError:
             if earlier is None:  # only a ballot's proposer can find it decided
                 self._membership.state.withdrawn = ballot
             raise
-        self._membership.hear_of((*self._context.takeovers.past, takeover))
+        self._membership.hear_of((*self._context.takeovers.past, proposal))
 
-    def _ask_all(self, voters: list[int], request: PromiseBallot | AcceptTakeover, kind: Any) -> list[Any]:
-        """This host first. Raises unless all agree, within the time for which a host with a new folder listens."""
+    def _poll(self, voters: list[int], request: PromiseBallot | AcceptTakeover, kind: Any) -> dict[int, Any]:
+        """The answers by rank. This host votes first.
+
+        Raises unless a majority agrees and none refuses, within the time for which a host with a new folder listens.
+        """
         began, hosts, key = uptime(), self._context.hosts, self._config.key
-        if all(answers := [self.vote(request)]):
-            with ThreadPoolExecutor(len(voters)) as pool:
-                answers += pool.map(lambda rank: ask(hosts[rank], key, request, kind, FRESH / 1e9), voters)
-        if not all(answers) or uptime() > began + FRESH:
+        if not (own := self.vote(request)):
             raise ConnectionRefusedError
-        return answers
+        pool = ThreadPoolExecutor(len(voters))
+        calls = {rank: pool.submit(ask, hosts[rank], key, request, kind, FRESH / 1e9) for rank in voters}
+        pool.shutdown(wait=False)
+        for _ in range(2):  # the slowest get the second half of the time only if they are needed
+            done = wait(calls.values(), FRESH / 2e9).done
+            answers = {
+                rank: call.result() for rank, call in calls.items() if call in done and not call.exception()
+            }
+            if self._membership.is_majority(answers):
+                break
+        else:
+            raise next(filter(None, (call.exception() for call in done)), TimeoutError())
+        if not all(answers.values()) or uptime() > began + FRESH:
+            raise ConnectionRefusedError
+        return answers | {self._config.rank: own}
 
     def _await_decision(self) -> None:
         self._membership.superseded.wait()
