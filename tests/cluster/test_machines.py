@@ -8,7 +8,6 @@ import socket
 
 import pytest
 from cluster.rig import (
-    AMNESIA,
     EAGER_ROUNDS,
     FOREVER,
     HANG_TIMEOUT,
@@ -70,7 +69,7 @@ def test_three_hosts_give_one_summary_with_faults_across_machines(rig, fleet):
     traces = [sorted(file.name for file in fleet.folder(rank).glob("traces/*.trace")) for rank in range(3)]
     assert all(traces) and sum(map(len, traces)) == 18
 
-    rig.do("sim", *AMNESIA, "--out", rig.path / "sim")
+    rig.do("sim", "amnesia", "--out", rig.path / "sim")
     assert rig.summary(rig.path / "sim")["wait_ms"] == summary["wait_ms"]
 
     merged = rig.path / "merged"  # the audit in one place finds what the machines found together
