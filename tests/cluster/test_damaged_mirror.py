@@ -7,10 +7,14 @@ from contextlib import closing
 import pytest
 from msgspec import msgpack
 
+from swapchain.cluster.control.takeovers import Takeover, Takeovers
+from swapchain.cluster.host.set_aside import set_aside
 from swapchain.cluster.mirror.copies import Copies
 from swapchain.cluster.mirror.restore import Mirrors
 from swapchain.cluster.mirror.server import MirrorServer, hand_in
 from swapchain.formats.entries import Epoch, Frame
+from swapchain.formats.folder import RunFolder
+from swapchain.scenario.load import load_scenario
 from swapchain.storage.store import Store
 
 KEY = bytes(32)
@@ -94,3 +98,30 @@ def test_a_read_that_fails_once_costs_no_mirror(tmp_path, monkeypatch):
     with pytest.raises(OSError):
         Mirrors(0, {0: tmp_path / "0.db"}, {1: address}, KEY).restore()
     assert Mirrors(0, {0: tmp_path / "0.db"}, {1: address}, KEY).restore() == {0} and copies.held() == [0]
+
+
+@pytest.mark.parametrize(("time", "when"), [(8, "before"), (8, "meanwhile"), (9, "meanwhile")])
+def test_a_mirror_that_lacks_a_write_is_not_handed_out(tmp_path, time, when):
+    hand_in(file := tmp_path / "mirrors.db", {0: disk_with(tmp_path / "old.db", [7, 8, 9])})
+    copies, address = serve(file)
+
+    def ask():
+        return Mirrors(0, {0: tmp_path / "0.db"}, {1: address}, KEY)
+
+    if when == "meanwhile":
+        ask()
+    with closing(sqlite3.connect(file)) as db, db:
+        db.execute("DELETE FROM writes WHERE time = ?", (time,))
+    with pytest.raises(OSError):
+        ask().restore()
+    assert (copies.held(), copies.in_doubt()) == ([], [0])
+
+
+@pytest.mark.parametrize(("name", "in_doubt"), [("disks/0.db", [2]), ("mirrors.db", [0, 1])])
+def test_a_machine_that_was_taken_over_comes_back_with_a_damaged_file(tmp_path, name, in_doubt):
+    folder = RunFolder.create(tmp_path / "run", load_scenario("demo"), "run")
+    hand_in(folder.path / "mirrors.db", {5: disk_with(folder.disk(0), [7, 8])})
+    (folder.path / name).write_bytes(b"damaged" * 1000)
+    Takeovers(folder.path).take_up((Takeover((2,), (2,), 5),))
+    set_aside(folder, 2, 3)
+    assert Copies(folder.path, 3, ()).in_doubt() == in_doubt and not Takeovers(folder.path).uncleared()

@@ -13,6 +13,7 @@ from cluster.test_takeover import UP, all_run, attach, bring_up
 
 from swapchain.cluster.control.reservations import Reservations
 from swapchain.cluster.control.takeovers import Takeovers
+from swapchain.formats.folder import RunFolder
 
 # The holder has vouched for the mirror by then.
 SPOILT_IN_THE_TAKEOVER = """
@@ -140,18 +141,37 @@ def test_a_replaced_machine_says_so_if_the_holder_of_its_mirror_has_lost_that_to
     assert_said_aloud(fleet, rank, a)
 
 
-@pytest.mark.parametrize("after", ["1000", "never"])
-def test_files_that_are_deleted_under_a_running_host_come_back_from_its_mirror(rig, after):
+@pytest.mark.parametrize(("after", "notes"), [("1000", "kept"), ("never", "kept"), ("1000", "deleted")])
+def test_files_that_are_deleted_under_a_running_host_come_back_from_its_mirror(rig, after, notes):
     fleet, nodes, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", after)
     told = deliver_five(fleet.folder(rank), a, b, "precious")
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
     shutil.rmtree(fleet.folder(rank) / "disks")
+    for note in fleet.folder(rank).glob("traces/*.written") if notes == "deleted" else ():
+        note.unlink()
     rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
     until(lambda: all(all_run(fleet)[s]["pid"] != nodes[s]["pid"] for s in (a, b)), "both have started again")
     with attach(fleet.folder(rank), a) as site:
         assert site.ask(b, "precious").delivered == 5
     assert pairs_of(fleet, rank, b, a) == told
     assert rig.status(fleet.folder(rank))["warnings"] == []
+
+
+def test_a_dead_sites_lost_file_does_not_keep_its_machine_from_a_new_mirror(rig):
+    fleet, _, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", "1000")
+    told = deliver_five(fleet.folder(rank), a, b, "precious")
+    rig.kill_all(SLURM_PROCID=str(rank))  # after which its writes are no longer in the log
+    fleet.start(rank, *UP, "--take-over-after", "1000")
+    all_run(fleet)
+    rig.do("fault", fleet.folder(rank), "kill", a)
+    number = [node.name for node in RunFolder(fleet.folder(rank)).scenario().nodes].index(a)
+    for file in fleet.folder(rank).glob(f"disks/{number}.db*"):
+        file.unlink()
+    rig.kill_all(SLURM_PROCID=str(holder := holder_of(fleet, rank)))
+    fleet.start(holder, *UP, "--take-over-after", "1000")
+    rig.wait_for(lambda s: set(s["machines"].values()) == {"running"}, "it has a mirror", fleet.folder(rank))
+    rig.do("fault", fleet.folder(rank), "heal")
+    assert pairs_of(fleet, rank, b, a) == told
 
 
 def test_files_that_a_survivor_loses_during_a_takeover_come_back_from_its_mirror(rig):

@@ -227,9 +227,9 @@ def test_a_machine_that_comes_back_keeps_its_disks_as_mirrors_and_its_traces_asi
     with closing(Store(folder.disk(A))) as store:
         store.append(10, frames := [Frame(DISTANT, 0, 0, [Epoch(10)])])
     Takeovers(folder.path).take_up((OF_2,))
-    set_aside(folder, 1)
+    set_aside(folder, 1, 3)
     assert folder.disk(A).exists()
-    set_aside(folder, 2)
+    set_aside(folder, 2, 3)
     assert not folder.disk(A).exists() and (folder.path / f"taken-over/1/traces/{A}.trace").exists()
     with closing(connect(folder.path / "mirrors.db")) as db:
         stored = with_sum(A + 1 + 10, msgpack.encode(frames))

@@ -28,6 +28,7 @@ from swapchain.cluster.mirror.server import MirrorServer
 from swapchain.cluster.node.main import run_node
 from swapchain.cluster.writes.appender import Appender, await_larger_batch
 from swapchain.cluster.writes.mover import move_laps
+from swapchain.cluster.writes.slots import UNUSABLE
 
 
 def run_child(context: HostContext, pipe: ChildPipe, inboxes: list[int]) -> None:
@@ -102,4 +103,5 @@ def _mirror(context: HostContext) -> Callable[[list[bytes]], None] | None:
         mirror_servers,
         config.key,
         config.options.stall_timeout,
+        lambda site: context.slots.doubt(context.slots.of[site], UNUSABLE),
     ).offer

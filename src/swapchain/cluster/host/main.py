@@ -84,7 +84,7 @@ class Host:
             enter_generation(config.generation.number)
         try:
             folder = occupy(config)
-            set_aside(folder, config.rank)
+            set_aside(folder, config.rank, len(config.machines))
             self._context = context = HostContext(folder, config, stopped)
         except Exception as error:
             if outlasts(config, error):
@@ -295,7 +295,8 @@ class Host:
             if fresh:
                 joining.begin_afresh()
             else:
-                outdated |= joining.catch_up(self._control_server.exchange_faults, log.lacking())
+                lacking = list(context.clients) if injector.lost_disks.torn else log.lacking()
+                outdated |= joining.catch_up(self._control_server.exchange_faults, lacking)
             if self._config.rank in context.spares:  # whose reservation stays as it was, for the heirs
                 forget_the_end(context.folder)
                 return fresh

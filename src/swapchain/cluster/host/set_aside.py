@@ -1,18 +1,24 @@
 """What a machine that comes back does with the files of the nodes that others have taken over."""
 
+from contextlib import closing
+from pathlib import Path
+
 from swapchain.cluster.audit.returned import WHOLE_UNTIL
 from swapchain.cluster.clock.high_water_mark import HighWaterMark
 from swapchain.cluster.control.takeovers import Takeovers
-from swapchain.cluster.mirror.server import hand_in
+from swapchain.cluster.mirror.copies import Copies
+from swapchain.cluster.mirror.server import drop_if_damaged, hand_in
 from swapchain.files.durable import sync, write_durably
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
+from swapchain.storage.last_write import LastWrite
+from swapchain.storage.store import Store
 
 
-def set_aside(folder: RunFolder, rank: int) -> None:
+def set_aside(folder: RunFolder, rank: int, machines: int) -> None:
     """They go to `taken-over/N`, from where the last audit fetches the traces. This can be interrupted and done again.
 
-    The disks become mirrors here, for an heir that finds no other that it can trust.
+    The disks become mirrors here, for an heir that finds no other that it can trust. A damaged one is in doubt.
     """
     takeovers = Takeovers(folder.path)
     if not any(rank in takeover.lost for takeover in takeovers.uncleared()):
@@ -28,6 +34,17 @@ def set_aside(folder: RunFolder, rank: int) -> None:
             (folder.path / name).mkdir()
     for path in (aside.path, aside.path.parent, folder.path):
         sync(path)
-    write_log.remove(aside.disks, aside.disk)
+    copies = Copies(folder.path, machines, {*range(machines)} - {rank})
+    whole = [write_log.mend(disk, []) for disk in list(aside.disks.glob("*.db"))]
+    lacking = write_log.remove(aside.disks, aside.disk)
+    noted = [aside.disk(int(note.stem)) for note in aside.path.glob("traces/*.written")]
+    if lacking or not all(whole) or not all(map(_has_its_last_write, noted)):
+        copies.doubt([rank])
+    drop_if_damaged(folder.path / "mirrors.db", copies)
     hand_in(folder.path / "mirrors.db", {int(disk.stem): disk for disk in aside.disks.glob("*.db")})
     takeovers.note_cleared()
+
+
+def _has_its_last_write(disk: Path) -> bool:
+    with closing(Store(disk)) as store:
+        return store.holds(LastWrite(disk).read())

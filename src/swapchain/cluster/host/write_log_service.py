@@ -39,6 +39,7 @@ class WriteLogService:
         self.restore: Callable[[int], None] | None = None  # gets a site's file back from its mirror
         self._damaged: set[int] = set()  # at the start
         self._cuts: dict[int, int] = {}
+        self._owed: dict[int, int] = {}  # for each site that is being mended, its `last_times` before
         self._failing_since = 0.0
         self._lap_size = min(_LAP_FOR_EACH_SITE * len(slots.of), _LONGEST_LAP)
         self._appender = Supervisor(fork_server, AppendWrites(self._lap_size), "the write log's appender")
@@ -78,10 +79,15 @@ class WriteLogService:
         LastWrite(disk := self._folder.disk(site)).forget()
         if disk.exists():
             with closing(Store(disk)) as store:
-                LastWrite(disk).note(store.last())
+                LastWrite(disk).note(last := store.last())
+            self._slots.set_moved(self._slots.of[site], last[0])
+            self.last_times[site] = last[1]
 
     def _lacks(self, site: int, damaged: bool) -> bool:
+        """The note of its last write may have been lost or set back too, so this host also goes by what it has seen."""
         last_write = LastWrite(disk := self._folder.disk(site)).read()
+        if site in self._owed and last_times({site: disk})[site] < self._owed[site]:
+            return True
         if last_write == NO_WRITE:
             return damaged
         with closing(Store(disk)) as store:
@@ -119,6 +125,8 @@ class WriteLogService:
         """Make a dead site's file sound, with what its mirror and the log have. True if it holds less than it did."""
         disk = self._folder.disk(site)
         self._folder.disks.mkdir(exist_ok=True)
+        self.written()
+        self._owed.setdefault(site, self.last_times.get(site, -1))
         with self._changing(site) as last_time:
             logged = write_log.LogReader(disk.parent, only=site).read_site(site)
             whole = write_log.mend(disk, logged)
@@ -132,6 +140,7 @@ class WriteLogService:
                 write_log.mend(disk, logged)
             write_log.cut(disk.parent, site, last_time)
             lacks = self._lacks(site, not whole)
+            del self._owed[site]
             self._slots.trust(self._slots.of[site])
         return lacks
 
@@ -141,6 +150,7 @@ class WriteLogService:
         self._folder.disks.mkdir(exist_ok=True)
         with self._changing(site) as last_time:
             LastWrite(disk).forget()
+            self._owed.pop(site, None)
             try:
                 write_log.roll_back(disk, site, last_time, time, now)
             except Exception as error:
@@ -155,17 +165,23 @@ class WriteLogService:
 
     @contextmanager
     def _changing(self, site: int) -> Iterator[int]:
-        """Around any change to a disk that is no write. Gives the time of the site's last write."""
+        """Around any change to a disk that is no write. Gives the time of the site's last write.
+
+        If a disk could not be mended yet, its mirror is left alone until it has been.
+        """
         slot = self._slots.of[site]
         with write_log.lock(self._folder.disks, self._mover.resume):
             self._slots.set_moved(slot, 0)
             last_time = self._cuts[site] = self._slots.last_time(slot)
             self.last_times[site] = -1
+            if self._mirror.rollbacks() % 2:
+                self._mirror.end_rollback()
             self._mirror.begin_rollback(slot, last_time)
             try:
                 yield last_time
             finally:
-                self._mirror.end_rollback()
+                if not self._owed:
+                    self._mirror.end_rollback()
 
     def written(self) -> int:
         """The sum of the times of the disks' last writes, or less. It is lower for an older copy of the disks."""

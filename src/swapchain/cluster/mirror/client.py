@@ -9,7 +9,7 @@ import select
 import sqlite3
 import traceback
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, closing, suppress
 from itertools import chain
 from threading import Lock, Thread
@@ -46,16 +46,20 @@ class MirrorClient:
     """`mirror_servers` are the other machines', by rank, in the order in which they are tried.
 
     The sites wait `stall_timeout` wall seconds for a mirror. After that their time goes on, though their writes do not.
+    `on_lacking` is given each site whose files lack some of its writes. The host must restore those.
     """
 
     def __init__(
         self, folder: RunFolder, slot_of: dict[int, int], state: MirrorState, rank: int,
         mirror_servers: Mapping[int, Address], key: bytes, stall_timeout: float,
+        on_lacking: Callable[[int], None] = lambda site: None,
     ) -> None:  # fmt: skip
         self._folder = folder
         self._slot_of = slot_of
         self._state = state
         self._rank = rank
+        self._on_lacking = on_lacking
+        self._offered: dict[int, tuple[int, int]] = {}  # by site, the number and time of its newest write
         self._mirror_servers = mirror_servers
         self._key = key
         self._lock = Lock()  # for the next two, and for what the state says that the mirror lacks
@@ -73,8 +77,9 @@ class MirrorClient:
         """Before these are appended to the log. It never waits for the mirror."""
         batch = [_decode(write)[:4] for write in writes]
         with self._lock:
-            for site, _, time, _ in batch:
+            for site, number, time, _ in batch:
                 self._state.lacks(self._slot_of[site], time)
+                self._offered[site] = number, time
             self._newest, unsent = batch, self._unsent
             if unsent is None:
                 return
@@ -147,7 +152,7 @@ class MirrorClient:
         self._rollbacks = rollbacks
         with self._lock:
             self._unsent = list(self._newest)
-        written = {site: LastWrite(self._folder.disk(site)).read()[0] for site in self._slot_of}
+        written = {site: self._written(site) for site in self._slot_of}
         logged = LogReader(self._folder.disks).read()
         with ExitStack() as stack:
             stores = {
@@ -157,8 +162,10 @@ class MirrorClient:
                 for site in self._slot_of
             }
             counts = {site: store.following(logged.get(site, []))[0] for site, store in stores.items()}
-            if any(counts[site] < written[site] for site in counts):
+            if lacking := [site for site in counts if counts[site] < written[site]]:
                 self._check_rollbacks()
+                for site in lacking:
+                    self._on_lacking(site)
                 raise ConnectionAbortedError  # a file is lost, and the host must first restore it from the last mirror
             for site, (count, time) in connection.ask(
                 Attach(self._rank, counts), dict[int, Position]
@@ -174,6 +181,12 @@ class MirrorClient:
                     self._check_rollbacks()
                     connection.ask(Append(writes), int)
                     self._counts[site] += len(writes)
+
+    def _written(self, site: int) -> int:
+        """At least so many of its writes are durable."""
+        number, time = self._offered.get(site, (0, 0))
+        seen = 0 if self._state.is_cut(self._slot_of[site], time) else number - 1
+        return max(seen, LastWrite(self._folder.disk(site)).read()[0])
 
     def _follow(self, connection: RpcConnection) -> None:
         under_way: deque[list[MirroredWrite]] = deque()

@@ -18,7 +18,7 @@ from swapchain.errors import BadInput
 from swapchain.files.space import log
 from swapchain.storage.database import connect
 from swapchain.storage.salvage import beside, keep_aside, plain_copy
-from swapchain.storage.soundness import Damaged, is_damage, with_sum, without_sum
+from swapchain.storage.soundness import Damaged, expect, is_damage, with_sum, without_sum
 from swapchain.storage.store import FORMAT, NO_WRITE, Position, Store
 
 _FETCH: Final = 8 << 20  # bytes
@@ -113,10 +113,12 @@ def _frames_of(site: int, number: int, time: int, stored: bytes) -> bytes:
 
 
 def _checked_positions(db: sqlite3.Connection) -> dict[int, Position]:
-    positions = {}
+    expect(db.execute("PRAGMA quick_check").fetchone() == ("ok",), "a page is wrong")
+    positions: dict[int, Position] = {}
     with closing(db.execute("SELECT site, place + 1, time, frames FROM writes ORDER BY rowid")) as rows:
         for site, number, time, frames in rows:
             _frames_of(site, number, time, frames)
+            expect(number == positions.get(site, NO_WRITE)[0] + 1, "a write is missing")
             positions[site] = number, time
     return positions
 
@@ -126,9 +128,18 @@ def _is_damaged(path: Path) -> bool:
     try:
         with plain_copy(path) as copy, closing(_open(copy)) as db:
             _checked_positions(db)
-            return bool(db.execute("PRAGMA quick_check").fetchone() != ("ok",))
+            return False
     except sqlite3.DatabaseError as error:
         return is_damage(error)
+
+
+def drop_if_damaged(path: Path, copies: Copies) -> None:
+    """While no server runs."""
+    if not path.exists():
+        copies.lose_mirrors()
+    elif _is_damaged(path):
+        copies.lose_mirrors()
+        _open_anew(path, "is damaged").close()
 
 
 def hand_in(path: Path, disks: dict[int, Path]) -> None:
@@ -269,6 +280,9 @@ class MirrorServer:
         return self._db.execute(query, (site, most - 1)).fetchone() or NO_WRITE
 
     def _fetch(self, request: FetchWrites) -> tuple[list[MirroredWrite], int]:
+        if not request.row and _checked_positions(self._db) != self._positions:
+            self._drop_file("no longer holds what was written to it")
+            raise ConnectionAbortedError
         writes: list[MirroredWrite] = []
         sites, last, size = set(request.sites), request.row, 0
         query = "SELECT site, place + 1, time, frames, rowid FROM writes WHERE rowid > ? ORDER BY rowid"
