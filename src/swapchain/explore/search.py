@@ -1,15 +1,12 @@
 """Judges a range of seeds on many cores."""
 
 import faulthandler
-import signal
 import sys
 from collections import Counter
 from collections.abc import Callable, Sequence
-from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from dataclasses import dataclass, field
 from functools import partial
-from multiprocessing import get_context
 from typing import Final
 
 from swapchain.errors import RunFailed
@@ -17,6 +14,7 @@ from swapchain.explore.case import Case
 from swapchain.explore.random_cases import draw_case
 from swapchain.explore.trial import CaseResult, Failure, judge
 from swapchain.scenario.load import with_overrides
+from swapchain.worker_pool import WorkerPool
 
 _STUCK_S: Final = 900
 
@@ -40,7 +38,7 @@ def search(
 ) -> SearchResult:  # fmt: skip
     """Stops at the failure with the lowest seed, unless told to keep going."""
     found = SearchResult()
-    pool = ProcessPoolExecutor(workers, get_context("spawn"), signal.signal, (signal.SIGINT, signal.SIG_IGN))
+    pool = WorkerPool(workers, "spawn")
     try:
         verdicts = pool.map(partial(_judge_seed, overrides), seeds, chunksize=min(len(seeds) // 500 + 1, 20))
         for seed, verdict in zip(seeds, verdicts, strict=True):

@@ -1,13 +1,9 @@
 """Makes the calls of the audit's phases, in this process or in many."""
 
 import gc
-import os
-import signal
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
-from functools import lru_cache
-from multiprocessing import current_process, get_context, parent_process
-from threading import Thread
+from functools import lru_cache, partial
+from multiprocessing import current_process
 from typing import Any, Final, Literal, Self
 
 import numpy as np
@@ -20,6 +16,7 @@ from swapchain.audit.traces import TraceState
 from swapchain.cores import usable_cores
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.records import SIZE
+from swapchain.worker_pool import WorkerPool
 
 _RECORDS_A_WORKER: Final = 150_000  # with fewer, starting a process costs more than it saves
 _LARGE_BLOCK: Final = 31 << 20  # bytes
@@ -54,9 +51,7 @@ class Workers:
         meanwhile: Callable[[], object] = lambda: None,
     ) -> None:
         self._auditor, self._totals, self._count, self._meanwhile = auditor, totals, count, meanwhile
-        self._pool = (
-            ProcessPoolExecutor(count, get_context("fork"), _adopt, (auditor,)) if count > 1 else None
-        )
+        self._pool = WorkerPool(count, "fork", partial(_adopt, auditor)) if count > 1 else None
 
     def __enter__(self) -> Self:
         self._collecting = gc.isenabled()
@@ -119,15 +114,6 @@ _auditor: Auditor
 def _adopt(auditor: Auditor) -> None:
     global _auditor
     _auditor = auditor
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent to answer
-    Thread(target=_end_with_parent, daemon=True).start()
-
-
-def _end_with_parent() -> None:
-    parent = parent_process()
-    assert parent is not None
-    parent.join()
-    os._exit(1)
 
 
 def _make_call(function: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:

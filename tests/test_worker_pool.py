@@ -1,0 +1,59 @@
+"""Ctrl-C, as a terminal sends it to a command and all its workers."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+from cluster.rig import HANG_TIMEOUT, until
+
+_AUDIT = """
+import os, signal, sys, time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from swapchain.audit.pipeline.workers import Workers
+
+def work(auditor, seconds):
+    Path(f"working-{os.getpid()}").touch()
+    time.sleep(seconds)
+
+def shutdown(self, *args, shutdown=ProcessPoolExecutor.shutdown, **kwargs):
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    signal.setitimer(signal.ITIMER_REAL, 0.5)  # the second Ctrl-C
+    shutdown(self, *args, **kwargs)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+if at_fork := sys.argv[1] == "at a fork":
+    os.register_at_fork(after_in_child=lambda: signal.raise_signal(signal.SIGINT))
+else:
+    ProcessPoolExecutor.shutdown = shutdown
+try:
+    with Workers(None, None, 2) as workers:
+        list(workers._call(work, [(0 if at_fork else 1e6,)] * 2))
+except KeyboardInterrupt:
+    sys.exit(130)
+"""
+
+
+@pytest.fixture
+def start(tmp_path, request):
+    def start(when):
+        command = [sys.executable, "-c", _AUDIT, when]
+        audit = subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.PIPE, start_new_session=True)
+        request.addfinalizer(lambda: audit.poll() is None and os.killpg(audit.pid, signal.SIGKILL))
+        return audit
+
+    return start
+
+
+def test_a_second_ctrl_c_ends_an_audit_and_its_busy_workers(start, tmp_path):
+    audit = start("while they work")
+    until(lambda: len([*tmp_path.glob("working-*")]) == 2, "both work")
+    os.killpg(audit.pid, signal.SIGINT)
+    assert (audit.communicate(timeout=HANG_TIMEOUT)[1], audit.returncode) == (b"", 130)
+
+
+def test_ctrl_c_does_not_reach_a_worker_that_is_just_starting(start):
+    audit = start("at a fork")
+    assert (audit.communicate(timeout=HANG_TIMEOUT)[1], audit.returncode) == (b"", 0)
