@@ -3,11 +3,13 @@
 //
 //     node examples/receiver.mjs FOLDER SITE [APP]
 
+import { createHash } from "node:crypto";
 import { existsSync, readFileSync } from "node:fs";
 import { connect } from "node:net";
 
 const [folder, site, app = "default"] = process.argv.slice(2);
 const after = {}; // for each peer, the cursor of the last verdict
+const last = {}; // and that verdict's pair or request, by which the site knows its history
 const delivered = [];
 const bits = new Map(); // by pair
 const asked = []; // the pair of each measurement, by ref
@@ -16,11 +18,13 @@ let ended = false;
 let run; // in which the cursors count
 let dials = 0;
 if (!existsSync(`${folder}/run.json`)) throw new Error(`${folder} is not a run folder`);
+let name = site.replaceAll("%", "%25").replaceAll("/", "%2F");
+if (Buffer.byteLength(name) > 240) name = `%%${createHash("sha256").update(site).digest("hex")}`;
 
 function dial() {
   // On several machines, one of two files leads to the site.
   const place = dials++ % 2 ? "forwarded/gateways" : "gateways";
-  const file = `${folder}/${place}/${site.replaceAll("%", "%25").replaceAll("/", "%2F")}.json`;
+  const file = `${folder}/${place}/${name}.json`;
   if (!existsSync(file)) return setTimeout(dial, 50);
   const { host, port, token, proof } = JSON.parse(readFileSync(file, "utf8"));
   const socket = connect({ host, port, noDelay: true }).setEncoding("utf8");
@@ -43,11 +47,14 @@ function dial() {
     unanswered = 0; // those results are lost
     finishIfDone() || setTimeout(dial, 50);
   });
-  send({ type: "hello", token, app, after });
+  send({ type: "hello", token, app, after, last });
 }
 
 function hear(message, send) {
-  if (["delivered", "void", "ended"].includes(message.type)) after[message.peer] = message.cursor;
+  if (["delivered", "void", "ended"].includes(message.type)) {
+    after[message.peer] = message.cursor;
+    last[message.peer] = message.type === "ended" ? message.request : message.pair;
+  }
   switch (message.type) {
     case "welcome":
       if (message.run !== (run ??= message.run)) throw new Error("the folder now has another run");

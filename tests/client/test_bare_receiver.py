@@ -49,3 +49,19 @@ def test_it_finds_its_site_believes_no_other_and_waits_for_its_bits(cluster, exa
     assert json.loads(receiver.communicate(timeout=HANG_TIMEOUT)[0]) == [
         {"pair": "7", "position": 0, "bit": 1}
     ]
+
+
+@pytest.mark.parametrize("site", ["b", "é/" * 60], ids=["short", "hashed"])
+def test_it_resumes_with_the_subject_of_its_cursor(cluster, examples, site):
+    cluster.out.mkdir()
+    (cluster.out / "run.json").touch()
+    server, address = listen(cluster.out, site)
+    server.settimeout(HANG_TIMEOUT)
+    welcome, hellos = {"type": "welcome", "site": site, "proof": address.proof, "run": "r"}, []
+    with server:
+        cluster.attach("node", examples / "receiver.mjs", cluster.out, site)
+        for _ in range(2):
+            with server.accept()[0] as client, client.makefile() as commands:
+                hellos.append(json.loads(commands.readline()))
+                client.sendall(lines(welcome, {"type": "void", "cursor": 1} | PAIR))
+    assert (hellos[1]["after"], hellos[1].get("last")) == ({"a": 1}, {"a": "7"})

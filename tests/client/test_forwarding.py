@@ -108,6 +108,19 @@ def test_a_submit_that_a_stalled_tunnel_holds_back_does_not_overturn_a_later_ans
             assert new.call("ask", **key)["reason"] == "unknown_request"
 
 
+def test_a_client_that_has_sent_its_last_command_still_gets_every_answer(two):
+    fleet, site, pid, _ = two
+    with Bare(fleet.folder(1) / FORWARDED, site) as client:
+        fleet.rig.do("fault", fleet.folder(0), "pause", site)
+        until(lambda: state_of(pid) == "T", "the site has stopped")
+        client.send(*({"type": "ping", "ref": ref} for ref in range(200)))
+        client.sock.shutdown(socket.SHUT_WR)
+        until(lambda: has_unread(read_address(fleet.folder(0), site).port), "the commands are at the site")
+        fleet.rig.do("fault", fleet.folder(0), "heal")
+        assert client.find(type="nothing") is None
+        assert [each["ref"] for each in client.heard if each["type"] == "pong"] == list(range(200))
+
+
 def test_a_client_leaves_a_frozen_machine_for_its_sites_heir(cluster):
     fleet, _, a, b, frozen, _ = bring_up(cluster, 3)
     with attach(fleet.folder(frozen), a) as site:

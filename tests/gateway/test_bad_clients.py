@@ -101,7 +101,14 @@ def test_silent_connections_cannot_lock_clients_out(lab):
 
 def test_one_client_too_many_is_told_so(lab):
     clients = [lab.connect("aspen") for _ in range(messages.MOST_CLIENTS)]
-    assert lab.connect("aspen", hello=False).nth("refused")["reason"] == "too_many_clients"
+    late = lab.connect("aspen", hello=False)
+    lab.exchange()  # as through a tunnel, the hello comes some time after the connection
+    assert not late.heard
+    refusal = late.call("hello", token=late.address.token)
+    assert (refusal["reason"], refusal["proof"]) == ("too_many_clients", late.address.proof)
+    silent = [lab.connect("aspen", hello=False) for _ in range(messages.MOST_CLIENTS)]
+    assert silent[0].nth("refused")["reason"] == "too_many_clients" and "proof" not in silent[0].heard[0]
+    assert late.closed and not any(client.closed for client in clients)
     clients[0].close()
     lab.exchange()
     assert works(lab.connect("aspen"))

@@ -102,3 +102,20 @@ def test_past_the_limit_of_commands_that_wait_each_is_still_answered_once(make_l
     refusals = client.all("refused")
     assert [each["reason"] for each in refusals] == ["too_many_requests"] * 10 + ["unknown_request"] * most
     assert len({each["ref"] for each in refusals}) == most + 10
+
+
+def test_an_accepted_key_is_not_refused_while_its_ledger_is_being_agreed(make_lab, monkeypatch):
+    monkeypatch.setattr("swapchain.gateway.requests.MOST_WAITING", 2)
+    monkeypatch.setattr("swapchain.gateway.requests.MOST_HELD", 4, raising=False)
+    kill = "{at_ms=100, do='kill', nodes=['aspen'], for_ms=10}"
+    lab = make_lab(f"fault=[{kill}, {{at_ms=90, do='partition', nodes=['fern'], for_ms=200}}]")
+    terms = {"peer": "fern", "key": "k", "kind": "measure"}
+    request = lab.connect("aspen").call("submit", **terms)["request"]
+    lab.wait(150 - lab.now_ms)
+    client, flood = lab.connect("aspen"), lab.connect("aspen")
+    for _ in range(2):
+        client.send("ask", peer="fern", key="other")
+    for _ in range(5):
+        flood.send("submit", **terms)
+    assert client.call("submit", **terms).get("request") == request
+    assert flood.closed and not flood.all("refused")

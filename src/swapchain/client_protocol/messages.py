@@ -13,6 +13,7 @@ MOST_UNREAD: Final = 1 << 20  # bytes that may wait for one client
 MOST_CLIENTS: Final = 64  # of one site
 MOST_OPEN: Final = 1024  # requests that one application has submitted at one site
 MOST_WAITING: Final = 4096  # commands of one connection that have no answer yet
+MOST_HELD: Final = 4 * MOST_WAITING  # with the submits that wait for a ledger, which are never refused
 
 Basis = Literal["X", "Y", "Z"]
 Pauli = Literal["I", "X", "Y", "Z"]

@@ -10,6 +10,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from swapchain.client_protocol.messages import (
+    MOST_HELD,
     MOST_OPEN,
     MOST_WAITING,
     Ask,
@@ -70,8 +71,7 @@ class RequestHandler:
                 return
             call.identity = identities.take(now)
         if not subscription.ready(command.peer):
-            self._count_waiting(subscription)
-            subscription.held.setdefault(command.peer, []).append(call)
+            self._hold(subscription, call)
         elif status := self._index.find(Topic(app, command.peer), incoming, command.key):
             self._answer(now, subscription, call, status)
         elif isinstance(command, Submit | Cancel) and connection.close_if_given_up(name):
@@ -115,6 +115,14 @@ class RequestHandler:
     def forget(self, subscription: Subscription) -> None:
         for waiting in self._waiting.values() if subscription.waiting else ():
             waiting[:] = [entry for entry in waiting if entry[0] is not subscription]
+
+    def _hold(self, subscription: Subscription, call: Call) -> None:
+        """Until the ledger is known. A submit's key may have been accepted, so it cannot be refused meanwhile."""
+        self._count_waiting(subscription, limited=not isinstance(call.command, Submit))
+        subscription.held.setdefault(call.command.peer, []).append(call)
+        if subscription.waiting > MOST_HELD:
+            subscription.connection.flush()
+            subscription.connection.close()
 
     def _submit(self, now: int, peer: int, key: str, subscription: Subscription, call: Call) -> None:
         endpoint, app, command = self._endpoint, subscription.connection.app, call.command

@@ -47,6 +47,9 @@ from swapchain.runtime.node_runtime import NodeRuntime
 from swapchain.runtime.trace_files import MappedTrace
 
 _PER_TURN: Final = 16  # commands of one client
+_AWAITED: Final = (
+    16  # connections whose hello even a full site waits for, so that its refusal can have the proof
+)
 _MALFORMED: Final = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 _decode: Final = msgspec.json.Decoder(AnyCommand).decode
@@ -124,7 +127,7 @@ class Gateway:
 
     def serve_uses(self, now: int) -> None:
         """Carry out the uses that have been read, ahead of the commands before them."""
-        for connection, subscription in self._publisher.subscriptions.items():
+        for connection, subscription in list(self._publisher.subscriptions.items()):
             lines = list(connection.lines)
             connection.lines.clear()
             for line in lines:
@@ -209,12 +212,11 @@ class Gateway:
             return
         self._remove_closed()
         self._connections.append(connection)
-        if len(self._connections) > messages.MOST_CLIENTS:
+        strangers = [other for other in self._connections if not other.app]
+        if len(self._connections) > messages.MOST_CLIENTS and len(strangers) > _AWAITED:
             # Those that have not shown the token make room, oldest first, so silence cannot lock others out.
-            oldest = next(other for other in self._connections if not other.app)
-            oldest.receive()
-            refusal = Refusal("too_many_clients", f"a site takes {messages.MOST_CLIENTS} connections")
-            self._turn_away(oldest, oldest.lines[0] if oldest.lines else b"", refusal)
+            (oldest := strangers[0]).receive()
+            self._turn_away(oldest, oldest.lines[0] if oldest.lines else b"", _too_many_clients())
 
     def _turn_away(self, connection: Connection, hello: bytes, refusal: Refusal) -> None:
         """With the proof if it has shown the token, since a client believes no refusal without."""
@@ -252,6 +254,8 @@ class Gateway:
             raise Refusal("bad_token", "the first line must be a hello with this site's token")
         if hello.version != messages.VERSION:
             raise Refusal("bad_version", f"this site speaks version {messages.VERSION}")
+        if sum(not other.closed for other in self._publisher.subscriptions) >= messages.MOST_CLIENTS:
+            raise _too_many_clients()
         for peer in hello.after:
             ledgers.number(peer)
         connection.app, proof = hello.app, self._address.proof
@@ -292,6 +296,10 @@ class Gateway:
             for older in takewhile(lambda other: other is not connection, self._connections):
                 older.overtake(name_of(connection.app, command))
             self._handler.handle(now, subscription, next_up if isinstance(next_up, Call) else Call(command))
+
+
+def _too_many_clients() -> Refusal:
+    return Refusal("too_many_clients", f"a site takes {messages.MOST_CLIENTS} connections")
 
 
 def _is_use(line: bytes) -> bool:

@@ -51,11 +51,13 @@ def connect_to_site(connection: RpcConnection, folder: Path, site: str) -> None:
     address = read_address(folder, site)
     with socket.create_connection((address.host, address.port), None, (FROM_TUNNEL, 0)) as gateway:
         connection.send(address)
-        _copy_both_ways(gateway, connection)
+        _copy_both_ways(gateway, connection, to_site=True)
     raise ConnectionAbortedError
 
 
-def _copy_both_ways(plain: socket.socket, connection: RpcConnection) -> None:
+def _copy_both_ways(plain: socket.socket, connection: RpcConnection, to_site: bool = False) -> None:
+    """A client that has sent its last command may still read. So the site's side lasts until the site closes it."""
+
     def outward() -> None:
         with suppress(OSError):
             while data := plain.recv(1 << 16):
@@ -64,10 +66,13 @@ def _copy_both_ways(plain: socket.socket, connection: RpcConnection) -> None:
             connection.send(b"")
 
     plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    Thread(target=outward, daemon=True).start()
+    (answering := Thread(target=outward, daemon=True)).start()
     with suppress(OSError, DecodeError):
         while data := connection.receive(bytes):
             plain.sendall(data)
+        if to_site:
+            plain.shutdown(socket.SHUT_WR)
+            answering.join()
     with suppress(OSError):
         plain.shutdown(socket.SHUT_RDWR)
 
@@ -104,9 +109,10 @@ def _forward_client(path: Path, rank: int, site: int, ours: Address, client: soc
             theirs = connection.ask(Tunnel(site), Address)
             connection.send(hello.replace(ours.token.encode(), theirs.token.encode(), 1) + newline)
             welcome = _with_first_line(lambda: connection.receive(bytes))
-            client.sendall(welcome.replace(theirs.proof.encode(), ours.proof.encode(), 1))
             # A client that has left by now may have made its next connection before the site saw this one.
-            if b"\n" in welcome and not has_hung_up(client):
+            has_left = has_hung_up(client)
+            client.sendall(welcome.replace(theirs.proof.encode(), ours.proof.encode(), 1))
+            if b"\n" in welcome and not has_left:
                 if commands:
                     connection.send(commands)
                 _copy_both_ways(client, connection)
