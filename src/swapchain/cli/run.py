@@ -125,12 +125,14 @@ def up(
     started = monotonic()
     from swapchain.cli.progress import ProgressLine
     from swapchain.cluster.config import HostConfig
-    from swapchain.cluster.control.client import ControlClient
     from swapchain.cluster.control.tunnel import start_tunnel
-    from swapchain.cluster.launcher import Launcher
+    from swapchain.cluster.host.inspection import inspect_folder
+    from swapchain.cluster.launcher import Launcher, gather_finished_run
     from swapchain.cluster.run_dir import is_used, new_key, read_cluster_info
     from swapchain.scenario.load import load_scenario
 
+    if out is not None:
+        inspect_folder(out)
     before = read_cluster_info(out) if out is not None and is_used(out) else None
     scenario = load_scenario(out if before and source is None else source, overrides or ())
     path, machines = out_folder(out, scenario.name), _machines(hosts)
@@ -139,14 +141,18 @@ def up(
     options = _options(speed, True, drop_traces, None, take_over_after)
     config = HostConfig(str(path), scenario, options, new_key(), machines, 0, wait)
     ranks = set(range(len(machines) or 1))
-    if before and before.is_of(path) and (answering := ControlClient(path).fetch_statuses()):
+    if before and before.is_of(path) and (answering := _answering(path, before.alone)):
         if not before.options.stay_up:
             raise BadInput(f"{path}: is in use by a run that is still going")
-        ranks, config.options = ranks - answering.keys(), before.options  # those join the others
+        ranks, config.options = ranks - answering, before.options  # those join the others
         if not ranks:
             if before.rank is None:
                 start_tunnel(path)  # unless it is there still
             raise BadInput(f"{path}: its cluster is up already")
+    if before and before.rank is None:
+        for rank in sorted(ranks):  # where their folders can be seen, no host starts if one would refuse
+            inspect_folder(path / f"host-{rank}")
+        gather_finished_run(config, ssh)
     launcher = Launcher(config, ssh, started)
     launcher.start(sorted(ranks))
     with ProgressLine(scenario.duration_ms) as line:
@@ -159,6 +165,18 @@ def up(
         f"{scenario.name} is up{' again' if before else ''}, with {len(scenario.nodes):,} nodes, in {path}"
     )
     typer.echo(f"Clients find the sites in {path / 'gateways'}. End it with: swapchain down {path}")
+
+
+def _answering(path: Path, alone: bool) -> set[int]:
+    """The ranks of the hosts that are up. One machine needs no old key, since its host would hold the folder's lock."""
+    from swapchain.cluster.control.client import ControlClient
+
+    try:
+        return set(ControlClient(path).fetch_statuses())
+    except BadInput as error:
+        if alone:
+            return set()
+        raise BadInput(f"{error}. Each machine's host-N folder has a copy") from None
 
 
 def host(

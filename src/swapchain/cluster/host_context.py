@@ -28,6 +28,7 @@ from swapchain.cluster.placement.heirs import inherit
 from swapchain.cluster.writes.slots import Slots
 from swapchain.cores import usable_cores
 from swapchain.files.descriptors import allow_most_files
+from swapchain.files.durable import sync
 from swapchain.files.space import extend
 from swapchain.formats.folder import RunFolder
 from swapchain.formats.scenario_model import Scenario
@@ -40,6 +41,7 @@ from swapchain.runtime.workload import clients_by_site, state_cells
 class HostContext:
     def __init__(self, folder: RunFolder, config: HostConfig, stopped: Callable[[], bool]) -> None:
         scenario = config.scenario
+        _make_missing_parts(folder)
         self.folder = folder
         self.config = config
         self.planner = Planner(Network(scenario))
@@ -134,6 +136,14 @@ class HostContext:
             return memoryview(mmap.mmap(file, size)).cast("q")
         finally:
             os.close(file)
+
+
+def _make_missing_parts(folder: RunFolder) -> None:
+    """What they held counts as lost, just as if they had been emptied."""
+    for name in ("traces", "disks", "faults"):
+        if not (part := folder.path / name).exists():
+            part.mkdir()
+            sync(folder.path)
 
 
 def _needs(scenario: Scenario, here: Container[int]) -> dict[int, list[tuple[int, Need]]]:

@@ -15,10 +15,10 @@ from threading import Event, Thread
 from time import monotonic
 from typing import Final, NoReturn
 
-from msgspec import DecodeError, json
+from msgspec import DecodeError, Struct, json
 from msgspec.structs import replace
 
-from swapchain.cluster.admission import admit
+from swapchain.cluster.admission import State, admit, state_of
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Failed, Finished, HostConfig, HostEvent, Listening, Running, Starting
 from swapchain.cluster.control.api import HostStatus
@@ -33,7 +33,9 @@ from swapchain.cluster.run_dir import (
     write_cluster_info,
 )
 from swapchain.errors import BadInput, RunFailed
+from swapchain.files.durable import read_json, sync_tree
 from swapchain.formats.folder import RunFolder
+from swapchain.formats.hosts_folders import host_folders
 
 _POLL_EVERY: Final = 0.25  # wall seconds
 
@@ -80,6 +82,7 @@ class Launcher:
             config.is_new = config.resume_at is None
         elif config.machines:
             admit(config, None)
+            sync_tree(self._path)
             config.run_id = RunFolder(self._path).run_id()
             if (before := read_cluster_info(self._path)).is_of(self._path):
                 config.key = read_key(
@@ -110,6 +113,11 @@ class Launcher:
         assert self._ending is not None
         self._wait(2)
         return self._ending
+
+    def until_gone(self) -> None:
+        """For a run that is over already."""
+        self._follow(lambda: self._ending is not None, lambda _: None)
+        self._wait(self._config.join_timeout)
 
     def detach(self) -> None:
         for process in self._processes.values() if self._config.machines else ():
@@ -210,6 +218,30 @@ class Launcher:
         for process in self._processes.values():
             with suppress(subprocess.TimeoutExpired):
                 process.wait(max(deadline - monotonic(), 0))
+
+
+class _Recoveries(Struct):
+    """Of `summary.json`."""
+
+    recoveries: int = 0
+
+
+def gather_finished_run(config: HostConfig, ssh: str) -> None:
+    """Before `up`: a machine that the run has left behind still has its nodes' old files, and has missed the end.
+
+    So the keepers meet once more, as for `--resume`. That machine's keeper then clears its folder.
+    """
+    path = Path(config.folder)
+    if state_of(path) is not State.FINISHED:
+        return
+    unaware = any(state_of(host) is State.RESUMABLE for host in host_folders(path).values())
+    if unaware or read_json(path / "summary.json", _Recoveries).recoveries:
+        admit(config, None)
+        keepers = Launcher(
+            replace(config, options=read_cluster_info(path).options, resume_at=0), ssh, monotonic()
+        )
+        keepers.start(range(len(config.machines)))
+        keepers.until_gone()
 
 
 def _quote_path(path: str) -> str:

@@ -1,6 +1,9 @@
 """Small files that must survive a power cut or a full disk."""
 
 import os
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -13,8 +16,14 @@ _T = TypeVar("_T")
 
 
 def read_json(path: Path, kind: type[_T]) -> _T:
-    try:
+    with decoding(path):
         return json.decode(path.read_bytes(), type=kind)
+
+
+@contextmanager
+def decoding(path: Path) -> Iterator[None]:
+    try:
+        yield
     except (DecodeError, UnicodeDecodeError) as error:
         raise BadInput(f"{path}: is damaged: {error}") from None
 
@@ -71,3 +80,25 @@ def sync(path: Path) -> None:
         os.fsync(file)
     finally:
         os.close(file)
+
+
+def sync_tree(folder: Path) -> None:
+    """All that it holds, and the way to it. What `cp` or `tar` has just written is only in memory.
+
+    The folders of hosts within it are left to those. This process must have none of its SQLite files open, since
+    closing any descriptor of a file drops the process's locks on it.
+    """
+
+    def sync_if_ours(path: Path) -> None:
+        with suppress(FileNotFoundError, PermissionError):
+            sync(path)
+
+    tops = [top for top in folder.iterdir() if not top.name.startswith("host-")]
+    within = [path for top in tops for path in top.rglob("*")]  # also where a top is a link to another disk
+    real = folder.resolve()
+    parents = [parent for parent in real.parents if parent.stat().st_dev == real.stat().st_dev]
+    with ThreadPoolExecutor(16) as pool:
+        paths = (
+            path for path in (*within, *tops, folder, *parents) if os.path.isfile(path) or os.path.isdir(path)
+        )
+        list(pool.map(sync_if_ours, paths))

@@ -67,6 +67,10 @@ def add_sums(trace: Path) -> None:
 
 
 def cut_sums(trace: Path, length: int) -> None:
-    """Before the trace is written on from so many bytes."""
+    """Before the trace is written on from so many bytes. A page that stays in part, and is damaged, keeps its sum."""
     if length < summed_length(trace):
-        os.truncate(_file(trace), length // PAGE * _SUM.size)
+        page = length // PAGE
+        if length % PAGE:
+            with trace.open("rb", buffering=0) as file:
+                page += len(damaged_pages(trace, page, os.pread(file.fileno(), PAGE, page * PAGE)))
+        os.truncate(_file(trace), page * _SUM.size)

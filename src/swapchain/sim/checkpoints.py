@@ -14,6 +14,7 @@ from swapchain.checkpoints.pace import Pace
 from swapchain.checkpoints.shared import shared_by
 from swapchain.cores import usable_cores
 from swapchain.failures import describe
+from swapchain.files.durable import sync_tree
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.planner import Planner
@@ -84,6 +85,7 @@ class SimCheckpoints:
                 simulation, self._mistakes.count, self._mistakes.first = objects.load(saved, self._names)
             except (UnpicklingError, TypeError, ValueError) as error:
                 raise self.files.unusable(f"cannot be loaded: {error}") from None
+        sync_tree(self.files.path.parent)
         self.files.go_back(self.kept, manifests, range(len(self._scenario.nodes)), [])
         return simulation
 

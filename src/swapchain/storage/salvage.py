@@ -33,6 +33,17 @@ def check(disk: Path) -> None:
     if disk.exists():
         with closing(Store(disk, read_only=True, live=True)) as store:
             store.check()
+        settle(disk)
+
+
+def settle(disk: Path) -> None:
+    """Before writes build on a file that something else may have written, as `cp` does without a sync.
+
+    This process must not have it open, or SQLite would lose its locks.
+    """
+    for path in (disk, beside(disk, "-wal"), disk.parent, disk.parent.parent):
+        with suppress(FileNotFoundError):
+            sync(path)
 
 
 def salvage(disk: Path) -> bool:

@@ -2,7 +2,7 @@
 
 The latest writes are in `batches`, as they came. Once there are enough, they become a pack (see `packing.py`): a row
 of `packs`, and a row of `parts` for each ledger. Format 1 had a row of `writes` for each write, and format 2
-had no sums in its batches.
+had no sums in its batches. The file's `application_id` is its site's number plus one, or 0 if that is not known.
 """
 
 import os
@@ -154,10 +154,16 @@ class Store:
             for statement in _TABLES if found < 2 else ():
                 self._db.execute(statement)
             self._db.execute(f"PRAGMA user_version = {FORMAT}")
+            self._db.execute(f"PRAGMA application_id = {self._named_owner()}")
             while found == 1 and (writes := self._old_writes(self.last()[0])):
                 self._add(writes)
             if found == 1:
                 self._db.execute("DROP TABLE writes")
+
+    def _named_owner(self) -> int:
+        """The `application_id` that the file's name stands for. Drafts and copies also begin with the site's number."""
+        number = self._path.name.partition(".")[0]
+        return int(number) + 1 if number.isdecimal() else 0
 
     def _stored_format(self) -> int:
         return int(self._db.execute("PRAGMA user_version").fetchone()[0])
@@ -192,6 +198,8 @@ class Store:
         """Each pack and then each batch, as far as the first damage."""
         count, lengths = 0, Lengths()
         with self._transaction():
+            (owner,), named = self._db.execute("PRAGMA application_id").fetchone(), self._named_owner()
+            expect(not (owner and named) or owner == named, f"it is the file of node {owner - 1}")
             while self._format == 1 and (writes := self._old_writes(count)):
                 check_runs(lengths, _runs_of(writes))
                 count += len(writes)

@@ -10,7 +10,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from swapchain.errors import BadInput
-from swapchain.files.durable import write_durably
+from swapchain.files.durable import decoding, write_durably
 from swapchain.files.space import with_reserve
 
 FORMAT: Final = 1
@@ -46,10 +46,15 @@ class Reservations:
         self._path, self._lock = folder / "reservations", Lock()
         self.by_rank = [Reservation()] * machines  # it changes only once the disk has
         if self._path.exists():
-            head, *lines = self._path.read_bytes().splitlines()
-            if json.decode(head, type=int) > FORMAT:
-                raise BadInput(f"{self._path}: has a newer format than this swapchain's {FORMAT}; upgrade")
-            self.by_rank = [json.decode(line, type=Reservation) for line in lines]
+            head, *lines = self._path.read_bytes().splitlines() or [b""]
+            with decoding(self._path):
+                if json.decode(head, type=int) > FORMAT:
+                    raise BadInput(
+                        f"{self._path}: has a newer format than this swapchain's {FORMAT}; upgrade"
+                    )
+                self.by_rank = [json.decode(line, type=Reservation) for line in lines]
+            if len(lines) < machines:
+                raise BadInput(f"{self._path}: is damaged: it lacks the lines of some machines")
 
     def store(self, changes: dict[int, Reservation]) -> None:
         with self._lock:

@@ -12,7 +12,7 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from swapchain.errors import BadInput
-from swapchain.files.durable import write_durably
+from swapchain.files.durable import read_json, write_durably
 
 FORMAT: Final = 1
 
@@ -50,7 +50,7 @@ class Takeovers:
 
     def __init__(self, folder: Path) -> None:
         self._file, self._lock = folder / "takeovers.json", Lock()
-        stored = json.decode(self._file.read_bytes(), type=_Stored) if self._file.exists() else _Stored()
+        stored = read_json(self._file, _Stored) if self._file.exists() else _Stored()
         if stored.format > FORMAT:
             raise BadInput(f"{self._file}: has a newer format than this swapchain's {FORMAT}; upgrade")
         self._stored = stored

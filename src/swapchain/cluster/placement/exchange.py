@@ -25,7 +25,7 @@ from swapchain.cluster.placement.machine_speed import measure_speed
 from swapchain.cluster.run_dir import fingerprint
 from swapchain.cores import usable_cores
 from swapchain.errors import BadInput, RunFailed
-from swapchain.files.durable import write_durably
+from swapchain.files.durable import read_json, write_durably
 from swapchain.formats.folder import RunFolder
 from swapchain.planning.network import Network
 
@@ -45,13 +45,17 @@ def keep_placement(folder: Path, placement: list[int]) -> None:
         write_durably(folder / _FILE, json.encode(placement))
 
 
+def kept_placement(folder: Path) -> list[int] | None:
+    return read_json(folder / _FILE, list[int]) if (folder / _FILE).exists() else None
+
+
 def find_placement(
     network: Network, folder: RunFolder, config: HostConfig, hosts: list[Address], listen: Callable[[], socket.socket],
     stopped: Callable[[], bool],
 ) -> list[int]:  # fmt: skip
     """Each node's rank. Call it with no other thread running."""
-    if (folder.path / _FILE).exists():
-        return json.decode((folder.path / _FILE).read_bytes(), type=list[int])
+    if (kept := kept_placement(folder.path)) is not None:
+        return kept
     from swapchain.cluster.placement.partition import keep_held, place, shares  # with NumPy
 
     held = [node for node in range(len(network.names)) if folder.trace(node).exists()]

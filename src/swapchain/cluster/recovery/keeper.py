@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from swapchain.cluster.admission import State, check_folder, occupy, state_of
 from swapchain.cluster.awake_clock import AwakeClock
 from swapchain.cluster.config import Finished, HostConfig, HostEvent, Listening, Starting
+from swapchain.cluster.host.inspection import inspect_folder
 from swapchain.cluster.host.join import identity
 from swapchain.cluster.host.main import Host
 from swapchain.cluster.hosts_file import resolve, take_port
@@ -37,7 +38,7 @@ from swapchain.cluster.recovery.voter import Voter
 from swapchain.cluster.run_dir import ClusterInfo, write_cluster_info
 from swapchain.cores import usable_cores
 from swapchain.errors import BadInput, RunFailed
-from swapchain.files.durable import write_durably
+from swapchain.files.durable import sync_tree, write_durably
 from swapchain.files.space import log
 from swapchain.formats.folder import RunFolder
 
@@ -51,6 +52,10 @@ def host_for(
     config: HostConfig, announce: Callable[[HostEvent], None], stopped: Callable[[], bool] = lambda: False
 ) -> "Host | Keeper":
     """A keeper, if the machines can go back to a checkpoint."""
+    if config.held is None and (path := Path(config.folder)).is_dir():
+        if config.options.stay_up:
+            inspect_folder(path)
+        sync_tree(path)
     recovers = bool(config.machines[1:]) and config.options.recovers
     goes_on = not config.options.stay_up and state_of(Path(config.folder)) is State.RESUMABLE
     if config.machines and (config.resume_at is not None or recovers or goes_on):
@@ -247,7 +252,10 @@ class Keeper:
                 Packer(self._folder, self._copies.path).let_go(read_checkpoint(self._folder)[0])
                 for rank, folder in self._folders().items():
                     if rank not in plan.audited_by:  # its nodes have gone on elsewhere
-                        Packer(folder, self._copies.path).clear()
+                        kept = ["summary.json"] * (
+                            folder is self._folder
+                        )  # which says that the run is finished
+                        Packer(folder, self._copies.path).clear(kept.__contains__)
                     for name in ("copies", "checkpoints"):
                         rmtree(folder.path / name, ignore_errors=True)
         self._announce(Finished(Raw(summary), min(plan.lives), earlier))

@@ -11,7 +11,7 @@ from swapchain.cluster.writes.slots import CHANGED, Slots
 from swapchain.files.space import announced_full
 from swapchain.formats.folder import RunFolder
 from swapchain.storage import write_log
-from swapchain.storage.salvage import beside
+from swapchain.storage.salvage import beside, settle
 from swapchain.storage.soundness import is_damage
 from swapchain.storage.store import Store
 
@@ -57,7 +57,9 @@ class Lookout:
         try:
             with closing(Store(self._files[site][0], read_only=True, live=True)) as store:
                 store.check()
-                return store.last()[0] >= self._slots.moved(self._slots.of[site])
+                count = store.last()[0]
+            settle(self._files[site][0])
+            return count >= self._slots.moved(self._slots.of[site])
         except Exception as error:
             if not is_damage(error):
                 raise

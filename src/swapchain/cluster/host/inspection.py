@@ -1,0 +1,49 @@
+"""Reads the files that a cluster cannot start again without, so that it refuses before it has changed any.
+
+Ledgers, mirrors, traces and the clock's mark are not among them. A host mends those itself.
+"""
+
+import os
+from pathlib import Path
+from typing import Final
+
+from swapchain.cluster.control.reservations import Reservations
+from swapchain.cluster.control.takeovers import Takeovers
+from swapchain.cluster.host.fault_log import read_live_faults
+from swapchain.cluster.placement.exchange import kept_placement
+from swapchain.cluster.run_dir import is_used, read_cluster_info
+from swapchain.errors import BadInput
+from swapchain.files.durable import decoding, read_json
+from swapchain.formats.folder import EngineFacts, RunFolder
+
+_FOLDERS: Final = ("traces", "disks", "faults", "gateways", "forwarded", "audit", "results", "in-doubt")
+
+
+def inspect_folder(path: Path) -> None:
+    """Raises `BadInput`, which names the file. A folder that no cluster has used passes."""
+    folder = RunFolder(path)
+    if not is_used(path):
+        if (path / "run.json").exists() and folder.header().engine == "run" and any(path.glob("*/*")):
+            raise _missing(path / "cluster.json")
+        return
+    for name in ("run.json", "scenario.json"):
+        if not (path / name).is_file():
+            raise _missing(path / name)
+    folder.scenario()
+    machines = len(read_cluster_info(path).machines)
+    for name in _FOLDERS:
+        if os.path.lexists(path / name) and not (path / name).is_dir():
+            raise BadInput(f"{path / name}: is not a folder")
+    folder.facts()
+    folder.faults()
+    with decoding(path / "faults" / "live.json"):
+        read_live_faults(folder)
+    if (path / "host.json").exists():
+        read_json(path / "host.json", EngineFacts)
+    kept_placement(path)
+    Reservations(path, machines)
+    Takeovers(path)
+
+
+def _missing(file: Path) -> BadInput:
+    return BadInput(f"{file}: is missing; put it back from a backup")

@@ -1,0 +1,155 @@
+"""A cluster's folder that was copied, or that has lost a file, and the start that builds on it."""
+
+import os
+import shutil
+
+import pytest
+from cluster.folders import SHORT, SSH, changed, contents, machines
+from cluster.lab import Lab
+from cluster.rig import assert_clean, until
+
+from swapchain.cluster.recovery.voter import read_votes
+
+_NOTE_SYNCS = """
+import os
+
+def fsync(file, fsync=os.fsync):
+    fsync(file)
+    with open({log!r}, "a") as log:
+        log.write(os.readlink(f"/proc/self/fd/{{file}}") + "\\n")
+
+os.fsync = fsync
+"""
+
+
+class Cluster(Lab):
+    def __init__(self, path):
+        super().__init__(path)
+        self.words = "up", "--out", self.out, "--speed", 2, *SSH
+
+    def begin(self, count):
+        machines(self, count)
+        self.do(*self.words, "scenario.toml", *("--hosts", "hosts") * (count > 1))
+        self.ask(1)
+        self.do("fault", self.out, "kill", "r", "--for-ms", 10)
+        self.ask(1)
+
+    def up(self):
+        return self.do(*self.words)
+
+    def down(self):
+        assert "Traceback" not in self.do("down", self.out, status=None)
+        self.kill_all()  # or a launcher's tunnel would be waited for
+        return self.unchecked()
+
+
+@pytest.fixture(params=[1, 3], ids=["one machine", "three machines"])
+def cluster(request, tmp_path):
+    cluster = Cluster(tmp_path)
+    request.addfinalizer(cluster.dismantle)
+    cluster.begin(request.param)
+    return cluster
+
+
+def restore(folder):
+    old = folder.rename(folder.with_name("before-restoring"))
+    shutil.copytree(old, folder, symlinks=True)
+    shutil.rmtree(old)
+    return {str(path) for path in (folder.parent, folder, *folder.rglob("*")) if not path.is_symlink()}
+
+
+def noting_syncs(rig):
+    log = rig.path / "syncs"
+    log.write_text("")
+    rig.run_first(_NOTE_SYNCS.format(log=str(log)))
+    return lambda: set(log.read_text().splitlines())
+
+
+def test_a_restored_folder_is_synced_before_its_cluster_is_up(cluster):
+    cluster.down()
+    restored, synced = restore(cluster.out), noting_syncs(cluster)
+    cluster.up()
+    assert restored - synced() == set()
+
+
+@pytest.mark.parametrize("engine", ["sim", "run"])
+def test_a_copied_run_is_synced_before_it_is_resumed(rig, engine):
+    rig.do(engine, *SHORT, "--out", rig.out)
+    for name in ("engine.json", "summary.json"):
+        (rig.out / name).unlink()
+    restored, synced = restore(rig.out), noting_syncs(rig)
+    rig.do(engine, "--resume", rig.out)
+    assert restored - synced() == set()
+
+
+def damage(path, how):
+    if path.is_dir():
+        shutil.rmtree(path)
+        if how == "empty":
+            return path.mkdir()
+    path.unlink(missing_ok=True)
+    if how != "missing":
+        path.write_bytes(b"" if how == "empty" else b"junk\xff\n" * 50)
+
+
+@pytest.mark.parametrize("part", range(3))
+@pytest.mark.parametrize("how", ["missing", "empty", "junk"])
+def test_with_any_file_spoilt_up_loses_nothing_or_names_it_and_changes_nothing(cluster, how, part):
+    """On one machine `disks/` has both copies of the ledger. Its loss is tested in test_real_disks.py."""
+    cluster.down()
+    whole = shutil.copytree(cluster.out, cluster.path / "whole", symlinks=True)
+    others = [path for path in whole.glob("host-*") if not (path / "disks/0.db").exists()]
+    # Of those that are alike, the first stands for all.
+    alike = {
+        *others,
+        *whole.glob("**/traces/[12].*"),
+        *whole.glob("**/gateways/b.json"),
+        whole / "disks/1.db",
+    }
+    paths = [path for path in sorted(whole.rglob("*")) if not {path, *path.parents} & alike]
+    for name in [os.path.relpath(path, whole) for path in paths][part::3]:
+        if name == "disks" and how != "junk" and not others:
+            continue
+        shutil.rmtree(cluster.out)
+        shutil.copytree(whole, cluster.out, symlinks=True)
+        damage(cluster.out / name, how)
+        before, up = contents(cluster.out), cluster.start(*cluster.words)
+        said = cluster.finish(up, None)
+        if up.returncode:
+            assert (name, up.returncode, changed(before, contents(cluster.out))) == (name, 2, []), said
+            assert f"{cluster.out / name}" in said and not cluster.processes()
+        else:
+            assert cluster.known() == cluster.told, name
+            cluster.down()
+
+
+@pytest.mark.parametrize("while_up", [False, True])
+def test_another_sites_ledger_file_counts_as_a_damaged_one(cluster, while_up):
+    cluster.down()
+    ours, theirs = (next(cluster.out.glob(f"**/disks/{site}.db")) for site in (1, 0))
+    if while_up:
+        cluster.up()
+    shutil.copyfile(theirs, ours)
+    if not while_up:
+        cluster.up()
+    until(
+        lambda: "it is the file of node 0" in (ours.parent.parent / "host.log").read_text(), "it is noticed"
+    )
+    cluster.assert_keeps_all()
+
+
+def test_up_takes_a_finished_run_that_went_on_without_a_machine(rig):
+    lost = machines(rig, 3)[1]
+    rig.hold_at(200)
+    run = rig.start("run", *SHORT, "--out", rig.out, "--hosts", "hosts", *SSH, "--checkpoint-s", 0.3)
+    until(lambda: read_votes(rig.out / "host-1").kept, "a checkpoint is kept")
+    rig.kill_all(MACHINE=lost)
+    rig.release()
+    rig.finish(run)
+    rig.expect_no_processes()
+    delivered = rig.summary()["delivered"]
+    rig.do("up", "--out", rig.out, *SSH)
+    assert len(rig.status()["machines"]) == 3
+    rig.do("down", rig.out)
+    assert_clean(rig.summary())
+    assert not any(rig.out.glob("host-1/traces/*.trace")) and rig.summary()["delivered"] >= delivered > 0
