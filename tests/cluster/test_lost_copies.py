@@ -38,6 +38,20 @@ def hand_over(config, usual=takeover.hand_over):
 
 takeover.hand_over = hand_over
 """
+LOST_IN_THE_START = """
+import glob, os
+from swapchain.cluster.host.join import Joining
+
+def losing(step, usual):
+    def call(self, *arguments):
+        if self._config.handover and os.path.exists(f"{step}-{self._config.rank}"):
+            for file in glob.glob(f"out/host-{self._config.rank}/disks/*.db*"):
+                os.unlink(file)
+        return usual(self, *arguments)
+    return call
+
+Joining.catch_up, Joining.reserve = losing("catch_up", Joining.catch_up), losing("reserve", Joining.reserve)
+"""
 MIRRORS_FILL_SLOWLY = """
 import os, time
 from swapchain.cluster.mirror.client import MirrorClient
@@ -174,13 +188,15 @@ def test_a_dead_sites_lost_file_does_not_keep_its_machine_from_a_new_mirror(rig)
     assert pairs_of(fleet, rank, b, a) == told
 
 
-def test_files_that_a_survivor_loses_during_a_takeover_come_back_from_its_mirror(rig):
+@pytest.mark.parametrize("step", ["spoil", "catch_up", "reserve"])
+def test_files_that_a_survivor_loses_during_a_takeover_come_back_from_its_mirror(rig, step):
+    rig.run_first(LOST_IN_THE_START)
     rig.run_first(SPOILT_IN_THE_TAKEOVER)
     fleet, _, a, b, rank, _ = bring_up(rig, 3)
     told = deliver_five(fleet.folder(rank), a, b, "precious")
     (lost,) = {0, 1, 2} - {rank, holder_of(fleet, rank)}
     (rig.path / "how").write_text("disks")
-    (rig.path / f"spoil-{rank}").touch()
+    (rig.path / f"{step}-{rank}").touch()
     lose(fleet, lost, "whole", None)
     until(lambda: Takeovers(fleet.folder(rank)).past, "the takeover is decided")
     fleet.start(lost, *UP)

@@ -297,6 +297,7 @@ class Host:
             else:
                 lacking = list(context.clients) if injector.lost_disks.torn else log.lacking()
                 outdated |= joining.catch_up(self._control_server.exchange_faults, lacking)
+                log.settle(lacking)
             if self._config.rank in context.spares:  # whose reservation stays as it was, for the heirs
                 forget_the_end(context.folder)
                 return fresh

@@ -38,6 +38,7 @@ class WriteLogService:
         self.last_times: dict[int, int] = {}  # by site, of a write that is known to be on its disk
         self.restore: Callable[[int], None] | None = None  # gets a site's file back from its mirror
         self._damaged: set[int] = set()  # at the start
+        self._settled: set[int] = set()  # see `settle`
         self._cuts: dict[int, int] = {}
         self._owed: dict[int, int] = {}  # for each site that is being mended, its `last_times` before
         self._failing_since = 0.0
@@ -64,9 +65,16 @@ class WriteLogService:
         """After `recover`: the sites whose disks hold less than they did."""
         return [site for site in self._slots.of if self._lacks(site, site in self._damaged)]
 
+    def settle(self, asked: Container[int]) -> None:
+        """The mirrors have been `asked` for these sites. Any other or later loss is mended as in a running host."""
+        lacking = self.lacking()
+        for site in self._slots.of.keys() - lacking:
+            self.accept(site)
+        self._settled = {site for site in self._slots.of if site not in lacking or site not in asked}
+
     def lost_meanwhile(self) -> list[int]:
         """Those that are still `lacking` once the mirrors have been asked."""
-        lost = self.lacking()
+        lost = [site for site in self.lacking() if site not in self._settled]
         intact = {site: self._folder.disk(site) for site in self._slots.of.keys() - lost}
         for site in lost:
             if has_forked(site, disk := self._folder.disk(site), intact):
@@ -97,7 +105,7 @@ class WriteLogService:
     def starting(self) -> Iterator[None]:
         """Sites may be started inside this. Their writes wait until its end."""
         self._folder.raise_format()  # an older swapchain would overlook the log
-        for site in self._slots.of:
+        for site in self._slots.of.keys() - self._settled:
             self.accept(site)
         write_log.allocate(self._folder.disks, self._lap_size)
         with ThreadPoolExecutor(1) as pool:
