@@ -63,6 +63,7 @@ def catch_up(self, connection, usual=MirrorClient._catch_up):
 
 MirrorClient._catch_up = catch_up
 """
+IDLE = ("--set", "duration_ms=400")  # a site that is busy writes its note again
 LOSS = "may have lost confirmed requests"
 
 
@@ -157,12 +158,14 @@ def test_a_replaced_machine_says_so_if_the_holder_of_its_mirror_has_lost_that_to
 
 @pytest.mark.parametrize(("after", "notes"), [("1000", "kept"), ("never", "kept"), ("1000", "deleted")])
 def test_files_that_are_deleted_under_a_running_host_come_back_from_its_mirror(rig, after, notes):
-    fleet, nodes, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", after)
+    fleet, nodes, a, b, rank, _ = bring_up(rig, 3, "--take-over-after", after, *IDLE * (notes == "deleted"))
     told = deliver_five(fleet.folder(rank), a, b, "precious")
     rig.signal_all(signal.SIGSTOP, SLURM_PROCID=str(rank))
-    shutil.rmtree(fleet.folder(rank) / "disks")
-    for note in fleet.folder(rank).glob("traces/*.written") if notes == "deleted" else ():
-        note.unlink()
+    if notes == "kept":
+        shutil.rmtree(fleet.folder(rank) / "disks")
+    else:
+        for file in [*fleet.folder(rank).glob("disks/*"), *fleet.folder(rank).glob("traces/*")]:
+            file.unlink()
     rig.signal_all(signal.SIGCONT, SLURM_PROCID=str(rank))
     until(lambda: all(all_run(fleet)[s]["pid"] != nodes[s]["pid"] for s in (a, b)), "both have started again")
     with attach(fleet.folder(rank), a) as site:
