@@ -93,7 +93,11 @@ class FaultSchedule:
         self.last_undo = max([now, *(time for time, undo, _, _ in self._heap if undo)])
 
     def healing(self) -> bool:
-        return any(undo for _, undo, _, _ in self._heap)
+        return bool(self.undos(NEVER))
+
+    def undos(self, until: int) -> list[int]:
+        """The times of those that are still to come by then."""
+        return [time for time, undo, _, _ in self._heap if undo and time <= until]
 
 
 class Drain:

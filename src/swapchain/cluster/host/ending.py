@@ -81,12 +81,13 @@ class Ending:
             s.phase in ("gathering", "starting") for s in others.values()
         )
         healing = joining or injector.healing()
-        self.drain.changed(now if healing or back else min(injector.schedule.last_undo, now))
+        self.drain.changed(now if healing or back else min(injector.last_undo(), now))
         return healing
 
     def _next_look(self, now: int) -> int:
         """It skips the times at which nothing can have changed here, or at which a fault is still to end."""
         schedule, step = self._injector.schedule, self._context.planner.network.base_timeout
         idle_until = min(self._context.bounds.earliest(), schedule.next_time(), self.drain.deadline())
-        until = max(idle_until, min(schedule.last_undo, self._injector.next_heal(), now + _MOST_STEPS * step))
+        healed = min(self._injector.last_undo(), self._injector.next_heal())
+        until = max(idle_until, min(healed, now + _MOST_STEPS * step))
         return now + max((until - now) // step, 1) * step

@@ -57,6 +57,8 @@ class FaultInjector:
         self._began = -1  # when this host started its nodes, unless that was the run's very first start
         self.healed = -1  # the last heal that has been carried out
         self._scheduled_heals: set[int] = set()
+        self._awaited_until = NEVER
+        self._undone_at = -1
         # Each is a site, the time that it keeps, and the fault's time.
         self._rollbacks: list[tuple[int, int, int]] = []
 
@@ -98,7 +100,17 @@ class FaultInjector:
             self._apply_due()
 
     def healing(self) -> bool:
-        return self.schedule.healing() or self.real.healing() or self.rolling_back()
+        return bool(self.schedule.undos(self._awaited_until)) or self.real.healing() or self.rolling_back()
+
+    def await_only_until(self, time: int) -> None:
+        """To the drain, a fault that ends later is a lasting one."""
+        self._awaited_until = min(self._awaited_until, time)
+
+    def last_undo(self) -> int:
+        """The time of the last one that has come, or that the drain waits for."""
+        if self.schedule.last_undo <= self._awaited_until:
+            return self.schedule.last_undo
+        return max([self._undone_at, *self.schedule.undos(self._awaited_until)])
 
     def rolling_back(self) -> bool:
         return bool(self._rollbacks or self.lost_disks.unmended)
@@ -258,7 +270,9 @@ class FaultInjector:
                     context.slots.hand_over(context.slots.of[site])
             for node in nodes:
                 self._enforce(node)
-        if not undo:
+        if undo:
+            self._undone_at = max(self._undone_at, event.time)
+        else:
             if time is None:  # stamped once it has taken hold, so that no act of a dead node comes later
                 event.time = processes.earliest_change(nodes)
             self.schedule.fired(event.time, number, fault, nodes)

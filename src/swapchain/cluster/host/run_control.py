@@ -1,6 +1,7 @@
 """Says how far time may go next, and decides whether the run is over. Every host does this for itself."""
 
 from collections import deque
+from math import inf
 from time import monotonic
 from typing import Final
 
@@ -26,8 +27,10 @@ _NOTICEABLE: Final = 1.0  # time has stood still for long enough to say why
 _LOOK_AGAIN: Final = 0.002  # for the nodes' or the other hosts' word on the drain
 _NO_MAJORITY: Final = 5.0
 _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is to stay up
+_HURRY: Final = 20.0  # to the time of a machine that has joined; about twice what a steady load needs
 
 _GUESSED_SPEED: Final = 0.1  # if a machine fails before any has measured one
+_DOWN_AWAITS: Final = 60_000_000  # microseconds, within which a fault must end to be waited for
 _RECONCILING: Final = 12  # base timeouts, in which the farthest sites reconcile after a takeover
 
 
@@ -58,6 +61,7 @@ class RunController:
         self.ending: Ending | None = None
         time.may_end_at = NEVER if self._options.stay_up else asking_ends(network.scenario)
         self._skipped_to = 0
+        self._hurried_since = inf
         self._untied = (
             untied(network, context.placement, context.config.rank) if self._options.stay_up else set()
         )
@@ -108,6 +112,8 @@ class RunController:
         )
         own.left_behind = len(self._bridge.silent())
         own.closing |= any(state.closing for state in present.values())
+        if own.closing:
+            self._injector.await_only_until(time.unused() + _DOWN_AWAITS)
         if own.closing and own.phase == "running" and self.load_stopped is None:
             time.may_end_at = self.load_stopped = min(time.may_end_at, time.unused())
             own.stand = Stand(time.may_end_at)  # the others must let it get there
@@ -122,9 +128,9 @@ class RunController:
             own.interrupted = self.over = True
         elif self.ending is not None or time.has_passed(time.may_end_at):
             self._drain(present)
-        if self._bridge.skip_to() > max(self._skipped_to, time.unused()):
-            self._skipped_to = self._bridge.skip_to()
-            self._injector.skip_to(self._skipped_to)
+        if (goal := max(self._bridge.skip_to(), self._out_of_reach())) > max(self._skipped_to, time.unused()):
+            self._skipped_to = goal
+            self._injector.skip_to(goal)
         self._injector.real.note_outages(self._bridge.take_outages())
         if self.ending is not None:
             self._injector.real.end_long_stops()
@@ -155,8 +161,20 @@ class RunController:
         After a takeover every client waits for it, until the ledgers are reconciled.
         """
         more = _RECONCILING * self._network.base_timeout if self._context.config.handover else 0
-        origins = [state.origin + more for state in self._present().values() if state.phase == "running"]
+        origins = [origin + more for origin in self._origins()]
         return self._time.reached() < max([self._context.right_to_serve.not_before(), *origins])
+
+    def _origins(self) -> list[int]:
+        return [state.origin for state in self._present().values() if state.phase == "running"]
+
+    def _out_of_reach(self) -> int:
+        """The time at which a machine has joined, if this one has hurried there for too long, or else 0.
+
+        That machine made its reservation at an earlier speed, which may have been a hundred times the present one.
+        """
+        origin, wall = max(self._origins(), default=0), monotonic()
+        self._hurried_since = min(self._hurried_since, wall) if origin > self._time.unused() else inf
+        return origin if self._options.stay_up and wall > self._hurried_since + _HURRY else 0
 
     def _speed(self) -> float | None:
         """A real fault lasts in wall time. So the others keep the speed that they had, and do not race ahead idly."""
