@@ -92,23 +92,22 @@ def damage(path, how):
         path.write_bytes(b"" if how == "empty" else b"junk\xff\n" * 50)
 
 
+@pytest.mark.parametrize("cluster", [1], indirect=True)
 @pytest.mark.parametrize("part", range(3))
 @pytest.mark.parametrize("how", ["missing", "empty", "junk"])
 def test_with_any_file_spoilt_up_loses_nothing_or_names_it_and_changes_nothing(cluster, how, part):
     """On one machine `disks/` has both copies of the ledger. Its loss is tested in test_real_disks.py."""
     cluster.down()
     whole = shutil.copytree(cluster.out, cluster.path / "whole", symlinks=True)
-    others = [path for path in whole.glob("host-*") if not (path / "disks/0.db").exists()]
     # Of those that are alike, the first stands for all.
     alike = {
-        *others,
         *whole.glob("**/traces/[12].*"),
         *whole.glob("**/gateways/b.json"),
         whole / "disks/1.db",
     }
     paths = [path for path in sorted(whole.rglob("*")) if not {path, *path.parents} & alike]
     for name in [os.path.relpath(path, whole) for path in paths][part::3]:
-        if name == "disks" and how != "junk" and not others:
+        if name == "disks" and how != "junk":
             continue
         shutil.rmtree(cluster.out)
         shutil.copytree(whole, cluster.out, symlinks=True)
@@ -121,6 +120,21 @@ def test_with_any_file_spoilt_up_loses_nothing_or_names_it_and_changes_nothing(c
         else:
             assert cluster.known() == cluster.told, name
             cluster.down()
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_no_machine_starts_if_one_has_a_file_that_nothing_can_mend(cluster):
+    cluster.down()
+    for name in ("reservations", "placement.json", "faults/live.json"):
+        whole = (file := cluster.out / "host-1" / name).read_bytes()
+        damage(file, "junk")
+        before = contents(cluster.out)
+        assert str(file) in cluster.do(*cluster.words, status=2)
+        assert changed(before, contents(cluster.out)) == []
+        file.write_bytes(whole)
+    damage(cluster.out / "host-0" / "faults", "missing")
+    cluster.up()
+    assert cluster.known() == cluster.told
 
 
 @pytest.mark.parametrize("while_up", [False, True])
