@@ -1,6 +1,6 @@
 """A site's queue of chains for one peer, with its weight at the site and its pace at the nodes beyond."""
 
-from math import exp
+from math import exp, inf
 from typing import Final
 
 from librt.vecs import append, pop, vec
@@ -96,11 +96,12 @@ class Lane(Bookings):
         """About how long its new pairs wait, while it is held back."""
         return self._waited if self.released > now else 0
 
-    def next_booking(self, now: int, crowding: int) -> int:
+    def next_booking(self, now: int, crowding: int, most: float = inf) -> int:
         """When it may book a new pair, if chains wait so long in the calendars of its route.
 
         That keeps a number of its chains waiting there which is in proportion to its claim. So the sites that share a
-        relay divide it by their priorities, and its calendar stays short. TCP Vegas does the same.
+        relay divide it by their priorities, and its calendar stays short. TCP Vegas does the same. The number is
+        at `most` so many, whatever the claim.
         """
         own, window = (self.weight / self.requests, self.claim / self.weight) if self.requests else (1.0, 1.0)
         mixed = now < self.unit_until
@@ -111,7 +112,7 @@ class Lane(Bookings):
         # The usual priority lags far behind a heavy request's. Measured by it alone, the lane would never be held back.
         unit = max(self.unit, own / _MOST_UNITS) if mixed else own
         chains = max(share * claim, _ALWAYS_IN_CALENDARS * own) / unit
-        return self._booked + int(crowding / chains)
+        return self._booked + int(crowding / min(chains, max(most, _ALWAYS_IN_CALENDARS)))
 
     def _returning(self, now: int) -> float:
         return self._ended * exp((self._ended_at - now) / self._away)

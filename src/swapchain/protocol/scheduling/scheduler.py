@@ -5,7 +5,7 @@ chain finds room soon, a failed one is retried first, and time that an abort giv
 """
 
 from collections.abc import Callable
-from math import sqrt
+from math import inf, sqrt
 from typing import Final
 
 from librt.vecs import append, pop, vec
@@ -32,6 +32,9 @@ from swapchain.protocol.scheduling.route_set import RouteSet
 AHEAD: Final = 0.25  # of a chain's own time: how far ahead a lane may book its route freely
 _HORIZON: Final = 1.0  # base timeouts for which an end fills its own calendar
 _SHORT: Final = 0.25  # times those two, while requests with short deadlines are about. That costs some rate
+_QUEUED: Final = (
+    0.25  # of such a deadline: the longest that one lane's chains may then fill the calendars for
+)
 _ABOUT: Final = 40  # base timeouts after the last one
 _PATIENT: Final = 4  # that is only for requests with so many times as long
 _PRESSED: Final = 8  # a request is pressed for time if it has less than so many pairs take in a quiet network
@@ -308,7 +311,8 @@ class ChainScheduler(Timer):
         lane.crowding = max(crowding, 0) if now < lane.unit_until else 0
         if lane.peer_crowding:  # the end that books less finds gaps less easily
             crowding = (crowding + lane.peer_crowding) // 2
-        paced = min(lane.next_booking(now, crowding), now + chain_time) if crowding > 0 else 0
+        most = _QUEUED * self._short_deadline / max(route.least_gap, 1.0) if reach < 1 else inf
+        paced = min(lane.next_booking(now, crowding, most), now + chain_time) if crowding > 0 else 0
         return max(int(route.busy_until) - ahead, paced)
 
     def _move_circuit(self, now: int, booking: Booking, route: Route, start: int) -> None:
