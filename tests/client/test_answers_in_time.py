@@ -166,3 +166,30 @@ def test_a_program_has_its_time_for_the_next_pair_however_long_its_last_answer_t
 
         keys = count()
         until(uses_three_that_opened_together, "a program that is prompt each time has used them all")
+
+
+def test_and_however_long_a_refusal_took(cluster):
+    cluster.run_first(SLOW_USES)
+    cluster.up("--set", "fault=[]", "--speed", "auto")
+    with Bare(cluster.out, "aspen") as client:
+
+        def opened():
+            request = client.call("submit", peer="beech", key=str(next(keys)))["request"]
+            return client.find(type="opened", request=request)
+
+        def uses_a_pair_after_two_refusals():
+            answers = []
+            for event in (over, over, opened()):
+                time.sleep(0.01)
+                client.send(
+                    {"type": "measure", "ref": (ref := next(keys)), "pair": event["pair"], "basis": "Z"}
+                )
+                answers.append(client.find(ref=ref)["type"])
+            return answers == ["refused", "refused", "measured"]
+
+        keys = count(10**6)
+        over = opened()
+        cluster.wait_for(
+            lambda status: status["time_ms"] > over["closes_ms"] + 1000, "its lease is long over"
+        )
+        until(uses_a_pair_after_two_refusals, "a program that is prompt each time has used the pair")

@@ -89,3 +89,7 @@ def test_an_end_that_is_given_by_id_is_not_the_point_with_that_name():
     points = [feature("Point", (at, 0), id=f"p{at}", name=f"p{at + 1}") for at in range(3)]
     lines = [line((at, 0), (at + 1, 0), from_id=f"p{at}", to_id=f"p{at + 1}", km=120 + at) for at in range(2)]
     assert lengths(mapped(*points, *lines)[0]) == {"p1 p2": 120, "p2 p3": 121}
+
+
+def test_but_a_column_of_that_name_does_not_beat_a_length():
+    assert lengths(imported("From,To,Kilometer,length_km\nA,B,512,9")[0]) == {"A B": 9}

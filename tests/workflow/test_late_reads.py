@@ -24,6 +24,7 @@ WAYS = {
         "import sqlite3; db = sqlite3.connect('n.db', check_same_thread=False)",
         "db.execute('PRAGMA user_version').fetchone()[0]",
     ),
+    "a map": ("import numpy", "int(bytes(numpy.memmap('n.csv')).split()[1])"),
     "the environment": ("import os", "int(os.environ['LONGEST'])"),
 }
 
@@ -47,6 +48,14 @@ def test_a_sweep_gives_the_new_figures(write, way):
     write(way, LONG)
     before = python(sweep("same"))
     write(way, SHORT)
+    assert python(sweep("same")) == python(sweep("fresh")) != before
+
+
+def test_so_it_does_once_an_optional_file_is_there():
+    top = f"def n():\n try: return int(open('n').read())\n except OSError: return {LONG}"
+    Path("mine.py").write_text(POLICY.format(top=top, inner="longest = n()"))
+    before = python(sweep("same"))
+    Path("n").write_text(str(SHORT))
     assert python(sweep("same")) == python(sweep("fresh")) != before
 
 

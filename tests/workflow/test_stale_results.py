@@ -96,6 +96,17 @@ def test_a_large_sweep_stops_if_its_files_are_edited():
         list(points)
 
 
+def test_also_a_file_that_only_a_later_value_names():
+    for name in "ab":
+        Path(f"{name}.csv").write_text("src,dst,clients\nwest,east,1\n")
+    varied = {"hardware.fade_ms": range(100, 250), "load.demand": ["a.csv", "b.csv"]}
+    points = make_grid("line8", varied, 1, []).points()
+    assert len({next(points).digest for _ in range(10)}) == 5
+    Path("b.csv").write_text("src,dst,clients\nwest,east,2\n")
+    with pytest.raises(RunFailed, match="edited during the sweep"):
+        list(points)
+
+
 def test_code_that_was_loaded_before_an_edit_is_not_logged_as_the_new():
     write("imported", LONG)
     edit = f"open('mine.py', 'w').write({POLICY.format(top='', inner=f'longest = {SHORT}')!r})\n"

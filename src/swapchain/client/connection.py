@@ -139,7 +139,7 @@ class ReconnectingConnection:
                             unless_taken.callback(other.writer.transport.abort)
                             if other.address == link.address:  # a site that has woken answers on both
                                 await asyncio.wait([reading], timeout=_PING_S)
-                            if heard == self._heard or reading.done():
+                            if heard == self._heard:  # or its hello has old cursors
                                 unless_taken.pop_all()
                                 return other
                     elif still_silent():

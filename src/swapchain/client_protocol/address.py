@@ -68,7 +68,7 @@ def _addresses_in(home: Path, site: str) -> Iterator[Address]:
     """A copy of a run's folder has the original's addresses, until its own sites have started."""
     for folder in (home, home / FORWARDED):
         with suppress(OSError, msgspec.DecodeError):
-            address, here = read_address(folder, site), Place.of(address_file(folder, site).resolve().parent)
+            address, here = read_address(folder, site), Place.of(address_file(folder, site).parent)
             if not (address.place and _run_of(home)) or address.place.matches(here):
                 yield address
 

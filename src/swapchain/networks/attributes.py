@@ -16,11 +16,7 @@ def _units(sizes: Mapping[str, float]) -> dict[str, float]:
 
 
 KM = _units(
-    {
-        "km kilometres kilometers kilometre kilometer kilomètres": 1,
-        "m metres meters metre meter mètres metros metri": 1e-3,
-        "mi mile miles": 1.609344,
-    },
+    {"km kilometres kilometers": 1, "m metres meters": 1e-3, "mi mile miles": 1.609344},
 )
 MS = _units(
     {

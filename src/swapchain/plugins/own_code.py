@@ -28,7 +28,7 @@ _SWAPCHAIN: Final = str(Path(__file__).parent.parent)
 _SELF_CONTAINED: Final = frozenset({
     "abc", "bisect", "builtins", "cmath", "collections", "contextlib", "copy", "copyreg", "dataclasses", "decimal",
     "enum", "fractions", "functools", "hashlib", "heapq", "itertools", "math", "networkx", "numbers", "numpy",
-    "operator", "random", "re", "scipy", "statistics", "string", "struct", "swapchain", "thread", "types", "typing",
+    "operator", "random", "re", "statistics", "string", "struct", "swapchain", "thread", "types", "typing",
 })  # fmt: skip
 
 

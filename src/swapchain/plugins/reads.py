@@ -12,6 +12,8 @@ from typing import Any, Final
 
 from swapchain.plugins.own_code import is_library_file
 
+_LARGE: Final = 16 << 20  # bytes
+
 
 class Reads:
     """Within `with`, it notes each such file but those of Python and its libraries."""
@@ -37,7 +39,7 @@ class Reads:
     def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
         if self._listening and event == "open":
             path, _, flags = arguments
-            if not isinstance(path, int) and flags & os.O_ACCMODE == os.O_RDONLY and not _library_starts():
+            if not isinstance(path, int) and flags & os.O_ACCMODE != os.O_WRONLY and not _library_starts():
                 self._note(os.fsdecode(path))
 
     def _note(self, name: str) -> None:
@@ -45,14 +47,16 @@ class Reads:
         path = os.path.abspath(name)
         if path in self._paths or path.startswith(("/proc/", "/sys/")) or is_library_file(Path(path)):
             return
-        if os.path.isfile(path):
+        if os.path.isfile(path) or not os.path.exists(path):  # one that is missing may come
             self._paths.add(path)  # first, since its digest opens it again
             self.digests[name] = digest_of(name)
 
 
 def digest_of(file: str) -> str:
-    """Empty if it cannot be read."""
+    """Empty if it cannot be read. A call's time is limited, so a large file counts by its size and date."""
     with suppress(OSError):
+        if (found := os.stat(file)).st_size > _LARGE:
+            return f"{found.st_size} {int(found.st_mtime)}"
         return sha256(Path(file).read_bytes()).hexdigest()
     return ""
 

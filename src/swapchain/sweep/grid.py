@@ -1,5 +1,6 @@
 """From keys, values and seeds to the runs of a sweep."""
 
+import os
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
@@ -60,7 +61,9 @@ class Grid:
         self.sources, self._seeds, self.axes = sources, seeds, axes
         self._settings = prod(map(len, axes.values()))
         self.distances: dict[Words, float | None] = {}  # between src and dst, if either is varied
-        self._first: dict[str | None, tuple[Words, Scenario]] = {}  # that was loaded of each scenario
+        self._first: dict[
+            str | None, tuple[Words, Scenario]
+        ] = {}  # that was loaded from each of `_sources_of`
         first = product(*axes.values()) if self._settings <= CHECKED_FIRST else self._sample()
         self._loaded = {words: self._load(words) for words in first}
         # Whether all its runs can be listed quickly. Each seed of a generated network takes a load of its own.
@@ -114,14 +117,20 @@ class Grid:
     def _load_later(self, words: Words) -> _Setting:
         """Its scenario's files must still give what they gave first, or one table would mix two experiments."""
         loaded = self._load(words)
-        first, scenario = self._first[self.setting(words).get(SCENARIO)]
-        if not self.sources.shape and self.sources.load(self.setting(first)) != scenario:
-            raise RunFailed("the scenario's files were edited during the sweep; give the command again")
+        for first, scenario in dict(self._first[each] for each in self._sources_of(words)).items():
+            if self.sources.load(self.setting(first)) != scenario:
+                raise RunFailed("the scenario's files were edited during the sweep; give the command again")
         return loaded
+
+    def _sources_of(self, words: Words) -> list[str | None]:
+        """Its scenario, unless that is generated, and the files that its values name."""
+        own: list[str | None] = [] if self.sources.shape else [self.setting(words).get(SCENARIO)]
+        return [*own, *filter(os.path.isfile, words)]
 
     def _load(self, words: Words) -> _Setting:
         scenario = self.sources.load(self.setting(words))
-        self._first.setdefault(self.setting(words).get(SCENARIO), (words, scenario))
+        for source in self._sources_of(words):
+            self._first.setdefault(source, (words, scenario))
         if self.axes.keys() & ENDS:
             # A generated continent's sites lie elsewhere with each seed.
             self.distances[words] = None if self.sources.shape == "continental" else route_km(scenario)

@@ -105,8 +105,8 @@ class OutsideClients(Timer):
             runtime.cancel(refusal)
             del self._refusals[refusal]
             refusal.refuse()
-            if refusal.has_waited:
-                self._give_time(refusal.app)
+            if refusal.has_waited or self._hold:
+                self._give_time(refusal.app, True)
         else:
             refusal.has_waited = True
             runtime.set_timer(refusal, int(runtime.clock()) + max(late // 4, _LOOK_AGAIN))
@@ -116,12 +116,12 @@ class OutsideClients(Timer):
 
         A program that waits for a refusal is not charged for that. One late use would make all its next ones late.
         """
-        latest = monotonic() + _FOR_REFUSAL
+        chance.latest = monotonic() + _FOR_REFUSAL
         while chance.until and self._endpoint.usable(now, chance.chain):
             owed = [
                 each for each in self._refusals if each.app == chance.app and each.over < self._runtime.now
             ]
-            if owed and monotonic() < latest:
+            if owed and monotonic() < chance.latest:
                 chance.until = max(chance.until, monotonic() + _HOLD)
             self._runtime.stand_still()
             readable = self._poll(_LOOK_SOON if owed else max(chance.until - monotonic(), 0.0))
@@ -149,11 +149,12 @@ class OutsideClients(Timer):
         for chance in self._last_chances if self._hold else ():
             if chance.until and not self._endpoint.usable(now, chance.chain):
                 chance.until = 0.0
-                self._give_time(chance.app)
+                self._give_time(chance.app, False)
 
-    def _give_time(self, app: str) -> None:
+    def _give_time(self, app: str, for_refusal: bool) -> None:
+        """A pair can be used only once, but refusals can be had without end."""
         for chance in self._last_chances:
-            if chance.app == app and chance.until:
+            if chance.app == app and chance.until and not (for_refusal and monotonic() > chance.latest):
                 chance.until = max(chance.until, monotonic() + _HOLD)
 
     def may_speak(self) -> bool:
@@ -207,6 +208,7 @@ class LastChance(Timer):
         self.peer = pair.peer
         self.app = app_of(pair.job.request.key)
         self.until = until  # wall time
+        self.latest = float("inf")  # after which refusals prolong it no more
         self._clients = clients
 
     def on_timer(self, now: int) -> None:
