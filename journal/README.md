@@ -177,25 +177,32 @@ A note in italics names the later entries that replace one, wholly or in part.
 Each says who found the bug, how it showed, its cause, the fix and its cost, and the test.
 
 - [accept-not-oldest](bug-accept-not-oldest.md): `accept` did not give the oldest request.
+- [answers-at-a-sites-limits](bug-answers-at-a-sites-limits.md): Wrong or missing answers at a site's limits.
 - [arrivals-dropped](bug-arrivals-dropped.md): Arrivals that found no room were dropped in silence.
 - [back-to-back-faults](bug-back-to-back-faults.md): `run` and `sim` differed where one fault began as another ended.
 - [bare-except-hangs](bug-bare-except-hangs.md): A policy that swallowed every exception was never stopped.
 - [batch-host-wipes-ledgers](bug-batch-host-wipes-ledgers.md): `host` without `--up` deleted a crashed cluster's ledgers.
 - [both-copies-lost-in-silence](bug-both-copies-lost-in-silence.md): Sites started from an old or empty mirror without a word.
+- [buy-says-no-purchase](bug-buy-says-no-purchase.md): `buy` said that no purchase would do, where two memories did.
 - [c-loop-hangs-sim](bug-c-loop-hangs-sim.md): A policy that looped within C code hung `sim` and sweeps.
+- [check-overtaken-by-up](bug-check-overtaken-by-up.md): A `check` that `up` overtook reported broken promises.
 - [check-overwrites-summary](bug-check-overwrites-summary.md): `check` replaced the summary of several machines with an empty one.
 - [checkpoint-foreign-classes](bug-checkpoint-foreign-classes.md): A checkpoint could load foreign classes.
 - [client-in-another-cluster](bug-client-in-another-cluster.md): The Python client moved to another cluster.
 - [client-of-a-copy](bug-client-of-a-copy.md): A client of a copied folder acted on the original cluster.
+- [cluster-runs-other-code](bug-cluster-runs-other-code.md): `run_cluster` ran another policy than `simulate`.
 - [commands-on-a-copy](bug-commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
 - [comments-totals-and-matrices](bug-comments-totals-and-matrices.md): Comments, totals and matrices were read as fibres.
 - [cut-off-site-answers](bug-cut-off-site-answers.md): A cut-off site answered after its heir.
+- [damage-called-a-violation](bug-damage-called-a-violation.md): A damaged trace, an emptied disk or a lost fault log gave violations.
 - [damaged-ledger-file](bug-damaged-ledger-file.md): A damaged ledger file crashed its site for good.
 - [damaged-manifest](bug-damaged-manifest.md): A damaged manifest was believed.
 - [dead-connection](bug-dead-connection.md): The Python client never dialled a silent address again.
 - [dead-disk-freezes-all](bug-dead-disk-freezes-all.md): One machine's dead disk stopped every machine.
 - [deadline-moved-by-reconciling](bug-deadline-moved-by-reconciling.md): A request that waited for its ledger got a later deadline.
+- [deadlines-and-plans](bug-deadlines-and-plans.md): Deadlines were refused that could be met, and accepted that could not.
 - [deleted-sqlite-log](bug-deleted-sqlite-log.md): A deleted `-wal` stopped every site of its machine.
+- [down-drains-a-long-fault](bug-down-drains-a-long-fault.md): `down` simulated a whole day to see a fault end.
 - [down-during-a-takeover](bug-down-during-a-takeover.md): `down` was lost during a takeover, or ended one survivor.
 - [down-on-an-older-cluster](bug-down-on-an-older-cluster.md): `down` gave a traceback for a cluster that 0.1.0 had started.
 - [down-under-load](bug-down-under-load.md): `down` under a client's load left a request half accepted.
@@ -204,6 +211,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [explain-refused-void-pairs](bug-explain-refused-void-pairs.md): `explain` refused void pairs of an intact run.
 - [explorers-false-alarms](bug-explorers-false-alarms.md): The explorer raised false alarms, and let the planner excuse itself.
 - [fault-at-time-zero](bug-fault-at-time-zero.md): A fault at time 0 gave `run` a false violation.
+- [fault-table-depends-on-rounds](bug-fault-table-depends-on-rounds.md): The faults' table depended on dropped traces.
+- [faults-within-a-pause](bug-faults-within-a-pause.md): Faults that began or ended during a pause took hold late under `run`.
 - [fidelity-of-one-opening](bug-fidelity-of-one-opening.md): A delivered pair's fidelity was too high at one end.
 - [first-hosts-log-lost](bug-first-hosts-log-lost.md): The first hosts' log was lost under `run --hosts`.
 - [first-release-live-faults](bug-first-release-live-faults.md): A folder of 0.1.0 with a live fault could not be brought up.
@@ -217,18 +226,23 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [frozen-site](bug-frozen-site.md): The Python client never left a frozen site.
 - [full-disk-sigbus-and-silence](bug-full-disk-sigbus-and-silence.md): On a full disk, sites died of SIGBUS and one request got no answer.
 - [full-pipe-hangs-the-host](bug-full-pipe-hangs-the-host.md): A node's full pipe hung its host for good.
+- [heal-in-the-drain](bug-heal-in-the-drain.md): A heal in the drain, or a failing disk during a wipe, changed a run's result.
 - [heals-after-going-back](bug-heals-after-going-back.md): Heals went wrong after going back to a checkpoint.
 - [heavy-clients-idle-a-relay](bug-heavy-clients-idle-a-relay.md): A few heavy clients left a relay idle.
 - [heavy-request-comes-second](bug-heavy-request-comes-second.md): A heavy request that came second got no more than a light one.
 - [heir-starts-empty](bug-heir-starts-empty.md): An heir started with empty ledgers.
 - [history-lost-for-a-fresh-cursor](bug-history-lost-for-a-fresh-cursor.md): A site refused a cursor that the other had just given out.
 - [history-pace](bug-history-pace.md): History was sent too fast or too slowly.
+- [hole-blinds-live-audit](bug-hole-blinds-live-audit.md): A hole in a trace stopped the live audit from reading on.
+- [hung-disk-goes-unnoticed](bug-hung-disk-goes-unnoticed.md): A hung disk still froze every machine in two cases.
 - [hung-disk-stops-every-machine](bug-hung-disk-stops-every-machine.md): One machine's hung disk stopped the whole cluster.
 - [ids-and-units-of-imports](bug-ids-and-units-of-imports.md): `from_id` matched a point's name, and `(meter)` was read as kilometres.
 - [import-past-the-limit](bug-import-past-the-limit.md): `import` built a network far past its limit before it refused it.
 - [interrupted-run-cluster](bug-interrupted-run-cluster.md): An interrupted `run_cluster` left its cluster running.
 - [io-error-ends-survivor](bug-io-error-ends-survivor.md): Two seconds of I/O errors ended a survivor of a takeover.
 - [io-errors](bug-io-errors.md): A passing I/O error ended the cluster, or went unsaid.
+- [joint-restart](bug-joint-restart.md): Under `sim`, a site that restarted together with its relay lost its first messages.
+- [kill-keeps-write](bug-kill-keeps-write.md): A kill lost the write under way under `sim`, and kept it under `run`.
 - [kill-with-when-ends-early](bug-kill-with-when-ends-early.md): A kill with `when` sometimes lasted one microsecond.
 - [large-sweep-mixes-edits](bug-large-sweep-mixes-edits.md): A large sweep mixed two versions of its scenario.
 - [late-policy-mistakes](bug-late-policy-mistakes.md): Two late mistakes of a policy ended a run without a summary.
@@ -243,8 +257,17 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [long-names-share-an-address](bug-long-names-share-an-address.md): Two sites with long names shared an address file.
 - [long-pause-drops-messages](bug-long-pause-drops-messages.md): A long pause dropped messages under `run`.
 - [long-run-on-more-machines](bug-long-run-on-more-machines.md): A run that had dropped traces could not move to several machines.
+- [loss-during-start-erases-mirror](bug-loss-during-start-erases-mirror.md): Files that were lost while a host started were never restored.
 - [lost-confirm-not-drawn](bug-lost-confirm-not-drawn.md): A circuit's diagram left out the confirm that was lost.
 - [lost-connection-changes-results](bug-lost-connection-changes-results.md): One TCP reset changed a run's results.
+- [lost-files-of-rounds](bug-lost-files-of-rounds.md): Lost files of the live audit gave false violations, or a pass.
+- [lost-ledger-changes-figures](bug-lost-ledger-changes-figures.md): Pairs vanished from the figures once both disks of their ledger were lost.
+- [lost-traces-erase-the-mirror](bug-lost-traces-erase-the-mirror.md): A host that lost its traces too still overwrote its mirror.
+- [lost-write-could-pass](bug-lost-write-could-pass.md): A write that swapchain itself had lost could have passed the audit.
+- [mirror-with-a-hole](bug-mirror-with-a-hole.md): A mirror that lacked writes in its middle passed for whole.
+- [more-memories-refuse-purification](bug-more-memories-refuse-purification.md): More memories, or a later fade, made a purified route a refusal.
+- [more-stale-sweeps](bug-more-stale-sweeps.md): Sweeps still missed some edits, and a large table was hashed within a call.
+- [mute-voter-blocks-a-takeover](bug-mute-voter-blocks-a-takeover.md): One machine that could not vote blocked a takeover among five.
 - [names-became-emoji](bug-names-became-emoji.md): `plan` put emoji in names, and cut off numbers.
 - [new-run-gives-old-results](bug-new-run-gives-old-results.md): A new run printed an earlier run's figures.
 - [no-faults-on-an-old-clock](bug-no-faults-on-an-old-clock.md): `fault` was refused on an old clock.
@@ -252,9 +275,11 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [old-clusters](bug-old-clusters.md): A very old cluster killed its sites.
 - [old-code-logged-as-new](bug-old-code-logged-as-new.md): A sweep logged the old code's results under the edited file.
 - [old-folder-on-resume](bug-old-folder-on-resume.md): A machine with an old folder was thrown out of a resumed run.
+- [old-segments-choke-a-circuit](bug-old-segments-choke-a-circuit.md): `plan` expected 1.4 pairs a second, and a run gave 12.
 - [old-tunnel-blocks-the-new](bug-old-tunnel-blocks-the-new.md): `up` just after `down --now` could leave no tunnel.
 - [one-comma-multiplied](bug-one-comma-multiplied.md): One decimal comma made 1.125 run as 1,125.
 - [one-command-wipes-twice](bug-one-command-wipes-twice.md): One `fault wipe` wiped a site twice.
+- [open-after-the-last-fixes](bug-open-after-the-last-fixes.md): What the last fixes of the planner and the audit got wrong.
 - [open-requests-left-out-of-waits](bug-open-requests-left-out-of-waits.md): Requests that were open at the end were left out of the waits.
 - [ordinary-lists-misread](bug-ordinary-lists-misread.md): The fixes for misread files misread some ordinary ones.
 - [pair-the-other-end-never-received](bug-pair-the-other-end-never-received.md): An application used a pair that the other end never received.
@@ -265,32 +290,47 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [places-that-share-a-name](bug-places-that-share-a-name.md): `import` fused places that share a name.
 - [plan-without-delays](bug-plan-without-delays.md): `plan` crashed on the published examples.
 - [plans-fill-memory](bug-plans-fill-memory.md): A site grew with every new term that a client asked for.
+- [power-cut-after-a-restore](bug-power-cut-after-a-restore.md): A power cut after a restore emptied the ledgers.
 - [power-cut-at-the-end](bug-power-cut-at-the-end.md): A run counted as finished before its files were safe.
 - [power-cut-loses-fault-log](bug-power-cut-loses-fault-log.md): A power cut erased the log of faults.
 - [printing-policy](bug-printing-policy.md): A policy that printed failed under `up`.
+- [purified-route-gives-no-pair](bug-purified-route-gives-no-pair.md): A route that was planned with purification gave no pair.
+- [quick-link-beside-a-slow-one](bug-quick-link-beside-a-slow-one.md): A link with no delay tried every microsecond beside links of 20 ms.
 - [read-error-taken-for-damage](bug-read-error-taken-for-damage.md): A few failed reads emptied both copies of a ledger.
 - [real-loss-called-a-broken-promise](bug-real-loss-called-a-broken-promise.md): The audit took lost files for broken promises, and a loss of both disks was not said.
+- [real-stop-leaves-requests-open](bug-real-stop-leaves-requests-open.md): Requests that a real stop or crash left open did not fail the run.
 - [really-lost-disk](bug-really-lost-disk.md): A file that was really lost or older was misread.
 - [receiver-loses-bits](bug-receiver-loses-bits.md): `receiver.mjs` printed pairs without their bits.
 - [refusal-of-another-command](bug-refusal-of-another-command.md): `ask` got another command's refusal.
 - [refusal-without-proof](bug-refusal-without-proof.md): Clients believed a refusal without the proof.
 - [refused-then-accepted](bug-refused-then-accepted.md): A refused key was accepted later.
+- [refused-though-a-route-fits](bug-refused-though-a-route-fits.md): A request was refused although a route fitted.
 - [replacement-new-address](bug-replacement-new-address.md): A replacement machine with a new address never joined.
 - [requests-in-step](bug-requests-in-step.md): Two requests kept each other out until both expired.
 - [restart-reads-the-history](bug-restart-reads-the-history.md): Each restart of a site stopped the cluster while it checked its history.
+- [restarted-host-waits-for-minutes](bug-restarted-host-waits-for-minutes.md): A restarted host answered nothing for minutes.
 - [resume-deletes-other-ranks](bug-resume-deletes-other-ranks.md): Resuming a finished run on fewer machines deleted results.
 - [resume-passes-without-files](bug-resume-passes-without-files.md): `--resume` of a finished run passed without its files.
 - [resume-without-keepers](bug-resume-without-keepers.md): `--resume` wiped a run that had no keepers.
+- [returned-traces-unused](bug-returned-traces-unused.md): The audit did not use the traces of a machine that was back after a takeover.
+- [rounds-miss-a-reused-identity](bug-rounds-miss-a-reused-identity.md): Rounds did not report an identity that was reused after a restart.
+- [second-ctrl-c-hangs-the-audit](bug-second-ctrl-c-hangs-the-audit.md): A second Ctrl-C left an audit and its workers hanging.
 - [settings-showed-defaults](bug-settings-showed-defaults.md): The report's settings showed defaults that no node had.
+- [short-cuts](bug-short-cuts.md): What a short cut took depended on the machines.
 - [sigchld-ignored](bug-sigchld-ignored.md): `sim` died at its first checkpoint if SIGCHLD was ignored.
 - [sigterm-ends-the-cluster](bug-sigterm-ends-the-cluster.md): SIGTERM to one host ended the whole cluster.
+- [sigterm-lost-in-takeover](bug-sigterm-lost-in-takeover.md): A takeover made a host forget its SIGTERM.
 - [simulations-stay-in-memory](bug-simulations-stay-in-memory.md): Every simulation stayed in memory.
 - [site-names-became-numbers](bug-site-names-became-numbers.md): A sweep turned sites' names into numbers.
 - [sites-at-other-nodes](bug-sites-at-other-nodes.md): `--sites` chose other nodes than those named.
+- [sites-lag-for-good](bug-sites-lag-for-good.md): One machine's sites took most of a second for every command.
+- [slips-in-the-fixes-for-clients](bug-slips-in-the-fixes-for-clients.md): Three slips in the fixes for clients.
 - [slow-answer-costs-pairs](bug-slow-answer-costs-pairs.md): A program lost its pairs while its site kept it waiting.
 - [slow-machine-not-relieved](bug-slow-machine-not-relieved.md): A slow machine among 16 was never relieved.
 - [slurm-and-ssh-options](bug-slurm-and-ssh-options.md): The Slurm recipe and the launcher's ssh lacked options.
 - [small-untruths-on-pages](bug-small-untruths-on-pages.md): Smaller wrong statements on the pages.
+- [spare-speaks-for-the-cluster](bug-spare-speaks-for-the-cluster.md): A spare was taken for the rest of the cluster.
+- [spoilt-file-at-a-start](bug-spoilt-file-at-a-start.md): One spoilt file made `up` crash, or start only halfway.
 - [spoilt-mirror-vouched-for](bug-spoilt-mirror-vouched-for.md): An heir trusted a mirror that was gone or damaged.
 - [stale-cursor](bug-stale-cursor.md): A cursor from another history skipped deliveries.
 - [stale-vote](bug-stale-vote.md): A vote that had failed took over a healthy machine.
@@ -309,6 +349,8 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [unit-in-a-named-length](bug-unit-in-a-named-length.md): `--length 'Route length(m)'` was read as kilometres.
 - [unknowns-shown-as-facts](bug-unknowns-shown-as-facts.md): With a trace missing, the report printed unknowns as facts.
 - [up-ends-the-cluster](bug-up-ends-the-cluster.md): `up` ended a live cluster if it could not reach one lost machine.
+- [up-refuses-a-finished-run](bug-up-refuses-a-finished-run.md): `up` refused a finished run that had lost a machine.
+- [urgent-beside-bulk](bug-urgent-beside-bulk.md): Urgent requests all expired beside many large ones.
 - [use-refused-while-busy](bug-use-refused-while-busy.md): A use that was sent in time was refused.
 - [void-pairs-of-a-fault](bug-void-pairs-of-a-fault.md): A fault's count of void pairs contradicted the explanations.
 - [waiting-host-mutes-others](bug-waiting-host-mutes-others.md): A host that waited to join silenced healthy machines.
