@@ -13,5 +13,5 @@ overwrites. The growth of memory has not been looked into.
 **Fix.** None has been tried. The planner's change stays: on 101 drawn networks it served 184 requests that had been refused, and
 refused 21 that had been served.
 
-**Test.** Expected failures in `tests/faults/test_limits_of_runs.py`, `tests/cluster/test_limits_of_clusters.py` and
-`tests/cluster/test_evidence.py`. The stall and the memory have none.
+**Test.** Expected failures in `tests/faults/test_limits_of_runs.py` and `tests/cluster/test_limits_of_clusters.py`. The stall and the
+memory have none. A test of two takeovers with a live fault at a site did not show the dropped faults, which were a scenario's.

@@ -88,18 +88,3 @@ def test_the_live_audit_goes_on_behind_a_hole_that_a_power_cut_has_left(rig):
     rig.do("down", rig.out, status=1)
     summary = rig.summary()
     assert not summary["findings"] and [len(gaps) for gaps in summary["trace_gaps"].values()] == [1]
-
-
-@pytest.mark.xfail(reason="the audit skips events that it finds in a log which it then overwrites")
-def test_the_faults_of_an_earlier_use_outlast_two_takeovers(rig):
-    fleet, _, a, b, lost, other = bring_up(rig, 3)
-    rig.do("fault", fleet.folder(lost), "kill", a, "--for-ms", "20")
-    deliver_five(fleet.folder(lost), a, b, "first")
-    rig.do("down", fleet.folder(lost))
-    rig.expect_no_processes()
-    for rank in range(3):
-        fleet.start(rank, *UP)
-    all_run(fleet, other)
-    heir = lose_and_return(fleet, lost, other)[a]["machine"]
-    lose_and_return(fleet, heir, lost)
-    assert assert_audited(fleet, lost)["faults_fired"] == 1

@@ -42,8 +42,9 @@ def test_a_greeting_with_no_newline_does_not_hide_a_host(rig):
 def test_a_greeting_with_no_newline_does_not_hide_a_hosts_complaint(rig):
     options = stand_in_for_ssh(rig, "printf Welcome")
     rig.do("run", *options, *SHORT)
-    (rig.out / "host-1" / "cluster.json").unlink()
-    assert "is not an empty folder" in rig.do("up", *options, status=2)
+    # The file goes only at the login, or the launcher would see that itself.
+    stand_in_for_ssh(rig, f"printf Welcome; rm -f '{rig.out}/host-1/cluster.json'")
+    assert "cluster.json: is missing" in rig.do("up", *options, status=2)
 
 
 @pytest.mark.parametrize("home", ["~", "$HOME"])

@@ -30,7 +30,7 @@ _STUCK: Final = 120.0  # and for long enough to give up, unless the cluster is t
 _HURRY: Final = 20.0  # to the time of a machine that has joined; about twice what a steady load needs
 
 _GUESSED_SPEED: Final = 0.1  # if a machine fails before any has measured one
-_DOWN_AWAITS: Final = 60_000_000  # microseconds, within which a fault must end to be waited for
+_DOWN_AWAITS: Final = 900_000_000  # microseconds, within which a fault must end to be waited for
 _RECONCILING: Final = 12  # base timeouts, in which the farthest sites reconcile after a takeover
 
 
