@@ -193,6 +193,7 @@ Each says who found the bug, how it showed, its cause, the fix and its cost, and
 - [cluster-runs-other-code](bug-cluster-runs-other-code.md): `run_cluster` ran another policy than `simulate`.
 - [commands-on-a-copy](bug-commands-on-a-copy.md): Commands given to a copy of a folder hit the live original.
 - [comments-totals-and-matrices](bug-comments-totals-and-matrices.md): Comments, totals and matrices were read as fibres.
+- [copy-kills-the-host](bug-copy-kills-the-host.md): A file that was put back under a running site could kill the host.
 - [cut-off-site-answers](bug-cut-off-site-answers.md): A cut-off site answered after its heir.
 - [damage-called-a-violation](bug-damage-called-a-violation.md): A damaged trace, an emptied disk or a lost fault log gave violations.
 - [damaged-ledger-file](bug-damaged-ledger-file.md): A damaged ledger file crashed its site for good.

@@ -1,6 +1,7 @@
 """An operator deletes, damages and restores real files. Nothing that was confirmed is lost in silence."""
 
 import shutil
+import time
 
 import pytest
 from cluster.lab import Lab
@@ -169,3 +170,17 @@ def test_a_file_of_a_history_that_was_given_up_does_not_pass_for_the_newer(lab):
     lab.put_back("b", given_up)
     lab.up()
     lab.assert_keeps_all()
+
+
+def test_the_host_outlives_a_copy_that_is_still_writing_a_sites_files(lab):
+    """A copy first cuts each file to nothing, and whoever has SQLite's index mapped just then gets SIGBUS."""
+    backup = back_up(lab)
+    lab.ask()
+    lab.delete("b")
+    until_then = time.monotonic() + 2
+    while time.monotonic() < until_then:
+        for file in lab.files("b", backup):
+            shutil.copy(file, lab.out / "disks")
+    lab.status()
+    lab.ask()
+    assert lab.known() == lab.told

@@ -66,15 +66,15 @@ class Lookout:
             return False
 
     def _stamps(self, site: int) -> list[_Stamp]:
-        return [_stamp(file) for file in self._files[site]]
+        return [stamp_of(file) for file in self._files[site]]
 
 
 def inode_of(file: Path) -> int:
     """As it fits a cell, or 0 if there is no such file."""
-    return stamp[0] % (1 << 63) if (stamp := _stamp(file)) else 0
+    return stamp[0] % (1 << 63) if (stamp := stamp_of(file)) else 0
 
 
-def _stamp(file: Path) -> _Stamp:
+def stamp_of(file: Path) -> _Stamp:
     try:
         status = os.stat(file)
     except FileNotFoundError:
