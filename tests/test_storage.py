@@ -5,7 +5,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from itertools import count
 from random import Random
 
@@ -13,8 +13,10 @@ import pytest
 
 from swapchain.audit.disks import read_disk
 from swapchain.audit.traces import TraceState
+from swapchain.files.held_folder import held
 from swapchain.formats.entries import Epoch, Frame, Void
 from swapchain.formats.folder import FaultEvent, RunFolder
+from swapchain.storage.database import connect
 from swapchain.storage.index import Index
 from swapchain.storage.store import Store
 
@@ -132,3 +134,17 @@ def test_threads_that_open_long_paths_at_once_register_one_file_interface(tmp_pa
     """SQLite would go on using a second one after Python had freed it."""
     (folder := tmp_path.joinpath(*["x" * 200] * 3)).mkdir(parents=True)
     subprocess.run([sys.executable, "-c", _OPEN_AT_ONCE, folder], check=True, timeout=240)
+
+
+@pytest.mark.parametrize("remove", [shutil.rmtree, lambda path: path.rename(path.with_name("moved"))])
+def test_a_database_makes_no_file_in_a_new_folder_of_its_folders_name(tmp_path, remove):
+    """SQLite opens the files beside a database by name, and only when it first needs them."""
+    (folder := tmp_path / "out").mkdir()
+    with held(folder) as path, closing(connect(path / "3.db")) as database:
+        database.execute("PRAGMA journal_mode = WAL")
+        remove(folder)
+        folder.mkdir()
+        (folder / "3.db").touch()
+        with suppress(sqlite3.OperationalError):  # it has nowhere to write
+            database.execute("CREATE TABLE t (a)")
+        assert list(folder.iterdir()) == [folder / "3.db"]

@@ -1,8 +1,8 @@
-"""Opens an SQLite file, however long its path.
+"""Opens an SQLite file through a descriptor of its folder, as `/proc/self/fd/N/NAME`.
 
-SQLite takes paths of 512 bytes at most, and Linux eight times that. A longer one is reached through a descriptor
-of its folder, as `/proc/self/fd/N/NAME`. SQLite would expand that link again, so such a file is opened with a copy
-of SQLite's file interface (its VFS) that leaves paths as they are.
+SQLite opens and deletes the files beside a database by name, at any time. By the folder's own name it would reach
+another folder that has since taken that name, and it takes no path of over 512 bytes. It expands every link in a
+path, so the file is opened with a copy of SQLite's file interface (its VFS) that leaves paths as they are.
 """
 
 import _sqlite3
@@ -16,8 +16,7 @@ from threading import Lock
 from typing import Final
 from urllib.parse import urlencode
 
-_LONGEST: Final = 480  # bytes, which leaves room for "-journal"
-_VFS: Final = "swapchain-long-paths"
+_VFS: Final = "swapchain-held-folders"
 _FullPathname: Final = ctypes.CFUNCTYPE(
     ctypes.c_int, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_int, ctypes.c_void_p
 )
@@ -41,8 +40,10 @@ class _Folder:
 
     def __init__(self, path: Path) -> None:
         descriptor = os.open(path, os.O_PATH)
-        self.short_path = Path(f"/proc/self/fd/{descriptor}")
-        weakref.finalize(self, os.close, descriptor)
+        weakref.finalize(self, os.close, descriptor).atexit = False  # a connection may still be closing then
+        self.path = Path(f"/proc/self/fd/{descriptor}")
+        found = os.fstat(descriptor)
+        self.inode = found.st_dev, found.st_ino
 
 
 class _Connection(sqlite3.Connection):
@@ -55,18 +56,25 @@ class _Connection(sqlite3.Connection):
 
 _folders: Final = weakref.WeakValueDictionary[tuple[int, int], _Folder]()  # by device and inode
 _one_at_a_time: Final = Lock()  # or two threads could each make what there must be only one of
+os.register_at_fork(
+    before=_one_at_a_time.acquire,
+    after_in_parent=_one_at_a_time.release,
+    after_in_child=_one_at_a_time.release,
+)
 
 
 def connect(path: Path, **options: int | str) -> sqlite3.Connection:
     """A connection that commits each statement, for one thread at a time. `options` are SQLite's URI parameters."""
-    path = path.resolve()
-    if len(os.fsencode(path)) <= _LONGEST:
+    path = path.resolve() if os.path.islink(path) else path.absolute()
+    try:
+        folder = _Folder(path.parent)
+    except OSError:  # SQLite fails too, in the way that its callers know
         return _open(path, urlencode(options))
-    found = path.parent.stat()
     with _one_at_a_time:
-        _register_vfs()
-        folder = _folders.setdefault((found.st_dev, found.st_ino), _Folder(path.parent))
-    connection = _open(folder.short_path / path.name, urlencode({**options, "vfs": _VFS}))
+        if _register_vfs():
+            options["vfs"] = _VFS
+        folder = _folders.setdefault(folder.inode, folder)
+    connection = _open(folder.path / path.name, urlencode(options))
     connection.folder = folder
     return connection
 
@@ -84,8 +92,11 @@ def _keep_path(vfs: int, path: bytes, room: int, out: int) -> int:
 
 
 @cache  # which also keeps the structure alive
-def _register_vfs() -> _Vfs:
+def _register_vfs() -> _Vfs | None:
+    """None in a Python that hides the functions of its SQLite, which then goes by the folder's name."""
     library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
+    if not hasattr(library, "sqlite3_vfs_find"):
+        return None
     library.sqlite3_vfs_find.restype = ctypes.POINTER(_Vfs)
     vfs = _Vfs.from_buffer_copy(library.sqlite3_vfs_find(None).contents)
     vfs.name, vfs.full_pathname = _VFS.encode(), _FullPathname(_keep_path)
