@@ -24,6 +24,7 @@ WAYS = {
         "import sqlite3; db = sqlite3.connect('n.db', check_same_thread=False)",
         "db.execute('PRAGMA user_version').fetchone()[0]",
     ),
+    "a computed name": ("import polars", "polars.read_csv(chr(110) + '.csv')['n'][0]"),
     "a map": ("import numpy", "int(bytes(numpy.memmap('n.csv')).split()[1])"),
     "the environment": ("import os", "int(os.environ['LONGEST'])"),
 }
@@ -71,7 +72,9 @@ UNHEARD = pytest.mark.xfail(reason="nothing tells which files a native library r
 
 
 @pytest.mark.parametrize("engine", ["sim", "run"])
-@pytest.mark.parametrize("way", ["open", pytest.param("polars", marks=UNHEARD)])
+@pytest.mark.parametrize(
+    "way", ["open", "polars", "imported late", "sqlite", pytest.param("a computed name", marks=UNHEARD)]
+)
 def test_a_run_is_resumed_only_with_the_same_file(write, tmp_path, engine, way):
     rig, keys = Rig(tmp_path), [word for key in (*KEYS, "duration_ms=1e7") for word in ("--set", key)]
     try:
@@ -85,6 +88,26 @@ def test_a_run_is_resumed_only_with_the_same_file(write, tmp_path, engine, way):
         write(way, SHORT)
         before, run = kept(rig.out), rig.start(engine, "--resume", rig.out, "--checkpoint-s", "0.3")
         until(lambda: run.poll() is not None or kept(rig.out) > before, "it is refused or goes on")
-        assert run.poll() == 2 and "n.csv" in run.stdout.read()
+        assert run.poll() == 2 and ("n.db" if way == "sqlite" else "n.csv") in run.stdout.read()
+    finally:
+        rig.dismantle()
+
+
+def test_a_policy_that_keeps_a_log_through_a_library_is_resumed(tmp_path):
+    Path("calls").touch()
+    inner = "longest = 9; os.write(log := os.open('calls', os.O_WRONLY), b'.'); os.close(log)"
+    Path("mine.py").write_text(POLICY.format(top="import os", inner=inner))
+    rig, keys = Rig(tmp_path), [word for key in (*KEYS, "duration_ms=1e7") for word in ("--set", key)]
+    try:
+        for arguments in (["line8", *keys, "--out"], ["--resume"]):
+            before = kept(rig.out)
+            run = rig.start("sim", *arguments, rig.out, "--checkpoint-s", "0.3")
+            until(
+                lambda before=before, run=run: run.poll() or kept(rig.out) > before,
+                "it goes on or is refused",
+            )
+            run.send_signal(signal.SIGINT)
+            assert "To go on" in rig.finish(run, 1)
+            Path("calls").write_text("more")
     finally:
         rig.dismantle()

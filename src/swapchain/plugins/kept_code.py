@@ -1,24 +1,40 @@
-"""Carries the user's modules over to a process that takes this one's place, whatever has become of their files."""
+"""Carries the user's modules over to a process that takes this one's place, whatever has become of their files.
 
+The files that they read while they are imported go with them.
+"""
+
+import builtins
+import io
+import os
 import sys
 from collections.abc import Sequence
 from importlib.abc import MetaPathFinder, SourceLoader
 from importlib.machinery import ModuleSpec
 from importlib.util import spec_from_file_location
 from os import fsdecode
+from pathlib import Path
+from tempfile import TemporaryFile
 from types import ModuleType
+from typing import Any
 
 from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins.plugin import present_code
+from swapchain.plugins.plugin import files_read_at_import, present_code
 
-Modules = dict[str, tuple[bytes, bytes]]  # by name, its file's path and its source
+Modules = dict[str, tuple[bytes, bytes]]  # by name, its file's path and contents; see also `_name_of`
 
 
 def keep_modules(scenario: Scenario) -> Modules:
     """Those behind its own order, policy and routing rule, as they are now."""
     code = present_code(scenario)
     files = code.modules if code else {}
-    return {name: (bytes(file), file.read_bytes()) for name, file in files.items() if file.suffix == ".py"}
+    kept = {name: file for name, file in files.items() if file.suffix == ".py"}
+    kept |= {_name_of(file): file for file in files_read_at_import(scenario) if file.is_file()}
+    return {name: (bytes(file), file.read_bytes()) for name, file in kept.items()}
+
+
+def _name_of(file: str | bytes | Path) -> str:
+    """Of a file that is read, and not imported."""
+    return ascii(os.path.abspath(fsdecode(file)))
 
 
 def use_modules(modules: Modules) -> None:
@@ -36,13 +52,39 @@ class _Finder(MetaPathFinder):
         if fullname not in self._modules:
             return None
         file, source = self._modules[fullname]
-        return spec_from_file_location(fullname, fsdecode(file), loader=_Loader(fsdecode(file), source))
+        return spec_from_file_location(
+            fullname, fsdecode(file), loader=_Loader(fsdecode(file), source, self._modules)
+        )
 
 
 class _Loader(SourceLoader):
-    def __init__(self, file: str, source: bytes) -> None:
+    def __init__(self, file: str, source: bytes, modules: Modules) -> None:
+        self._modules = modules
         self._file = file
         self._source = source
+
+    def exec_module(self, module: ModuleType) -> None:
+        """Meanwhile `open` gives each kept file as it was."""
+        plain: Any = io.open
+
+        def open_kept(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
+            kept = (
+                None
+                if isinstance(file, int) or set(mode) & set("wax+")
+                else self._modules.get(_name_of(file))
+            )
+            if kept is None:
+                return plain(file, mode, *arguments, **options)
+            with TemporaryFile() as copy:
+                copy.write(kept[1])
+                copy.seek(0)
+                return plain(file, mode, *arguments, **options | {"opener": lambda *_: os.dup(copy.fileno())})
+
+        builtins.open = io.open = open_kept
+        try:
+            super().exec_module(module)
+        finally:
+            builtins.open = io.open = plain
 
     def get_filename(self, fullname: str) -> str:
         return self._file

@@ -7,6 +7,7 @@ edit, or changed since.
 
 import dis
 import hashlib
+import os
 import site
 import sys
 import sysconfig
@@ -38,6 +39,15 @@ class OwnCode(NamedTuple):
     modules: dict[str, Path]  # the files of the sources, by name
     # Whether the functions can reach no library or object that may read a file or a setting unheard.
     self_contained: bool
+    words: frozenset[str]  # the texts and paths that the functions can reach
+
+    def named_files(self) -> set[str]:
+        """The files that those name, from the current folder, from a module's, or from one that they name."""
+        words = {os.path.expanduser(word) for word in self.words if "\0" not in word}
+        folders = {"", *filter(os.path.isdir, words), *(str(file.parent) for file in self.files)}
+        return set(
+            filter(os.path.isfile, (os.path.join(folder, word) for folder in folders for word in words))
+        )
 
     @property
     def files(self) -> frozenset[Path]:
@@ -59,13 +69,14 @@ def survey(functions: Iterable[tuple[str, object]]) -> OwnCode:
     for _, function in functions:
         found.add_value(function)
     found.finish()
-    self_contained = found.self_contained  # what else their modules hold has done its reading by now
+    # What else their modules hold has done its reading by now.
+    self_contained, words = found.self_contained, frozenset(found.words)
     found.homes += [module for module, _ in functions]
     while found.homes:
         found.add_module(found.homes.pop())
         found.finish()
     sources = hashlib.sha256(repr(sorted(found.sources.items())).encode())
-    return OwnCode(sources.digest(), found.state.digest(), found.modules, self_contained)
+    return OwnCode(sources.digest(), found.state.digest(), found.modules, self_contained, words)
 
 
 class _Survey:
@@ -75,6 +86,7 @@ class _Survey:
         self.modules: dict[str, Path] = {}
         self.state = hashlib.sha256()
         self.self_contained = True
+        self.words: set[str] = set()
         self.homes: list[str] = []  # the user's modules that the objects so far come from
         self._waiting: list[object] = []
         self._seen: dict[int, tuple[int, object]] = {}  # the object is kept, so that its id stays its own
@@ -101,6 +113,8 @@ class _Survey:
     def finish(self) -> None:
         while self._waiting:
             value = self._waiting.pop()
+            if isinstance(value, str | Path):
+                self.words.add(str(value))
             if type(value) in _PLAIN:
                 word = hex(value) if type(value) is int else ascii(value)
             elif not isinstance(value, tuple | frozenset | CodeType) and id(value) in self._seen:

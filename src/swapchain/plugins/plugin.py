@@ -54,6 +54,7 @@ def load_function(key: str, name: str) -> Any:
     try:
         module, function, parameters = FunctionName.parse(name)
         _first_import(module, function)
+        _presume_reads(name)
         found = getattr(import_module(module), function)
         return partial(found, **parameters) if parameters else found
     except (Exception, SystemExit) as error:
@@ -71,6 +72,15 @@ def _first_import(module: str, function: str) -> frozenset[bytes]:
     code = survey([(module, found)])
     files = filter(Path.is_file, code.files | reads.files())
     return frozenset([code.sources, *(sha256(file.read_bytes()).digest() for file in files)])
+
+
+@cache
+def _presume_reads(name: str) -> None:
+    """Where a library may read unheard, each file that the function or its parameters name counts as read in calls."""
+    module, function, parameters = FunctionName.parse(name)
+    code = survey([(module, (getattr(import_module(module), function), parameters))])
+    if not code.self_contained:
+        reads_of(module)[1].presume(code.named_files())
 
 
 def _loaded_names(scenario: Scenario) -> Iterator[FunctionName]:
@@ -92,6 +102,11 @@ def present_code(scenario: Scenario) -> OwnCode | None:
         (each.module, getattr(import_module(each.module), each.function)) for each in _loaded_names(scenario)
     ]
     return survey(functions) if functions else None
+
+
+def files_read_at_import(scenario: Scenario) -> set[Path]:
+    """By the modules of those functions."""
+    return {file for name in _loaded_names(scenario) for file in reads_of(name.module)[0].files()}
 
 
 def files_read_in_calls(scenario: Scenario) -> set[Path]:

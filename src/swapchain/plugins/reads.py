@@ -2,6 +2,7 @@
 
 import os
 import sys
+from collections.abc import Iterable
 from contextlib import suppress
 from hashlib import sha256
 from importlib.util import source_from_cache
@@ -20,6 +21,7 @@ class Reads:
 
     def __init__(self) -> None:
         self.digests: dict[str, str] = {}  # of each as it was first opened, by the name that the code gave
+        self.presumed: dict[str, tuple[int, str]] = {}  # by name, its date and digest
         self._paths: set[str] = set()
         self._listening = self._hooked = False
 
@@ -35,6 +37,10 @@ class Reads:
     def files(self) -> set[Path]:
         """A compiled module counts as its source."""
         return set(map(Path, list(self._paths)))
+
+    def presume(self, names: Iterable[str]) -> None:
+        """These may be read unheard."""
+        self.presumed = {name: (_date_of(name), digest_of(name)) for name in names} | self.presumed
 
     def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
         if self._listening and event == "open":
@@ -61,6 +67,12 @@ def digest_of(file: str) -> str:
     return ""
 
 
+def _date_of(file: str) -> int:
+    with suppress(OSError):
+        return os.stat(file).st_mtime_ns
+    return 0
+
+
 def _library_starts() -> bool:
     """Whether a library is being imported. What it then reads, such as its settings, is not the user's doing."""
     for frame, _ in walk_stack(currentframe()):
@@ -84,7 +96,9 @@ def reads_of(module: str) -> tuple[Reads, Reads]:
 
 
 def read_in_calls() -> dict[str, str]:
-    """`Reads.digests` of all calls in the life of this process."""
-    return {
-        name: digest for _, calls in list(_reads.values()) for name, digest in calls.digests.copy().items()
-    }
+    """Digests, by name, for all calls in the life of this process. A presumed file that has changed is their log."""
+    found: dict[str, str] = {}
+    for _, calls in list(_reads.values()):
+        found |= {name: digest for name, (date, digest) in calls.presumed.items() if date == _date_of(name)}
+        found |= calls.digests.copy()
+    return found
