@@ -35,6 +35,16 @@ WAYS = {
     "from a package": ("from own import tuning", "longest = tuning.LONGEST", "own/tuning.py"),
     "by name": ("tuning = __import__('tuning')", "longest = tuning.LONGEST", "tuning.py"),
     "read at import": ("N = int(open('n.txt').read().split()[-1])", "longest = N", "n.txt"),
+    "cached at import": (
+        "import functools; n = functools.cache(lambda: int(open('n.txt').read().split()[-1])); n()",
+        "longest = n()",
+        "n.txt",
+    ),
+    "bound at import": (
+        "import functools as f; n = f.wraps(lambda: 0)(f.partial(int, open('n.txt').read().split()[-1]))",
+        "longest = n()",
+        "n.txt",
+    ),
     "by name, late": ("", "longest = __import__('tuning').LONGEST", "tuning.py"),
     "read late": (
         "import functools; n = functools.cache(lambda: int(open('n.txt').read().split()[-1]))",
@@ -119,6 +129,22 @@ def test_a_value_that_a_notebook_sets_counts():
     change = f"import own.tuning; own.tuning.LONGEST = {SHORT}\n"
     first, second = python(sweep("same") + change + sweep("same")).split()
     assert first != second and python(sweep("same")).split() == [first] and logged("same") == 2
+
+
+@pytest.mark.parametrize(
+    ("way", "change"),
+    [
+        ("imported", f"mine.LONGEST = {SHORT}"),
+        ("read at import", f"open('n.txt', 'w').write('{SHORT}'); importlib.reload(mine)"),
+        ("read late", f"open('n.txt', 'w').write('{SHORT}')"),
+    ],
+)
+def test_an_executors_workers_do_not_run_what_they_loaded_earlier(way, change):
+    write(way, LONG)
+    start = "import concurrent.futures, importlib, mine\npool = concurrent.futures.ProcessPoolExecutor(1)\n"
+    spread = sweep(None).replace("jobs=1", "executor=pool")
+    before, after, here = python(f"{start}{spread}{change}\n{spread}{sweep(None)}").split()
+    assert before != after == here
 
 
 def test_a_notebooks_function_counts_with_the_modules_that_it_uses():

@@ -6,6 +6,7 @@ edit, or changed since.
 """
 
 import dis
+import gc
 import hashlib
 import os
 import site
@@ -144,8 +145,8 @@ class _Survey:
             self._use_library(value.__module__)
         if isinstance(value, property):
             return [value.fget]
-        if wrapped := _attribute(value, "__wrapped__"):
-            return [wrapped]
+        if wrapped := _attribute(value, "__wrapped__"):  # with what its cache holds, or its bound arguments
+            return [wrapped, *(each for each in gc.get_referents(value) if not isinstance(each, type))]
         try:
             recipe = value.__reduce_ex__(2)
             return (

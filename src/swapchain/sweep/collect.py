@@ -16,9 +16,10 @@ from typing import Any, Final, Protocol
 from swapchain.cores import usable_cores
 from swapchain.errors import RunFailed
 from swapchain.plugins.mistakes import make_expendable
+from swapchain.scenario.notes import note
 from swapchain.sweep.grid import Grid, Point
 from swapchain.sweep.result_log import ResultLog
-from swapchain.sweep.trial import run_point
+from swapchain.sweep.trial import run_elsewhere, run_point
 
 _QUEUED_PER_WORKER: Final = 16  # enough to last while `meanwhile` keeps the parent busy
 _HANDED_OUT: Final = 4096  # to an executor whose size is not known
@@ -65,7 +66,7 @@ def collect(
 
 
 class _Runs:
-    """The runs that are with the executor. Without one, the first run starts a pool of our own."""
+    """The runs that are with the executor. The first that it cannot do starts a pool of our own."""
 
     def __init__(
         self,
@@ -77,7 +78,7 @@ class _Runs:
     ) -> None:
         self._stack, self._result_log, self._executor, self._workers = stack, result_log, executor, workers
         self._meanwhile: Callable[[], None] | None = meanwhile
-        self._scratch: Path | None = None
+        self._pool: tuple[Executor, Path] | None = None  # with its scratch folder
         self._finished: SimpleQueue[Point] = SimpleQueue()
         self.pending: dict[str, Any] = {}  # futures, by key
         self.failures: list[tuple[dict[str, object], Exception]] = []
@@ -85,14 +86,21 @@ class _Runs:
         stack.callback(self._cancel)
 
     def start(self, point: Point) -> None:
-        if self._executor is None:
-            scratch = TemporaryDirectory(prefix="swapchain-", ignore_cleanup_errors=True)
-            self._scratch = Path(self._stack.enter_context(scratch))
-            self._executor = self._stack.enter_context(_own_pool(self._workers))
-        with _naming_a_death():
-            future = self.pending[point.key] = self._executor.submit(run_point, point, self._scratch)
-        future.add_done_callback(lambda _: self._finished.put(point))
+        self._hand_out(point, self._executor)
         self.started += 1
+
+    def _hand_out(self, point: Point, executor: Executor | None) -> None:
+        with _naming_a_death():
+            future = executor.submit(run_elsewhere, point) if executor else self._submit_here(point)
+        self.pending[point.key] = future
+        future.add_done_callback(lambda _: self._finished.put(point))
+
+    def _submit_here(self, point: Point) -> Any:
+        if self._pool is None:
+            folder = TemporaryDirectory(prefix="swapchain-", ignore_cleanup_errors=True)
+            scratch = Path(self._stack.enter_context(folder))
+            self._pool = self._stack.enter_context(_own_pool(self._workers)), scratch
+        return self._pool[0].submit(run_point, point, self._pool[1])
 
     def any_finished(self) -> bool:
         return not self._finished.empty()
@@ -101,7 +109,15 @@ class _Runs:
         if self._meanwhile and not self.any_finished():
             self._meanwhile()
             self._meanwhile = None
-        point = _next(self._finished)
+        while not self._take_result(point := _next(self._finished)):
+            note(
+                "the executor's workers have other values for your own code, so this process does their runs"
+            )
+            self._hand_out(point, None)
+        return point
+
+    def _take_result(self, point: Point) -> bool:
+        """False if its worker has declined it."""
         with _naming_a_death():
             try:
                 figures = self.pending.pop(point.key).result()
@@ -110,8 +126,10 @@ class _Runs:
             except Exception as error:
                 self.failures.append(({**point.setting, "seed": point.seed}, error))
             else:
+                if figures is None:
+                    return False
                 self._result_log.add(point.key, figures)
-        return point
+        return True
 
     def _cancel(self) -> None:
         for future in self.pending.values():

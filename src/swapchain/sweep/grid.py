@@ -39,6 +39,7 @@ class Point:
     digest: str  # of all that decides the result, the seed aside
     earlier_digests: tuple[str, ...]  # the same, as other versions have it
     own_code: OwnCode | None  # that the digest stands for
+    sweep: bytes  # the same for all points of one call
 
     @property
     def key(self) -> str:
@@ -75,7 +76,7 @@ class Grid:
 
     def points(self, earlier: Sequence[Version] = (), done: Container[str] = ()) -> Iterator[Point]:
         """The digests of `earlier` versions are slow to work out, and left out where all seeds are `done`."""
-        self._keys = []
+        self._keys, sweep = [], os.urandom(16)
         for words in product(*self.axes.values()):
             setting = self.setting(words)
             for scenario, own_code, seeds in self._draws(words):
@@ -86,7 +87,7 @@ class Grid:
                 self._keys.append((words, digest, seeds))
                 encoded = msgspec.msgpack.encode(scenario)
                 for seed in seeds:
-                    yield Point(setting, seed, encoded, digest, tuple(others), own_code)
+                    yield Point(setting, seed, encoded, digest, tuple(others), own_code, sweep)
 
     def visited(self) -> Iterator[tuple[Words, int, str]]:
         """The values, seed and key of each run that `points` has reached. This loads nothing."""

@@ -65,8 +65,7 @@ class ResultLog:
         self.done[key] = figures
         if self._folder and unvouched:
             note(
-                "runs are not logged, and will be done again, if your own code reads a file when it is called, "
-                "or a worker has other values for it than this process"
+                "runs are not logged, and will be done again, if your own code may read a file when it is called"
             )
         elif self._folder:
             _append(self._folder / _RUNS, msgspec.json.encode(LoggedRun(FORMAT, key, figures)))

@@ -13,7 +13,6 @@ from swapchain.audit.rows import Rows
 from swapchain.errors import RunFailed
 from swapchain.formats.entries import DELIVERED
 from swapchain.formats.scenario_model import Scenario
-from swapchain.plugins.own_code import OwnCode
 from swapchain.plugins.plugin import files_read_in_calls, present_code
 from swapchain.sim.simulation import simulate
 from swapchain.sweep.grid import Point
@@ -21,7 +20,9 @@ from swapchain.sweep.result_log import UNVOUCHED
 
 Figures = dict[str, Any]
 
-_matched: dict[bytes, frozenset[Path]] = {}
+_matched: dict[
+    bytes, tuple[frozenset[Path], bytes]
+] = {}  # by digest, its files and the sweep that it was for
 
 # What describes the machine rather than the network, and what is no single number.
 _LEFT_OUT: Final = (
@@ -31,10 +32,15 @@ _LEFT_OUT: Final = (
 )
 
 
+def run_elsewhere(point: Point) -> Figures | None:
+    """In a worker with a life of its own. None if it has the user's objects otherwise than the sweep does."""
+    return run_point(point) if _has_the_state(point, point.resolve()) else None
+
+
 def run_point(point: Point, scratch: Path | None = None) -> Figures:
     """Simulates and audits it. Returns its summary's figures, with dots in the keys of nested ones."""
     scenario = point.resolve()
-    same_state = point.own_code is None or _has_the_state(scenario, point.own_code)
+    same_state = _has_the_state(point, scenario)
     with TemporaryDirectory(prefix="swapchain-sweep-", dir=scratch) as path:
         tables = audit_tables(simulate(scenario, Path(path), durable=False), workers=1)
     summary, pairs = tables.summary, tables.pairs
@@ -53,9 +59,13 @@ def run_point(point: Point, scratch: Path | None = None) -> Figures:
     }
 
 
-def _has_the_state(scenario: Scenario, wanted: OwnCode) -> bool:
+def _has_the_state(point: Point, scenario: Scenario) -> bool:
     """Whether this process has the user's objects as the sweep's digest has them. It must have the same files."""
-    if wanted.digest not in _matched:
+    if (wanted := point.own_code) is None:
+        return True
+    matched = _matched.get(wanted.digest)
+    # Its own runs may fill its caches, but what they read for an earlier sweep may have changed since.
+    if matched is None or (matched[1] != point.sweep and not _read_nothing_else(point, scenario)):
         present = present_code(scenario)
         if present is None or present.sources != wanted.sources:
             raise RunFailed(
@@ -63,13 +73,13 @@ def _has_the_state(scenario: Scenario, wanted: OwnCode) -> bool:
             )
         if present.state != wanted.state:
             return False
-        _matched[wanted.digest] = present.files  # from now on, its own runs may fill its caches
+        _matched[wanted.digest] = present.files, point.sweep
     return True
 
 
 def _read_nothing_else(point: Point, scenario: Scenario) -> bool:
     code = point.own_code
-    return code is None or (code.self_contained and files_read_in_calls(scenario) <= _matched[code.digest])
+    return code is None or (code.self_contained and files_read_in_calls(scenario) <= _matched[code.digest][0])
 
 
 def _served_share(scenario: Scenario, requests: Rows, start: float, stop: float) -> float | None:
