@@ -93,3 +93,24 @@ def test_an_end_that_is_given_by_id_is_not_the_point_with_that_name():
 
 def test_but_a_column_of_that_name_does_not_beat_a_length():
     assert lengths(imported("From,To,Kilometer,length_km\nA,B,512,9")[0]) == {"A B": 9}
+
+
+PLACED = "From,To,{},From lat,From lon,To lat,To lon\nA,B,{},50,8,50.1,8"
+
+
+@pytest.mark.parametrize(("heading", "cell"), [("Length (kilometer)", 40), ("length_metre", 40_000)])
+def test_a_length_in_any_spelling_of_its_unit_beats_the_straight_line(heading, cell):
+    assert lengths(imported(PLACED.format(heading, cell))[0]) == {"A B": 40}
+
+
+@pytest.mark.parametrize("heading", ["Length (ft)", "Route length in km", "Cable distance"])
+def test_a_length_that_is_not_understood_is_not_replaced_by_the_straight_line(heading):
+    with pytest.raises(BadInput, match=rf"--length \(there are {re.escape(heading)}\)"):
+        imported(PLACED.format(heading, 40))
+
+
+@pytest.mark.parametrize(
+    ("heading", "cell"), [("Wavelength", 1550), ("Length source", "survey"), ("cost", 3)]
+)
+def test_but_other_columns_leave_the_straight_line_alone(heading, cell):
+    assert lengths(imported(PLACED.format(heading, cell))[0])["A B"] == pytest.approx(11.1, abs=0.1)

@@ -218,6 +218,12 @@ def test_an_interval_stays_within_its_figures_range():
     assert bars.get_segments()[0][:, 1] == pytest.approx([0, wait["high"]])
 
 
+@pytest.mark.parametrize("counts", [[26, 26], [0, 1]])
+def test_a_count_of_refusals_for_fidelity_is_no_fidelity(counts):
+    table = pl.DataFrame({"seed": [1, 2], "reasons.low_fidelity": counts, "refused": counts})
+    assert swapchain.intervals(table, "reasons.low_fidelity").equals(swapchain.intervals(table, "refused"))
+
+
 def test_the_table_and_the_plot_show_the_share_served(command, tmp_path):
     Path("nodes.csv").write_text("name,role\na,endpoint\nb,endpoint\nfar,endpoint\nr,relay\n")
     Path("links.csv").write_text("a,b,delay_ab_ms,delay_ba_ms\na,r,1,1\nb,r,1,1\nfar,r,9,9\n")

@@ -15,9 +15,10 @@ def _units(sizes: Mapping[str, float]) -> dict[str, float]:
     return {word: size for words, size in sizes.items() for word in words.split()}
 
 
-KM = _units(
-    {"km kilometres kilometers": 1, "m metres meters": 1e-3, "mi mile miles": 1.609344},
-)
+_LENGTHS_ALONE = {"km kilometres kilometers": 1, "metres meters": 1e-3, "mi mile miles": 1.609344}
+# A column that is called just so need not hold lengths.
+_NOT_ALONE = _units({"kilometre kilometer kilomètres": 1, "m metre meter mètres metros metri": 1e-3})
+KM = _units(_LENGTHS_ALONE) | _NOT_ALONE
 MS = _units(
     {
         "ms msec millis milliseconds": 1,
@@ -67,7 +68,9 @@ class Quantity:
     ) -> None:
         self.rule, self.units = rule, SHARE if rule.is_share else units or {}
         stems = [fold(stem) for stem in stems]
-        named = [(stem + unit, unit) for stem in stems for unit in self.units if len(stem + unit) > 1]
+        named = [
+            (stem + unit, unit) for stem in stems for unit in self.units if stem or unit not in _NOT_ALONE
+        ]
         bare = [(stem, "") for stem in stems if stem and not unit_needed]
         self.names = {name: (rank, unit) for rank, (name, unit) in enumerate([*named, *bare])}
 

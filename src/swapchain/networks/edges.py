@@ -14,11 +14,6 @@ FIBRE_MS_PER_KM = 0.005
 _LIGHT_MS_PER_KM = 1 / 300
 _COLUMNS = {name: rule for name, rule in LAYOUTS["links"].rules.items() if isinstance(rule, Number)}
 _ANY_LENGTH = Number(0, 10**12)
-# In the heading that the user names. A column that is called just so need not hold lengths.
-_SPELLINGS = {
-    **dict.fromkeys(("kilometre", "kilometer", "kilomètres"), "km"),
-    **dict.fromkeys(("metre", "meter", "mètres", "metros", "metri"), "m"),
-}
 _OTHER_UNITS = ("ft", "feet", "foot", "kft", "yd", "yards", "cm", "mm", "nm", "nmi")
 _NO_UNIT = re.compile(
     r"(first|middle|last)[\W_]*mile(?!s)|\d[ _]?nm", re.I
@@ -166,7 +161,7 @@ class _NamedLength(Quantity):
         spaced = re.sub(r"(?<=[a-z])(?=[A-Z][a-z]|[A-Z]+\b)", " ", rest).casefold()
         words = re.findall(r"[^\W\d_]+", re.sub(r"(length|distance|len|dist)", r" \1 ", spaced))
         words += re.findall(r"[^\W\d_]+", rest.casefold())
-        units = sorted({_SPELLINGS.get(word, word) for word in words} & {*KM, *_OTHER_UNITS})
+        units = sorted({*words} & {*KM, *_OTHER_UNITS})
         if len({KM.get(unit) for unit in units}) > 1 or not KM.keys() >= {*units}:
             raise BadInput(
                 f"length: the unit of {name!r} seems to be {' or '.join(units)}; it must be one of km, m and mi"

@@ -21,6 +21,7 @@ from swapchain.scenario.schema import MAX_LINKS, MAX_NODES, SECTIONS
 
 USUAL_KM = 100.0
 _MAY_BE_LENGTH = re.compile("weight|cost|metric|len|dist|km")
+_NAMES_A_LENGTH = re.compile("(?<!wave)length|distance", re.I)
 _SAME_PLACE_KM = 0.001
 WHOLE_FILE: Any = object()  # the key of a graph's `WholeFile`, which no file can spell
 
@@ -31,6 +32,10 @@ class WholeFile(NamedTuple):
     hardware: Hardware
     ignored: list[str]
     routers: bool = False  # its nodes can be sites and relays at once
+
+
+def _is_amount(value: object) -> bool:
+    return bool(re.match(r"[0.,\s]*[1-9]", str(value)))
 
 
 def check_size(nodes: int, links: int) -> None:
@@ -71,6 +76,7 @@ class Topology:
             attributes.place = f"node {shown(name)}"
         self._geometry = Geometry(self.nodes, positions)
         self._unread: dict[Ends, list[str]] = {}  # attributes that may hold a link's length
+        self._surely_unread: list[Ends] = []  # links with a number that is called a length
         self.link_values = self._read_links(graph, length, EdgeReader(length, unit, delay_unit))
         self._fill_lengths(None if km is None else LENGTH.at("km", km))
         self.places = self._geometry.drawing(
@@ -106,6 +112,10 @@ class Topology:
                 names := [n for key, n in edge.names.items() if _MAY_BE_LENGTH.search(key)]
             ):
                 self._unread[ends] = names
+                if drawn is None and any(
+                    _NAMES_A_LENGTH.search(n) and _is_amount(data[n]) for n in names if n in data
+                ):
+                    self._surely_unread.append(ends)
         if length is not None and not reader.length_names:
             raise BadInput(f"length: no link has the attribute {length!r}{suggest(length, sorted(given))}")
         link_values = _join_ways(kept, directed)
@@ -128,6 +138,11 @@ class Topology:
 
     def _fill_lengths(self, km: float | None) -> None:
         """From positions where there are any. A link with a delay of its own needs no length."""
+        if km is None:
+            unread = [ends for ends in self._surely_unread if self.link_values[ends].km is None]
+            self._refuse_unread(
+                unread, "or give --km, the length of such links if their ends have no positions"
+            )
         self._measure(list(self.link_values), 0)
         missing = [
             ends for ends, values in self.link_values.items() if values.km is None and not values.timed
@@ -162,15 +177,18 @@ class Topology:
             self.link_values[ends].km = km
         return len(found)
 
-    def _refuse_to_guess(self, missing: list[Ends]) -> None:
-        """No length is made up while the graph may hold the real one."""
-        otherwise = "or give such links a length with --km"
-        for a, b in missing:
-            if names := self._unread.get((a, b)):
+    def _refuse_unread(self, links: list[Ends], otherwise: str) -> None:
+        for a, b in links:
+            if (names := self._unread.get((a, b))) and not self.link_values[a, b].timed:
                 raise BadInput(
                     f"link {a!r} to {b!r}: has no length; name its attribute with --length "
                     f"(there are {', '.join(names)}), {otherwise}"
                 )
+
+    def _refuse_to_guess(self, missing: list[Ends]) -> None:
+        """No length is made up while the graph may hold the real one."""
+        otherwise = "or give such links a length with --km"
+        self._refuse_unread(missing, otherwise)
         place = "link {!r} to {!r}: has no length".format(*missing[0])
         if (name := self._geometry.off_globe) is not None:
             x, y = self._geometry.sketch[name]

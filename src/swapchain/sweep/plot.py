@@ -227,7 +227,7 @@ def _note_on_arrows(table: pl.DataFrame, means: list[pl.DataFrame]) -> list[str]
 
 
 def _of_the_served(figure: str) -> bool:
-    return "wait" in figure or "fidelity" in figure
+    return ("wait" in figure or "fidelity" in figure) and not figure.startswith("reasons.")
 
 
 def _look(number: int) -> dict[str, Any]:
