@@ -1,5 +1,6 @@
 """What operators do to the folder of a cluster that is up: they delete it, copy it, or start it a second time."""
 
+import json
 import os
 import shutil
 import signal
@@ -48,6 +49,28 @@ def test_commands_on_a_copy_leave_the_original_alone(rig):
     rig.deliver(1)
     rig.do("down", rig.out)
     assert rig.summary()["faults_fired"] == 0
+
+
+@pytest.mark.parametrize("by_hand", [False, True], ids=["with a launcher", "by hand"])
+def test_a_folder_that_is_put_aside_has_no_say_over_the_restored_one(rig, by_hand):
+    def up(*scenario):
+        if not by_hand:
+            return rig.do("up", *scenario, "--out", rig.out, "--hosts", "hosts", *SSH)
+        for host in start_hosts(rig, 2, *SLOW, "--up"):
+            assert any("is running" in line for line in host.stdout)
+
+    machines(rig, 2)
+    within = "host-0" * by_hand
+    up(*SLOW)
+    rig.do("down", rig.out / within)
+    until(lambda: not rig.processes(), "all have ended")
+    aside = rig.out.rename(rig.path / "aside")
+    shutil.copytree(aside, rig.out)
+    up()
+    for words in (("fault", aside / within, "wipe", "aspen", "beech"), ("down", aside / within)):
+        assert ("is a copy" if by_hand else "is down") in rig.do(*words, status=2 if by_hand else 3)
+    rig.do("down", rig.out / within)
+    assert json.loads((rig.out / within / "summary.json").read_text())["faults_fired"] == 0
 
 
 def test_a_launchers_folder_may_be_renamed(rig):

@@ -84,10 +84,11 @@ class Launcher:
             admit(config, None)
             sync_tree(self._path)
             config.run_id = RunFolder(self._path).run_id()
-            if (before := read_cluster_info(self._path)).is_of(self._path):
-                config.key = read_key(
-                    self._path / "key"
-                )  # some of its hosts may be up, and not answer just now
+            # Some of its hosts may be up, even if none answers just now. A restored folder takes a new key, so that
+            # the one that was put aside has no say.
+            before = read_cluster_info(self._path)
+            if len(ranks) < len(config.machines) or before.is_written_in(self._path):
+                config.key = read_key(self._path / "key")
                 self._recorded = (before.machines, before.options) == (config.machines, config.options)
         for rank in ranks:
             self._start_host(rank, early)

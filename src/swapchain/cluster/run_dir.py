@@ -1,5 +1,6 @@
 """A host's run folder: making it, and finding the hosts from it."""
 
+import os
 import secrets
 from hashlib import sha256
 from pathlib import Path
@@ -27,7 +28,19 @@ class ClusterInfo(Struct, rename={"options": "terms"}):
 
     def is_of(self, path: Path) -> bool:
         """False for a copy, whose addresses and key lead to the original's hosts."""
-        return self.place is None or self.place.matches(Place.of(path))
+        return self.place is None or (self.place.matches(Place.of(path)) and not self._is_put_aside(path))
+
+    def is_written_in(self, path: Path) -> bool:
+        """False for any copy, even one that has taken the original's name."""
+        return self.place is not None and self.place.is_same_file(Place.of(path))
+
+    def _is_put_aside(self, path: Path) -> bool:
+        """Whether a host's folder has given its name to another, whose host may have the same address and key."""
+        if self.place is None or self.rank is None or self.alone:
+            return False
+        home = Path(os.fsdecode(self.place.path))
+        same_machine = self.place.machine == Place.of(path).machine
+        return same_machine and os.path.exists(home / "cluster.json") and not home.samefile(path)
 
 
 def is_used(path: Path) -> bool:

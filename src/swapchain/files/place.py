@@ -21,7 +21,10 @@ class Place(Struct):
         found = path.stat()
         return cls(socket.gethostname(), os.fsencode(path.resolve()), boot_id(), found.st_dev, found.st_ino)
 
-    def matches(self, other: "Place") -> bool:
+    def is_same_file(self, other: "Place") -> bool:
         """A folder may be renamed, or mounted elsewhere. A device has its number only on one machine, for one boot."""
-        same_file = self.inode == other.inode and (self.device == other.device or self.boot != other.boot)
-        return same_file or (self.machine, self.path) == (other.machine, other.path)
+        return self.inode == other.inode and (self.device == other.device or self.boot != other.boot)
+
+    def matches(self, other: "Place") -> bool:
+        """It may also have been restored under its name."""
+        return self.is_same_file(other) or (self.machine, self.path) == (other.machine, other.path)

@@ -1,0 +1,19 @@
+# The folder that was put aside for a restore controlled the restored cluster
+
+**Found by.** An outside check of the operator's tools.
+
+**How it showed.** After the manual's restore on several machines, `fault lab-before-restoring wipe` erased ledgers of the live
+cluster in `lab`.
+
+**Cause.** The moved folder passed for the original by its inode, and the unpacked one by its path. So the launcher kept the key,
+and both had the same addresses.
+
+**Fix.** A launcher keeps the key only in the very folder in which it was written, or to join hosts that answer to it. A host's
+folder that has given its name to another counts as a copy, since hosts that are started by hand keep their key.
+
+**What is left.** Two copies under different names that are started by hand with one key and one hosts file are still not told
+apart.
+
+**Cost.** None.
+
+**Test.** `test_a_folder_that_is_put_aside_has_no_say_over_the_restored_one` in `tests/cluster/test_live_folders.py`.
